@@ -68,3 +68,81 @@ as it is. To wait for the area gives up the third. An operator can avoid the cas
 
 **Another reader** asked whether the reply could be made true, as a coordinator's refusal was. That one is marked only between a start and the first contact. Here the state that would need the mark is just "cut off", and a reply
 of "version 7, unless I have been expelled" no longer tells the latest version, which is the first promise. Nor can the area's neighbours or workers warn it, since it talks to the coordinator alone. The argument stands.
+
+## The other recorded limits
+
+A later review went through the recorded limits of security, and those that the manual only stated. No second reader has checked these arguments. Where a part of a limit could be fixed,
+that part is [an open bug](#limits-that-could-be-fixed).
+
+### Privacy and trust
+
+- **A residual shows an area's cost (S13), and multipliers show its units' prices (KS1).** The fifth promise lets tie values, multipliers and residuals leave. An area that answers prices with its cheapest exports gives points of
+  its supply curve, whose steps are its units' prices and whose integral is its cost. An outage moves that curve, and its ends are the area's room. Answers that did not depend on the curve could not lead to the cheapest schedule.
+  [S13's entry](bug-s13-residuals-and-restores.md) has the tests that get the same number from tie values alone.
+- **A quota shows the neighbours' curves (part of KS2).** A what-if's result is the flow that the neighbours give at the operator's changed costs. That is a point of their curve, and it is what was asked for. Quotas are zero by default.
+- **If only one other area shares offers, the merged curve is its own (part of KS6).** A sum of one curve is that curve. To withhold it would undo the option for two areas that have both chosen it.
+- **Two areas that agree are believed after a backup from before protocol 5 (part of KS3).** That backup has no key to verify with. If no intact area denies the version, two honest witnesses and two liars say the same.
+  To refuse loses a confirmed version in the first case, and a person who was asked would have no more evidence in the system.
+- **A coordinator's replica can make an area leave a run (part of KS4).** The promises are about replicas that crash. A leader that lies can as well send no orders, which nobody can tell from a run that is slow.
+- **A cut-off replica learns of no revocation (part of KS5).** No message reaches it. It serves clients nothing meanwhile.
+- **A login that a tab forgets stays valid (part of KS5).** The link is the credential, and is meant to be opened again, or on several screens. To end it when one tab leaves would log out the others.
+  A token for each tab would leave the link as valid as before. Logging out ends it.
+
+### Lost disks
+
+- **A majority of old disks, a reverted machine or a mistaken `override` loses versions.** The first promise covers a minority. A write whose every copy is gone cannot be read, and a process whose memory is reverted
+  does not know that it should ask anybody. `override` is a person's word in place of that evidence. A gateway of three that asked at each start could not name the latest version while it is cut off, which is promised.
+- **A restore loses what is newer than its backup.** Files, plans, outages and audit entries are on their group's disks, and an area's may not leave it. To survive the loss of those disks, each write would wait for
+  a copy elsewhere. That is one more replica, and the limit returns when it is lost too.
+- **A version is void if both ends of a tie have lost it too (L19, H35).** Only they and the coordinator may know that flow. Whether a disk will come back is known only to a person, hence `--give-up`.
+  Standing votes consent to 96 versions without the area. If those who took part have lost their disks, any of those numbers may have been shown to a reader, so none can be used again.
+- **A restore waits for an area that may alone know the latest version (part of KS3).** A silent liar looks like an honest area that is cut off. To go on could use a number twice.
+- **Two replicas restart while the third is down (B19).** This is [the argument above](#one-replica-is-dead-and-another-has-crashed): either may have an older disk, and the third the only other copy of a write.
+
+### Schedules and runs
+
+- **An absent area's plan is committed after its unit has tripped.** The coordinator hears the same, nothing, with or without the trip. An area that cannot accept this gives no standing vote, which is the default.
+- **The trip of an absent area's loaded tie refuses runs.** The second promise needs that area's confirmation of the new flows. It cannot be asked, and it may have no feasible plan without the tie.
+- **An outage within kept periods has no effect (W64).** A run must keep those periods as committed, and every ramp must hold across their end. [Its entry](bug-w64-outage-within-kept-periods.md) shows that a start from zero breaks the second.
+- **An AC tie without a reactance can be overloaded physically.** The format defines such a tie as a scheduled exchange. Networks with different physical flows have the same files, so no schedule is right for all of them.
+- **A run with an unusable file exits 2 (B73).** The command line's contract says so: status 2 is bad input, and such a run is also listed as refused.
+- **An infeasible run uses a later run's time.** Until there is a proof, it answers like a hard run that is about to agree. With one worker, any division of the time refuses a run that another division would have committed.
+- **An overtaken run can be late.** No version may rest on older files than the one before it, so the run must negotiate again. If that does not fit, the fourth promise demands its refusal.
+- **A flood delays new connections.** Before its handshake, an honest caller differs from the flood only by its address, and handshakes cost processor time. Capacity is already shared by address.
+
+## Limits that could be fixed
+
+These are [open bugs](../docs/known-issues.md). None of the ways out has been tried.
+
+| Bug | Limit | A way out |
+|---|---|---|
+| KW13 | A coordinator of three on old disks names an old version as the latest. | Ask an area after a start of the whole group, as a group of one does. |
+| KW14 | A majority of wrong clocks rolls too far. | Have the gateways compare a slot's time with their own clocks. |
+| KW15 | `check` knows no recorded outages. | Write them into the result. |
+| KS2 | Cancelled runs get round a cap on what-ifs. | Let an area cap the runs that end without a version. |
+| KS3 | A hidden vote has a number used twice. | Skip the number if any area awaits its decision. |
+| KS4 | One replica's false epoch stops an area's runs. | Have a majority confirm an epoch. |
+| KS5 | Stores and backups are not encrypted. | Encrypt them to a key of the party's. |
+| KS6 | Offers go to an area that shares none. | Give a turn only after an offer. |
+| KS7 | Other parties trust a revoked holder. | Pass signed revocations over the border. |
+| KS8 | A withdrawn consent lasts up to 15 minutes. | Check the files' revision before each answer. |
+| KH20 | An area with loop flows cannot be held or absent. | Freeze all ties of its loops. |
+| KH21 | A standing vote covers one roll. | Confirm a tail for each day that the files reach. |
+| KH22 | A wrong clock and a dead replica stop runs. | Commit if both clocks are in time, or let the gateways' clocks decide. |
+| KH23 | Sixty areas fill the default store in weeks. | Archive by default. |
+| KH24 | A looping built-in solver keeps its worker. | Have it report its progress. |
+| KH25 | One dispatcher fills the queue. | Keep a share for the others. |
+| KH26 | An endless calculation pauses other runs. | Calculate in a process that can be killed. |
+| KH27 | One replica reaches the coordinator, and only another the workers. | Relay, as the coordinator's replicas do. |
+| KH28 | A restore waits for an area that can know no later version. | Go on once the others prove the latest version and have every tie. |
+| H33 | Many archived files that hang block the others. | Read in a process that can be killed. |
+| KB6 | `enrol join` reports calls for its replica as failures. | Say nothing of a TLS handshake. |
+| KB8 | No tie can be a contingency. | Limit the flows after its loss, from the reactances that areas already share. |
+| KB9 | No receiver has taken the IEC document. | Check it against the standard's text, and with an operator's system. |
+
+## Limits that have been fixed
+
+- **A restore refilled a quota (part of KS2).** See [S203](bug-s203-consents-after-a-restore.md).
+- **`renew` and `retire` missed a worker whose authority expired first (KH16).** Both now go by the certificates in use, and not by their expiries.
+  `test_a_worker_is_renewed_though_its_authority_expires_first` fails at a60cfe41 and passes now. `retire` was only read.
+- **`revoke` took 10 s beside a silent replica (part of KB6).** With each of three replicas paused in turn, from 3 s before the command, it took 0.7 s.

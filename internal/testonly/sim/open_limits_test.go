@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/audit"
+	"tieline/internal/protocol/acceptance"
+	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/publish"
+)
+
+func TestCancelledRunsDoNotGetRoundACapOnWhatIfs(t *testing.T) {
+	const probes = 50
+	s := newStory(t, 1000)
+	s.must(func() error {
+		_, err := acceptance.CapWhatIfs(ctx, s.anyReplica(s.west), &pb.WhatIfCap{})
+		return err
+	})
+	solver := s.workersOf(s.west)[0]
+	for probe := range probes {
+		solves, submitted := len(solver.started), s.submit(dayAhead(time.Minute))
+		s.runFor(time.Second)
+		s.do(func() { s.cancel(submitted) })
+		s.await(submitted)
+		if s.runFor(time.Second); len(solver.started) == solves {
+			t.Fatalf("known issue KS2 is gone: the area answered only %d runs", probe)
+		}
+	}
+	t.Skipf("known issue KS2: an area that declines all what-ifs answered %d runs that were cancelled", probes)
+}
+
+// The areas' files have no times, and so have data for any day.
+func TestAStandingVoteCoversASecondRoll(t *testing.T) {
+	s := newVoting(t)
+	s.lose(s.north)
+	s.wantAbsent(s.rollTo(midnight), absentAfter, "north")
+	run := s.await(s.rollTo(midnight.Add(24 * time.Hour)))
+	if strings.Contains(run.GetReason(), "does not cover this run's periods") {
+		t.Skip("known issue KH21: a vote has a plan for only one roll")
+	}
+	t.Errorf("known issue KH21 is gone, if this run committed: %v", run)
+}
+
+// Both clocks say that the run is in time, so it is, whichever of them is wrong.
+func TestARunCommitsBesideASlowClockAndADeadReplica(t *testing.T) {
+	s := newStory(t, 3)
+	submitted := s.submit(dayAhead(time.Minute))
+	s.until(ordersRound(1), func(l *leader) {
+		s.wrongClock = wrongClock{machine: (l.machine + 1) % groupSize, ahead: -time.Hour, down: (l.machine+2)%groupSize + 1}
+	})
+	s.runFor(2 * time.Minute)
+	if s.wrongClock.down = 0; !submitted.done {
+		t.Skip("known issue KH22: nothing is decided unless a majority of the clocks agree")
+	}
+	t.Errorf("known issue KH22 is gone, if this run committed: %v", submitted.run)
+}
+
+func TestOneDispatcherLeavesRoomInTheQueueForAnother(t *testing.T) {
+	s := newPools(t, 5, 1, time.Second)
+	s.limit(coordinator.Limits{RunningWhatIfs: 2, QueuedWhatIfs: 6})
+	submitAs := func(dispatcher string, count int) (err error) {
+		request := whatIf(time.Minute)
+		request.Key = fmt.Sprint(dispatcher, count)
+		s.do(func() {
+			_, err = s.frontend(&process{}).Submit(audit.WithCaller(ctx, audit.Caller{Name: dispatcher}), request)
+		})
+		return err
+	}
+	for count := range 8 {
+		if err := submitAs("eager", count); err != nil && !errors.Is(err, publish.ErrNoRoom) {
+			t.Fatal(err)
+		}
+	}
+	err := submitAs("modest", 0)
+	if s.runFor(2 * time.Minute); errors.Is(err, publish.ErrNoRoom) {
+		t.Skip("known issue KH25: the queue is not shared out among dispatchers")
+	}
+	t.Errorf("known issue KH25 is gone, if there is no error: %v", err)
+}
+
+func TestAnAreaAnswersThoughOneReplicaReachesTheCoordinatorAndAnotherTheWorkers(t *testing.T) {
+	m := calmMesh(1)
+	defer m.close()
+	north := m.areas[0]
+	others := slices.DeleteFunc(m.replicas(north), func(name string) bool { return name == north.site.name })
+	for _, link := range [][2][]string{{leaderOf(north), m.workersOf(north)}, {others, m.replicas(m.coordinator)}} {
+		m.impair(link[0], link[1], cut)
+		m.impair(link[1], link[0], cut)
+	}
+	run := m.await(m.submit(dayAhead(time.Minute)))
+	if run.GetOutcome() == pb.Run_OUTCOME_REFUSED {
+		t.Skipf("known issue KH27: a gateway's replicas do not relay for each other: %s", run.Reason)
+	}
+	t.Errorf("known issue KH27 is gone, if this run committed: %v", run)
+}
+
+// The loop is two parallel ties, which are both frozen.
+func TestRunsGoOnWithoutAnAreaThatCarriesLoopFlows(t *testing.T) {
+	s := newStory(t, 1)
+	s.optIn(s.areas...)
+	s.changeGrid(func(grid *pb.Grid) {
+		grid.Ties[0].Reactance = new(1.0)
+		twin := proto.CloneOf(grid.Ties[0])
+		twin.Name += "-2"
+		grid.Ties = slices.Insert(grid.Ties, 1, twin)
+		s.acceptTies("", grid)
+	})
+	for _, g := range s.areas {
+		s.must(func() error {
+			file := []byte(`{"standing_vote": true, "share_market_flows": true}`)
+			_, err := gateway.LoadArea(ctx, s.anyReplica(g), g.area, &pb.LoadAreaRequest{Json: file})
+			return err
+		})
+	}
+	s.wantCommitted(s.submit(dayAhead(time.Minute)), 1)
+	s.runFor(time.Second)
+	s.lose(s.north)
+	run := s.await(s.submit(mayHold(dayAhead(time.Minute))))
+	if s.bringBack(s.north); strings.Contains(run.GetReason(), "several ties with a reactance") {
+		t.Skip("known issue KH20: an area in a loop can be neither held nor absent")
+	}
+	t.Errorf("known issue KH20 is gone, if this run committed: %v", run)
+}
+
+// No version can commit without the south, which awaits no decision and has the north's only tie.
+func TestARestoreGoesOnWithoutAnAreaThatCanKnowNoLaterVersion(t *testing.T) {
+	s := newStory(t, 1)
+	s.wantCommitted(s.submit(dayAhead(time.Minute)), 1)
+	s.runFor(time.Second)
+	s.lose(s.north)
+	s.backUp(s.coordinator)()
+	s.runFor(restoreTakes + 5*time.Minute)
+	_, err := s.latest(s.coordinator)
+	s.bringBack(s.north)
+	s.runFor(time.Minute)
+	if s.wantLatest(1, s.coordinator); err != nil {
+		t.Skipf("known issue KH28: a restore waits for every area: %v", err)
+	}
+	t.Error("known issue KH28 is gone: the coordinator answered without the north")
+}
