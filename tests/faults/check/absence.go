@@ -164,7 +164,11 @@ func inForce(h *history, complain complain) {
 		flows, first := h.flows(call.Body), seen.before(call).version
 		fits := first == 0 && len(flows) == 0
 		for r := h.byVersion[max(first, 1)]; !fits && r != nil && r.known.Start.Before(call.End); r = h.byVersion[r.Version+1] {
-			fits = maps.EqualFunc(flows, h.share(h.flows(r.Flows), h.group(call)), slices.Equal)
+			served := flows
+			if known := h.byVersion[call.Version]; known != nil && r.lacks(h.group(call)) && h.shift(known, r) > 0 {
+				served = h.flows(call.Rolled) // It has not heard of that roll.
+			}
+			fits = maps.EqualFunc(served, h.share(h.flows(r.Flows), h.group(call)), slices.Equal)
 		}
 		if !fits {
 			complain("%s has flows that were not in force", describe(call))

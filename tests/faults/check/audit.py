@@ -190,8 +190,8 @@ def violations(folder: Path, read: Read, before: Read | None) -> tuple[list[str]
         least = None if read["full_size"] else rival_cost(study, read, base)
         if least is not None:
             found += false_bound(read, cost, least)
-        if timed:
-            return found, None  # The files never stay the same, so nothing else compares with it.
+    if timed:
+        return found, None  # The files never stay the same, so nothing else compares with it.
 
     if before and base and read["follows"] and before["scenario"] == scenario:
         kept = audit(study, base, from_period, base)

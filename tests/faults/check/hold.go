@@ -43,7 +43,7 @@ func (h *history) keepsPlan(area string, r, before *run) bool {
 	shift := h.shift(before, r)
 	samePlan := h.plans[r][area] == h.plans[before][area]
 	if h.Setup.Day != nil { // On new files it has planned again, which feasible, revisions and past judge.
-		samePlan = h.fileOf(area, r) != h.fileOf(area, before) || h.firstChange(area, before, r) == h.Setup.Periods-shift
+		samePlan = h.fileOf(area, r) != h.fileOf(area, before) || h.firstChange(h.asFollowed, area, before, r) == h.Setup.Periods-shift
 	}
 	return samePlan && maps.EqualFunc(h.share(h.flows(r.Flows), area), h.share(h.flows(before.Flows), area), func(now, then []float64) bool {
 		return len(now) == len(then) && slices.Equal(now[:len(now)-shift], then[shift:])

@@ -17,7 +17,7 @@ func past(h *history, complain complain) {
 			if before == nil || h.plans[before][area] == "" {
 				continue
 			}
-			if period := h.firstChange(area, before, r); period < min(int(r.FromPeriod), h.Setup.Periods-h.shift(before, r)) {
+			if period := h.firstChange(h.document, area, before, r); period < min(int(r.FromPeriod), h.Setup.Periods-h.shift(before, r)) {
 				complain("%s plans from period %d, but has changed period %d in %s", r, r.FromPeriod, period, area)
 			}
 			if _, departed := h.document(area, r)["followed"]; departed && !h.mayHaveDeparted(area, r) {
@@ -56,8 +56,28 @@ func (h *history) document(area string, r *run) (plan map[string]any) {
 	return plan
 }
 
-// firstChange is the later run's first period in which an area's published plans differ, or else the number of periods that both have.
-func (h *history) firstChange(area string, earlier, later *run) int {
+// asFollowed is a plan with the past that the area says it followed.
+func (h *history) asFollowed(area string, r *run) map[string]any {
+	plan := h.document(area, r)
+	overlay(plan, plan["followed"])
+	return plan
+}
+
+func overlay(whole, followed any) {
+	switch followed := followed.(type) {
+	case []any:
+		series, _ := whole.([]any)
+		copy(series, followed)
+	case map[string]any:
+		parts, _ := whole.(map[string]any)
+		for key, part := range followed {
+			overlay(parts[key], part)
+		}
+	}
+}
+
+// firstChange is the later run's first period in which an area's plans differ, or else the number of periods that both have.
+func (h *history) firstChange(read func(string, *run) map[string]any, area string, earlier, later *run) int {
 	shift := h.shift(earlier, later)
 	first := h.Setup.Periods - shift
 	var compare func(then, now any)
@@ -75,7 +95,7 @@ func (h *history) firstChange(area string, earlier, later *run) int {
 			}
 		}
 	}
-	compare(h.document(area, earlier), h.document(area, later))
+	compare(read(area, earlier), read(area, later))
 	return first
 }
 

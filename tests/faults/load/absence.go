@@ -35,6 +35,10 @@ func (l *Load) readInForce(node *testbed.Node, _ uint64) record.Call {
 		reply, err := node.Gateway.GetSchedule(ctx, &pb.GetScheduleRequest{InForce: true})
 		if err == nil {
 			call.Version, call.Body = reply.GetSchedule().GetVersion(), l.keepFlows(reply.GetSchedule().GetFlows())
+			for _, flow := range reply.GetSchedule().GetFlows() {
+				flow.Mw = slices.Concat(flow.Mw, flow.TailMw)[len(flow.TailMw):]
+			}
+			call.Rolled = l.keepFlows(reply.GetSchedule().GetFlows())
 		}
 		return err
 	})

@@ -111,6 +111,8 @@ type Call struct {
 	// Version and Body are what a read returned. Body is a digest.
 	Version uint64 `json:",omitempty"`
 	Body    string `json:",omitempty"`
+	// Rolled is a digest of the flows in force over the horizon of the next roll.
+	Rolled string `json:",omitempty"`
 	// Held names the areas that a schedule says were held, as Decision.Held does.
 	Held string `json:",omitempty"`
 	// Absent does the same for absent areas, or names the one whose vote is revoked.
