@@ -12,7 +12,7 @@ from tests.chains import limits
 from tests.chains.central import cheapest, wrong_prices
 from tests.chains.cluster import LocalCluster
 from tests.chains.history import SCHEDULE, History, Period, read_periods, with_plan_of
-from tests.chains.problem import TOLERANCE_MW, Problem, problem_of
+from tests.chains.problem import TOLERANCE_MW, Problem, giving_way, problem_of
 from tests.chains.system import FORECAST_PERIODS, PERIOD_HOURS, SHEDDING_PRICE, System
 from tests.cluster.rig import write_json
 
@@ -201,6 +201,7 @@ class Chain:
         kept, planned = periods[: request.first], periods[request.first :]
         past = list(request.base.periods[request.offset : problem.periods.start])
         assert kept == past, f"the areas followed {past}, but are said to have followed {kept}"
+        problem, penalty = giving_way(problem, planned[-1])
         broken = limits.violations(problem, planned)
         assert not broken, f"a limit is broken: {'; '.join(broken)}"
         trips = [each.trip for each in problem.units.values()]
@@ -226,7 +227,7 @@ class Chain:
         best = best or cheapest(problem, slack_mw=TOLERANCE_MW)
         assert best, "the central solve found no schedule, but the run did"
         assert report["gap_bound"] is not None, f"there is no bound: {report['gap_note']}"
-        saving = limits.cost(problem, planned) - limits.cost(problem, best)
+        saving = limits.cost(problem, planned) + penalty - limits.cost(problem, best)
         self.cluster.note(f"  a central solve saves {saving:.2f}: {best}")
         assert saving <= report["gap_bound"] + COST_TOLERANCE, (
             f"the bound is false: it is {report['gap_bound']:.1f}, and {saving:.1f} can be saved"
@@ -250,6 +251,7 @@ class Chain:
     def _judge_prices(
         self, request: Request, problem: Problem, planned: list[Period], result: Path
     ) -> None:
+        problem, _ = giving_way(problem, planned[-1])
         end_prices = json.loads((result / "schedule.json").read_bytes())["end_prices"]
         for area in problem.system.areas:
             prices = {

@@ -6,11 +6,12 @@ trips are those of docs/daily-use.md. Periods in this file count from the first 
 
 from dataclasses import dataclass, replace
 
-from tests.chains.history import SCHEDULE, History
+from tests.chains.history import SCHEDULE, History, Period
 from tests.chains.system import (
     EFFICIENCY,
     PERIOD_HOURS,
     PERIODS,
+    SHEDDING_PRICE,
     Store,
     System,
     Tie,
@@ -85,6 +86,25 @@ def problem_of(system: System, past: History, offset: int, first: int) -> Proble
         if not store.removed
     }
     return Problem(system, periods, units, ties, stores)
+
+
+def giving_way(problem: Problem, last: Period) -> tuple[Problem, float]:
+    """The problem without the final levels that a result misses, and the least price of that.
+
+    They give way only in a run with a past. The central solve keeps them, so a needless miss
+    shows as a false bound.
+    """
+    stores, penalty = dict(problem.stores), 0.0
+    for name, each in problem.stores.items():
+        end, level_mwh = each.limits[-1], max(last.levels_mwh[name], 0)
+        if problem.periods.start and level_mwh < end.least_mwh:
+            units = (u.unit for u in problem.units.values() if u.unit.area == each.store.area)
+            dearest = max(unit.price for unit in units if unit.maximum_mw and not unit.cost_factor)
+            per_mwh = min(4 * dearest, 0.9 * SHEDDING_PRICE) / PERIOD_HOURS
+            penalty += per_mwh * EFFICIENCY * (end.least_mwh - level_mwh)
+            limits = [*each.limits[:-1], replace(end, least_mwh=level_mwh)]
+            stores[name] = replace(each, limits=limits)
+    return replace(problem, stores=stores), penalty
 
 
 def _open_store(name: str, store: Store, past: History, periods: range) -> OpenStore:
