@@ -67,6 +67,7 @@ Three to five clusters shared seven cores throughout, and all runs used seed 1 u
 | 62a35497 | Chain 135 with `--faults` | **Failed** on a final level, after its absences had passed. |
 | 3f6b610c | `TestPromisesHoldUnderFaults` | Passed, with KB4 twice as its expected failure. |
 | 9d69f5f7, with the judge of final levels | Chains 0 to 3 and 135, and `test_absences.py` | Passed. |
+| c338f06d | `TestRunsCommitDuringPartialPartitions` | Passed. |
 
 In two of these runs a cut-off area took about 36 s to plan again. Those jobs share the what-ifs' lane, and got hardly any processor time: see KH7.
 `TestWhatIfsGetAShareOfWorkersThatAreNeverIdle` had one fixed seed, and now has one for every 5,000 `-schedules`. It passed with the four seeds that were tried.
