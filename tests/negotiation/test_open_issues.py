@@ -9,8 +9,9 @@ from tieline.study.documents import write_json
 
 from bench.rehearsal import Setting, rehearse
 from tests.differential.costs import linear_trial
+from tests.differential.lumpy import LumpyDraw
 from tests.negotiation.test_mismatched_past import day_ahead
-from tests.negotiation.test_when_to_stop import study_of, tie, unit
+from tests.negotiation.test_when_to_stop import cost_and_shed_mw, study_of, tie, unit
 
 
 def known_issue(reason):
@@ -52,6 +53,16 @@ def test_a_slow_engine_behind_a_ramp_is_priced_in_time(tmp_path, negotiator):
 @known_issue("W17: beside an area at 40 s a call, two minutes leave some schedules 1 to 2% dear")
 def test_a_wider_limit_makes_no_run_dearer_beside_a_slow_area(tmp_path, negotiator):
     assert dict(linear_trial(4061, tmp_path, negotiator)).keys() == {"published"}
+
+
+@known_issue("W17: among small quick areas, two minutes of moves can leave load shed needlessly")
+def test_three_small_quick_areas_shed_no_load_that_they_can_serve(tmp_path, negotiator):
+    LumpyDraw(5068).write(tmp_path)
+    study, setting = (
+        load_study(tmp_path),
+        Setting(negotiator, floor=lambda *_: 0.5, floors_only=True),
+    )
+    assert cost_and_shed_mw(study, rehearse(study, setting))[1] < 0.5
 
 
 @known_issue("B57: an end ramps from the published flow, if its own is further off than the ramp")
