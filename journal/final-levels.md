@@ -26,7 +26,7 @@ next run uses that. A plan that misses a level keeps the old figure, so that the
 area's own costs serve, and without those the level stays hard for that run.
 
 No one multiple lies above peaking units at 500 and below shedding at 3,000 for all typical prices from 20 to 250. So the price is
-900 wherever that is 10 to 50 typical prices. These numbers are judgement, and were not tuned. docs/formats.md has the whole rule.
+900, or ten typical prices if that is more. A cap of fifty typical prices [emptied a reservoir](bug-w350-windy-day-empties-a-reservoir.md). These numbers are judgement, and were not tuned. docs/formats.md has the whole rule.
 
 ## What it costs
 

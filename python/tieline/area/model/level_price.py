@@ -13,8 +13,9 @@ from typing import NamedTuple, Protocol, runtime_checkable
 from tieline.common.solver_interface import Dispatch
 
 # A neighbour's peaking units are to run first, but it is to shed no load. In euros or dollars this
-# price lies between the two. For other money it is kept within these multiples of a typical price.
-_USUAL_PER_MWH, _IN_TYPICAL_PRICES = 900, (10, 50)
+# price lies between the two. For smaller units of money it is so many typical prices. It is never
+# lowered, since a low typical price may only mean that the last day was windy.
+_USUAL_PER_MWH, _IN_TYPICAL_PRICES = 900, 10
 _IN_DEAREST_COSTS = 4  # so that the area's own units run, despite starts and the store's losses
 _IN_SHEDDING_PRICES = 0.9
 # Many models write load shedding as a generator. It costs this much a MWh at least, and over so
@@ -36,9 +37,12 @@ def level_price(
             shedding = min(shedding, cost)
         if cost < shedding:
             ordinary.append(cost)
-    low, high = (times * (typical or median(ordinary or [0])) for times in _IN_TYPICAL_PRICES)
-    price = max(low, min(_USUAL_PER_MWH, high), _IN_DEAREST_COSTS * max(ordinary, default=0))
-    price = min(price or math.inf, _IN_SHEDDING_PRICES * shedding)
+    if scale := typical or median(ordinary or [0]):
+        dearest = _IN_DEAREST_COSTS * max(ordinary, default=0)
+        price = max(_USUAL_PER_MWH, _IN_TYPICAL_PRICES * scale, dearest)
+    else:
+        price = math.inf
+    price = min(price, _IN_SHEDDING_PRICES * shedding)
     return price if 0 < price < math.inf else None
 
 
