@@ -34,6 +34,9 @@ func (f folder) faultsAt(host string) string { return filepath.Join(string(f), h
 // defaultImproving is how long the documents let a run look for a cheaper agreement.
 const defaultImproving = 2 * time.Minute
 
+// periods is the length of a horizon.
+const periods = 8
+
 // trial is a fault run on this machine.
 type trial struct {
 	nemesis.Plan
@@ -51,7 +54,7 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 		return err
 	}
 	generate := []string{
-		"generate", f.study(), "--generators=6:10", "--periods=8",
+		"generate", f.study(), "--generators=6:10", fmt.Sprint("--periods=", periods),
 		fmt.Sprint("--areas=", t.areas), fmt.Sprint("--ties=", t.areas+1), fmt.Sprint("--seed=", t.Seed),
 	}
 	if t.reactances {
@@ -76,6 +79,11 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 	var voters []string
 	if t.Absent {
 		if voters, err = optIn(f.study()); err != nil {
+			return err
+		}
+	}
+	if t.Absent && t.Day {
+		if err := errors.Join(addSpareUnit(f.study(), voters[0]), repeatFirstDay(f.study())); err != nil {
 			return err
 		}
 	}
@@ -122,6 +130,9 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 	if err := nemesis.Run(ctx, cluster, clients, log, t.Plan); err != nil {
 		return err
 	}
+	if t.Enough != nil && t.Enough() {
+		return nil
+	}
 	return clients.Finish()
 }
 
@@ -155,12 +166,19 @@ func judge(f folder) error {
 
 func runCommand() *cobra.Command {
 	var t trial
+	var expected expectation
 	command := &cobra.Command{
 		Use: "run FOLDER", Short: "Injure a new cluster on this machine, and check the record",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
+			if t.Absent && t.areas < 3 {
+				return errors.New("--absent needs at least three areas")
+			}
 			t.events = t.events || t.lateCopies
 			t.Day, t.Hold = t.Day || t.events, t.Hold || t.Absent
+			if expected.promise != "" {
+				return expected.seek(command.Context(), t, folder(args[0]))
+			}
 			return errors.Join(t.run(command.Context(), folder(args[0])), judge(folder(args[0])))
 		},
 	}
@@ -175,8 +193,9 @@ func runCommand() *cobra.Command {
 	flags.BoolVar(&t.events, "events", false, "a day that also has outages, plain runs, and scenarios that are deleted")
 	flags.BoolVar(&t.lateCopies, "late-copies", false, "a day with events, in which old requests arrive again")
 	flags.BoolVar(&t.Hold, "hold", false, "let most runs hold an area, and take areas' workers away more often")
-	flags.BoolVar(&t.Absent, "absent", false, "as --hold, with standing votes, and whole areas that are out of reach")
-	command.MarkFlagsMutuallyExclusive("day", "events", "late-copies", "pool", "hold", "absent")
+	flags.BoolVar(&t.Absent, "absent", false, "as --hold, with standing votes, and whole areas that are out of reach; it may go with a day")
+	command.MarkFlagsMutuallyExclusive("day", "events", "late-copies", "pool", "hold")
+	command.MarkFlagsMutuallyExclusive("absent", "pool", "hold")
 	flags.BoolVar(&t.storage, "storage", false, "give the areas stores, and the ties losses")
 	flags.BoolVar(&t.reactances, "reactances", false, "give the AC ties reactances")
 	flags.BoolVar(&t.patient, "patient", false, "let runs look for a cheaper agreement for the default time")
@@ -188,6 +207,9 @@ func runCommand() *cobra.Command {
 	flags.IntVar(&t.areas, "areas", 3, "areas in the study")
 	flags.IntVar(&t.workers, "workers", 2, "workers in each area")
 	flags.StringVar(&t.daemon, "daemon", "tielined", "the daemon to test")
+	flags.StringVar(&expected.promise, "expect", "", "succeed only if this promise is broken, and check no other")
+	flags.StringVar(&expected.pattern, "evidence", "", "with --expect: a regular expression that the evidence must match")
+	flags.BoolVar(&expected.atOnce, "at-once", false, "with --expect: end the run after the first story that gives such evidence")
 	return command
 }
 

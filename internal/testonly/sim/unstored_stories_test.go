@@ -30,6 +30,22 @@ func TestAWhatIfsRoundsStayOffTheDiskAndAreStillCounted(t *testing.T) {
 	}
 }
 
+func TestAWhatIfResumesAfterItsGatewaysFailover(t *testing.T) {
+	s, lost := newStory(t, 20), false
+	s.onStep = func(at step) { lost = lost || at.report.GetAnswer().GetStatus() == pb.Answer_STATUS_STATE_LOST }
+	submitted := s.submitPlainWhatIf()
+	s.until(ordersRound(15), carryOn)
+	s.until(func(at step) bool { return at.kind == endSend && at.area == "south" && at.report.GetAnswer() != nil }, s.kill)
+	run := s.await(submitted)
+	if run.Outcome != pb.Run_OUTCOME_EVALUATED {
+		t.Fatal(run.Reason)
+	}
+	if lost {
+		t.Skip("known issue KB4: the new leader has lost the what-if's state, so the method must start over")
+	}
+	t.Error("known issue KB4 is gone: the what-if resumed")
+}
+
 func TestAWhatIfStartsOverOnlyOnceAndNoCallGoesUncounted(t *testing.T) {
 	s := newStory(t, 20)
 	submitted := s.submitPlainWhatIf()

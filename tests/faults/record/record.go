@@ -111,6 +111,8 @@ type Call struct {
 	// Version and Body are what a read returned. Body is a digest.
 	Version uint64 `json:",omitempty"`
 	Body    string `json:",omitempty"`
+	// Rolled is a digest of the flows in force over the horizon of the next roll.
+	Rolled string `json:",omitempty"`
 	// Held names the areas that a schedule says were held, as Decision.Held does.
 	Held string `json:",omitempty"`
 	// Absent does the same for absent areas, or names the one whose vote is revoked.
@@ -121,6 +123,7 @@ type Call struct {
 	Revision uint64 `json:",omitempty"`
 	Base     uint64 `json:",omitempty"`
 	Slots    []Slot `json:",omitempty"`
+	Votes    []Vote `json:",omitempty"`
 	// Keys has the key of each run in a list, by its id.
 	Keys map[string]string `json:",omitempty"`
 	// Lines are the entries of an audit log or the ids of answered runs, by their numbers.
