@@ -54,9 +54,11 @@ func (b *branch) failedAttempts() int {
 // startAttempt begins from the converged prices, with nothing fixed but the slow areas' plans.
 func startAttempt(b *branch) stage {
 	r, last := b.run, b.Attempt.Consulting
+	// Sketches alone may end one attempt after another. A run without an agreement cannot stop, so it turns to the areas themselves.
+	idle := last != nil && !b.Attempt.Called && r.Best == nil
 	b.begin(attempt{Number: r.Attempts, Improving: r.Best != nil})
 	r.Attempts++
-	if b.returnToEquilibrium(); b.consults() {
+	if b.returnToEquilibrium(); b.consults() && !idle {
 		return startConsulting(b, last)
 	}
 	if pinPlans(b); nobodyFixes(b) {

@@ -86,6 +86,7 @@ var transitions = []transition{
 	{confirms, finished, worthSettlingAgain, startSettlingAgain},
 	{confirms, finished, goodEnough, endRun},
 	{confirms, finished, worthAnotherAttempt, startMoreAttempts},
+	{confirms, finished, consultingWasInVain, priceWithoutTwins},
 	{confirms, finished, always, endBranch},
 	{confirms, strained, always, startRelieving},
 	{confirms, stuck, holding, negotiate},
@@ -93,6 +94,7 @@ var transitions = []transition{
 	{confirms, stuck, mayRepairBase, startRepairing},
 
 	{anyStage, stuck, worthAnotherAttempt, startMoreAttempts},
+	{anyStage, stuck, consultingWasInVain, priceWithoutTwins},
 	{anyStage, stuck, always, endBranch},
 
 	{is[*appraising], finished, always, endRun},

@@ -122,12 +122,27 @@ func (r *Run) forgetTwins() {
 // areas. A relaxation's prices are right, so beside those the engines are only consulted: see consult.go.
 func firmTargetsWereDear(b *branch) bool {
 	r, most := b.run, mostRegret
-	needed := callsWithoutTwins * slices.MaxFunc(r.Twins, func(s, t twin) int { return cmp.Compare(s.Call, t.Call) }).Call
-	if needed < r.Settings.SlowAreas.LongCall {
+	if r.timeWithoutTwins() < r.Settings.SlowAreas.LongCall {
 		most = 0
 	}
 	dear := r.openGap() > r.goodEnoughGap() && !r.within(r.Best.GapBound, most)
-	return b.isMain() && slices.ContainsFunc(r.Twins, twin.approximate) && dear && !r.Budget.userTimeEndsIn(needed) && needed < r.Budget.spare()
+	return b.isMain() && slices.ContainsFunc(r.Twins, twin.approximate) && dear && r.affordsDroppingTwins()
+}
+
+// consultingWasInVain reports whether a search has run out with time left and its agreement still in doubt, in which sketches have
+// only met other sketches. Their flows then follow no area's real units, so the engines may do far better by themselves.
+func consultingWasInVain(b *branch) bool {
+	r := b.run
+	return b.isMain() && onlyTwins(b) && r.doubtful() && !r.timeIsUp() && r.affordsDroppingTwins()
+}
+
+func (r *Run) timeWithoutTwins() time.Duration {
+	return callsWithoutTwins * slices.MaxFunc(r.Twins, func(s, t twin) int { return cmp.Compare(s.Call, t.Call) }).Call
+}
+
+func (r *Run) affordsDroppingTwins() bool {
+	needed := r.timeWithoutTwins()
+	return !r.Budget.userTimeEndsIn(needed) && needed < r.Budget.spare()
 }
 
 // onlyTwins reports whether no area has units to fix until it confirms.
@@ -161,6 +176,7 @@ func priceWithoutTwins(b *branch) stage {
 		r.Equilibrium = nil
 	} else {
 		r.Best.ByTwins, r.Best.Areas = true, nil
+		r.Search.LastGainAt = min(r.Search.LastGainAt, 1) // The attempts are counted anew.
 	}
 	return next
 }
