@@ -8,7 +8,6 @@ from typing import Any
 
 import pytest
 from tieline.client import Access, Coordinator
-from tieline.operations.cluster import lineage
 
 from tests.cluster.rig import BASIN, DEADLINE_S, NORTH, PERIODS, Done, Rig, tieline, write_json
 
@@ -109,8 +108,6 @@ def test_a_local_load_replaces_a_dispatchers_files_only_if_told_to(
     grid = json.loads((rig.study / "grid.json").read_bytes())
     tie = min(grid["ties"])
     grid["ties"][tie]["limit_mw"] = 1e6
-    shutil.copy(rig.study / lineage.NAME, tmp_path)
-    shutil.copytree(rig.study / "scenarios", tmp_path / "scenarios")
     write_json(tmp_path / "grid.json", grid)
     write_json(tmp_path / "scenarios/calm/grid.json", {"ties": {tie: {"reverse_limit_mw": 1e6}}})
     as_party(rig, None, "load", tmp_path).json()

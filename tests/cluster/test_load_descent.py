@@ -9,7 +9,7 @@ import pytest
 from tieline.client import Access, Gateway
 from tieline.operations.cluster import Cluster, folder_load, lineage
 
-from tests.cluster.rig import NORTH, Rig, tieline, write_json
+from tests.cluster.rig import NORTH, PERIODS, Rig, tieline, write_json
 from tests.cluster.test_load_conflicts import AREA, edit, in_force, keys, load, set_limits
 
 TODAY, TOMORROW = "2090-01-31T00:00Z", "2090-02-01T00:00Z"
@@ -127,3 +127,39 @@ def test_a_folders_patch_is_not_put_on_another_day(rig, tmp_path):
     ties = {min(grid["ties"]): {"limit_mw": by_hour}}
     write_json(rig.study / "scenarios/cold/grid.json", {"ties": ties})
     load(rig.study, keys(rig, None)).assert_bad_input("scenarios/cold/grid.json", "another day")
+
+
+def test_a_local_dispatchers_new_folder_succeeds_only_the_clusters_own_study(rig, tmp_path):
+    for name, status in (("first", 0), ("second", 2)):
+        (public := tmp_path / name).mkdir()
+        shutil.copy(rig.study / "grid.json", public)
+        with_limits(public, 40 + status)
+        assert load(public, keys(rig, None)).status == status
+
+
+def with_limits(folder, mw, **more):
+    ties = json.loads((folder / "grid.json").read_bytes())["ties"]
+    limits = {"limit_mw": mw, "reverse_limit_mw": mw}
+    edit(folder / "grid.json", ties={name: tie | limits for name, tie in ties.items()}, **more)
+
+
+def test_a_new_grid_may_bring_the_usual_limits_back_but_an_old_one_may_not(rig):
+    ann, bob = keys(rig), colleague(rig)
+    for mw in (50, 40):
+        with_limits(rig.study, mw)
+        assert load(rig.study, ann).status == 0
+    with_limits(rig.study, 50)
+    load(rig.study, bob).assert_bad_input("has since been replaced")
+    with_limits(rig.study, [50] + [45] * (PERIODS - 1))
+    assert load(rig.study, bob).status == 0
+
+
+@pytest.mark.xfail(strict=True, reason="known issue L396: it passes for one made from a template")
+def test_tomorrows_folder_undoes_no_load_when_it_is_renamed_to_todays(rig, tmp_path):
+    today, tomorrow = (shutil.copytree(rig.study, tmp_path / day) for day in ("today", "tomorrow"))
+    edit(tomorrow / AREA, reserves=2)
+    edit(today / AREA, shedding_price=900)
+    load(today, keys(rig))
+    shutil.rmtree(today)
+    load(tomorrow.rename(today), keys(rig))
+    assert in_force(rig).get("shedding_price") == 900

@@ -40,10 +40,12 @@ func ConsiderFolder(ctx context.Context, s store.Store, area string, load *folde
 	for _, file := range inForce {
 		names = append(names, file.Scenario)
 	}
+	grid := folder.SumOf(request.Grid)
 	for _, name := range load.Scenarios(request.Scenarios, append(names, "")) {
 		path, source, current := PathOf(name), sources[name], newest(inForce, name)
 		due, err := load.Consider(folder.Part{
 			Path: path, Source: folder.SumOf(source), InForce: folder.SumOf(current), Documents: folder.DocumentsOf(source, current),
+			Origin: folder.Sum(slices.Concat(grid, folder.SumOf(request.Scenarios[name].GetGridPatch()))),
 		})
 		if err != nil {
 			return f, err

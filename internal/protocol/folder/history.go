@@ -28,6 +28,9 @@ func isLatest(part Part, latest *records.LatestLoads_Load) bool {
 // goesBack reports whether the part has had the folder's content before, and somebody else has changed it since.
 // That shows an old file, whatever is known of the folder around it.
 func goesBack(part Part, latest *records.LatestLoads_Load, who person) bool {
+	if part.Origin != nil && !slices.ContainsFunc(latest.GetOrigins(), func(origin Digest) bool { return bytes.Equal(origin, part.Origin) }) {
+		return false
+	}
 	for i, source := range slices.Backward(latest.GetSources()) {
 		if part.Source != nil && bytes.Equal(source, part.Source) {
 			changesSince := len(latest.Sources) - 1 - i
@@ -53,6 +56,10 @@ func (l *Load) extended(part Part, result Digest) *records.LatestLoads_Load {
 		kept = patchSourcesKept
 	}
 	next.Sources = sources[max(0, len(sources)-kept):]
+	if part.Origin != nil {
+		origins := append(slices.Clone(latest.GetOrigins()), part.Origin)
+		next.Origins = origins[max(0, len(origins)-kept):]
+	}
 	return next
 }
 

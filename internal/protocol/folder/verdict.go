@@ -56,6 +56,8 @@ func SumOf(message proto.Message) Digest {
 type Part struct {
 	Path            string
 	Source, InForce Digest
+	// Origin stands for the files that Source is worked out from, if it is no file itself. New ones can give an old Source.
+	Origin Digest
 	// Alike says that the two differ at most in how they are written, so that to load the source undoes
 	// nothing. That settles a part which no folder is recorded to have loaded.
 	Alike     bool

@@ -12,7 +12,7 @@ import shlex
 import socket
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -29,6 +29,7 @@ from tieline.client.folders import Folders
 from tieline.client.results import ask_gateways
 from tieline.client.tickets import ticket
 from tieline.common import files
+from tieline.operations.cluster.layout import Cluster
 from tieline.operations.cluster.study_files import StudyFiles
 from tieline.v1.folder_pb2 import LoadFolderRequest, LoadFolderResponse
 
@@ -344,6 +345,7 @@ def load_own_part(
     study = StudyFiles.read(folder, areas)
     study.read_scenarios()
     accepting.check_periods(access, study.study.grid.message())
+    choices = replace(choices, replace=[*choices.replace, *_local_studys(access, study, choices)])
     load = FolderLoad(access, [*access.areas] or [None], study, choices)
     load.begin()
     for group in load.groups:
@@ -351,6 +353,23 @@ def load_own_part(
             group.withdraw_earlier()
         group.load()
     return areas or ["accepted ties" if access.areas else "grid"], load.finish(confirm=True)
+
+
+def _local_studys(access: Access, study: StudyFiles, choices: Choices) -> list[str]:
+    """The public files of a local cluster's own study, which its dispatcher's new folder succeeds.
+
+    Whoever runs such a cluster is every party, and that study still has those files.
+    """
+    home = access.folder.resolve().parent.parent
+    if access.areas or study.lineage.ids or not Cluster.is_in(home):
+        return []
+    cluster = Cluster.open(home)
+    if access.folder.resolve() != cluster.organisation(None):
+        return []
+    (own,) = _on_this_machine(Path(cluster.settings.study))
+    parts = GroupLoad(access, None, study, choices, _everything).parts.values()
+    conflicts = (part for part in parts if part.verdict == Part.VERDICT_CONFLICT)
+    return [part.path for part in conflicts if part.foreign and part.loaded_from == own]
 
 
 def delete_scenario(access: Access, name: str) -> None:

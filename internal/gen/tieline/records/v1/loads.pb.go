@@ -233,7 +233,9 @@ type LatestLoads_Load struct {
 	// So many changes just before this one were the same person's loads.
 	Streak uint32 `protobuf:"varint,8,opt,name=streak,proto3" json:"streak,omitempty"`
 	// Orders the loads of all parts.
-	Serial        uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
+	Serial uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
+	// For a part that is worked out from files: the digests of those that have changed it, oldest first.
+	Origins       [][]byte `protobuf:"bytes,10,rep,name=origins,proto3" json:"origins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +319,13 @@ func (x *LatestLoads_Load) GetSerial() uint64 {
 	return 0
 }
 
+func (x *LatestLoads_Load) GetOrigins() [][]byte {
+	if x != nil {
+		return x.Origins
+	}
+	return nil
+}
+
 var File_tieline_records_v1_loads_proto protoreflect.FileDescriptor
 
 const file_tieline_records_v1_loads_proto_rawDesc = "" +
@@ -336,9 +345,9 @@ const file_tieline_records_v1_loads_proto_rawDesc = "" +
 	"\n" +
 	"PartsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12:\n" +
-	"\x05value\x18\x02 \x01(\v2$.tieline.records.v1.FolderLoads.LoadR\x05value:\x028\x01\"\xee\x02\n" +
+	"\x05value\x18\x02 \x01(\v2$.tieline.records.v1.FolderLoads.LoadR\x05value:\x028\x01\"\x88\x03\n" +
 	"\vLatestLoads\x12@\n" +
-	"\x05parts\x18\x01 \x03(\v2*.tieline.records.v1.LatestLoads.PartsEntryR\x05parts\x1a\xbc\x01\n" +
+	"\x05parts\x18\x01 \x03(\v2*.tieline.records.v1.LatestLoads.PartsEntryR\x05parts\x1a\xd6\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\asources\x18\x01 \x03(\fR\asources\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x16\n" +
@@ -346,7 +355,9 @@ const file_tieline_records_v1_loads_proto_rawDesc = "" +
 	"\x06loader\x18\x04 \x01(\tR\x06loader\x12\x16\n" +
 	"\x06caller\x18\a \x01(\tR\x06caller\x12\x16\n" +
 	"\x06streak\x18\b \x01(\rR\x06streak\x12\x16\n" +
-	"\x06serial\x18\t \x01(\x04R\x06serialJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\x1a^\n" +
+	"\x06serial\x18\t \x01(\x04R\x06serial\x12\x18\n" +
+	"\aorigins\x18\n" +
+	" \x03(\fR\aoriginsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\x1a^\n" +
 	"\n" +
 	"PartsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12:\n" +
