@@ -14,3 +14,5 @@ The next thing to try is a cap that follows the multipliers, with a differential
 **Test.** `test_free_units_agree_in_forty_rounds_although_shedding_costs_billions` is expected to fail. The study and five copies with demands moved by up to 0.1% were all still pricing after 50 rounds.
 
 **Later.** The test passes since the changes in [fitted-prices.md](fitted-prices.md). The solver's scale is as it was.
+With a deadline of 100 calls instead of 40, seven copies with demands moved by up to 10% take 48 to 69 rounds, against 17 with shedding at thousands.
+`test_shedding_at_billions_does_not_double_the_rounds_of_free_units` is expected to fail.
