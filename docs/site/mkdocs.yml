@@ -52,7 +52,6 @@ nav:
       - docs/limits.md
   - Evaluate it:
       - docs/guarantees.md
-      - docs/known-issues.md
       - docs/performance.md
       - docs/method.md
       - docs/architecture.md

@@ -15,17 +15,21 @@ from tests.area.model.test_store_account import IDLE, measured, opening_mwh, ver
 from tests.catalogue.handmade import unit_document
 
 
-@pytest.mark.xfail(strict=True, reason="KW6: a quick engine is believed whatever its gap")
+@pytest.mark.xfail(
+    strict=True, reason="known issue KW6: a quick engine is believed whatever its gap"
+)
 def test_an_engine_that_stops_at_once_with_a_wide_gap_has_given_up():
     assert Attempt("its first plan", timed_out=None, gap=0.8).gave_up(took_s=0.5, limit_s=10)
 
 
-@pytest.mark.xfail(strict=True, reason="KH11: a weak bound looks like a solver that gave up")
+@pytest.mark.xfail(
+    strict=True, reason="known issue KH11: a weak bound looks like a solver that gave up"
+)
 def test_an_engine_that_finishes_with_a_weak_bound_has_not_given_up():
     assert not Attempt("the best plan", timed_out=None, gap=0.28).gave_up(took_s=2, limit_s=640)
 
 
-@pytest.mark.xfail(strict=True, reason="KW7: a big M in an equation is not tightened")
+@pytest.mark.xfail(strict=True, reason="known issue KW7: a big M in an equation is not tightened")
 def test_the_m_of_an_equation_is_tightened(tmp_path):
     rows = f" most: gas_0 + spare_0 - 1e9 on_0 = 0\n{test_big_m.BOUNDED}"
     solver = test_big_m.area(tmp_path, rows).own_solver()
@@ -35,7 +39,9 @@ def test_the_m_of_an_equation_is_tightened(tmp_path):
     assert relaxed.plan["on_{t}"] == pytest.approx(0.5)
 
 
-@pytest.mark.xfail(strict=True, reason="KW8: an old plan does not mark where a store was lacking")
+@pytest.mark.xfail(
+    strict=True, reason="known issue KW8: an old plan does not mark where a store was lacking"
+)
 def test_a_store_that_returns_after_a_plan_without_marks_is_not_taken_for_empty(tmp_path):
     run, rows = test_lost_levels.run, test_lost_levels.lake().replace("=", "<=")
     plan = run(tmp_path, "", 1, run(tmp_path, rows))
@@ -44,7 +50,9 @@ def test_a_store_that_returns_after_a_plan_without_marks_is_not_taken_for_empty(
         run(tmp_path, rows, 3, replace(plan, series=unmarked), stores=["lake_{t}"])
 
 
-@pytest.mark.xfail(strict=True, reason="H312: a line's outage stops every run beside a program")
+@pytest.mark.xfail(
+    strict=True, reason="known issue H312: a line's outage stops every run beside a program"
+)
 def test_a_program_can_be_given_a_network_with_a_line_out():
     line = {"from": "n", "to": "s", "reactance": 0.1, "limit_mw": 100}
     network = {"load_share": {"n": 0, "s": 1}, "lines": {"l1": line, "l2": line}}
@@ -59,7 +67,9 @@ def test_a_program_can_be_given_a_network_with_a_line_out():
     assert PglibView(inputs(area)).area().file["network"]["lines"]
 
 
-@pytest.mark.xfail(strict=True, reason="H210, rest: a model file's final level does not give way")
+@pytest.mark.xfail(
+    strict=True, reason="known issue H210: a model file's final level does not give way"
+)
 def test_a_declared_stores_final_level_gives_way_to_a_lower_inflow(tmp_path):
     def file(inflow):
         return model(tmp_path, "= 510", "lake_8 >= 580", inflow, stores=["lake_{t}"])
@@ -68,7 +78,7 @@ def test_a_declared_stores_final_level_gives_way_to_a_lower_inflow(tmp_path):
     assert plan.series["lake_{t}"][-1] == pytest.approx(576)
 
 
-@pytest.mark.xfail(strict=True, reason="W217, rest: only later versions record a measurement")
+@pytest.mark.xfail(strict=True, reason="known issue W217: only later versions record a measurement")
 def test_a_measurement_outlasts_going_back_with_a_file_that_lacks_it():
     first = version(IDLE)
     version(IDLE | measured(2, 100), first, first=2)

@@ -10,7 +10,9 @@ pytestmark = pytest.mark.xdist_group("pypsa")
 UNIT = {"storage_units": {"s": {"bus": "b", "p_nom": 10, "max_hours": 4}}}
 STORE = {"stores": {"s": {"bus": "b", "e_nom": 40}}}
 OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="W332, rest: a Store can charge in passed hours"
+    strict=True,
+    raises=AssertionError,
+    reason="known issue W332: a Store can charge in passed hours",
 )
 
 
@@ -25,7 +27,9 @@ def test_nothing_is_stored_in_hours_that_have_passed(empty, solve):
     assert plan.flows_mw["t"][3:].sum() == pytest.approx(0, abs=1e-3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H348: it may not charge at all")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue H348: it may not charge at all"
+)
 def test_a_storage_unit_can_serve_a_peak_in_hours_that_have_passed():
     network = {"solver": "pypsa", "start": START, "buses": {"b": {}}, "tie_bus": {"t": "b"}}
     network["generators"] = {"g": {"bus": "b", "p_nom": 10, "marginal_cost": 999}}

@@ -14,7 +14,7 @@ from tests.deploy import parties
 
 
 @pytest.mark.xfail(
-    strict=True, raises=UnavailableError, reason="H330: `report` needs the coordinator"
+    strict=True, raises=UnavailableError, reason="known issue H330: `report` needs the coordinator"
 )
 def test_an_area_that_has_been_expelled_can_report_on_its_versions(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
@@ -32,6 +32,8 @@ def test_an_area_that_has_been_expelled_can_report_on_its_versions(
             parties.tieline("report", 1, "--dir", keys / "areas" / BASIN)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="H328: keeping periods needs a plan")
+@pytest.mark.xfail(
+    strict=True, raises=InputError, reason="known issue H328: keeping periods needs a plan"
+)
 def test_an_area_that_has_lost_its_plan_can_enter_a_run_on_the_same_horizon() -> None:
     assert planned(inputs(base=None, first=3, hour=0, storage={}), prices=[10.0] * 3)

@@ -9,7 +9,9 @@ from tieline.operations.party.party import Party
 from tests.deploy.parties import new_host, tieline
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KH15: the newest key is renewed")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue KH15: the newest key is renewed"
+)
 def test_a_renewal_is_for_the_key_in_use(tmp_path, monkeypatch):
     party = Party.found(tmp_path / "north", "north", [new_host()])
     party.enrol(node := tmp_path / "node", "worker", "w")

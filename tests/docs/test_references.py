@@ -58,8 +58,8 @@ def test_the_known_issues_are_those_that_a_test_shows() -> None:
     sources += ROOT.glob("tests/**/test_*.py")
     texts = [source.read_text() for source in sources]
     shown = {bug for text in texts for bug in re.findall(r'"known issue ([A-Z]+\d+)[a-z]?:', text)}
-    page = (ROOT / "docs/known-issues.md").read_text()
-    rows = re.findall(r"^\| \[([A-Z]+\d+)\].*\| (.*) \|$", page, re.M)
-    assert {bug for bug, tests in rows if "`" in tests} == shown
+    page = (ROOT / "README.md").read_text()
+    rows = re.findall(r"^\| ([A-Z]+\d+) \|.*\| (.*) \|$", page, re.M)
+    assert {bug for bug, tests in rows if re.search("`[Tt]est[A-Z_]", tests)} == shown
     for name in (name for _, tests in rows for name in re.findall(r"`(\w+)`", tests)):
         assert any(f" {name}(" in text for text in texts), name

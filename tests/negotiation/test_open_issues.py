@@ -18,7 +18,9 @@ def known_issue(reason):
     return pytest.mark.xfail(raises=AssertionError, strict=False, reason=reason)
 
 
-@known_issue("H220: with no quick area, whole plans that keep swinging never end pricing")
+@known_issue(
+    "known issue H220: with no quick area, whole plans that keep swinging never end pricing"
+)
 def test_two_engines_agree_within_a_hundred_calls(tmp_path, negotiator):
     small, large = unit(50, 70, 25, start=500, on=0, lasts=2), unit(400, 10, 240, start=2000, on=0)
     others = unit(200, 60, 120, start=500), unit(400, 50, 200, start=500, on=0)
@@ -37,7 +39,7 @@ def test_two_engines_agree_within_a_hundred_calls(tmp_path, negotiator):
     assert rehearse(study, replace(setting, deadline_s=50, improve_for_s=0)).result
 
 
-@known_issue("H19: a slow engine's weights grow until a ramping tie's flows only creep")
+@known_issue("known issue H19: a slow engine's weights grow until a ramping tie's flows only creep")
 def test_a_slow_engine_behind_a_ramp_is_priced_in_time(tmp_path, negotiator):
     units = unit(200, 40, 80, on=0), unit(300, 45, 120, start=500)
     study = study_of(
@@ -50,12 +52,16 @@ def test_a_slow_engine_behind_a_ramp_is_priced_in_time(tmp_path, negotiator):
     assert rehearse(study, replace(setting, floors_only=True, bids_only=("b",))).result
 
 
-@known_issue("W17: beside an area at 40 s a call, two minutes leave some schedules 1 to 2% dear")
+@known_issue(
+    "known issue W17: beside an area at 40 s a call, two minutes leave some schedules 1 to 2% dear"
+)
 def test_a_wider_limit_makes_no_run_dearer_beside_a_slow_area(tmp_path, negotiator):
     assert dict(linear_trial(4061, tmp_path, negotiator)).keys() == {"published"}
 
 
-@known_issue("W17: among small quick areas, two minutes of moves can leave load shed needlessly")
+@known_issue(
+    "known issue W17: among small quick areas, two minutes of moves can leave load shed needlessly"
+)
 def test_three_small_quick_areas_shed_no_load_that_they_can_serve(tmp_path, negotiator):
     LumpyDraw(5068).write(tmp_path)
     study, setting = (
@@ -65,7 +71,9 @@ def test_three_small_quick_areas_shed_no_load_that_they_can_serve(tmp_path, nego
     assert cost_and_shed_mw(study, rehearse(study, setting))[1] < 0.5
 
 
-@known_issue("B57: an end ramps from the published flow, if its own is further off than the ramp")
+@known_issue(
+    "known issue B57: an end ramps from the published flow, if its own is further off than the ramp"
+)
 def test_an_ends_first_step_keeps_a_ramp_of_a_tenth_of_a_mw(tmp_path, negotiator):
     base = day_ahead(tmp_path, negotiator, {})
     assert base.result

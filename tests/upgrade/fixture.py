@@ -14,6 +14,7 @@ from typing import Any
 
 import pytest
 from tieline.client import Coordinator, Gateway
+from tieline.client.results import price_fields
 from tieline.operations.cluster import Cluster, Node, lifecycle
 from tieline.operations.programs import program
 
@@ -62,6 +63,7 @@ class Fixture:
         flows = {flow.tie: list(flow.mw) for flow in schedule.flows}
         start = schedule.start.ToJsonString()
         result = {"schedule": {"version": schedule.version, "start": start, "flows": flows}}
+        result["schedule"] |= price_fields(schedule)
         for area in self.cluster.areas:
             with Gateway(self.cluster.endpoint(area)) as gateway:
                 result[area] = json.loads(gateway.plan(version)) | {"version": version}

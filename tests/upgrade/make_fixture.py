@@ -20,12 +20,13 @@ import signal
 import subprocess
 import sys
 import tarfile
-import tempfile
 import time
 from pathlib import Path
 from typing import Any
 
 PROGRAMS = Path(sys.executable).parent
+# A store records where its files were loaded from, so this is the same on every machine.
+FOLDER = Path("/tmp/tieline-fixture")
 AREAS = {"north": 20.0, "south": 45.0, "east": 30.0}  # the cheapest MWh
 START, ROLLED = "2020-03-01T00:00:00Z", "2020-03-01T02:00:00Z"
 HORIZON, FORECAST, VERSIONS, KEPT = 6, 12, 7, 2
@@ -173,7 +174,7 @@ def pack(fixture: Path) -> None:
         for path in Path().glob(pattern):
             path.unlink()
     for path in Path().rglob("*"):
-        if path.is_file() and bytes(Path.cwd()) in path.read_bytes():
+        if path.is_file() and bytes(PROGRAMS.parents[1]) in path.read_bytes():
             sys.exit(f"{path} has a path of this machine")
 
     def anonymous(entry: tarfile.TarInfo) -> tarfile.TarInfo:
@@ -185,8 +186,9 @@ def pack(fixture: Path) -> None:
 
 
 def main(fixture: Path) -> None:
-    with tempfile.TemporaryDirectory() as folder:
-        os.chdir(folder)
+    FOLDER.mkdir()
+    try:
+        os.chdir(FOLDER)
         write_study(Path("study"))
         try:
             found()
@@ -196,6 +198,8 @@ def main(fixture: Path) -> None:
         finally:
             tieline("down")
         pack(fixture)
+    finally:
+        shutil.rmtree(FOLDER)
 
 
 if __name__ == "__main__":

@@ -22,7 +22,11 @@ from tests.upgrade.make_fixture import FORECAST, VERSIONS
 from tests.waiting import eventually
 
 
-@pytest.fixture(params=[pytest.param(b, marks=pytest.mark.xdist_group(b)) for b in BUILDS])
+def builds(*names: str) -> list[object]:
+    return [pytest.param(name, marks=pytest.mark.xdist_group(name)) for name in names]
+
+
+@pytest.fixture(params=builds(*BUILDS))
 def old(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Fixture]:
     with unpacked(request.param, tmp_path) as fixture:
         yield fixture
@@ -56,6 +60,8 @@ def test_a_cluster_comes_up_whole(old: Fixture) -> None:
     storm = old.result(old.run("--from-period", 0, "--scenario", "storm")["version"])
     assert max(storm["schedule"]["flows"]["north-east"]) == pytest.approx(15)
 
+    if old.build == "a60cfe41":  # It knew its folder by the path, which unpacking has changed.
+        assert old("load").status == 0
     north = old.study / "areas/north.json"
     write_json(north, json.loads(north.read_bytes()) | {"reserves": 7})
     assert old("load").status == 0
@@ -91,7 +97,9 @@ def test_a_coordinators_old_backup_is_restored_after_the_upgrade(old: Fixture) -
     assert first_mw == pytest.approx(newest["schedule"]["flows"]["north-south"][0], abs=0.5)
 
 
+@pytest.mark.parametrize("old", builds("eb95a54", "5489f1a", "8262d353"), indirect=True)
 def test_a_replica_waits_for_the_archive_with_its_disk_unchanged(old: Fixture) -> None:
+    """Later formats are migrated without it."""
     replicas = old.cluster.replicas("north")
     disks = [stored_files(replica, "member") for replica in replicas]
     archive = old.cluster.archive("north")

@@ -167,7 +167,7 @@ def test_ahead_of_the_clock_a_unit_ramps_down_for_maintenance_but_not_for_a_trip
     assert plan_of(tail(file, again.plan_json))["thermal"]["cheap"]["mw"][:2] == [before_mw, 0]
 
 
-@pytest.mark.xfail(strict=True, reason="H203: a plan does not prepare for its tail")
+@pytest.mark.xfail(strict=True, reason="known issue H203: a plan does not prepare for its tail")
 def test_a_unit_ramps_down_for_maintenance_that_begins_with_the_tail():
     file = json.loads(json.dumps(FILE))
     file["thermal_generators"]["cheap"]["ramp_shutdown_limit"] = 10

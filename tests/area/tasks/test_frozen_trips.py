@@ -7,7 +7,7 @@ import pytest
 from tests.area.tasks.test_frozen import DEMAND, FILE, PERIODS, brief, confirmed, frozen, plan_of
 
 
-@pytest.mark.xfail(strict=True, reason="W362: a replan trips a unit in mid-horizon")
+@pytest.mark.xfail(strict=True, reason="known issue W362: a replan trips a unit in mid-horizon")
 def test_without_times_a_unit_ramps_down_for_a_stated_outage():
     file = json.loads(json.dumps(FILE)) | {"start": None, "time_periods": 6, "demand": DEMAND[:6]}
     file["thermal_generators"]["cheap"]["ramp_shutdown_limit"] = 10
