@@ -12,7 +12,8 @@ Each drop gave a committed plan with wrong numbers (W211, W212, W215, W216, W249
 - **MWh are not converted to MW.** Whether the energy is that of a row or of an hour would be one more guess.
 - **`CET` only checks `--zone`.** People write it both for local time and for a fixed offset.
 - **`08:00-09:00` is decided for the whole file.** It is a span if no single zone could have those offsets, and an offset if
-  the spans would overlap. Where both remain, a `T` means an offset. Without one, it is a span if a zone is known and the rows join
+  the spans would overlap in one series, and either fit the zone's offset or include a night of over 12 hours (W389).
+  Where both remain, a `T` means an offset. Without one, it is a span if a zone is known and the rows join
   up, or last an hour at most and do not have that zone's offset. Anything else is rejected.
 - **A constant is remembered in a note, and not by nulls.** In a PyPSA series null already means something, an own solver would
   not know it, and a stated constant is no default. Only the two defaults that follow another field use null. The note has the list's digest, so
@@ -30,5 +31,5 @@ The old reader gave wrong numbers on 553 of the test's 2,000 seeds. None of 120 
 
 ## What cannot be known
 
-- Titles above the header are skipped, so a zone or a unit that only a title names is not seen.
+- Titles above the header are skipped, so a zone or a unit that only a sentence there names is not seen (W390).
 - One row such as `2030-01-31 08:00-09:00` is a span, even if it came from Alaska and `--zone` names another place.

@@ -28,18 +28,19 @@ Usual = float | None
 
 def usual_values(document: Document) -> dict[Path, Usual]:
     found, notes = {}, document.get(NOTE)
-    for note in notes if isinstance(notes, list) else ():
+    for note in notes.values() if isinstance(notes, dict) else ():
         with suppress(LookupError, TypeError, ValueError):
             if note["digest"] == _digest(_at(document, path := tuple(note["series"]))):
-                found[path] = note["value"]
+                found[path] = note.get("value")  # A merge leaves out a null.
     return found
 
 
-def notes_on(document: Document, values: Mapping[Path, Usual]) -> list[Document]:
-    return [
-        {"series": [*path], "value": value, "digest": _digest(_at(document, path))}
+def notes_on(document: Document, values: Mapping[Path, Usual]) -> Document:
+    """By series, so that a patch's notes merge with the file's, just as its lists do."""
+    return {
+        ".".join(path): {"series": [*path], "value": value, "digest": _digest(_at(document, path))}
         for path, value in values.items()
-    ]
+    }
 
 
 def put(patch: Document, path: Path, series: list[Usual] | None) -> None:
@@ -82,7 +83,7 @@ def follow_patch(old: Document, patch: Document, period: timedelta) -> bool:
     for path in left:
         known = dict(enumerate(_at(old, path), -shift))
         put(patch, path, [known.get(k, values[path]) for k in range(length)])
-    patch[NOTE] = notes_on(merge_patch(old, patch), values)
+    patch[NOTE] = patch.get(NOTE, {}) | notes_on(merge_patch(old, patch), values)
     return True
 
 

@@ -29,9 +29,9 @@ def read_spans(
     clocks = {at: written[place].begins.replace(tzinfo=None) for place, at in beginnings.items()}
     spans = {}
     for place, begins in beginnings.items():
-        shown, until = written[place]
+        shown, until, may_pass_midnight = written[place]
         try:
-            ends = _stated_end(shown, until, begins, zone) if until else None
+            ends = _stated_end(shown, until, may_pass_midnight, begins, zone) if until else None
             if length and until and ends:
                 if length not in (ends - begins, until - shown, until + DAY - shown):
                     raise fault(cells, place, "has another length than --row-minutes")
@@ -39,7 +39,7 @@ def read_spans(
                 own = UTC if shown.tzinfo is UTC else zone
                 ends = _end_after(length, shown, begins, (own, home), clocks)
         except _UnclearEndError:
-            advice = "write both ends, as in 2030-10-27T00:00+02:00/2030-10-27T04:00+01:00"
+            advice = "write both ends in order, as in 2030-10-27T00:00+02:00/2030-10-27T04:00+01:00"
             raise fault(cells, place, f"has no clear end: {advice}") from None
         spans[place] = Span(begins, ends)
     return spans
@@ -60,9 +60,9 @@ def _beginnings(
     cells: Mapping[Place, str], written: Mapping[Place, Written], zone: tzinfo | None
 ) -> dict[Place, datetime]:
     """Where the clocks go back, the order of the rows tells the hours apart."""
-    totals = Counter(shown for shown, _ in written.values())
+    totals = Counter(row.begins for row in written.values())
     seen, found, doubled = set[datetime](), {}, []
-    for place, (shown, _) in written.items():
+    for place, (shown, _, _) in written.items():
         if not (shown.tzinfo or zone):
             raise fault(cells, place, "has no zone: give one, as in --zone Europe/Berlin or UTC")
         if not (instants := _instants(shown, zone)):
@@ -79,11 +79,11 @@ def _beginnings(
 
 
 def _stated_end(
-    shown: datetime, until: datetime, begins: datetime, zone: tzinfo | None
+    shown: datetime, until: datetime, may_pass_midnight: bool, begins: datetime, zone: tzinfo | None
 ) -> datetime:
     """The instant at which the clocks change may be named by the time before it or after it."""
     is_repeated = len(_instants(shown, zone)) > 1
-    for end in (until, until + DAY) if until.date() == shown.date() else (until,):
+    for end in (until, until + DAY) if may_pass_midnight else (until,):
         instants = _instants(end, zone)
         reached = [instant + _TICK for instant in _instants(end - _TICK, zone)]
         if is_repeated or not instants:

@@ -60,7 +60,7 @@ def _numbers(part: object, path: Path) -> Iterator[tuple[Path, Any]]:
         yield path, part
 
 
-def _check_unit(given: str, path: Path, field: str) -> None:
+def check_unit(given: str, path: Path, field: str) -> None:
     name = "" if path[-2:-1] == ("load_share",) else path[-1].lower()  # That would be a bus's.
     units = (
         u for u, names in _UNITS.items() if name in names or f"_{name}".endswith(f"_{u.lower()}")
@@ -102,7 +102,7 @@ class Names:
                 )
                 raise FieldError(reason + hint, field)
             if column not in self._exact and (unit := _UNIT.search(column)):
-                _check_unit(unit[1], paths[0], field)
+                check_unit(unit[1], paths[0], field)
             if paths[0] in found:
                 raise FieldError(f"repeats column {found[paths[0]]}", field)
             found[paths[0]] = column

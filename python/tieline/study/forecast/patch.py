@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from datetime import datetime, timedelta
 from itertools import pairwise
 
-from tieline.study.documents import Source, merge_patch, not_utf8
+from tieline.study.documents import Source, not_utf8
 from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import MOST_PERIODS
 from tieline.study.forecast.clock import Span
@@ -142,8 +142,8 @@ def _patch(
             old = [0] * length  # That is no forecast.
         own_length = length if is_pglib else max(len(old), max(numbers, default=0) + 1)
         put(patch, path, _spliced(path, old, numbers, own_length, axis))
-    if axis.start and usual:
-        patch[NOTE] = notes_on(merge_patch(document, patch), usual)
+    if axis.start and (noted := {path: usual[path] for path in changes if path in usual}):
+        patch[NOTE] = notes_on(patch, noted)
     return patch
 
 

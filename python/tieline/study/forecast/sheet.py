@@ -13,6 +13,7 @@ from tieline.study.forecast.clock import Span, read_spans
 from tieline.study.forecast.columns import Names
 from tieline.study.forecast.numbers import Decimal, read_numbers
 from tieline.study.forecast.time_header import TimeHeader, is_time_name
+from tieline.study.forecast.titles import check_titles, zones_in
 from tieline.study.forecast.written_times import DateOrder, fault, parts_of, read_written
 from tieline.study.usual_values import Path
 
@@ -53,6 +54,7 @@ class _Table:
     when: list[int]  # the columns of the time
     rows: _Rows
     delimiter: str
+    titles: _Rows
 
 
 def read_sheet(text: str, notation: Notation, names: Names) -> Sheet:
@@ -67,6 +69,8 @@ def read_sheet(text: str, notation: Notation, names: Names) -> Sheet:
         raise FieldError(f"has times, and so has {time_header.name!r}: {reason}", f"column {name}")
     paths, cells, moments = names.paths(columns), {}, {}
     _check_quotes(_rows(text, table.delimiter), table)
+    series = {k: paths[name] for k, name in enumerate(header) if name in paths}
+    check_titles(table.titles, when, series, names)
     for line, row in table.rows.items():
         for k, (name, cell) in enumerate(zip_longest(header, row)):
             if cell and k not in skipped:
@@ -78,24 +82,50 @@ def read_sheet(text: str, notation: Notation, names: Names) -> Sheet:
             moments[Cell(line, time_header.name)] = _spaced(" ".join(row[k] for k in when))
     if not cells:
         raise FieldError("has no numbers")
+    _check_captions(table, {place.line for place in moments}, time_header)
     numbers = read_numbers(cells, notation.decimal)
     if time_header.name.lower() != _PERIOD or any(map(parts_of, moments.values())):
-        return Sheet(paths, _spans(moments, time_header, notation), numbers)
+        given = [[at for at in moments if Cell(at.line, name) in cells] for name in columns]
+        return Sheet(paths, _spans(moments, given, time_header, table.titles, notation), numbers)
     for place, cell in moments.items():
         if not cell.isdecimal() or len(cell) > 9:
             raise fault(moments, place, "is not a period's number")
     return Sheet(paths, {place: int(cell) for place, cell in moments.items()}, numbers)
 
 
-def _spans(cells: dict[Cell, str], header: TimeHeader, notation: Notation) -> dict[Cell, Span]:
+def _check_captions(table: _Table, with_numbers: set[int], header: TimeHeader) -> None:
+    """Words in the time's column could say how to read the rows below them."""
+    last = max(with_numbers)
+    for line, row in table.rows.items():
+        if line < last and line not in with_numbers:
+            for cell in (_spaced(row[k]) for k in table.when):
+                if any(map(str.isalpha, cell)) and not parts_of(cell):
+                    reason = "is not a time: remove it, or put it in the header, as in `time (UTC)`"
+                    raise FieldError(f"{cell!r} {reason}", str(Cell(line, header.name)))
+
+
+def _spans(
+    cells: dict[Cell, str],
+    series: list[list[Cell]],
+    header: TimeHeader,
+    titles: _Rows,
+    notation: Notation,
+) -> dict[Cell, Span]:
     """What the file says of its zone counts for more than the operator's usual option."""
     zone = header.zone or notation.zone
     length = timedelta(minutes=notation.row_minutes) if notation.row_minutes else None
-    written = read_written(cells, notation.dates, zone)
+    written = read_written(cells, series, notation.dates, zone)
     spans = read_spans(cells, written, zone, length, notation.zone)
     for place, span in spans.items():
         if objection := header.objection(written[place].begins, span.begins, zone):
             raise fault(cells, place, objection)
+    local = [span.begins for place, span in spans.items() if not written[place].begins.tzinfo]
+    for line, title in zones_in(titles):
+        if any(
+            t.astimezone(title.zone).utcoffset() != t.astimezone(zone).utcoffset() for t in local
+        ):
+            reason = f"says {title.name!r}, but the times would be read in {zone}"
+            raise FieldError(f"{reason}: name their zone as in `time (UTC)`", f"line {line}")
     return spans
 
 
@@ -157,7 +187,8 @@ def _table(text: str, names: Names) -> _Table:
                 )
                 if when := next(filter(None, places), None):
                     padded = header + [""] * (max(when) + 1 - len(header))
-                    tables.append(_Table(padded, when, below, delimiter))
+                    titles = {k: [*map(_spaced, rows[k])] for k in rows if k < header_line}
+                    tables.append(_Table(padded, when, below, delimiter, titles))
     if tables:
         return max(tables, key=lambda table: _rank(table, names))
     raise FieldError(
@@ -167,7 +198,7 @@ def _table(text: str, names: Names) -> _Table:
 
 
 def _rank(table: _Table, names: Names) -> tuple[int, ...]:
-    """Of two headers the first counts, so that no row is ever taken for a title."""
+    """A title may name a series too, but has no time below it. Of equals, the first counts."""
     header, first = table.header, next(iter(table.rows.values()))
     return any(map(names.has, header)), bool(_time_columns(header, first, names)), len(table.rows)
 

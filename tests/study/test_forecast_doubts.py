@@ -1,0 +1,119 @@
+"""Spans, titles and captions that a forecast's reader could take for something else."""
+
+from zoneinfo import ZoneInfo
+
+import pytest
+from tieline.study import InputError
+from tieline.study.documents import merge_patch
+from tieline.study.usual_values import follow_patch, lengthen
+
+from tests.study.test_forecast import patch
+from tests.study.test_forecast_meaning import HOUR, NETWORK, hours_set
+
+NEW_YORK = ZoneInfo("America/New_York")
+ROW = "2030-01-31 14:00,1"
+
+
+def rows(*times):
+    return "time,demand\n" + "".join(f"2030-01-31 {time},1\n" for time in times)
+
+
+@pytest.mark.parametrize(
+    "span",
+    [
+        "14:00Z/2030-01-31 13:00Z",
+        "14:00Z/2030-01-31 14:00Z",
+        "23:00 - 2030-01-31 01:00",
+        "14:00 - 13:00",
+        "14:00-14:00",
+        "12:00-1:00",
+    ],
+)
+def test_a_span_must_end_after_it_begins(span):
+    with pytest.raises(InputError, match=r"line 2, time.*no clear end"):
+        hours_set(rows(span))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Datum;Uhrzeit;demand;reserves\n31.01.2030;08:00-12:00;1;\n31.01.2030;09:00-12:00;;2",
+        "Datum;Uhrzeit;demand;reserves\n31.01.2030;16:00-05:00;1;\n31.01.2030;22:00-05:00;;2",
+        rows("08:00-12:00", "09:00-12:00"),
+        rows("8:00-10"),
+        rows("03:00 - 04:00", "04:00 -05:00"),
+    ],
+)
+@pytest.mark.parametrize("zone", [ZoneInfo("Europe/Berlin"), NEW_YORK, None])
+def test_a_span_is_not_taken_for_an_offset(text, zone):
+    with pytest.raises(InputError, match=r"line \d.*an end or an offset"):
+        hours_set(text, zone=zone)
+
+
+@pytest.mark.parametrize(
+    ("header", "words"),
+    [
+        ("time,demand\n(UTC),", "line 2, time.*UTC"),
+        ("time,demand\n(hour ending),", "line 2, time.*hour ending"),
+        ("UTC,MW\ntime,demand", "line 1.*UTC.*Berlin"),
+        (",MWh\ntime,demand", "line 1, demand.*MWh"),
+        ("Hour ending,\ntime,demand", "line 1.*each row begins"),
+    ],
+)
+def test_no_row_of_a_header_is_dropped(header, words):
+    with pytest.raises(InputError, match=words):
+        hours_set(f"{header}\n{ROW}")
+
+
+@pytest.mark.xfail(strict=True, reason="known issue W390: a title's or footer's prose is not read")
+@pytest.mark.parametrize("form", ["All times are in UTC\n{}", "{}\nAll times are in UTC,"])
+def test_a_zone_in_a_sentence_is_not_dropped(form):
+    try:
+        hours = hours_set(form.format(f"time,demand\n{ROW}"))
+    except InputError:
+        return
+    assert hours == {14: 1}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"time,demand\nrevised,\n2030-01-31 10:00,2\n\ntime,demand\n{ROW}",
+        f"demand,time\nMW,\n2,2030-01-31 10:00\n\ntime,demand\n{ROW}",
+        f"Forecast\ntime,demnd\n2030-01-31 10:00,2\n\ntime,demand\n{ROW}",
+        "Forecast\nperiod,demnd\n1,2\n\nperiod,demand\n2,1",
+    ],
+)
+def test_a_first_block_is_no_title(text):
+    with pytest.raises(InputError, match=r"line 3.*above the header"):
+        hours_set(text)
+
+
+@pytest.mark.parametrize(
+    ("text", "hours"),
+    [
+        (rows("18:00 - 06:00"), range(23, 35)),
+        (rows("00:00 - 00:00"), range(5, 29)),
+        (rows("06:00 - 2030-02-01 06:00"), range(11, 35)),
+        (rows("01:00-05:00", "02:00-05:00"), [6, 7]),
+        (rows("09:00 -05:00"), [14]),
+        (rows("09:00:00-06"), [15]),
+        ("Issued,2030-01-30 08:00 UTC,Version,3\n" + rows("14:00") + "Source: ours,", [19]),
+        ("UTC,MW\n" + rows("14:00Z"), [14]),
+        ("Zone,America/New_York\n" + rows("14:00"), [19]),
+    ],
+)
+def test_what_leaves_no_doubt_is_read(text, hours):
+    assert hours_set(text, zone=NEW_YORK) == dict.fromkeys(hours, 1)
+
+
+@pytest.mark.parametrize("as_scenario", [True, False])
+def test_two_forecasts_keep_each_others_constants(as_scenario):
+    first = patch("time,gas.marginal_cost\n2030-01-13T12:00Z,80", NETWORK)
+    file = NETWORK if as_scenario else merge_patch(NETWORK, first)
+    second = patch("time,wind.p_max_pu\n2030-01-13T12:00Z,1", file)
+    follow_patch(file, second, HOUR)
+    file = merge_patch(merge_patch(file, second), first if as_scenario else {})
+    lengthen(file, 6)
+    assert file["generators"]["gas"]["marginal_cost"] == [50, 80, 50, 50, 50, 50]
+    assert file["generators"]["wind"]["p_max_pu"] == [0.5, 1, 0.5, 0.5, 0.5, 0.5]
