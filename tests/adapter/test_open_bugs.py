@@ -10,7 +10,7 @@ from tieline.study import InputError
 
 from tests.adapter import test_big_m, test_lost_levels
 from tests.adapter.price_taker import PERIODS, by_own_model, inputs
-from tests.adapter.test_openings import model
+from tests.adapter.test_openings import hourly, model, water_on_the_second_day
 from tests.area.model.test_store_account import IDLE, measured, opening_mwh, version
 from tests.catalogue.handmade import unit_document
 
@@ -73,3 +73,22 @@ def test_a_measurement_outlasts_going_back_with_a_file_that_lacks_it():
     first = version(IDLE)
     version(IDLE | measured(2, 100), first, first=2)
     assert opening_mwh(IDLE, first, 3) == 100
+
+
+@pytest.mark.xfail(strict=True, reason="known issue H385: the first period's inflow is a guess")
+def test_a_day_whose_first_inflow_is_unlike_the_others_can_be_repeated(tmp_path):
+    file = model(tmp_path, "= 1050", "lake_8 >= 1000", inflow=20)
+    assert water_on_the_second_day(file) == pytest.approx(50 + 7 * 20)
+
+
+@pytest.mark.xfail(strict=True, reason="known issue W386: an unlisted lake can pass for a ramp")
+def test_an_unlisted_lake_that_may_spill_and_backs_a_reserve_is_not_refilled(tmp_path):
+    file = model(tmp_path, "<= 500", sense="<=", more=hourly("reserve_{t} - lake_{t} <= 0"))
+    with pytest.raises(InputError, match="leaves 0"):
+        water_on_the_second_day(file)
+
+
+@pytest.mark.xfail(strict=True, reason="known issue W386: a small refill can pass for inflow")
+def test_a_lake_that_ends_just_below_its_opening_level_is_not_refilled(tmp_path):
+    with pytest.raises(InputError, match="leaves 996"):
+        water_on_the_second_day(model(tmp_path, "= 1020", "lake_8 >= 996", range(21, 28)))

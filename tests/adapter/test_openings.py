@@ -2,6 +2,7 @@
 
 import json
 
+import numpy as np
 import pytest
 from tieline.study import InputError
 from tieline.study.model_file import read_area_source
@@ -9,14 +10,19 @@ from tieline.study.model_file import read_area_source
 from tests.adapter.price_taker import PERIODS, by_own_model, inputs
 
 
-def model(folder, first_row, bounds="", inflow=0, **fields):
+def model(folder, first_row, bounds="", inflow=0, more=(), sense="=", **fields):
     """Water replaces gas, in periods 1 to 8."""
     hours = range(1, PERIODS + 1)
     rows = [f"b{t}: gas_{t} + hydro_{t} - out_{t} = 200" for t in hours]
     rows += [f"w1: lake_1 + hydro_1 {first_row}"]
-    rows += [f"w{t}: lake_{t} + hydro_{t} - lake_{t - 1} = {inflow}" for t in hours[1:]]
+    for t, mwh in zip(hours[1:], np.broadcast_to(inflow, PERIODS - 1), strict=True):
+        rows += [f"w{t}: lake_{t} + hydro_{t} - lake_{t - 1} {sense} {mwh}"]
     costs = " + ".join(f"{80 + t} gas_{t}" for t in hours)
-    return packed(folder, costs, rows, bounds, **fields)
+    return packed(folder, costs, [*rows, *more], bounds, **fields)
+
+
+def hourly(row):
+    return [f"h{t}: {row.format(t=t)}" for t in range(1, PERIODS + 1)]
 
 
 def packed(folder, costs, rows, bounds="", **fields):
@@ -59,3 +65,60 @@ def test_the_row_of_an_opening_variable_is_past_once_its_period_is(tmp_path):
     wetter = model(tmp_path, "- lake_0 = 11", "lake_0 = 500", inflow=11)
     plan = by_own_model(inputs(wetter, first, 4))
     assert plan.series["hydro_{t}"].sum() == pytest.approx(500 + 4 * 10 + 4 * 11)
+
+
+def test_an_opening_variable_takes_over_although_a_row_sets_it(tmp_path):
+    file = model(tmp_path, "- lake_0 = 0", more=["init: lake_0 = 2000"])
+    assert water_on_the_second_day(file) == pytest.approx(2000 - 8 * 200)
+
+
+def test_a_level_at_the_beginning_of_its_period_takes_over_although_a_row_sets_it(tmp_path):
+    rows = [*hourly("gas_{t} + hydro_{t} - out_{t} = 200"), "init: lake_1 = 2000"]
+    rows += [f"w{t}: lake_{t + 1} + hydro_{t} - lake_{t} = 0" for t in range(1, 9)]
+    file = packed(tmp_path, " + ".join(f"80 gas_{t}" for t in range(1, 9)), rows)
+    assert water_on_the_second_day(file) == pytest.approx(2000 - 8 * 200)
+
+
+def test_a_final_level_that_refers_to_the_opening_still_binds_on_a_new_day(tmp_path):
+    rows = ["init: lake_0 = 500", "final: lake_8 - lake_0 >= -100"]
+    assert water_on_the_second_day(model(tmp_path, "- lake_0 = 0", more=rows)) == pytest.approx(100)
+
+
+@pytest.mark.parametrize("inflow", [range(21, 28), [26, 22, 23, 29, 25, 27, 24]], ids=str)
+def test_a_day_whose_inflow_varies_is_repeated_only_if_it_ends_where_it_began(tmp_path, inflow):
+    file = model(tmp_path, "= 1020", "lake_8 >= 1000", inflow)
+    assert water_on_the_second_day(file) == pytest.approx(20 + sum(inflow))
+    with pytest.raises(InputError, match="leaves 950"):
+        water_on_the_second_day(model(tmp_path, "= 1020", "lake_8 >= 950", inflow))
+
+
+def test_a_flood_in_another_hour_does_not_excuse_a_refill(tmp_path):
+    with pytest.raises(InputError, match="leaves 0"):
+        water_on_the_second_day(model(tmp_path, "= 120", inflow=[20, 500, 20, 20, 20, 20, 20]))
+
+
+@pytest.mark.parametrize(
+    ("limit", "left"), [("lake_{t} >= 200", 200), ("reserve_{t} - lake_{t} <= 0", 0)]
+)
+def test_a_limit_on_the_level_does_not_pass_for_the_opening(tmp_path, limit, left):
+    with pytest.raises(InputError, match=f"leaves {left}"):
+        water_on_the_second_day(model(tmp_path, "= 500", more=hourly(limit), stores=["lake_{t}"]))
+
+
+def test_a_lake_that_may_spill_is_not_refilled(tmp_path):
+    with pytest.raises(InputError, match="leaves 0"):
+        water_on_the_second_day(model(tmp_path, "<= 500", sense="<="))
+
+
+def test_a_ramp_with_a_reserve_does_not_pass_for_a_lake_that_may_spill(tmp_path):
+    ramps = [f"r{t}: gas_{t} + reserve_{t} - gas_{t - 1} <= 300" for t in range(2, 9)]
+    file = model(tmp_path, "= 510", "lake_8 >= 500", 10, ["r1: gas_1 + reserve_1 <= 333", *ramps])
+    assert water_on_the_second_day(file) == pytest.approx(80)
+
+
+@pytest.mark.parametrize(("bound", "rows"), [("opening = 500", []), ("", ["init: opening = 500"])])
+def test_a_fixed_variable_without_a_period_counts_as_the_opening_constant(tmp_path, bound, rows):
+    closed = model(tmp_path, "- opening = 10", bound, 10, [*rows, "final: lake_8 >= 500"])
+    assert water_on_the_second_day(closed) == pytest.approx(80)
+    with pytest.raises(InputError, match="leaves 0"):
+        water_on_the_second_day(model(tmp_path, "- opening = 10", bound, 10, rows))

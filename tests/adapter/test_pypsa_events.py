@@ -123,7 +123,9 @@ def test_a_cycle_gives_way_while_its_charger_is_out_and_keeps_its_aim(solve):
 
 
 @ROUTES
-@pytest.mark.parametrize(("name", "price"), [("x load shedding", 300), ("slack", 3000)])
+@pytest.mark.parametrize(
+    ("name", "price"), [("x load shedding", 300), ("x load", 300), ("VOLL_1", 300), ("slack", 3000)]
+)
 def test_no_load_is_shed_to_close_a_cycle(solve, name, price):
     shedding = {"bus": "x", "p_nom": 1000, "marginal_cost": price}
     small = {"bus": "x", "p_nom": 250, "marginal_cost": 100}
@@ -131,6 +133,32 @@ def test_no_load_is_shed_to_close_a_cycle(solve, name, price):
     plan = solve(inputs(out(file, "gas", 4), solve(inputs(file)), 4))
     assert not any(mw(plan, name))
     assert plan.series["storage_units/lake/state_of_charge"][-1] == pytest.approx(4 * 50)
+
+
+@ROUTES
+@pytest.mark.parametrize("money", [1, 150])
+@pytest.mark.parametrize("name", ["peak load", "engine shed", "Voll-Last"])
+def test_a_level_does_not_give_way_to_save_the_fuel_of_a_peaking_unit(solve, name, money):
+    units = {
+        "gas": {"bus": "x", "p_nom": 100, "marginal_cost": 20 * money},
+        name: {"bus": "x", "p_nom": 500, "marginal_cost": 90 * money},
+    }
+    lake = {"bus": "x", "e_nom": 400, "e_initial": 300, "e_set": [None] * 7 + [300]}
+    file = network(units, stores={"lake": lake})
+    plan = solve(inputs(file, solve(inputs(file)), 4))
+    assert plan.series["stores/lake/e"][-1] == pytest.approx(300)
+
+
+@pytest.mark.xfail(strict=True, reason="known issue H387: `e_min_pu` never gives way")
+def test_a_least_final_level_gives_way_while_the_charger_is_out():
+    battery = {"bus": "cells", "e_nom": 200, "e_initial": 150, "e_min_pu": [0] * 7 + [0.75]}
+    links = {
+        "charger": {"bus0": "x", "bus1": "cells", "p_nom": 100},
+        "discharger": {"bus0": "cells", "bus1": "x", "p_nom": 100, "efficiency": 0.9},
+    }
+    file = network(stores={"battery": battery}, links=links)
+    plan = by_own_model(inputs(out(file, "charger", 4), by_own_model(inputs(file)), 4))
+    assert mw(plan, "gas")[4:] == [200] * 4
 
 
 @ROUTES

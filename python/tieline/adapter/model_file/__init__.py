@@ -30,7 +30,9 @@ a while, bound its flows and keep its variables.
 
 New days. A model without a `start` begins again at midnight. A variable before its first period,
 such as `lake_0` before periods 1 to 24, then takes the latest published value of its series. If a
-store opens at a constant that contradicts its published level, the run is refused.
+store opens at a constant that contradicts its published level, the run is refused. That constant
+includes the first period's inflow, which is taken to be zero, or to differ from the second's by at
+most four times the median change between periods. An opening variable or a `start` needs no guess.
 
 Longer models. With a `start`, a model must reach the end of the horizon, and may go beyond it.
 Those later periods cost nothing and trade freely, but their constraints hold, so today's plan never

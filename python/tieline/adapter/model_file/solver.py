@@ -350,7 +350,7 @@ class ModelFileSolver(Solver):
         for variables in self._named.numbered.values():
             costs[[variables[n] for n in self._later_numbers if n in variables]] = 0
         is_open = (self._periods >= start) & ~is_opening
-        binds = abs(matrix.rows) @ is_open > 0 if start else np.True_
+        binds = abs(matrix.rows) @ is_open > 0 if start else ~self._openings.setting(self._carried)
         return replace(
             matrix,
             costs=costs,

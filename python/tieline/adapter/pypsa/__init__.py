@@ -25,8 +25,7 @@ loss in their first period, because otherwise every run would create a little en
 lacks a component that it once had, a generator is off and a store keeps its level.
 
 In those later runs, closing levels and set levels give way as a final level does in
-docs/formats.md. A generator also counts as load shedding if it is the dearest, and its name has
-"shed", "shedding", "voll" or "unserved" in it or ends in "load".
+docs/formats.md, which also says what counts as load shedding.
 
 Outages. `tieline outage` takes a generator, a storage unit, a store or a link, if only one of them
 has that name. Do not just lower `p_max_pu`, since ramp limits and minimum times would still apply.

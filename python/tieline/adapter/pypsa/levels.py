@@ -10,14 +10,16 @@ from collections.abc import Iterator
 import numpy as np
 
 from tieline.adapter import Area
-from tieline.adapter.pypsa.file import NetworkFile, StorageUnit
+from tieline.adapter.pypsa.file import Generator, NetworkFile, StorageUnit
 from tieline.adapter.pypsa.history import History
 from tieline.adapter.pypsa.outages import out_periods
 from tieline.area.model.level_price import level_price
 from tieline.common.arrays import Floats
 
 # How PyPSA, PyPSA-Eur and their users name a generator that stands for load shedding.
-_SHEDDING = re.compile(r"shedding|(?<![a-z])(shed|voll|unserved)(?![a-z])|(?<![a-z])load$", re.I)
+_SHEDDING = re.compile(r"shedding|unserved|load[\W_]*shed", re.I)
+# Real units have these words too, as in "peak load", so they count only where they stand alone.
+_SHEDDING_ALONE = {"load", "lost", "shed", "voll"}
 
 
 def set_levels(file: NetworkFile) -> Iterator[tuple[str, Floats]]:
@@ -31,12 +33,22 @@ def set_levels(file: NetworkFile) -> Iterator[tuple[str, Floats]]:
 def level_prices(file: NetworkFile, typical_per_mwh: float | None) -> dict[str, float]:
     """By series, for each MWh by which a level misses a set point."""
     costs = {name: float(np.abs(g.marginal_cost).max()) for name, g in file.generators.items()}
-    named = {name for name in costs if _SHEDDING.search(name)}
+    named = {name for name, g in file.generators.items() if _named_as_shedding(name, g)}
     dearest = max((costs[name] for name in costs.keys() - named), default=0)
     shedding = min((costs[name] for name in named if costs[name] > dearest), default=math.inf)
     if (price := level_price(costs.values(), typical_per_mwh, shedding)) is None:
         return {}
     return {series: price * _efficiency(file, series) for series, _ in set_levels(file)}
+
+
+def _named_as_shedding(name: str, generator: Generator) -> bool:
+    own = _words(name) - _words(generator.bus)
+    is_alone = bool(own) and own <= _SHEDDING_ALONE
+    return is_alone or generator.carrier == "load" or bool(_SHEDDING.search(name))
+
+
+def _words(name: str) -> set[str]:
+    return set(re.findall(r"[^\W\d_]+", name.lower()))
 
 
 def _efficiency(file: NetworkFile, series: str) -> float:
