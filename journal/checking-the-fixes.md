@@ -1,0 +1,50 @@
+# Checking the fixes of a60cfe41's bugs together
+
+## What they cost the main job
+
+`python bench/main_job.py --seed 51007 --updates 1`, three times each and in turn, on 32 idle cores. All six runs had the same cost, rounds and bound.
+
+| | a60cfe41 | f11f0e90 |
+|---|---|---|
+| The run, in seconds | 3.04, 2.03, 2.09 | 2.57, 2.09, 2.18 |
+| Its processor time | 25.0, 17.2, 18.0 | 22.0, 17.6, 18.0 |
+| An update | 1.06, 1.07, 1.16 | 1.02, 1.25, 1.11 |
+| The whole command, with `up` and the checks | 35.9, 32.5, 32.9 | 36.0, 36.1, 34.7 |
+
+Runs beside slow areas and engines take much longer: see [when to stop](when-to-stop.md#what-it-costs).
+
+## Independent tests of the fixes
+
+Four tests each read a group of fixes, and tried to break them on real processes. All four succeeded, and about half of their finds had been caused by the fixes.
+Those are the bugs from 341 to 396. **The second round of fixes, for those finds, has had no such test.**
+
+The worst were of two kinds. A rule that was right for the reported case was made hard where it should have given way (H348, H385, H393), or a number that was chosen by
+judgement met an ordinary day that nobody had pictured (W350, W384). H349 reached them only because the tests of own solvers had not been run after a change to shared code.
+
+## Tests that are less strict than before
+
+The same readers compared the changed tests with their earlier forms. They found the others as strict, or stricter.
+
+| Test | What it no longer demands |
+|---|---|
+| Three tests of engines and one of relief in `internal/method`, and one in `test_twins.py` | Their limits on calls and time now hold only without improving. By default a relief that is not answered holds a run back until 720 s. |
+| `TestAnEngineThatProvesBounds…` | A single attempt |
+| The simulator's `auditPlan` | It converts a followed plan with the product's own function. |
+| The simulator's `planNotKnown` | In one story, it excuses a missing plan in every area of that version. |
+| `test_absence.py`, and `auditHeld` | An absent area's end prices, which are now null in the open periods |
+| `test_an_area_without_costs_buys_dear_power…` | Its case with money in thousands is an expected failure since W350. |
+
+Nobody but their authors has read the changes to the fault harness's *survives* and *carried* and to the chains' judge ([checks that see](checks-that-see.md)), to
+`TestAMemberThatHasJustStartedAnswersAloneUnlessTheCoordinatorRefusesIt`, or to the tests of W332 and of upgrades.
+
+## Leads
+
+- A `FixTask` without terms, given straight to the responder, corrupted Python's heap three times of three. Whether a gateway lets one through is not known.
+- With one extra read in a draft, a simulated schedule broke "frozen flows fit their ties". It was not diagnosed, and 4,000 schedules of the final code pass.
+- Under a planted build, a slot was refused with "solver keeps failing" although its calls succeeded.
+- The built-in solver leaves needless reserve on a unit, which then blocks its stop.
+- Halving a full PyPSA storage unit's `p_nom` had the run refused. Changing from an LP file to PyPSA during the day refilled a lake.
+- By reading: the followed plan is dropped when a roll is undone, an undated outage before `--back-to` lands on the mistaken horizon, and a drill's backups can prune real ones.
+- `party status` after a blind `revoke` from a backup stores the revocation without the keys that it then learns of. Repeating `revoke` covers them.
+- A version that an area of a60cfe41 had passed over unread now has no plan, where it had a neighbour's.
+- `status` does not yet ask the function that says whether a vote covers a run, and passes after an area has been removed.
