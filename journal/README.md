@@ -32,8 +32,8 @@ See also [checks that see](checks-that-see.md), and [how the fixes were checked 
 | | |
 |---|---|
 | **Lost data** | [L201](bug-l201-restored-gateway-changes-plans.md) · [L202](bug-l202-old-copy-undoes-a-first-load.md) · [L203](bug-l203-tomorrows-folder-undoes-todays.md) · [L204](bug-l204-load-brings-back-an-outage.md) · [L205](bug-l205-old-copy-brings-back-a-patch.md) · [L206](bug-l206-old-copy-at-the-same-path.md) · [L207](bug-l207-saved-patch-is-overwritten.md) · [L208](bug-l208-backup-over-another-file.md) · [L209](bug-l209-restore-beside-a-majority.md) · [L302](bug-l302-saved-model-cannot-be-loaded.md) · [L327](bug-l327-upgrade-ends-a-trip.md) · [L347](bug-l347-own-result-in-next-roll.md) · [L361](bug-l361-vote-before-a-missed-plan.md) · [L396](bug-l396-folder-renamed-to-todays.md) · [KL3](bug-kl3-private-plan-is-lost.md) · [KL4](bug-kl4-second-identity.md) · [KL5](bug-kl5-trials-disk-at-the-upgrade.md) |
-| **Wrong answers** | [W201](bug-w201-failed-tail-voted-again.md) · [W202](bug-w202-held-roll-on-a-revoked-vote.md) · [W203](bug-w203-periods-never-confirmed.md) · [W204](bug-w204-tail-breaks-a-ramp.md) · [W205](bug-w205-held-after-a-restore.md) · [W206](bug-w206-held-area-rewrites-the-past.md) · [W207](bug-w207-replan-for-the-wrong-vote.md) · [W208](bug-w208-return-during-a-replan.md) · [W209](bug-w209-prices-of-another-plan.md) · [W210](bug-w210-patch-lands-on-another-day.md) · [W211](bug-w211-span-read-as-an-offset.md) · [W212](bug-w212-unit-is-dropped.md) · [W213](bug-w213-csv-freezes-a-default.md) · [W214](bug-w214-period-counts-from-another-day.md) · [W215](bug-w215-quote-swallows-rows.md) · [W216](bug-w216-times-from-a-remark.md) · [W217](bug-w217-roll-loses-a-measurement.md) · [W218](bug-w218-old-measurement-makes-water.md) · [W219](bug-w219-wide-ties.md) · [W220](bug-w220-widened-limit.md) · [W221](bug-w221-shadow-prices-and-ramps.md) · [W222](bug-w222-lossy-zones.md) · [W223](bug-w223-ties-matched-by-name.md) · [W224](bug-w224-pypsa-trips-at-once.md) · [W225](bug-w225-budget-counts-cyclic-storage.md) · [W226](bug-w226-roll-refills-a-model-store.md) · [W227](bug-w227-pypsa-on-through-an-outage.md) · [W228](bug-w228-line-outage-under-pypsa.md) · [W229](bug-w229-outage-of-a-shared-name.md) · [W230](bug-w230-unoptimised-capacity.md) · [W231](bug-w231-falling-revisions.md) · [W232](bug-w232-iec-series-change-their-meaning.md) · [W233](bug-w233-stale-next-roll.md) · [W234](bug-w234-outage-in-kept-periods.md) · [W235](bug-w235-two-readers-of-times.md) · [W236](bug-w236-explanation-denies-a-version.md) · [W239](bug-w239-status-without-a-plan.md) · [W240](bug-w240-no-limit-alarm.md) · [W241](bug-w241-green-while-an-area-would-decline.md) · [W242](bug-w242-wrong-limit-hours-and-signs.md) · [W243](bug-w243-state-after-an-unread-roll.md) · [W244](bug-w244-neighbours-plan.md) · [W245](bug-w245-rebuilt-records.md) · [W246](bug-w246-short-deadline.md) · [W247](bug-w247-hurried-standard.md) · [W248](bug-w248-shedding-beside-an-engine.md) · [W249](bug-w249-time-header-is-ignored.md) · [W250](bug-w250-daily-rows-miss-the-clock-change.md) · [W251](bug-w251-overload-that-has-gone.md) · [W301](bug-w301-pypsa-outage-by-time.md) · [W303](bug-w303-objective-variable.md) · [W305](bug-w305-write-area-drops-times.md) · [W306](bug-w306-gap-refills-stores.md) · [W307](bug-w307-restore-refills-pypsa-stores.md) · [W308](bug-w308-no-outage-alarm-for-pypsa.md) · [W309](bug-w309-hourly-variables.md) · [W310](bug-w310-status-passes-a-short-own-file.md) · [W311](bug-w311-rows-priced-without-losses.md) · [W313](bug-w313-report-of-a-delivery-day.md) · [W315](bug-w315-readmitted-area.md) · [W316](bug-w316-open-run-in-a-backup.md) · [W317](bug-w317-old-plan-with-new-files.md) · [W318](bug-w318-fast-clock-hides-an-outage.md) · [W322](bug-w322-periods-after-a-restore.md) · [W325](bug-w325-pypsa-returns-early.md) · [W326](bug-w326-pypsa-never-ramps-down.md) · [W329](bug-w329-no-alarm-for-a-restored-gateway.md) · [W332](bug-w332-slot-plans-passed-hours.md) · [W333](bug-w333-stated-level-forgotten.md) · [W335](bug-w335-leaving-witness.md) · [W337](bug-w337-what-ifs-clear-refused.md) · [W338](bug-w338-export-of-an-undone-roll.md) · [W339](bug-w339-new-pypsa-unit-skips-its-start.md) · [W350](bug-w350-windy-day-empties-a-reservoir.md) · [W360](bug-w360-plan-for-later-files.md) · [W362](bug-w362-replan-trips-in-mid-horizon.md) · [W363](bug-w363-followed-tail-forgotten.md) · [W364](bug-w364-replan-before-the-cut.md) · [W370](bug-w370-reopened-periods.md) · [W384](bug-w384-peak-load-counts-as-shedding.md) · [W386](bug-w386-roll-still-refills.md) · [W388](bug-w388-span-ends-before-it-begins.md) · [W389](bug-w389-overlapping-spans-read-as-offsets.md) · [W390](bug-w390-second-header-row-is-dropped.md) · [W391](bug-w391-first-block-taken-for-a-title.md) · [KW1](bug-kw1-private-plan-changes-the-past.md) · [KW10](bug-kw10-a-drills-backup.md) · [KW11](bug-kw11-cancellation-lowers-the-round.md) |
-| **Hangs and crashes** | [H201](bug-h201-half-returned-area.md) · [H202](bug-h202-stuck-run-holds-back-another.md) · [H203](bug-h203-maintenance-from-midnight.md) · [H204](bug-h204-roll-to-the-last-period.md) · [H205](bug-h205-vote-after-a-removed-tie.md) · [H206](bug-h206-revocation-hits-the-wrong-run.md) · [H207](bug-h207-outage-makes-a-load-conflict.md) · [H208](bug-h208-store-cannot-be-refilled.md) · [H209](bug-h209-pypsa-cannot-return.md) · [H210](bug-h210-pypsa-cycle-cannot-close.md) · [H211](bug-h211-pypsa-neither-stops-nor-trips.md) · [H212](bug-h212-opening-variable-never-past.md) · [H213](bug-h213-twin-blocks-a-removal.md) · [H214](bug-h214-egret-without-units.md) · [H215](bug-h215-unread-version-in-the-archive.md) · [H216](bug-h216-report-on-a-repeat.md) · [H217](bug-h217-follow-after-a-move.md) · [H218](bug-h218-rotation-from-the-first-backup.md) · [H219](bug-h219-interrupted-founding.md) · [H221](bug-h221-constant-runs-out.md) · [H304](bug-h304-longer-model-without-times.md) · [H314](bug-h314-period-of-the-file.md) · [H320](bug-h320-failed-sync-at-a-start.md) · [H321](bug-h321-limit-of-a-joining-area.md) · [H324](bug-h324-passing-read-errors.md) · [H336](bug-h336-archive-that-has-lost-versions.md) · [H340](bug-h340-derated-pypsa-unit.md) · [H343](bug-h343-founding-machine-replaced.md) · [H345](bug-h345-moves-with-a-stale-folder.md) · [H348](bug-h348-passed-hours-that-need-a-store.md) · [H349](bug-h349-second-run-with-an-own-solver.md) · [H385](bug-h385-consistent-roll-refused.md) · [H387](bug-h387-least-level-stops-every-run.md) · [H392](bug-h392-scenario-hides-usual-values.md) · [H393](bug-h393-usual-limits-taken-for-an-old-file.md) · [H395](bug-h395-new-folder-of-public-files.md) · [KH1](bug-kh1-cycle-of-pages.md) · [KH12](bug-kh12-restore-and-an-areas-archive.md) |
+| **Wrong answers** | [W201](bug-w201-failed-tail-voted-again.md) · [W202](bug-w202-held-roll-on-a-revoked-vote.md) · [W203](bug-w203-periods-never-confirmed.md) · [W204](bug-w204-tail-breaks-a-ramp.md) · [W205](bug-w205-held-after-a-restore.md) · [W206](bug-w206-held-area-rewrites-the-past.md) · [W207](bug-w207-replan-for-the-wrong-vote.md) · [W208](bug-w208-return-during-a-replan.md) · [W209](bug-w209-prices-of-another-plan.md) · [W210](bug-w210-patch-lands-on-another-day.md) · [W211](bug-w211-span-read-as-an-offset.md) · [W212](bug-w212-unit-is-dropped.md) · [W213](bug-w213-csv-freezes-a-default.md) · [W214](bug-w214-period-counts-from-another-day.md) · [W215](bug-w215-quote-swallows-rows.md) · [W216](bug-w216-times-from-a-remark.md) · [W217](bug-w217-roll-loses-a-measurement.md) · [W218](bug-w218-old-measurement-makes-water.md) · [W219](bug-w219-wide-ties.md) · [W220](bug-w220-widened-limit.md) · [W221](bug-w221-shadow-prices-and-ramps.md) · [W222](bug-w222-lossy-zones.md) · [W223](bug-w223-ties-matched-by-name.md) · [W224](bug-w224-pypsa-trips-at-once.md) · [W225](bug-w225-budget-counts-cyclic-storage.md) · [W226](bug-w226-roll-refills-a-model-store.md) · [W227](bug-w227-pypsa-on-through-an-outage.md) · [W228](bug-w228-line-outage-under-pypsa.md) · [W229](bug-w229-outage-of-a-shared-name.md) · [W230](bug-w230-unoptimised-capacity.md) · [W231](bug-w231-falling-revisions.md) · [W232](bug-w232-iec-series-change-their-meaning.md) · [W233](bug-w233-stale-next-roll.md) · [W234](bug-w234-outage-in-kept-periods.md) · [W235](bug-w235-two-readers-of-times.md) · [W236](bug-w236-explanation-denies-a-version.md) · [W239](bug-w239-status-without-a-plan.md) · [W240](bug-w240-no-limit-alarm.md) · [W241](bug-w241-green-while-an-area-would-decline.md) · [W242](bug-w242-wrong-limit-hours-and-signs.md) · [W243](bug-w243-state-after-an-unread-roll.md) · [W244](bug-w244-neighbours-plan.md) · [W245](bug-w245-rebuilt-records.md) · [W246](bug-w246-short-deadline.md) · [W247](bug-w247-hurried-standard.md) · [W248](bug-w248-shedding-beside-an-engine.md) · [W249](bug-w249-time-header-is-ignored.md) · [W250](bug-w250-daily-rows-miss-the-clock-change.md) · [W251](bug-w251-overload-that-has-gone.md) · [W301](bug-w301-pypsa-outage-by-time.md) · [W303](bug-w303-objective-variable.md) · [W305](bug-w305-write-area-drops-times.md) · [W306](bug-w306-gap-refills-stores.md) · [W307](bug-w307-restore-refills-pypsa-stores.md) · [W308](bug-w308-no-outage-alarm-for-pypsa.md) · [W309](bug-w309-hourly-variables.md) · [W310](bug-w310-status-passes-a-short-own-file.md) · [W311](bug-w311-rows-priced-without-losses.md) · [W313](bug-w313-report-of-a-delivery-day.md) · [W315](bug-w315-readmitted-area.md) · [W316](bug-w316-open-run-in-a-backup.md) · [W317](bug-w317-old-plan-with-new-files.md) · [W318](bug-w318-fast-clock-hides-an-outage.md) · [W322](bug-w322-periods-after-a-restore.md) · [W325](bug-w325-pypsa-returns-early.md) · [W326](bug-w326-pypsa-never-ramps-down.md) · [W329](bug-w329-no-alarm-for-a-restored-gateway.md) · [W332](bug-w332-slot-plans-passed-hours.md) · [W333](bug-w333-stated-level-forgotten.md) · [W335](bug-w335-leaving-witness.md) · [W337](bug-w337-what-ifs-clear-refused.md) · [W338](bug-w338-export-of-an-undone-roll.md) · [W339](bug-w339-new-pypsa-unit-skips-its-start.md) · [W350](bug-w350-windy-day-empties-a-reservoir.md) · [W360](bug-w360-plan-for-later-files.md) · [W362](bug-w362-replan-trips-in-mid-horizon.md) · [W363](bug-w363-followed-tail-forgotten.md) · [W364](bug-w364-replan-before-the-cut.md) · [W370](bug-w370-reopened-periods.md) · [W381](bug-w381-twins-in-every-area.md) · [W384](bug-w384-peak-load-counts-as-shedding.md) · [W386](bug-w386-roll-still-refills.md) · [W388](bug-w388-span-ends-before-it-begins.md) · [W389](bug-w389-overlapping-spans-read-as-offsets.md) · [W390](bug-w390-second-header-row-is-dropped.md) · [W391](bug-w391-first-block-taken-for-a-title.md) · [KW1](bug-kw1-private-plan-changes-the-past.md) · [KW10](bug-kw10-a-drills-backup.md) · [KW11](bug-kw11-cancellation-lowers-the-round.md) |
+| **Hangs and crashes** | [H201](bug-h201-half-returned-area.md) · [H202](bug-h202-stuck-run-holds-back-another.md) · [H203](bug-h203-maintenance-from-midnight.md) · [H204](bug-h204-roll-to-the-last-period.md) · [H205](bug-h205-vote-after-a-removed-tie.md) · [H206](bug-h206-revocation-hits-the-wrong-run.md) · [H207](bug-h207-outage-makes-a-load-conflict.md) · [H208](bug-h208-store-cannot-be-refilled.md) · [H209](bug-h209-pypsa-cannot-return.md) · [H210](bug-h210-pypsa-cycle-cannot-close.md) · [H211](bug-h211-pypsa-neither-stops-nor-trips.md) · [H212](bug-h212-opening-variable-never-past.md) · [H213](bug-h213-twin-blocks-a-removal.md) · [H214](bug-h214-egret-without-units.md) · [H215](bug-h215-unread-version-in-the-archive.md) · [H216](bug-h216-report-on-a-repeat.md) · [H217](bug-h217-follow-after-a-move.md) · [H218](bug-h218-rotation-from-the-first-backup.md) · [H219](bug-h219-interrupted-founding.md) · [H221](bug-h221-constant-runs-out.md) · [H304](bug-h304-longer-model-without-times.md) · [H314](bug-h314-period-of-the-file.md) · [H320](bug-h320-failed-sync-at-a-start.md) · [H321](bug-h321-limit-of-a-joining-area.md) · [H324](bug-h324-passing-read-errors.md) · [H336](bug-h336-archive-that-has-lost-versions.md) · [H340](bug-h340-derated-pypsa-unit.md) · [H343](bug-h343-founding-machine-replaced.md) · [H345](bug-h345-moves-with-a-stale-folder.md) · [H348](bug-h348-passed-hours-that-need-a-store.md) · [H349](bug-h349-second-run-with-an-own-solver.md) · [H382](bug-h382-sketches-alone.md) · [H383](bug-h383-twins-refuse-a-feasible-hour.md) · [H385](bug-h385-consistent-roll-refused.md) · [H387](bug-h387-least-level-stops-every-run.md) · [H392](bug-h392-scenario-hides-usual-values.md) · [H393](bug-h393-usual-limits-taken-for-an-old-file.md) · [H395](bug-h395-new-folder-of-public-files.md) · [KH1](bug-kh1-cycle-of-pages.md) · [KH12](bug-kh12-restore-and-an-areas-archive.md) |
 | **Security and privacy** | [S201](bug-s201-workers-of-a-replaced-machine.md) · [S202](bug-s202-explanations-from-memory.md) · [S203](bug-s203-consents-after-a-restore.md) · [S204](bug-s204-expelled-area-still-votes.md) · [S205](bug-s205-old-copy-undoes-an-expulsion.md) · [S206](bug-s206-first-backup-tells-nobody.md) · [S341](bug-s341-superseded-revokes-the-new-key.md) · [S342](bug-s342-key-seen-by-one-replica.md) · [S344](bug-s344-blind-first-command.md) · [S346](bug-s346-move-from-the-machine-itself.md) |
 | **Other broken promises** | [B202](bug-b202-ordinary-pypsa-networks.md) · [B203](bug-b203-status-names-an-unheard-version.md) · [B204](bug-b204-finished-run-listed-as-queued.md) · [B205](bug-b205-wait-for-the-clocks.md) · [B206](bug-b206-rejected-what-if-starts.md) · [B207](bug-b207-repeated-ticket.md) · [B208](bug-b208-only-a-thousand-runs.md) · [B209](bug-b209-a-fourth-exception.md) · [B210](bug-b210-pages-omit-reasons.md) · [B211](bug-b211-undelivered-renewal.md) · [B213](bug-b213-roll-by-hand-as-intraday.md) · [B323](bug-b323-order-of-runs.md) · [B331](bug-b331-consent-never-used-up.md) · [KB2](bug-kb2-new-leader-counts-afresh.md) |
 
