@@ -4,7 +4,7 @@
 
 `python bench/main_job.py --seed 51007 --updates 1`, three times each and in turn, on 32 idle cores. All six runs had the same cost, rounds and bound.
 
-| | a60cfe41 | f11f0e90 |
+| | a60cfe41 | 8a2863c1 |
 |---|---|---|
 | The run, in seconds | 3.04, 2.03, 2.09 | 2.57, 2.09, 2.18 |
 | Its processor time | 25.0, 17.2, 18.0 | 22.0, 17.6, 18.0 |
@@ -17,11 +17,11 @@ Runs beside slow areas and engines take much longer: see [when to stop](when-to-
 
 | Run | Commit | Result |
 |---|---|---|
-| `.ci/run` | bd309396 | **Failed:** H349, the protocol's number in two tests, a test's forked trust file, a simulated absence, two planted patches, and the list of known issues. |
-| `.ci/run` | f11f0e90 | **Failed:** the list of known issues, and two tests of the replica. Both of their groups reported a slow disk in the same instants, for 20 s, and lost their leaders. Other work shared that disk, but the writer was not identified. |
-| The 119 cases that first showed the bugs up to 251 | 847e62d2 | 112 are gone. B212, H203 (twice), H204, H220 and H222 still show. W226's script does not expect the status with which its run is now refused. |
-| `make faults ARGS="--faults 120 --versions 40"`, on four cores | 847e62d2 | **Failed** on KB4 alone, after 347 faults and 245 versions. The 159 bits that were flipped under running replicas ended none. |
-| `make demo` | 847e62d2 | Passed. |
+| `.ci/run` | 33e6562c | **Failed:** H349, the protocol's number in two tests, a test's forked trust file, a simulated absence, two planted patches, and the list of known issues. |
+| `.ci/run` | 8a2863c1 | **Failed:** the list of known issues, and two tests of the replica. Both of their groups reported a slow disk in the same instants, for 20 s, and lost their leaders. Other work shared that disk, but the writer was not identified. |
+| The 119 cases that first showed the bugs up to 251 | fc5b4769 | 112 are gone. B212, H203 (twice), H204, H220 and H222 still show. W226's script does not expect the status with which its run is now refused. |
+| `make faults ARGS="--faults 120 --versions 40"`, on four cores | fc5b4769 | **Failed** on KB4 alone, after 347 faults and 245 versions. The 159 bits that were flipped under running replicas ended none. |
+| `make demo` | fc5b4769 | Passed. |
 
 [Checks that see](checks-that-see.md) has the shorter fault runs and the planted bugs. The full fault targets, `make chains`, `make differential`, `make fuzz`, the race detector
 and the suite on two cores were not run.

@@ -54,20 +54,20 @@ Three to five clusters shared seven cores throughout, and all runs used seed 1 u
 |---|---|---|
 | a60cfe41 | The old `catch`: the four missed bugs, and `deleted-scenario-runs` | All caught. At least two runs also broke *prompt* and *once a slot*. Under `plans-the-past` one slot was refused since a solver "keeps failing", though its three calls succeeded. That was **not explained**. |
 | a60cfe41 | `test_absences.py` | All seven **failed**, as above. |
-| 7551f2cb | `test_absences.py` | Six passed. One **failed** because the judge wanted a tail that the tie could not ramp to. The judge was corrected. |
-| 7551f2cb | The new `catch`, in three parts, with the two patches of d45c3cf7 | All 19 caught, each at the first try. |
-| 7551f2cb | `--absent --events` | **Failed** *feasible*: [W360](bug-w360-plan-for-later-files.md). It also failed *absent*, since the harness did not record that slots allow a hold. |
-| d45c3cf7, 461807fb | The same, twice | Interrupted: the first since the study's files gave no vote a tail, and the second for a newer build. |
-| d45c3cf7 | Chains 2, 3, 18, 75 | 18 and 75 **failed**, by the judge's slack. |
-| 461807fb | Chains 18, 22, 75, 78 | Passed. Newer Python code was merged while they ran. |
-| 62a35497 | `--absent --events` | **Failed** *feasible* and *outages* by [W370](bug-w370-reopened-periods.md), and *what-ifs resume* by KB4. *Steady*, *absent* and *in force* failed too: they did not know rolls and `followed`, and were corrected. |
-| 62a35497 | The same, with the harness of 1600fe7e | **Failed** *feasible*, eight times. The five complaints that were read fit W370. It judged 37 plans of absent areas on new files, 29 of them after a roll. |
-| 62a35497 | `--absent --areas 4` | Passed: 41 versions, 11 faults. |
-| 62a35497 | Chains 2, 3, 6, 31, 90, 98 | 98 **failed**: a vote was revoked although a plan exists. It is of the kind of H203, with the outage in the tail's second period. |
-| 62a35497 | Chain 135 with `--faults` | **Failed** on a final level, after its absences had passed. |
-| 3f6b610c | `TestPromisesHoldUnderFaults` | Passed, with KB4 twice as its expected failure. |
-| 9d69f5f7, with the judge of final levels | Chains 0 to 3 and 135, and `test_absences.py` | Passed. |
-| c338f06d | `TestRunsCommitDuringPartialPartitions` | Passed. |
+| 30661264 | `test_absences.py` | Six passed. One **failed** because the judge wanted a tail that the tie could not ramp to. The judge was corrected. |
+| 30661264 | The new `catch`, in three parts, with the two patches of fbfdd9b3 | All 19 caught, each at the first try. |
+| 30661264 | `--absent --events` | **Failed** *feasible*: [W360](bug-w360-plan-for-later-files.md). It also failed *absent*, since the harness did not record that slots allow a hold. |
+| fbfdd9b3, 011afed3 | The same, twice | Interrupted: the first since the study's files gave no vote a tail, and the second for a newer build. |
+| fbfdd9b3 | Chains 2, 3, 18, 75 | 18 and 75 **failed**, by the judge's slack. |
+| 011afed3 | Chains 18, 22, 75, 78 | Passed. Newer Python code was merged while they ran. |
+| cc557db4 | `--absent --events` | **Failed** *feasible* and *outages* by [W370](bug-w370-reopened-periods.md), and *what-ifs resume* by KB4. *Steady*, *absent* and *in force* failed too: they did not know rolls and `followed`, and were corrected. |
+| cc557db4 | The same, with the harness of 28d0cb29 | **Failed** *feasible*, eight times. The five complaints that were read fit W370. It judged 37 plans of absent areas on new files, 29 of them after a roll. |
+| cc557db4 | `--absent --areas 4` | Passed: 41 versions, 11 faults. |
+| cc557db4 | Chains 2, 3, 6, 31, 90, 98 | 98 **failed**: a vote was revoked although a plan exists. It is of the kind of H203, with the outage in the tail's second period. |
+| cc557db4 | Chain 135 with `--faults` | **Failed** on a final level, after its absences had passed. |
+| 36f1784b | `TestPromisesHoldUnderFaults` | Passed, with KB4 twice as its expected failure. |
+| ae47582b, with the judge of final levels | Chains 0 to 3 and 135, and `test_absences.py` | Passed. |
+| b708c576 | `TestRunsCommitDuringPartialPartitions` | Passed. |
 
 In two of these runs a cut-off area took about 36 s to plan again. Those jobs share the what-ifs' lane, and got hardly any processor time: see KH7.
 `TestWhatIfsGetAShareOfWorkersThatAreNeverIdle` had one fixed seed, and now has one for every 5,000 `-schedules`. It passed with the four seeds that were tried.
