@@ -23,3 +23,5 @@ Dropping them at once made one study 17% dearer than consulting alone. The chose
 Slow engines were not measured: consulting may use up the time that this step needs.
 
 **Tests.** `test_the_engines_go_on_where_consulting_leaves_load_shed`. `test_twins_in_every_area_come_near_the_optimum` is expected to fail.
+
+**On a real cluster the case that found this still shows,** at 178% too dear against a60cfe41's 16%. Its quick run probably ends after 24 fruitless attempts, before the engines go on alone. That was not traced.

@@ -18,10 +18,14 @@ Runs beside slow areas and engines take much longer: see [when to stop](when-to-
 | Run | Commit | Result |
 |---|---|---|
 | `.ci/run` | 33e6562c | **Failed:** H349, the protocol's number in two tests, a test's forked trust file, a simulated absence, two planted patches, and the list of known issues. |
-| `.ci/run` | 8a2863c1 | **Failed:** the list of known issues, and two tests of the replica. Both of their groups reported a slow disk in the same instants, for 20 s, and lost their leaders. Other work shared that disk, but the writer was not identified. |
+| `.ci/run` | 8a2863c1 | **Failed:** the list of known issues, and two tests of the replica. Both of their groups lost their leaders in the same instants. |
+| `.ci/run` | bd211265 | **Failed:** three such tests of the replica, and one test that lacked a fixture and so depended on the order. |
 | The 119 cases that first showed the bugs up to 251 | fc5b4769 | 112 are gone. B212, H203 (twice), H204, H220 and H222 still show. W226's script does not expect the status with which its run is now refused. |
 | `make faults ARGS="--faults 120 --versions 40"`, on four cores | fc5b4769 | **Failed** on KB4 alone, after 347 faults and 245 versions. The 159 bits that were flipped under running replicas ended none. |
 | `make demo` | fc5b4769 | Passed. |
+
+etcd blamed a slow disk for the lost leaders, and at first so did we. But two such tests failed in memory too. KH1's watcher stops the process to read its stacks whenever
+memory grows, and each of a test process's many replicas had its own. They now share one.
 
 [Checks that see](checks-that-see.md) has the shorter fault runs and the planted bugs. The full fault targets, `make chains`, `make differential`, `make fuzz`, the race detector
 and the suite on two cores were not run.

@@ -36,6 +36,7 @@ def published(study, setting):
     return run.result
 
 
+@pytest.mark.usefixtures("named_engines")
 @always_fails("known issue KW9: the price of an engine without duals can be 2 to 4% off")
 def test_slow_engines_without_duals_state_the_prices_of_their_only_units(tmp_path, setting):
     result = published(engines(tmp_path, 10, 500, 100), replace(setting, floor=lambda *_: 40))

@@ -3,6 +3,7 @@ package machine
 import (
 	"context"
 	"regexp"
+	"sync"
 	"time"
 )
 
@@ -16,16 +17,24 @@ const sightingsToBlame = 4
 // and false if ctx ends first. Those functions must ordinarily return at once. Go can neither stop such a goroutine nor
 // recover when its stack overflows, so the caller has only a second or so in which to replace the process.
 func AwaitRunaway(ctx context.Context, beat time.Duration, within *regexp.Regexp) bool {
-	watch := runawayWatch{within: within, peak: memoryInUse()}
+	shared, _ := runawayWatches.LoadOrStore(within, &runawayWatch{within: within, peak: memoryInUse()})
+	watch := shared.(*runawayWatch)
 	for AwaitBeat(ctx, beat) {
-		if watch.look(memoryInUse(), traces) {
+		watch.mu.Lock()
+		found := watch.look(memoryInUse(), traces)
+		watch.mu.Unlock()
+		if found {
 			return true
 		}
 	}
 	return false
 }
 
+// runawayWatches has one for each pattern. Otherwise every caller in a process would stop it for the same step.
+var runawayWatches sync.Map
+
 type runawayWatch struct {
+	mu        sync.Mutex
 	within    *regexp.Regexp
 	peak      memory
 	sightings map[string]int
