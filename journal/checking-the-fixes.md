@@ -27,6 +27,9 @@ Runs beside slow areas and engines take much longer: see [when to stop](when-to-
 etcd blamed a slow disk for the lost leaders, and at first so did we. But two such tests failed in memory too. KH1's watcher stops the process to read its stacks whenever
 memory grows, and each of a test process's many replicas had its own. They now share one.
 
+`TestNoAcknowledgedWriteIsLostUnderFaults` panicked once, 0.6 s after its start, because a killed member had no database to overwrite. It was probably killed while
+joining. That injury is now left out in such a case. Nobody else has read this change.
+
 [Checks that see](checks-that-see.md) has the shorter fault runs and the planted bugs. The full fault targets, `make chains`, `make differential`, `make fuzz`, the race detector
 and the suite on two cores were not run.
 

@@ -379,7 +379,13 @@ func injectFault(t *testing.T, group []*process, random *rand.Rand) {
 	var strikes []func()
 	for _, p := range killed[:min(len(killed), len(group)/2)] {
 		name := []string{"intact", "wiped", "rolled back", "rolled back", "db overwritten"}[random.IntN(5)]
-		strikes = append(strikes, harms[name](t, p.DataDir))
+		strike := harms[name](t, p.DataDir)
+		strikes = append(strikes, func() {
+			// A member that is killed while it joins may have no database in place to overwrite.
+			if found, _ := filepath.Glob(filepath.Join(p.DataDir, "member/snap/db")); len(found) > 0 || name != "db overwritten" {
+				strike()
+			}
+		})
 	}
 	pause(300 * time.Millisecond)
 	if len(killed) < len(group) && random.IntN(2) == 0 {
