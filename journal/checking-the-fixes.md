@@ -56,6 +56,7 @@ The same readers compared the changed tests with their earlier forms. They found
 
 Nobody but their authors has read the changes to the fault harness's *survives* and *carried* and to the chains' judge ([checks that see](checks-that-see.md)), to
 `TestAMemberThatHasJustStartedAnswersAloneUnlessTheCoordinatorRefusesIt`, or to the tests of W332 and of upgrades.
+The same goes for the rest of `tests/chains`, `tests/differential` and `tests/faults`, and for the simulator's `pool_stories_test.go`.
 
 ## Leads
 
