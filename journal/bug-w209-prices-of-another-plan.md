@@ -6,6 +6,6 @@
 
 **Cause.** Frozen ends always kept their prices.
 
-**Fix.** The gateway says whether its plan is new, and the prices of the open periods are then unknown. So are an absent area's, since nobody can ask it. That costs the congestion income of its ties for those periods, even if it has not planned again.
+**Fix.** The gateway says whether its plan is new, and gives that plan's own prices. At first they were only made unknown, which was [B397](bug-b397-frozen-areas-without-prices.md).
 
-**Tests.** `TestAnEndKeepsItsPricesOnlyIfItIsKnownToKeepItsPlan`.
+**Tests.** `TestAFrozenEndHasThePricesThatItLastStated`.

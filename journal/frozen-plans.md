@@ -45,7 +45,6 @@ before any version gets a plan. If it is replaced before then, its guess stands.
 
 ## What it costs
 
-- An absent area has no end prices.
 - A gateway that is restored loses the plans of the versions that it had missed, unless they are archived.
 - An intraday vote reads and unpacks the base plan once more. A run's first order takes an area with a standing vote four more reads.
 - The first run after a return waits for a replan that is under way.

@@ -260,10 +260,14 @@ class Chain:
                 for end, at in zip(("from", "to"), each.tie.ends[:: each.tie.sign], strict=True)
                 if at == area
             }
+            if area == request.absent:  # If it has planned again, its plan states them.
+                plan = json.loads((result / f"dispatch/{area}.json").read_bytes())
+                stated = plan.get("x-end_prices", {})
+                prices |= {name: series[request.first :] for name, series in stated.items()}
             if any(None in series for series in prices.values()):
-                # It has those of the version before, which a restore may have rebuilt without any.
+                # It has those of the version before, and none for a tail.
                 assert area == request.frozen, f"{area} has unknown prices: {prices}"
-                self.counts["held areas without prices"] += 1
+                self.counts[f"frozen areas without prices, in a roll by {request.shift}"] += 1
                 continue
             per_period = {
                 tie: [PERIOD_HOURS * p for p in per_mwh] for tie, per_mwh in prices.items()
@@ -271,6 +275,7 @@ class Chain:
             wrong = wrong_prices(problem, area, planned, per_period)
             assert not wrong, f"{area} has wrong prices at {wrong}: {prices}"
             self.counts["areas with right prices"] += 1
+            self.counts["frozen areas with right prices"] += area == request.frozen
 
     def _options(self, request: Request) -> list[object]:
         options: list[object] = ["--improve-for", f"{request.improve_for_s}s"]

@@ -49,9 +49,11 @@ def test_runs_go_on_without_an_area_until_its_vote_is_revoked(tmp_path: Path) ->
         assert rig.schedule("--version", 2, "--out", new)["absent"] == [NORTH]
         assert read(new, PLAN) == read(old, PLAN) | {"version": 2}
         assert tieline("check", rig.study, new, "--prices", "--json").json()["valid"]
+        was, now = (read(folder, "schedule.json")["end_prices"] for folder in (old, new))
         for name, tie in read(rig.study, "grid.json")["ties"].items():
-            for end, prices in read(new, "schedule.json")["end_prices"][name].items():
-                assert {price is None for price in prices} == {tie[end] == NORTH}
+            for end, prices in now[name].items():
+                assert None not in prices
+                assert tie[end] != NORTH or prices == was[name][end]
         assert rig("report", 2, "--area", NORTH, "--no-alone", "--json").json()["cost"] > 0
         assert rig.commit() == 3
         assert rig.versions_by_area() == {NORTH: 3, BASIN: 3}

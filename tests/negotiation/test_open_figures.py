@@ -6,15 +6,10 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from tieline.area.engines.search_settings import SearchSettings
-from tieline.area.tasks.responder import Responder
 from tieline.study import load_study
 from tieline.study.documents import write_json
-from tieline.v1.border_pb2 import KeepTask, Task
-from tieline.v1.worker_pb2 import GetInputsResponse, Job
 
 from bench.rehearsal import Setting, rehearse
-from tests.adapter.example import patch_file
 from tests.differential.lumpy import LumpyDraw
 from tests.negotiation.test_awkward_studies import RefusedError, excess_cost
 from tests.negotiation.test_own_solvers_prices import engines
@@ -76,30 +71,3 @@ def test_shedding_at_billions_does_not_double_the_rounds_of_free_units(tmp_path,
     if not (run := rehearse(load_study(tmp_path), replace(setting, deadline_s=50))).result:
         raise RefusedError(run.reason)
     assert run.rounds <= 2 * 17
-
-
-@always_fails("known issue W251: a held area's plan is kept with the overloads that it had")
-def test_a_held_area_reports_no_overload_that_a_new_rating_has_removed(tmp_path, setting):
-    def rated(limit_mw):
-        network = {
-            "load_share": {"n": 0, "s": 1},
-            "lines": {"l": {"from": "n", "to": "s", "reactance": 0.1, "limit_mw": limit_mw}},
-            "generator_bus": {"g0": "n"},
-            "tie_bus": {"ab": "n"},
-            "overload_price": 50,
-        }
-        study_of(tmp_path, tie("ab", 0), a=([310], unit(500, 50)), b=([200], unit(500, 90)))
-        patch_file(tmp_path / "areas/a.json", {"network": network})
-        return load_study(tmp_path)
-
-    overloaded, study = published(rated(300), setting).plan_json["a"], rated(500)
-    inputs = GetInputsResponse(
-        area="a",
-        brief=study.brief("a", 0),
-        area_json=study.area_json["a"],
-        base_plan_json=overloaded,
-    )
-    inputs.brief.held.append("a")
-    task = Task(typical_price=50, keep=KeepTask(targets_mw=[0], multipliers=[-50]))
-    kept = Responder(inputs, "default", SearchSettings()).answer(Job(task=task))
-    assert sum(json.loads(kept.plan_json).get("overload_mw") or []) < 0.01

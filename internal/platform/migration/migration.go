@@ -117,7 +117,7 @@ func toFormat7(ctx context.Context, a publish.Archive, now clock.Source) (err er
 	if a.Area == "" {
 		err = errors.Join(refuseOpenRuns(ctx, a.Store, now), completeVotes(ctx, a))
 	} else {
-		err = errors.Join(completeOffers(ctx, a.Store), listReplans(ctx, a.Store))
+		err = errors.Join(completeOffers(ctx, a.Store), listReplans(ctx, a.Store), markOldVersions(ctx, a.Store))
 	}
 	if err != nil {
 		return err

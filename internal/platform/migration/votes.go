@@ -116,3 +116,12 @@ func listReplans(ctx context.Context, s store.Store) error {
 	}
 	return write(ctx, s, change)
 }
+
+// markOldVersions records up to which version an area's unread ones have their plans stored beside them.
+func markOldVersions(ctx context.Context, s store.Store) error {
+	var installed uint64
+	if err := store.Read(ctx, s, store.Count("installed", &installed)); err != nil || installed == 0 {
+		return err
+	}
+	return write(ctx, s, store.Change{Put: []store.Entry{store.Counter(publish.LastOfFormat6Key, installed)}})
+}

@@ -26,10 +26,11 @@ const CannotHoldClause = ", and cannot be held"
 
 // holding is the part of a run that deals with held areas. All of it is about one base version.
 type holding struct {
-	// held has the areas that are frozen, absent those of them that are out of reach, and replanned those whose gateways have
-	// another plan than the base version's. These are sorted, and stored with the negotiation. The rest is found out again
-	// after a failover.
-	held, absent, replanned []string
+	// held has the areas that are frozen, absent those of them that are out of reach, and repriced those whose plans have
+	// other end prices than the base version's. The names are sorted. These are stored with the negotiation, and the
+	// rest is found out again after a failover.
+	held, absent []string
+	repriced     []*records.Repriced
 	// standing has the areas whose gateways have said that their plans stand.
 	standing []string
 	// obstacles says why areas cannot be held.
@@ -195,11 +196,13 @@ func (r *run) isAboutHolding(area string, open *pb.Instruction, vote pb.Vote) bo
 
 // countHoldVote only records the vote, because an effect may be using the negotiation. reviewHolding acts on
 // it.
-func (r *run) countHoldVote(area string, open *pb.Instruction, vote pb.Vote) {
+func (r *run) countHoldVote(area string, open *pb.Instruction, report *pb.Report) {
 	r.orders.remove(area, open)
+	vote := report.GetVote()
 	if isNew := vote == pb.Vote_VOTE_NEW_PLAN_STANDS; (isNew || vote == pb.Vote_VOTE_PLAN_STANDS) && isHoldQuestion(open) {
+		r.repriced = slices.DeleteFunc(slices.Clone(r.repriced), func(was *records.Repriced) bool { return was.Area == area })
 		if r.standing = append(r.standing, area); isNew {
-			r.replanned = union(r.replanned, []string{area})
+			r.repriced = append(r.repriced, repriced(area, report.HeldPerMwh, r.grid, int(r.Request.FromPeriod)))
 		}
 		return
 	}
@@ -239,8 +242,7 @@ func (r *run) withHeldFlows() *pb.Grid {
 }
 
 // stateHolding has a proposal say which areas are frozen. Nothing is known of their costs today, so its gap is bounded
-// only against the schedules in which they keep their plans. An end keeps its prices only if its plan is known to be
-// the same. An absent area may have planned again.
+// only against the schedules in which they keep their plans. Their ends have the prices that they last stated.
 func (l *Leader) stateHolding(r *run, proposal *records.Proposal) {
 	if len(r.held) == 0 {
 		return
@@ -255,23 +257,10 @@ func (l *Leader) stateHolding(r *run, proposal *records.Proposal) {
 	}
 	stateGap(proposal, &method.Agreement{NoGapBound: strings.Join(slices.Concat(were(key.Held, "held"), were(key.Absent, "absent")), ", and ")})
 	keepHeldEnds(proposal.Basis.Prices, l.pastOfProposal(r).PricesIn(r.grid), r.grid, r.held, int(r.Request.FromPeriod))
-	forgetEnds(proposal.Basis.Prices, r.grid, without(r.held, without(key.Held, r.replanned)), int(r.Request.FromPeriod))
-}
-
-// forgetEnds makes some areas' end prices unknown from a period on.
-func forgetEnds(prices []*pb.Price, grid *pb.Grid, areas []string, first int) {
-	for _, tie := range grid.Ties {
-		price := priceOf(tie.Name, prices)
-		if price == nil || !publish.IsHeld(tie, areas) {
-			continue
+	for _, stated := range r.repriced {
+		if slices.Contains(r.held, stated.Area) {
+			repriceEnds(proposal.Basis.Prices, r.grid, stated, int(r.Request.FromPeriod))
 		}
-		for area, end := range map[string]*[]float64{tie.FromArea: &price.FromPerMwh, tie.ToArea: &price.ToPerMwh} {
-			if slices.Contains(areas, area) {
-				*end = publish.KeptPast((*end)[:first], len(*end))
-			}
-		}
-		clear(price.Agreed[first:])
-		publish.DeriveMiddles(price, first)
 	}
 }
 

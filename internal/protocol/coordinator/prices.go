@@ -1,8 +1,10 @@
 package coordinator
 
 import (
+	"math"
 	"slices"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method"
 	"tieline/internal/protocol/publish"
@@ -48,6 +50,38 @@ func keepHeldEnds(prices, base []*pb.Price, grid *pb.Grid, held []string, first 
 		if slices.Contains(held, tie.ToArea) {
 			price.ToPerMwh = publish.KeptPast(was.GetToPerMwh(), int(grid.Periods))
 		}
+		publish.DeriveMiddles(price, first)
+	}
+}
+
+// repriced takes an area's table of end prices. Whatever is missing or unusable is not known.
+func repriced(area string, perMWh []float64, grid *pb.Grid, first int) *records.Repriced {
+	stated := &records.Repriced{Area: area}
+	if len(perMWh) == len(publish.TiesOf(area, grid))*(int(grid.Periods)-first) &&
+		!slices.ContainsFunc(perMWh, func(price float64) bool { return math.Abs(price) > largestPrice }) {
+		stated.PerMwh = perMWh
+	}
+	return stated
+}
+
+// largestPrice keeps the sums of stated prices finite.
+const largestPrice = 1e100
+
+// repriceEnds gives those to a held area's ends in the open periods. No neighbour has agreed to them.
+func repriceEnds(prices []*pb.Price, grid *pb.Grid, stated *records.Repriced, first int) {
+	ties, open := publish.TiesOf(stated.Area, grid), int(grid.Periods)-first
+	perMWh := publish.KeptPast(repriced(stated.Area, stated.PerMwh, grid, first).PerMwh, len(ties)*open)
+	for k, tie := range ties {
+		price := priceOf(tie.Name, prices)
+		if price == nil {
+			continue
+		}
+		end := price.ToPerMwh
+		if tie.FromArea == stated.Area {
+			end = price.FromPerMwh
+		}
+		copy(end[first:], perMWh[k*open:][:open])
+		clear(price.Agreed[first:])
 		publish.DeriveMiddles(price, first)
 	}
 }

@@ -185,7 +185,7 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 		return false
 	}
 	r.negotiation, r.base, r.earlier = negotiation, checkpoint.BaseVersion, checkpoint.Earlier
-	r.held, r.absent, r.replanned = checkpoint.Held, checkpoint.Absent, checkpoint.Replanned
+	r.held, r.absent, r.repriced = checkpoint.Held, checkpoint.Absent, checkpoint.Repriced
 	r.past = past
 	r.startingFlows = r.past.StartingFlows(r.grid.Ties, r.horizon(), int(r.Request.FromPeriod))
 	return true
@@ -262,7 +262,7 @@ func (l *Leader) receive(r *run, area string, open *pb.Instruction, report *pb.R
 		l.step(r)
 		return
 	case r.isAboutHolding(area, open, report.GetVote()):
-		r.countHoldVote(area, open, report.GetVote())
+		r.countHoldVote(area, open, report)
 	case order.GetPrepare() != nil:
 		r.count(area, report)
 	}
@@ -374,7 +374,7 @@ func (l *Leader) save(r *run, interval time.Duration) (bytes int) {
 		return 0
 	}
 	checkpoint := &records.Checkpoint{BaseVersion: r.base, Negotiation: r.negotiation.Checkpoint(), Earlier: r.earlier}
-	checkpoint.Held, checkpoint.Absent, checkpoint.Replanned = r.held, r.absent, r.replanned
+	checkpoint.Held, checkpoint.Absent, checkpoint.Repriced = r.held, r.absent, r.repriced
 	interval = max(interval, interval*time.Duration(len(checkpoint.Negotiation))/usualCheckpointBytes)
 	progress, page := r.progress, nextPage(r.progress.GetHistory(), r.pagedLines)
 	checkpoint.PagedLines, r.unsaved = max(r.pagedLines, lastLine(page)), false

@@ -78,10 +78,12 @@ func OnTies(plan []byte, ties []*pb.Tie) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	flows, _ := whole["flows"].(document)
-	maps.DeleteFunc(flows, func(name string, _ any) bool {
-		return !slices.ContainsFunc(ties, func(tie *pb.Tie) bool { return tie.Name == name })
-	})
+	for _, key := range []string{"flows", pricesKey} {
+		byTie, _ := whole[key].(document)
+		maps.DeleteFunc(byTie, func(name string, _ any) bool {
+			return !slices.ContainsFunc(ties, func(tie *pb.Tie) bool { return tie.Name == name })
+		})
+	}
 	return json.Marshal(whole)
 }
 
@@ -135,7 +137,7 @@ func seriesOf(own, other document, periods int, path ...string) (found []series)
 		return slices.Repeat([]any{json.Number("0")}, periods)
 	}
 	for key, value := range both {
-		if len(path) == 0 && (key == initialKey || key == followedKey) {
+		if len(path) == 0 && (key == initialKey || key == followedKey || key == pricesKey) {
 			continue
 		}
 		switch inner := append(slices.Clone(path), key); value := value.(type) {

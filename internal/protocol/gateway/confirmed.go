@@ -51,7 +51,7 @@ func readConfirmed(ctx context.Context, area publish.Area, brief *pb.Brief) (c *
 	if !frozen.SameTies(confirmed.WithoutRemovedTies(run).Ties, brief.Ties) {
 		return c, nil
 	}
-	if c.isNew = replan.GetNumber() != s.Replans.GetPublished(); c.isNew || c.departed != nil {
+	if c.isNew = !isPublished(s, replan); c.isNew || c.departed != nil {
 		if continues, err := c.continuesThePast(ctx, area, plans, brief); err != nil || !continues {
 			return c, err
 		}

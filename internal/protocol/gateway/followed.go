@@ -8,6 +8,7 @@ import (
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
 	"tieline/internal/protocol/frozen"
 	"tieline/internal/protocol/publish"
 )
@@ -29,24 +30,68 @@ func departure(ctx context.Context, area publish.Area, brief *pb.Brief) (*record
 	if err != nil && !errors.Is(err, publish.ErrNotFound) {
 		return nil, err
 	}
-	s, err := area.Standing(ctx)
-	followed := s.LastReplan((*records.Replans_Replan).GetFollowed)
-	if err != nil || s.Own == nil || s.Own.Vote.Version > brief.BaseVersion || publish.PastVersion(brief) != brief.BaseVersion ||
-		published != nil && followed.GetNumber() == s.Replans.GetPublished() {
+	base, err := area.Continued(ctx, brief)
+	if err != nil {
 		return nil, err
 	}
-	base, baseErr := area.Continued(ctx, brief)
-	plans, err := area.PlansOf(ctx, s, followed)
-	if err = errors.Join(baseErr, err); err != nil || publish.PlansFor(s.Own, base) == nil {
-		return nil, err
+	var plans *records.StandingPlan
+	if base.Number == brief.BaseVersion {
+		plans, err = followedSince(ctx, area, base, published != nil)
+	} else {
+		plans, err = followedBeforeUndoing(ctx, area, base)
 	}
 	if rolled := publish.OnHorizon(plans, base.Key); rolled != nil {
 		plans = rolled
 	}
-	if frozen.ShiftBetween(plans.Brief, brief)+int(brief.FromPeriod) > int(brief.Periods) { // It had no plan for the tail.
+	if plans == nil || frozen.ShiftBetween(plans.Brief, brief)+int(brief.FromPeriod) > int(brief.Periods) { // It had no plan for the tail.
+		return nil, err
+	}
+	return &records.StandingPlan{Brief: plans.Brief, PlanGzip: plans.PlanGzip}, err
+}
+
+// followedSince returns the plans that the area has last followed, or nil if its latest version is known to have them.
+func followedSince(ctx context.Context, area publish.Area, latest *pb.Version, hasPlan bool) (*records.StandingPlan, error) {
+	s, err := area.Standing(ctx)
+	followed := s.LastReplan((*records.Replans_Replan).GetFollowed)
+	if err != nil || s.Own == nil || s.Own.Vote.Version > latest.Number || hasPlan && isPublished(s, followed) || publish.PlansFor(s.Own, latest) == nil {
+		return nil, err
+	}
+	return area.PlansOf(ctx, s, followed)
+}
+
+// followedBeforeUndoing is the same for the version that a run goes back to.
+func followedBeforeUndoing(ctx context.Context, area publish.Area, version *pb.Version) (*records.StandingPlan, error) {
+	plans, err := area.FollowedAfter(ctx, version)
+	return publish.PlansFor(plans, version), err
+}
+
+// tailKey has the plan for the next roll, if the area has followed that in periods which no version has planned.
+func tailKey(brief *pb.Brief) string { return followedKey(brief) + "/tail" }
+
+// followedTail returns the value for that key, gzipped, or nil.
+func followedTail(ctx context.Context, area publish.Area, brief *pb.Brief) ([]byte, error) {
+	if brief.UnplannedUntilUnixMs == 0 || brief.BackToVersion != 0 {
 		return nil, nil
 	}
-	return &records.StandingPlan{Brief: plans.Brief, PlanGzip: plans.PlanGzip}, nil
+	s, err := area.Standing(ctx)
+	if err != nil || !s.Replans.GetFollowedTail() || s.Own.Vote.Version > brief.BaseVersion || s.Last.Key.StartUnixMs != s.Own.Brief.StartUnixMs {
+		return nil, err
+	}
+	plans, err := area.PlansOf(ctx, s, s.LastReplan((*records.Replans_Replan).GetFollowed))
+	return plans.GetRolledPlanGzip(), err
+}
+
+// followedRecords returns what a run must store of both when it begins.
+func followedRecords(ctx context.Context, area publish.Area, brief *pb.Brief) (entries []store.Entry, err error) {
+	departed, departedErr := departure(ctx, area, brief)
+	if departed != nil {
+		entries = append(entries, store.Record(followedKey(brief), departed))
+	}
+	tail, tailErr := followedTail(ctx, area, brief)
+	if tail != nil {
+		entries = append(entries, store.Entry{Key: tailKey(brief), Value: tail})
+	}
+	return entries, errors.Join(departedErr, tailErr)
 }
 
 // continuedPlan returns the plan that a run's workers continue, gzipped, or nil if a restore has lost it.

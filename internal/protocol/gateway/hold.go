@@ -25,9 +25,25 @@ func (l *Leader) sayWhetherPlanStands(r *run, b *branch) {
 	instruction := b.order
 	l.stopSolving(b)
 	l.effect(r, &b.busy, func(ctx context.Context) (func(), error) {
-		_, vote, err := heldPlan(ctx, l.Area, instruction.GetOrder().Brief)
-		return func() { l.respond(b, instruction, voting(vote)) }, err
+		reply, err := whetherPlanStands(ctx, l.Area, instruction.GetOrder().Brief)
+		return func() { l.respond(b, instruction, reply) }, err
 	})
+}
+
+// whetherPlanStands gives the end prices too, if the plan has its own.
+func whetherPlanStands(ctx context.Context, area publish.Area, brief *pb.Brief) (*pb.Report, error) {
+	plan, vote, err := heldPlan(ctx, area, brief)
+	reply := voting(vote)
+	if err == nil {
+		plan, err = decompress(plan)
+	}
+	if err == nil {
+		reply.HeldPerMwh, err = frozen.StatedPrices(plan, brief)
+	}
+	if reply.HeldPerMwh != nil {
+		reply.Body = &pb.Report_Vote{Vote: pb.Vote_VOTE_NEW_PLAN_STANDS}
+	}
+	return reply, err
 }
 
 // voteToHold prepares the plan at which the area can be held, if that has the agreed flows.

@@ -67,22 +67,19 @@ func settleMissed(ctx context.Context, area publish.Area) error {
 func settle(ctx context.Context, area publish.Area, s publish.Standing, version *pb.Version) (*records.Replans, error) {
 	after := s
 	after.Replans = proto.CloneOf(s.Replans)
-	then := replanAt(after, version)
-	if lacksPlan(then) {
-		return nil, publish.ErrPlanAwaited
-	}
-	chosen, plans, err := newestPlans(ctx, area, after, version.Key, func(replan *records.Replans_Replan) bool { return replan.Number <= then.GetNumber() })
+	chosen, err := choosePlans(ctx, area, after, version)
 	if err != nil {
 		return nil, err
 	}
-	if plans = publish.PlansFor(plans, version); plans == nil {
+	plans := publish.PlansFor(chosen.plans, version)
+	if plans == nil {
 		return s.Replans, area.SettleWithoutPlans(ctx, version)
 	}
 	if after.Replans != nil {
-		after.Replans.Published = chosen.GetNumber()
+		after.Replans.Published, after.Replans.PublishedReopening = chosen.replan.GetNumber(), chosen.reopened
 	}
-	if chosen != nil {
-		chosen.Followed = true
+	if chosen.replan != nil {
+		chosen.replan.Followed = true
 	}
 	before, err := area.LastKnownPlan(ctx, version.Number-1)
 	if err != nil {
@@ -92,12 +89,46 @@ func settle(ctx context.Context, area publish.Area, s publish.Standing, version 
 	brief.FromPeriod = version.Origin.GetFromPeriod()
 	plan, err := planOn(version.Ties, plans)
 	if err == nil {
-		plan, err = asPublished(plan, brief, before, chosen.GetNumber() != s.Replans.GetPublished())
+		plan, err = asPublished(plan, brief, before, chosen.reopened || !isPublished(s, chosen.replan))
 	}
 	if err != nil {
 		return nil, err
 	}
 	return after.Replans, area.Settle(ctx, publish.Settlement{Version: version, Standing: s, Plans: plans, PlanGzip: plan, Replans: after.Replans})
+}
+
+// isPublished reports whether the area's last version has a replan's plan, or for nil the vote's own.
+func isPublished(s publish.Standing, replan *records.Replans_Replan) bool {
+	return replan.GetNumber() == s.Replans.GetPublished() && !s.Replans.GetPublishedReopening()
+}
+
+// A choice has the plans for a missed version, on its horizon, and the replan whose files they are for.
+type choice struct {
+	replan   *records.Replans_Replan
+	plans    *records.StandingPlan
+	reopened bool
+}
+
+// choosePlans takes only plans that were confirmed for all of the version's open periods. With ErrPlanAwaited it returns
+// the replan for which a worker is needed first, and that replan's plans if it has any: they then begin too late.
+func choosePlans(ctx context.Context, area publish.Area, s publish.Standing, version *pb.Version) (c choice, err error) {
+	if c.replan = replanAt(s, version); lacksPlan(c.replan) {
+		return c, publish.ErrPlanAwaited
+	}
+	from := version.Origin.GetFromPeriod()
+	for last := c.replan.GetNumber(); ; last = c.replan.Number - 1 {
+		c.replan, c.plans, err = newestPlans(ctx, area, s, version.Key, func(replan *records.Replans_Replan) bool { return replan.Number <= last })
+		if err != nil || c.replan == nil || c.plans.GetVote().GetFromPeriod() <= from {
+			return c, err
+		}
+		switch tried := c.replan.Reopening; {
+		case tried == nil || tried.StartUnixMs != version.Key.StartUnixMs || tried.FromPeriod != from:
+			return c, publish.ErrPlanAwaited
+		case tried.Planned:
+			c.plans, err = area.ReopeningOf(ctx, s, c.replan)
+			return choice{c.replan, c.plans, true}, err
+		}
+	}
 }
 
 // replanAt returns the one for the files that the area had when a version was decided, or nil if those were the vote's own.
@@ -117,7 +148,7 @@ func settleUnread(ctx context.Context, area publish.Area, s publish.Standing, ve
 	if err != nil {
 		return err
 	}
-	if s.Replans != nil || before == nil {
+	if s.Newest() != nil || before == nil {
 		return area.SettleWithoutPlans(ctx, version)
 	}
 	if _, stated, err := asFollowed(before.PlanGzip); err != nil || stated { // That would depend on the periods that it keeps.

@@ -42,6 +42,9 @@ type replan struct {
 	given, followed *records.StandingPlan
 	// urgent says that a missed version awaits its plan, and so does the next run.
 	urgent bool
+	// reopens is that version, if it opens earlier periods than the plan that the area has made for the same files. The new
+	// plan is then for that version alone, and `followed` has the other.
+	reopens *pb.Version
 
 	// since is when the leader saw the first files that it has yet to plan for, and servedSince when the job last lacked a worker.
 	since, servedSince time.Time
@@ -54,17 +57,19 @@ type replan struct {
 	failure        string
 }
 
-// isNewest reports whether the attempt is for the files in force, on which alone the vote depends.
 func (p *replan) isNewest() bool { return p.listed.GetNumber() == p.standing.Newest().GetNumber() }
 
+// decidesVote reports whether the attempt is for the plan in force, on which alone the vote depends.
+func (p *replan) decidesVote() bool { return p.isNewest() && p.reopens == nil }
+
 func (p *replan) fail(why string) {
-	if !p.revoked && p.isNewest() {
+	if !p.revoked && p.decidesVote() {
 		p.failure, p.revoked = why, true
 	}
 }
 
 func (p *replan) revoke(ctx context.Context, area publish.Area, why string) error {
-	if p.standing.Vote == nil || !p.isNewest() {
+	if p.standing.Vote == nil || !p.decidesVote() {
 		return nil
 	}
 	files := filesDigest(p.files)
@@ -74,20 +79,37 @@ func (p *replan) revoke(ctx context.Context, area publish.Area, why string) erro
 // serve makes this the attempt that a missed version awaits, if it awaits any.
 func (p *replan) serve(ctx context.Context, area publish.Area, number uint64) error {
 	version, err := area.AsInstalled(ctx, number)
-	then := replanAt(p.standing, version)
-	if err != nil || !lacksPlan(then) || publish.OnHorizon(p.standing.Own, version.Key) == nil {
+	if err != nil || version.Unread || version.Repeats != 0 || publish.OnHorizon(p.standing.Own, version.Key) == nil {
 		return err
 	}
-	if p.listed, p.urgent, p.standing.Last = then, true, version; !p.isNewest() {
-		p.files, err = area.FilesOf(ctx, p.standing, then)
+	awaited, err := choosePlans(ctx, area, p.standing, version)
+	if !errors.Is(err, publish.ErrPlanAwaited) {
+		return err
 	}
+	if awaited.plans != nil {
+		p.reopens, p.followed = version, awaited.plans
+	}
+	if p.listed, p.urgent, p.standing.Last = awaited.replan, true, version; p.isNewest() {
+		return nil
+	}
+	p.files, err = area.FilesOf(ctx, p.standing, p.listed)
 	return err
+}
+
+// finish stores what the attempt has confirmed, which may be nothing.
+func (p *replan) finish(ctx context.Context, area publish.Area) error {
+	if p.reopens != nil {
+		return area.FinishReopening(ctx, p.standing, p.listed.Number, p.reopens, p.confirmed)
+	}
+	return area.FinishReplan(ctx, p.standing, p.listed.Number, p.confirmed, p.departsUnixMS())
 }
 
 // readPlans completes an attempt that a worker is to be given.
 func (p *replan) readPlans(ctx context.Context, area publish.Area) (err error) {
 	s := p.standing
-	p.given = publish.OnHorizon(s.Own, s.Last.Key)
+	if p.given = publish.OnHorizon(s.Own, s.Last.Key); p.reopens != nil {
+		return nil
+	}
 	_, p.followed, err = newestPlans(ctx, area, s, s.Last.Key, func(replan *records.Replans_Replan) bool {
 		return replan.Followed && replan.Number < p.listed.Number
 	})
@@ -97,7 +119,7 @@ func (p *replan) readPlans(ctx context.Context, area publish.Area) (err error) {
 func (l *Leader) replaceReplan(next *replan) {
 	old, since := l.standing.replan, l.Host.Now()
 	if old != nil && next != nil && publish.ReplansKey(old.standing.Own) == publish.ReplansKey(next.standing.Own) {
-		if old.listed.Number == next.listed.Number {
+		if old.listed.Number == next.listed.Number && old.reopens.GetNumber() == next.reopens.GetNumber() {
 			next.standing.Last = old.standing.Last // The attempt keeps its horizon.
 			old.standing, old.listed, old.urgent = next.standing, next.listed, next.urgent
 			return
@@ -141,8 +163,12 @@ func (l *Leader) advanceReplan() {
 
 // firstOpen is the first period that had not begun when the files changed, and reports whether the study is run by the clock.
 func (p *replan) firstOpen() (period int, byClock bool) {
+	if p.reopens != nil {
+		return int(p.reopens.Origin.GetFromPeriod()), false
+	}
 	brief := p.given.Brief
-	period = int(max(p.standing.Last.Origin.GetFromPeriod(), p.followed.Vote.FromPeriod))
+	// A plan that was confirmed only from a later trip on has not made the periods before that the past.
+	period = int(max(p.standing.Last.Origin.GetFromPeriod(), min(p.followed.Vote.FromPeriod, p.followed.Brief.FromPeriod)))
 	if brief.StartUnixMs == 0 {
 		return period, false
 	}
@@ -173,8 +199,8 @@ func (l *Leader) offerTail(p *replan, from int, base []byte) {
 // offerReplan offers the job for the vote's horizon, or for the one that begins `shift` periods later.
 func (l *Leader) offerReplan(p *replan, shift, from int, base, hint []byte) {
 	task, err := frozenTask(p.given, shift, from, base, hint)
-	task.Brief.Run = replanRun
-	id := fmt.Sprintf("%s-%016x-%d/0", InputsName(task.Brief, p.listed.Files), p.standing.Own.Proposal, p.listed.Number)
+	task.Brief.Run, task.OpensExactly = replanRun, p.reopens != nil
+	id := fmt.Sprintf("%s-%016x-%d-%d/0", InputsName(task.Brief, p.listed.Files), p.standing.Own.Proposal, p.listed.Number, p.reopens.GetNumber())
 	p.job = &frozenJob{Job: &pb.Job{Id: id, Run: replanRun, Inputs: id, Frozen: task}}
 	if l.pool.Offer(p.pooled, p.job.Job); err != nil {
 		l.finishReplan(&pb.FinishJobRequest{Failure: err.Error()})
@@ -185,18 +211,18 @@ func (l *Leader) offerReplan(p *replan, shift, from int, base, hint []byte) {
 func (l *Leader) finishReplan(result *pb.FinishJobRequest) {
 	p := l.standing.replan
 	brief := p.job.Frozen.Brief
-	shift := frozen.ShiftBetween(p.given.Brief, brief)
+	shift, from := frozen.ShiftBetween(p.given.Brief, brief), max(brief.FromPeriod, min(result.ConfirmedFromPeriod, brief.Periods))
 	switch p.job.finish(result); {
 	case p.job.plan == nil:
 		p.fail("the files have changed, and there is no new plan: " + p.job.failure)
 	case shift == 0:
-		if p.confirmed = p.withoutTail(brief, brief.FromPeriod, p.job.plan); publish.RollOf(p.given) > 0 {
+		if p.confirmed = p.withoutTail(brief, from, p.job.plan); publish.RollOf(p.given) > 0 && p.reopens == nil {
 			l.offerTail(p, int(brief.Periods), p.job.plan)
 			return
 		}
 	default:
 		if p.confirmed == nil { // All of the vote's horizon is the past.
-			p.confirmed = p.withoutTail(p.followed.Brief, uint32(shift)+brief.FromPeriod, p.followed.PlanGzip)
+			p.confirmed = p.withoutTail(p.followed.Brief, uint32(shift)+from, p.followed.PlanGzip)
 		}
 		p.confirmed.RolledPlanGzip, p.confirmed.Vote.RolledStart = p.job.plan, p.given.Vote.RolledStart
 	}
@@ -223,14 +249,13 @@ func (l *Leader) replanToSave() machine.Effect {
 		return nil
 	}
 	now := *p
-	_, byClock := p.firstOpen()
 	return func(ctx context.Context) func() {
 		var err error
 		if now.failure != "" {
 			err = now.revoke(ctx, l.Area, now.failure)
 		}
 		if err == nil && now.ended {
-			err = l.Area.FinishReplan(ctx, now.standing, now.listed.Number, now.confirmed, now.departsUnixMS(byClock))
+			err = now.finish(ctx, l.Area)
 		}
 		return func() {
 			s.watching.Hasten()
@@ -248,8 +273,10 @@ func (l *Leader) replanToSave() machine.Effect {
 }
 
 // departsUnixMS is when the new plan first differs from the one that the area follows, or 0 if the clock never gets there.
-func (p *replan) departsUnixMS(byClock bool) int64 {
-	if p.confirmed == nil || !byClock {
+func (p *replan) departsUnixMS() int64 {
+	if p.confirmed == nil {
+		return 0
+	} else if _, byClock := p.firstOpen(); !byClock {
 		return 0
 	}
 	brief := p.given.Brief

@@ -74,16 +74,28 @@ func (m moment) now(own *records.StandingPlan) time.Time {
 }
 
 // follows reports whether a replan's plan has become the one that the area follows. While the area is in contact, it
-// follows the published one.
+// follows the published one. If no clock says when the two differ, they may from the start.
 func (m moment) follows(replan *records.Replans_Replan, own *records.StandingPlan) bool {
-	hasDeparted := replan.DepartsUnixMs != 0 && replan.DepartsUnixMs <= m.now(own).UnixMilli()
+	hasDeparted := replan.DepartsUnixMs <= m.now(own).UnixMilli()
 	return !replan.Followed && m.silence >= cutOffAfter && (m.plannedAlone || hasDeparted)
+}
+
+// followsTail reports whether the area is cut off, and the horizon of its vote has run out.
+func (m moment) followsTail(own *records.StandingPlan) bool {
+	brief := own.Brief
+	passed := (m.now(own).UnixMilli()-brief.StartUnixMs)/max(brief.PeriodMs, 1) - int64(brief.Periods)
+	return m.silence >= cutOffAfter && 0 <= passed && passed < int64(publish.RollOf(own))
+}
+
+// staysCutOff reports whether the silence has lasted another cutOffAfter since the last look.
+func (m moment) staysCutOff() bool {
+	return m.silence/cutOffAfter > max(m.silence-m.sinceLook, 0)/cutOffAfter
 }
 
 // outdates reports whether the area was still in contact when a plan departed from the published one. That plan continues
 // a past which has not happened.
 func (m moment) outdates(replan *records.Replans_Replan) bool {
-	return replan.State == publish.Planned && !replan.Followed && m.heard && replan.DepartsUnixMs != 0 && replan.DepartsUnixMs < m.now(nil).Add(-m.silence).UnixMilli()
+	return replan.GetState() == publish.Planned && !replan.Followed && m.heard && replan.DepartsUnixMs != 0 && replan.DepartsUnixMs < m.now(nil).Add(-m.silence).UnixMilli()
 }
 
 // mayChange reports whether the passing of time alone may call for a change to a list.
@@ -116,7 +128,7 @@ func (l *Leader) watchVotes() {
 		var next *replan
 		queries := glance.Queries()
 		err := store.Read(ctx, l.Area.Store, append(queries, store.Revisions(areaKey, glance.Revisions), store.Revisions("patch", glance.Revisions))...)
-		due := !maps.Equal(glance.Revisions, seen) || slices.ContainsFunc(glance.Replans, m.mayChange)
+		due := !maps.Equal(glance.Revisions, seen) || m.staysCutOff() || slices.ContainsFunc(glance.Replans, m.mayChange)
 		if err != nil || glance.Restored {
 			return s.watching.Hasten
 		}
@@ -182,7 +194,7 @@ func reviewVote(ctx context.Context, area publish.Area, s publish.Standing, m mo
 		return nil, p.revoke(ctx, area, "a restore has lost its plan")
 	}
 	list, err := m.updated(ctx, area, s, filesDigest(p.files))
-	if err == nil && len(list.Replans) > 0 && !proto.Equal(list, s.Replans) {
+	if err == nil && proto.Size(list) > 0 && !proto.Equal(list, s.Replans) {
 		p.standing.Replans, err = list, area.ListReplans(ctx, s, list, p.files)
 	}
 	if err == nil && p.standing.AwaitsPlan() {
@@ -200,7 +212,7 @@ func reviewVote(ctx context.Context, area publish.Area, s publish.Standing, m mo
 	if err := p.revoke(ctx, area, "the area's file no longer sets standing_vote"); err != nil {
 		return nil, err
 	}
-	return nil, area.FinishReplan(ctx, p.standing, p.listed.Number, nil, 0)
+	return nil, p.finish(ctx, area)
 }
 
 // updated returns a vote's list of replans as it must be now, with the files in force.
@@ -219,11 +231,12 @@ func (m moment) updated(ctx context.Context, area publish.Area, s publish.Standi
 	if planned := s.LastReplan(isPlanned); planned != nil && m.follows(planned, s.Own) {
 		planned.Followed = true
 	}
+	list.FollowedTail = list.FollowedTail || m.followsTail(s.Own)
 	newest, revised := s.Newest(), !bytes.Equal(s.Files(), files)
 	if revised && s.AwaitsPlan() {
 		newest.State = publish.Overtaken
 	}
-	if !revised && (newest == nil || !m.outdates(newest)) {
+	if !revised && !m.outdates(newest) {
 		return list, nil
 	}
 	if revised {

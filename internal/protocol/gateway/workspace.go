@@ -44,9 +44,10 @@ func joinRun(ctx context.Context, area publish.Area, order *pb.Order) ([]*record
 	var inputs records.Inputs
 	var joined, copied, hasVoted bool
 	var results []*records.Result
+	var followedEarlier []string
 	key, member := publish.InputsKey(brief), publish.Joined(brief.Run)
 	err := readFiles(ctx, s, brief.Scenario, &inputs, store.Count(revisionKey, &inputs.Revision), publish.HasStandingPlans(&hasVoted),
-		store.Has(member.Key, &joined), store.Has(key, &copied), store.All(store.Under(resultPrefix(brief.Run)), &results))
+		publish.LastFollowed(&followedEarlier), store.Has(member.Key, &joined), store.Has(key, &copied), store.All(store.Under(resultPrefix(brief.Run)), &results))
 	if err != nil || copied {
 		return results, err
 	}
@@ -60,12 +61,12 @@ func joinRun(ctx context.Context, area publish.Area, order *pb.Order) ([]*record
 	}
 	change.If = append(change.If, store.Absent(key))
 	change.Put = append(change.Put, store.Record(key, &inputs))
-	if hasVoted {
-		if departed, err := departure(ctx, area, brief); err != nil {
+	if hasVoted || brief.BackToVersion != 0 && len(followedEarlier) > 0 {
+		followed, err := followedRecords(ctx, area, brief)
+		if err != nil {
 			return nil, err
-		} else if departed != nil {
-			change.Put = append(change.Put, store.Record(followedKey(brief), departed))
 		}
+		change.Put = append(change.Put, followed...)
 	}
 	if copied, err = s.Write(ctx, change); err == nil && !copied {
 		err = publish.ErrRunOver // Or else an earlier attempt has landed, and the next will see that.
@@ -86,7 +87,9 @@ func filesRevised(ctx context.Context, s store.Store, brief *pb.Brief) (bool, er
 func readInputs(ctx context.Context, area publish.Area, name string, brief *pb.Brief) (*pb.GetInputsResponse, error) {
 	var inputs *records.Inputs
 	var departed *records.StandingPlan
-	if err := store.Read(ctx, area.Store, store.One(publish.InputsKey(brief), &inputs), store.One(followedKey(brief), &departed)); err != nil {
+	var tail []byte
+	err := store.Read(ctx, area.Store, store.One(publish.InputsKey(brief), &inputs), store.One(followedKey(brief), &departed), store.Bytes(tailKey(brief), &tail))
+	if err != nil {
 		return nil, err
 	}
 	if inputs == nil {
@@ -98,6 +101,9 @@ func readInputs(ctx context.Context, area publish.Area, name string, brief *pb.B
 		return nil, err
 	}
 	response, err := unpack(ctx, area, name, brief, inputs, basePlan)
+	if err == nil {
+		response.FollowedTailJson, err = decompress(tail)
+	}
 	if err == nil && len(brief.Held) > 0 {
 		err = fixHeldTies(ctx, area, response, departed)
 	}

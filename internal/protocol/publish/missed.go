@@ -130,9 +130,12 @@ func (a Area) settle(ctx context.Context, version *pb.Version, plan []byte, chan
 // planPassedOver returns the plan for a version that went on without the area, and that it could not read on its return.
 // It is nil unless SettleUnread has recorded it.
 func (a Area) planPassedOver(ctx context.Context, number uint64) (*records.Prepared, error) {
-	var voted uint64
+	var voted, lastOld uint64
 	var own *records.StandingPlan
-	if err := store.Read(ctx, a.Store, store.Count(numbered(passedOverPrefix, number), &voted)); err != nil || voted == 0 {
+	err := store.Read(ctx, a.Store, store.Count(numbered(passedOverPrefix, number), &voted), store.Count(LastOfFormat6Key, &lastOld))
+	if err == nil && number <= lastOld {
+		return a.planStoredBeside(ctx, number)
+	} else if err != nil || voted == 0 {
 		return nil, err
 	}
 	version, err := a.version(ctx, number)
@@ -144,6 +147,35 @@ func (a Area) planPassedOver(ctx context.Context, number uint64) (*records.Prepa
 		return nil, err
 	}
 	return &records.Prepared{PlanGzip: own.PlanGzip}, err
+}
+
+// LastOfFormat6Key has the last version that an area installed before its store was migrated to format 7.
+const LastOfFormat6Key = "last-of-format-6"
+
+// planStoredBeside is planPassedOver for such a version. Those formats stored its plan only once, with the nearest
+// version of the same absence and horizon.
+func (a Area) planStoredBeside(ctx context.Context, number uint64) (plan *records.Prepared, err error) {
+	var version *pb.Version
+	if err = store.Read(ctx, a.Store, store.One(versionKey(number), &version)); err != nil || !version.GetUnread() {
+		return nil, err
+	}
+	if version, err = a.version(ctx, number); err != nil {
+		return nil, err
+	}
+	for _, step := range []int{-1, 1} {
+		for other := version; plan == nil && wentWithout(other, a.Name); {
+			if other, err = a.version(ctx, uint64(int(other.Number)+step)); err != nil {
+				return nil, err
+			}
+			if other == nil || other.Key.GetStartUnixMs() != version.Key.StartUnixMs || step > 0 && !wentWithout(other, a.Name) {
+				break
+			}
+			if err = store.Read(ctx, a.Store, StoredPlan(other.Number, &plan)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return plan, nil
 }
 
 // PlansFor returns standing plans on a version's horizon, or nil unless they have its flows.

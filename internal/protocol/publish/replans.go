@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 )
 
@@ -36,15 +37,21 @@ var ErrRaced = errors.New("the area's standing plans have changed meanwhile")
 
 // nameOf tells a vote from all others. It is the same before and after its version commits.
 func nameOf(own *records.StandingPlan) string {
-	return fmt.Sprintf("%012d-%016x", own.GetVote().GetVersion(), own.GetProposal())
+	return voteName(own.GetVote().GetVersion(), own.GetProposal())
 }
+
+func voteName(version, proposal uint64) string { return fmt.Sprintf("%012d-%016x", version, proposal) }
 
 // ReplansKey has the list of replans for the vote with these plans.
 func ReplansKey(own *records.StandingPlan) string { return replansPrefix + nameOf(own) }
 
 // ReplanKeys have the plans of one of those, and their sources unless they are too large.
 func ReplanKeys(own *records.StandingPlan, number uint64) (plans, sources string) {
-	prefix := replannedPrefix + nameOf(own)
+	return replanKeys(nameOf(own), number)
+}
+
+func replanKeys(vote string, number uint64) (plans, sources string) {
+	prefix := replannedPrefix + vote
 	return numbered(prefix+"/plan", number), numbered(prefix+"/sources", number)
 }
 
@@ -75,11 +82,15 @@ func (s Standing) Files() []byte {
 func (s Standing) AwaitsPlan() bool { return s.Newest() != nil && s.Newest().State == Awaited }
 
 // PlansOf reads those of a replan, or for nil the vote's own.
-func (a Area) PlansOf(ctx context.Context, s Standing, replan *records.Replans_Replan) (plans *records.StandingPlan, err error) {
+func (a Area) PlansOf(ctx context.Context, s Standing, replan *records.Replans_Replan) (*records.StandingPlan, error) {
 	if replan == nil {
 		return s.Own, nil
 	}
 	key, _ := ReplanKeys(s.Own, replan.Number)
+	return a.listedPlans(ctx, key)
+}
+
+func (a Area) listedPlans(ctx context.Context, key string) (plans *records.StandingPlan, err error) {
 	if err = store.Read(ctx, a.Store, store.One(key, &plans)); err == nil && plans == nil {
 		err = ErrRaced
 	}
@@ -89,7 +100,7 @@ func (a Area) PlansOf(ctx context.Context, s Standing, replan *records.Replans_R
 // ListReplans replaces a vote's list. If that adds a replan, it keeps the files that this is for.
 func (a Area) ListReplans(ctx context.Context, s Standing, list *records.Replans, files *records.Inputs) error {
 	change := listing(s, list)
-	if number := (Standing{Replans: list}).Newest().Number; number != s.Newest().GetNumber() {
+	if number := (Standing{Replans: list}).Newest().GetNumber(); number != s.Newest().GetNumber() {
 		if made := (&sources{inputs: proto.CloneOf(files), brief: s.Own.Brief}).record(); made != nil {
 			_, key := ReplanKeys(s.Own, number)
 			change.Put = append(change.Put, store.Entry{Key: key, Value: made})
@@ -126,9 +137,30 @@ func (a Area) FinishReplan(ctx context.Context, s Standing, number uint64, plans
 	}
 	for _, number := range dropped {
 		plansKey, sourcesKey := ReplanKeys(s.Own, number)
-		change.Delete = append(change.Delete, store.Key(plansKey), store.Key(sourcesKey))
+		change.Delete = append(change.Delete, store.Key(plansKey), store.Key(sourcesKey), store.Key(reopeningKey(s.Own, number)))
 	}
 	return a.write(ctx, change)
+}
+
+func reopeningKey(own *records.StandingPlan, number uint64) string {
+	return numbered(replannedPrefix+nameOf(own)+"/reopening", number)
+}
+
+// FinishReopening ends an attempt to plan a replan's files for a missed version, with the plan that was confirmed or with nil.
+func (a Area) FinishReopening(ctx context.Context, s Standing, number uint64, version *pb.Version, plans *records.StandingPlan) error {
+	list := proto.CloneOf(s.Replans)
+	replan := Standing{Replans: list}.LastReplan(func(replan *records.Replans_Replan) bool { return replan.Number == number })
+	replan.Reopening = &records.Replans_Reopening{StartUnixMs: version.Key.StartUnixMs, FromPeriod: version.Origin.GetFromPeriod(), Planned: plans != nil}
+	change := listing(s, list)
+	if plans != nil {
+		change.Put = append(change.Put, store.Record(reopeningKey(s.Own, number), plans))
+	}
+	return a.write(ctx, change)
+}
+
+// ReopeningOf reads that plan.
+func (a Area) ReopeningOf(ctx context.Context, s Standing, replan *records.Replans_Replan) (*records.StandingPlan, error) {
+	return a.listedPlans(ctx, reopeningKey(s.Own, replan.Number))
 }
 
 // dropOldest shortens a list that has grown too long. It spares the plan that the area last followed.
@@ -153,7 +185,10 @@ func (a Area) ForgetReplans(ctx context.Context, except []Standing) error {
 	err := store.Read(ctx, a.Store, store.Names(replansPrefix, &names))
 	for _, name := range names {
 		if err == nil && !slices.ContainsFunc(except, func(s Standing) bool { return s.Own != nil && nameOf(s.Own) == name }) {
-			err = a.write(ctx, store.Change{Delete: []store.Span{store.Key(replansPrefix + name), store.Under(replannedPrefix + name + "/")}})
+			change := store.Change{Delete: []store.Span{store.Key(replansPrefix + name), store.Under(replannedPrefix + name + "/")}}
+			if err = a.keepFollowed(ctx, &change, name); err == nil {
+				err = a.write(ctx, change)
+			}
 		}
 	}
 	return err

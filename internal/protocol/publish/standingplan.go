@@ -45,7 +45,7 @@ type Standing struct {
 	Vote *pb.StandingVote
 	// Own has the plans that came with it, and is nil if they are lost.
 	Own *records.StandingPlan
-	// Replans is nil unless the files have changed since.
+	// Replans is nil unless the files have changed since, or the area has followed the tail.
 	Replans *records.Replans
 	// Last is the last version that has its flows, as far as the area knows. Only its key and its origin are set.
 	Last *pb.Version

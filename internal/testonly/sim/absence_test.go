@@ -263,6 +263,10 @@ func (s *schedule) planAbsences(timed bool) {
 		if absent := at.instruction.GetOrder().GetPrepare().GetKey().GetAbsent(); len(absent) > 0 && s.chance(0.03) {
 			s.sometime(30*ms, func() { _ = s.telephone(s.area(absent[0])) })
 		}
+		if absent := decidedWithout(at); len(absent) > 0 && s.chance(0.25) { // A revocation overtakes the deciding write.
+			s.stall = 200 * ms
+			s.sometime(30*ms, func() { _ = s.telephone(s.area(absent[0])) })
+		}
 	}
 	for range 2 + s.IntN(4) {
 		s.sometime(storm, func() {
@@ -289,6 +293,16 @@ func (s *schedule) planAbsences(timed bool) {
 		}
 		s.sometime(storm, func() { _ = s.frontend(&process{}).ChangeTieOutages(ctx, &pb.ChangeTieOutagesRequest{Add: outage}) })
 	}
+}
+
+// decidedWithout returns the absent areas of the version that a step is about to write, if any.
+func decidedWithout(at step) []string {
+	for _, entry := range at.change.Put {
+		if at.kind == startWrite && at.leader.group.area == "" && strings.HasPrefix(entry.Key, "version/") {
+			return decode[pb.Version](entry.Value).Key.GetAbsent()
+		}
+	}
+	return nil
 }
 
 func TestSchedulesWithAbsences(t *testing.T) {

@@ -32,12 +32,16 @@ func solveWithAUnit(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequ
 		brief, baseJSON = job.Frozen.Brief, job.Frozen.BasePlanJson
 	}
 	var plan map[string]any
-	var file struct{ Output int }
+	var file struct{ Output, TripsAt int }
 	var base unitPlan
 	if json.Unmarshal(result.PlanJson, &plan) == nil && json.Unmarshal(inputs.AreaJson, &file) == nil {
 		output := slices.Repeat([]int{file.Output}, int(brief.Periods))
 		if brief.FromPeriod > 0 && json.Unmarshal(baseJSON, &base) == nil {
 			copy(output[:brief.FromPeriod], base.Output[(brief.StartUnixMs-base.StartUnixMS)/brief.PeriodMs:])
+		}
+		if job.Frozen != nil && !job.Frozen.OpensExactly && brief.FromPeriod == 0 {
+			clear(output[:file.TripsAt])
+			result.ConfirmedFromPeriod = uint32(file.TripsAt)
 		}
 		plan["output"] = output
 		result.PlanJson, _ = json.Marshal(plan)
@@ -272,7 +276,7 @@ func TestAVersionThatWasPassedOverGetsNoNeighboursPlan(t *testing.T) {
 	s.bringBack(s.north)
 	maps.Copy(s.coordinator.shelf, files)
 	s.wantNoPlan(2, publish.ErrNotFound)
-	s.promises.planNotKnown = 2
+	s.promises.planNotKnown = map[string]uint64{"north": 2}
 	s.wantCommitted(s.submit(keeping(1)), 4)
 	if got := s.planOf(4).String(); got != "[7 7 7] after []" {
 		t.Errorf("version 4 has %s", got)

@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"math"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -194,26 +194,42 @@ func TestAnAreaThatAwaitsADecisionRevokesTheVoteThatItCannotKeep(t *testing.T) {
 	}
 }
 
-func TestAnEndKeepsItsPricesOnlyIfItIsKnownToKeepItsPlan(t *testing.T) {
+func TestAFrozenEndHasThePricesThatItLastStated(t *testing.T) {
 	s := newVoting(t)
 	s.method = coordinator.ADMM
 	s.kill(s.coordinator.leader())
-	pricesIn := func(run *submission) []float64 { return s.await(run).Flows[0].Prices.FromPerMwh }
-	known := pricesIn(s.goOn())
-	s.dismiss(s.north)
-	if held := pricesIn(s.goOn()); !slices.Equal(held, known) {
-		t.Errorf("north had the prices %v, and is held at %v", known, held)
+	stated := ""
+	s.solver = func(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
+		result := toy.Solve(inputs, job)
+		if job.Run == "standing" {
+			result.PlanJson = append([]byte("{"+stated), result.PlanJson[1:]...)
+		}
+		return result
 	}
-	for _, freeze := range []func(...*group){s.dismiss, s.lose} {
+	wantPrices := func(want string) {
+		t.Helper()
+		if got := fmt.Sprint(s.await(s.submit(keeping(1))).Flows[0].Prices.FromPerMwh); got != want {
+			t.Errorf("north has the prices %s, and not %s", got, want)
+		}
+	}
+	s.await(s.goOn())
+	s.lose(s.north)
+	wantPrices("[30 30 30]")
+	s.bringBack(s.north)
+	s.dismiss(s.north)
+	wantPrices("[30 30 30]")
+	for _, c := range [][2]string{{"", "[30 NaN NaN]"}, {`"x-end_prices": {"north-south": [80, 90, null]},`, "[30 90 NaN]"}} {
+		stated = c[0]
 		s.hire(s.north, 10*ms)
 		s.runFor(time.Second)
 		s.wantAbsent(s.goOn(), time.Minute)
 		s.must(func() error { return s.loadArea(s.north) })
 		s.runFor(5 * time.Second)
-		freeze(s.north)
-		if got := pricesIn(s.submit(keeping(1))); got[0] != known[0] || !math.IsNaN(got[1]) || !math.IsNaN(got[2]) {
-			t.Errorf("north has planned again, and is given the prices %v", got)
-		}
+		s.dismiss(s.north)
+		wantPrices(c[1])
+		s.lose(s.north)
+		wantPrices(c[1])
+		s.bringBack(s.north)
 	}
 }
 

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"encoding/json"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -49,9 +51,16 @@ func (p *promises) auditHeld(g *group, version uint64, plan *toy.Plan) {
 	// A standing vote has a plan for the next roll, and gets a new one for new files.
 	rolled := g.givesVotes && base.Version.Key.StartUnixMs > earlier.Version.Key.GetStartUnixMs()
 	kept, isNew := part(earlier), !bytes.Equal(now.GetJson(), before.GetJson())
+	var stated struct {
+		Prices map[string][]*float64 `json:"x-end_prices"`
+	}
+	_ = json.Unmarshal(now.GetJson(), &stated) // auditPlan has read it.
 	for _, flow := range kept.Flows {
-		if own := flow.Prices.FromPerMwh; isNew && len(own) > 0 { // Nobody has priced that plan.
-			flow.Prices.FromPerMwh = publish.KeptPast(own[:base.Version.Origin.FromPeriod], len(own))
+		for t := int(base.Version.Origin.FromPeriod); isNew && t < len(flow.Prices.FromPerMwh); t++ { // A new plan has only its own.
+			flow.Prices.FromPerMwh[t] = math.NaN()
+			if own := stated.Prices[flow.Tie]; own != nil && own[t] != nil {
+				flow.Prices.FromPerMwh[t] = *own[t]
+			}
 		}
 	}
 	if !g.givesVotes && isNew || !rolled && !proto.Equal(part(base), kept) {

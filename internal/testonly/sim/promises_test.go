@@ -16,7 +16,6 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/frozen"
 	"tieline/internal/protocol/gateway"
 	"tieline/internal/protocol/publish"
 	"tieline/internal/testonly/toy"
@@ -65,8 +64,8 @@ type promises struct {
 	// ballots has the key of each Prepare by its epoch and sequence, and absences counts the standing votes that were used.
 	ballots  map[[2]uint64]*pb.PlanKey
 	absences int
-	// planNotKnown is a version for which a story has shown that an area cannot know its plan.
-	planNotKnown uint64
+	// planNotKnown has, by area, a version for which a story has shown that the area cannot know its plan.
+	planNotKnown map[string]uint64
 }
 
 type (
@@ -280,7 +279,7 @@ func (p *promises) auditVersion(version uint64, members map[string]bool) {
 			continue
 		}
 		members[g.area] = true
-		plan := p.auditPlan(g, ofVersion(version), whole.Flows, amnesia(g) || version == p.planNotKnown)
+		plan := p.auditPlan(g, ofVersion(version), whole.Flows, amnesia(g) || version == p.planNotKnown[g.area])
 		if plan == nil {
 			continue
 		}
@@ -317,8 +316,7 @@ func (p *promises) auditPlan(g *group, request *pb.GetPlanRequest, agreed []*pb.
 		}
 		return nil
 	}
-	followed, _, _ := frozen.Followed(response.Json)
-	if !p.confirmed[g.area+string(followed)] || json.Unmarshal(response.Json, &plan) != nil {
+	if !p.wasConfirmed(g.area, response.Json) || json.Unmarshal(response.Json, &plan) != nil {
 		p.broken(consistent, "no worker of %s confirmed %s", g.area, response.Json)
 	}
 	near := func(a, b float64) bool { return math.Abs(a-b) <= 0.25 }

@@ -1,10 +1,13 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
 )
+
+// In these stories a version opens earlier periods than the plan that north has made for the same files.
 
 func TestAMissedVersionThatOpensAnEarlierPeriodHasItPlannedForItsFiles(t *testing.T) {
 	s := newWithAUnit(t, evening)
@@ -18,8 +21,50 @@ func TestAMissedVersionThatOpensAnEarlierPeriodHasItPlannedForItsFiles(t *testin
 	s.runFor(5 * time.Second)
 	s.hire(s.north, 10*ms)
 	s.runFor(5 * time.Second)
-	if plan := s.planOf(3); !slices.Equal(plan.Output, []int{7, 7, 7}) {
-		t.Skipf("known issue W370: the file says 7, and a version from period 0 has %v", plan)
+	s.wantOutputs("[0 7 7] after []", "[7 7 7] after []")
+}
+
+// tripAtPeriodTwo loads a file for which north's own plan keeps two periods, but a run from period 0 would not.
+func (s *story) tripAtPeriodTwo() {
+	s.must(func() error { return s.loadAreaWith(s.north, `, "Output": 7, "TripsAt": 2`) })
+	s.runFor(10 * time.Second)
+}
+
+func TestAPlanForEarlierPeriodsIsForItsVersionAloneAndIsNotFollowed(t *testing.T) {
+	s := newWithAUnit(t, evening)
+	s.lose(s.north)
+	s.tripAtPeriodTwo()
+	for _, from := range []uint32{0, 2, 1} {
+		s.wantAbsent(s.submit(keeping(from)), absentAfter, "north")
 	}
-	t.Error("known issue W370 is gone")
+	s.bringBack(s.north)
+	s.wantCommitted(s.submit(keeping(2)), 5)
+	s.wantOutputs("[7 7 7] after []", "[7 7 7] after [0 0]", "[7 7 7] after [0]", "[7 7 7] after [0 0]")
+}
+
+func TestAnAreaIsHeldAtAPlanWithATripOnlyFromThatPeriodOn(t *testing.T) {
+	s := newWithAUnit(t, evening)
+	s.tripAtPeriodTwo()
+	s.dismiss(s.north)
+	s.wantNotHeld(s.goOn(), "confirmed on other files")
+	s.wantHeld(s.submit(keeping(2)), time.Second, "north")
+	s.wantOutputs("[0 0 7] after []")
+	s.wantNotHeld(s.goOn(), "confirmed only from period 2")
+}
+
+func TestAMissedVersionWhoseEarlierPeriodsCannotBePlannedHasTheLastPlanThatCoversThem(t *testing.T) {
+	s := newWithAUnit(t, evening)
+	s.solver = func(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
+		if job.Frozen.GetOpensExactly() {
+			return &pb.FinishJobRequest{Job: job.Id, Answer: &pb.Answer{Status: pb.Answer_STATUS_NOT_CONFIRMED}}
+		}
+		return solveWithAUnit(inputs, job)
+	}
+	s.lose(s.north)
+	s.tripAtPeriodTwo()
+	s.wantAbsent(s.goOn(), absentAfter, "north")
+	s.bringBack(s.north)
+	s.runFor(5 * time.Second)
+	s.wantCommitted(s.submit(keeping(2)), 3)
+	s.wantOutputs("[0 0 0] after []", "[0 0 7] after []")
 }

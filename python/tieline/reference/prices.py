@@ -17,6 +17,7 @@ from tieline.area.model.plan import Plan
 from tieline.area.validator import Violation
 from tieline.common.arrays import Floats
 from tieline.common.solver_interface import Solver
+from tieline.common.stated_prices import stated_prices
 from tieline.solvers.losses import loss_shares
 from tieline.solvers.money import typical_price
 from tieline.solvers.plain import PlainRelaxation
@@ -35,6 +36,8 @@ def wrong_prices(inputs: AreaInputs, plan: Plan, result: Result) -> Iterator[Vio
     brief, first = inputs.brief, inputs.brief.from_period
     ends = {tie.name: "from" if tie.from_area == inputs.name else "to" for tie in brief.ties}
     rows = [(result.end_prices or {}).get(tie, {}).get(end, ()) for tie, end in ends.items()]
+    if inputs.name in result.absent and (stated := stated_prices(result.plan_json[inputs.name])):
+        rows = [stated.get(tie, ()) for tie in ends]  # The schedule has those of its vote.
     if not rows or any(len(row) != brief.periods for row in rows):
         return
     per_mwh = np.array(rows, float)[:, first:]

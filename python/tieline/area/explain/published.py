@@ -12,6 +12,7 @@ from pydantic_core import from_json
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.common.arrays import Floats
+from tieline.common.stated_prices import stated_prices
 from tieline.study import InputError
 from tieline.v1.border_pb2 import Flow, Tie
 from tieline.v1.explanation_pb2 import OwnVersion
@@ -92,7 +93,12 @@ class Published:
     @cached_property
     def borders(self) -> Mapping[str, Border]:
         area, flows = self.inputs.name, {flow.tie: flow for flow in self._message.schedule.flows}
-        return {tie.name: Border.of(area, tie, flows[tie.name]) for tie in self.inputs.brief.ties}
+        ties, first = self.inputs.brief.ties, self.brief.from_period
+        borders = {tie.name: Border.of(area, tie, flows[tie.name]) for tie in ties}
+        # If the area planned again while it was absent, the schedule has the prices of its vote.
+        for name, per_mwh in stated_prices(self._message.plan.json).items():
+            borders[name].own_per_mwh[first:] = np.array(per_mwh[first:], float)
+        return borders
 
     def start_of(self, period: int) -> datetime | None:
         return self.plan.start and self.plan.start + period * self.period_length

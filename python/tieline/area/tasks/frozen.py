@@ -22,10 +22,11 @@ from tieline.area.model.plan import SHED, Plan, StorePlan, UnitPlan
 from tieline.area.model.ramp_start import TOLERATED_MW
 from tieline.area.model.rolling import Row, roll
 from tieline.area.model.store_account import without_waiting_readings
-from tieline.area.tasks.standing import verdict_on_old_plan
+from tieline.area.tasks.frozen_prices import appraised, rolled_prices, with_prices
+from tieline.area.tasks.standing import may_be_bettered, verdict_on_old_plan
 from tieline.area.validator import Violation, validate
 from tieline.area.validator.findings import TOLERANCE_MW
-from tieline.client.unit_outages import BOOKED, in_force
+from tieline.client.unit_outages import BOOKED, RECORDED, STATED, in_force
 from tieline.common.arrays import Floats
 from tieline.external.program import ExternalProgram
 from tieline.solvers.problem import InfeasibleAreaError
@@ -77,19 +78,27 @@ class FrozenJob:
             reason = "does not count while loops of ties with reactances pass through the area"
             raise InputError(f"areas/{self._name}.json", "standing_vote", reason)
         try:
-            plan = self._first_valid()
+            judged, plan = self._first_valid()
         except (NoSolutionError, InfeasibleAreaError) as error:
             answer = Answer(status=Answer.STATUS_NOT_CONFIRMED)
             return FinishJobRequest(answer=answer, failure=f"no plan was found: {error}")
-        answer = Answer(status=Answer.STATUS_SOLVED)
-        return FinishJobRequest(answer=answer, plan_json=plan.to_json())
+        if self._is_tail:
+            shift = self._brief.periods - self._brief.from_period
+            prices = rolled_prices(self._task.base_plan_json, shift)
+        else:
+            prices = appraised(judged, plan, self._task.flows, self._planner_of, self._engine_of)
+        return FinishJobRequest(
+            answer=Answer(status=Answer.STATUS_SOLVED),
+            plan_json=with_prices(plan.to_json(), prices),
+            confirmed_from_period=0 if self._is_tail else judged.brief.from_period,
+        )
 
-    def _first_valid(self) -> Plan:
+    def _first_valid(self) -> _Candidate:
         faults: list[Violation] = []
         for judged, found in self._tails() if self._is_tail else self._replans():
             plan = replace(found, initial=judged.initial)
             if not (faults := [*validate(judged, plan).violations] or self._shedding(judged, plan)):
-                return plan
+                return judged, plan
         raise InfeasibleAreaError("; ".join(map(str, faults[:2])))
 
     def _tails(self) -> Iterator[_Candidate]:
@@ -112,10 +121,12 @@ class FrozenJob:
         yield from _if_checkable(inputs, self._base)
         if (first := _first_broken(inputs, self._base)) > self._brief.from_period:
             later = self._inputs(self._file, first)
-            # Without times nothing says that the change is still ahead, so a unit may trip.
-            judged = inputs if self._brief.start_unix_ms and first not in self._trips else later
+            may_trip = first in self._trips and not self._task.opens_exactly
             with suppress(NoSolutionError, InfeasibleAreaError):
-                yield from ((judged, plan) for plan in self._plans(later, guided=True))
+                for plan in self._plans(later, guided=True):
+                    yield inputs, plan
+                    if may_trip:  # Then it is no plan for the periods before.
+                        yield later, plan
         yield from ((inputs, plan) for plan in self._plans(inputs, guided=True))
 
     def _plans(self, inputs: AreaInputs, *, guided: bool) -> Iterator[Plan]:
@@ -162,20 +173,28 @@ def _at_own_flows(task: FrozenTask, base: Plan) -> Brief:
 
 
 def _periods_of_trips(area_json: bytes, brief: Brief) -> set[int]:
-    """Where an outage begins that lay ahead of the clock, and yet was recorded as a trip."""
-    if not brief.start_unix_ms or BOOKED.encode() not in area_json:
+    """Where an outage begins that lay ahead of the clock, and yet was recorded as a trip. Without
+    times, that is any recorded one but a booking."""
+    if RECORDED.encode() not in area_json and BOOKED.encode() not in area_json:
         return set()
+    file = Source("the area's file", area_json).decode()
+    if not brief.start_unix_ms:
+        return {
+            outage["from"]
+            for outages in in_force(file | {STATED: {}}).values()
+            for outage in outages
+            if not outage.get(BOOKED, outage.get("until") is not None)
+        }
     return {
         (unix_ms(read_time(outage["from"])) - brief.start_unix_ms) // brief.period_ms
-        for outages in in_force(Source("the area's file", area_json).decode()).values()
+        for outages in in_force(file).values()
         for outage in outages
         if outage.get(BOOKED) is False and isinstance(outage.get("from"), str)
     }
 
 
 def _if_checkable(inputs: AreaInputs, old: Plan) -> Iterator[_Candidate]:
-    """Nor does a plan serve again if it misses a final level, which a new one may reach."""
-    if (verdict := verdict_on_old_plan(inputs, old)) and not verdict.misses_a_level:
+    if (verdict := verdict_on_old_plan(inputs, old)) and not may_be_bettered(inputs, old, verdict):
         yield inputs, old
 
 

@@ -33,10 +33,8 @@ def standing_plan(inputs: AreaInputs, targets_mw: Floats) -> tuple[float, Floats
     verdict = verdict_on_old_plan(inputs, inputs.base)
     if not verdict or verdict.violations or verdict.cost is None:
         return None
-    if inputs.name not in inputs.brief.held and (
-        verdict.misses_a_level or _overstates_overloads(inputs, inputs.base)
-    ):
-        return None  # Another plan may do better.
+    if may_be_bettered(inputs, inputs.base, verdict):
+        return None
     flows, start = inputs.base.flows_mw, inputs.brief.from_period
     exports_mw = np.reshape(
         [
@@ -48,6 +46,11 @@ def standing_plan(inputs: AreaInputs, targets_mw: Floats) -> tuple[float, Floats
     if (np.abs(exports_mw - targets_mw[: len(exports_mw)]) > TOLERATED_MW).any():
         return None
     return verdict.cost, np.vstack([exports_mw, market_flows_mw(inputs, inputs.base)])
+
+
+def may_be_bettered(inputs: AreaInputs, plan: Plan, verdict: Verdict) -> bool:
+    """Whether an old plan misses a final level, or is charged for an overload that has gone."""
+    return verdict.misses_a_level or (verdict.valid and _overstates_overloads(inputs, plan))
 
 
 def _overstates_overloads(inputs: AreaInputs, plan: Plan) -> bool:

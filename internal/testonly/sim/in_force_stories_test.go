@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/publish"
+)
+
+// Whatever an area was told to follow while it was cut off, the next run continues.
+
+func TestARunContinuesAPrivatePlanFromJustBeforeTheCut(t *testing.T) {
+	s := newStory(t, 1)
+	s.solver = solveWithAUnit
+	s.optIn(s.areas...)
+	s.commit(1, 1)
+	s.setOutput(7)
+	s.lose(s.north)
+	s.runFor(12 * time.Second)
+	s.bringBack(s.north)
+	s.wantCommitted(s.submit(keeping(2)), 2)
+	s.wantOutputs("[0 0 7] after [7 7]")
+}
+
+func TestARunIsGivenTheTailThatACutOffAreaHasFollowed(t *testing.T) {
+	for _, c := range []struct {
+		cutOffUntil time.Duration
+		output      int
+		want        string
+	}{{200 * time.Second, 0, "[0 0 0]"}, {200 * time.Second, 7, "[7 7 7]"}, {170 * time.Second, 0, "[]"}} {
+		s := newStory(t, 1)
+		var tail unitPlan
+		s.solver = func(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
+			_ = json.Unmarshal(inputs.FollowedTailJson, &tail)
+			return solveWithAUnit(inputs, job)
+		}
+		s.optIn(s.areas...)
+		s.changeGrid(func(grid *pb.Grid) { grid.PeriodMinutes = 1; s.acceptTies("", grid) })
+		s.wantCommitted(s.submit(from(dawn, dayAhead(time.Minute))), 1)
+		s.runFor(time.Second)
+		if s.lose(s.north); c.output != 0 {
+			s.setOutput(c.output)
+		}
+		s.runTo(c.cutOffUntil)
+		s.bringBack(s.north)
+		s.runTo(210 * time.Second)
+		s.wantCommitted(s.submit(from(dawn.Add(3*time.Minute), &pb.SubmitRunRequest{Deadline: durationpb.New(time.Minute)})), 2)
+		if got := fmt.Sprint(tail.Output); got != c.want {
+			t.Errorf("%+v: the workers were given the tail %s", c, got)
+		}
+	}
+}
+
+func TestARunThatUndoesARollContinuesWhatACutOffAreaHadFollowed(t *testing.T) {
+	for _, missesTheRoll := range []bool{false, true} {
+		s := newWithAUnit(t, evening)
+		s.lose(s.north)
+		if s.setOutput(7); !missesTheRoll {
+			s.bringBack(s.north)
+		}
+		s.wantCommitted(s.rollTo(midnight), 2)
+		s.bringBack(s.north)
+		s.runFor(time.Second)
+		undo := keeping(2)
+		undo.BackToVersion = 1
+		s.wantCommitted(s.submit(undo), 3)
+		if got := s.planOf(3).String(); got != "[0 0 7] after [7 7]" {
+			t.Errorf("with missesTheRoll %t, the plan is %s", missesTheRoll, got)
+		}
+	}
+}
+
+func TestAVersionThatWasPassedOverBeforeAnUpgradeKeepsItsPlan(t *testing.T) {
+	s := newWithAUnit(t, evening)
+	s.coordinator.shelf = shelf{}
+	s.kill(s.coordinator.leader())
+	s.lose(s.north)
+	s.wantAbsent(s.goOn(), 2*absentAfter, "north")
+	s.wantAbsent(s.rollTo(midnight), time.Second, "north")
+	s.wantAbsent(s.goOn(), time.Second, "north")
+	s.archiveAllButOne(s.coordinator)
+	files := maps.Clone(s.coordinator.shelf)
+	clear(s.coordinator.shelf)
+	s.bringBack(s.north)
+	maps.Copy(s.coordinator.shelf, files)
+	s.planOf(4)
+	s.must(func() error { // This is what the migration leaves of a store of format 6.
+		_, err := s.anyReplica(s.north).Write(ctx, store.Change{
+			Put: []store.Entry{store.Counter(publish.LastOfFormat6Key, 4)}, Delete: []store.Span{store.Under("passed-over")},
+		})
+		return err
+	})
+	for version, start := range map[uint64]time.Time{2: evening, 3: midnight} {
+		if plan := s.planOf(version); plan.StartUnixMS != start.UnixMilli() {
+			t.Errorf("version %d has %+v", version, plan.Plan)
+		}
+	}
+}
