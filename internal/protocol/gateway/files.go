@@ -47,15 +47,17 @@ func pack(file string, document []byte) ([]byte, error) {
 
 // heldFile is the area's file in force.
 type heldFile struct {
-	revision    uint64
-	file, aside []byte
-	mixed       []byte
-	hasMoved    bool
+	revision     uint64
+	file, aside  []byte
+	mixed        []byte
+	measurements []byte
+	hasMoved     bool
 }
 
 func readHeld(ctx context.Context, s store.Store) (held heldFile, err error) {
 	err = store.Read(ctx, s, store.Count(revisionKey, &held.revision), store.Bytes(areaKey, &held.file),
-		store.Bytes(setAsideKey, &held.aside), store.Bytes(mixedKey, &held.mixed), store.Has(movedKey, &held.hasMoved))
+		store.Bytes(setAsideKey, &held.aside), store.Bytes(mixedKey, &held.mixed), store.Has(movedKey, &held.hasMoved),
+		store.Bytes(measurementsKey, &held.measurements))
 	if err == nil {
 		held.file, err = decompress(held.file)
 	}
@@ -85,6 +87,13 @@ func (h heldFile) next(ctx context.Context, s store.Store, path string, request 
 	}
 	if reclaimed := h.reclaim(file); reclaimed != nil {
 		file, marks = reclaimed, append(marks, store.Entry{Key: mixedKey})
+	}
+	measurements, err := h.measurementsAfter(file)
+	if err != nil {
+		return nextFile{}, err
+	}
+	if !bytes.Equal(measurements, h.measurements) {
+		marks = append(marks, store.Entry{Key: measurementsKey, Value: measurements})
 	}
 	compressed, err := pack(path, file)
 	entries := []store.Entry{{Key: areaKey, Value: compressed}, store.Counter(revisionKey, h.revision+1), {Key: setAsideKey, Value: aside}}

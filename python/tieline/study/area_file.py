@@ -38,6 +38,7 @@ from tieline.study.own_file import ChecksPlannable, OwnFile, Start, closed_ties
 from tieline.study.own_network import own_network
 from tieline.study.patch_start import check_same_start
 from tieline.study.plannable import check_curve, check_zero_limits
+from tieline.study.recorded_measurements import RECORDED_MEASUREMENTS, with_recorded
 from tieline.study.series import all_series
 from tieline.study.store import Store
 from tieline.study.times import start_of
@@ -330,6 +331,12 @@ def parse_area_sources(
     def built_in(document: dict[str, Any]) -> AreaFile:
         AreaFile.check_known(document)
         area = AreaFile.over(document, brief.periods)
+        if isinstance(records := document.get(RECORDED_MEASUREMENTS), dict):
+            stores = {
+                name: with_recorded(store, records.get(name), area.own_start(), brief)
+                for name, store in area.storage.items()
+            }
+            area = area.model_copy(update={"storage": stores})
         if not stored:
             area.check_plannable(brief)
         if area.network is not None:

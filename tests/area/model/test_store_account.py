@@ -119,3 +119,22 @@ def test_the_level_that_a_restored_area_has_stated_stays_counted():
 
     plan = restored(IDLE | measured(2, 9), restored(IDLE | measured(3, 7), None))
     assert plan.storage["s"].level_mwh.tolist() == [7] * PERIODS
+
+
+@pytest.mark.parametrize(
+    ("recorded", "stated", "right_mwh"),
+    [
+        (measured(2, 100), {}, 100),
+        (measured(2, 100), measured(1, 300), 100),
+        (measured(2, 100), measured(2, 300), 300),
+        (measured(5, 100), measured(1, 300), 300),
+        (measured(2, 9000), {}, 500),
+        ({"measured": {"at": 2, "level_mwh": 100}}, {}, 500),
+        ({"measured": {"at": 1, "counted_from": time(1), "level_mwh": 100}}, measured(1, 3), 100),
+    ],
+    ids=["alone", "later", "corrected", "not yet", "overfull", "undated", "by period"],
+)
+def test_the_gateways_record_counts_if_it_is_the_latest_that_fits(recorded, stated, right_mwh):
+    record = {"x-recorded_measurements": {"s": recorded["measured"]}}
+    given = inputs(IDLE | stated, version(IDLE), 3, 0, **record)
+    assert given.file.storage["s"].initial_mwh == right_mwh

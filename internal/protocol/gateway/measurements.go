@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+)
+
+// A store's measured level is a fact about the plant, and not about one file or version. So the gateway records each
+// store's latest when it is loaded, and gives it to every run whose file no longer states it.
+const (
+	measurementsKey      = "measurements"
+	recordedMeasurements = "x-recorded_measurements"
+
+	// measuredTimesKept covers a day's measurements at five minutes.
+	measuredTimesKept = 288
+)
+
+type measurement struct {
+	At       any     `json:"at"`
+	LevelMWh float64 `json:"level_mwh"`
+	// CountedFrom is the start of the file that stated it, if that had one.
+	CountedFrom string `json:"counted_from,omitempty"`
+}
+
+// moment is the same for two measurements of one time.
+func (m measurement) moment() string {
+	if period, byPeriod := m.At.(float64); byPeriod {
+		return fmt.Sprint(timeOf(m.CountedFrom).Unix(), "+", period)
+	}
+	return fmt.Sprint(timeOf(m.At).Unix(), "+", 0)
+}
+
+// gauge is what is known of one store's measurements.
+type gauge struct {
+	Latest measurement `json:"latest"`
+	// Earlier has the moments of those before it, which a file that is loaded again does not bring back.
+	Earlier []string `json:"earlier,omitempty"`
+	// InitialMWh is as in the last file that stated Latest.
+	InitialMWh float64 `json:"initial_mwh"`
+	// Stated says that the file in force has Latest.
+	Stated bool `json:"stated,omitempty"`
+}
+
+type gauges map[string]*gauge
+
+func readGauges(record []byte) (gauges, error) {
+	all := gauges{}
+	text, err := decompress(record)
+	if err == nil && len(text) > 0 {
+		err = json.Unmarshal(text, &all)
+	}
+	return all, err
+}
+
+// note takes in a file that comes into force.
+func (all gauges) note(file []byte) {
+	var fields struct {
+		Solver, Start string
+		Storage       map[string]struct {
+			InitialMWh float64 `json:"initial_mwh"`
+			Measured   *measurement
+		}
+	}
+	for _, g := range all {
+		g.Stated = false
+	}
+	if json.Unmarshal(file, &fields) != nil || fields.Solver != "" { // No run takes a measurement from such a file.
+		return
+	}
+	for name, store := range fields.Storage {
+		g := all[name]
+		if g != nil && g.isRestated(fields.Start, store.InitialMWh) {
+			g = nil
+			delete(all, name)
+		}
+		if store.Measured == nil || !store.Measured.isValid() {
+			continue
+		}
+		store.Measured.CountedFrom = fields.Start
+		next := &gauge{Latest: *store.Measured, InitialMWh: store.InitialMWh, Stated: true}
+		if g != nil {
+			if slices.Contains(g.Earlier, next.Latest.moment()) {
+				continue
+			}
+			if next.Earlier = g.Earlier; g.Latest.moment() != next.Latest.moment() {
+				next.Earlier = append(g.Earlier[max(len(g.Earlier)+1-measuredTimesKept, 0):], g.Latest.moment())
+			}
+		}
+		all[name] = next
+	}
+}
+
+// isValid keeps a faulty file from spoiling the runs of the one that corrects it.
+func (m measurement) isValid() bool {
+	_, byPeriod := m.At.(float64)
+	return m.LevelMWh >= 0 && (byPeriod || !timeOf(m.At).IsZero())
+}
+
+// isRestated reports whether a new initial level overrules the measurement: it is for the same time or, in a study
+// without times, begins another day.
+func (g *gauge) isRestated(start string, initialMWh float64) bool {
+	_, byPeriod := g.Latest.At.(float64)
+	isFirst := g.Latest.moment() == measurement{At: start}.moment()
+	return initialMWh != g.InitialMWh && start == g.Latest.CountedFrom && (isFirst || byPeriod && start == "")
+}
+
+// measurementsAfter returns the record once the next file has replaced the one in force, which may be older than any record.
+func (h heldFile) measurementsAfter(next []byte) ([]byte, error) {
+	all, err := readGauges(h.measurements)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range [][]byte{h.file, next} {
+		if len(all) > 0 || bytes.Contains(file, []byte(`"measured"`)) {
+			all.note(file)
+		}
+	}
+	if len(all) == 0 {
+		return nil, nil
+	}
+	text, err := json.Marshal(all)
+	return compress(text), err
+}
+
+// withMeasurements adds to a run's copy of the area's file the recorded measurements that it does not state.
+func withMeasurements(fileGzip, record []byte) ([]byte, error) {
+	all, err := readGauges(record)
+	lacking := map[string]measurement{}
+	for name, g := range all {
+		if !g.Stated {
+			lacking[name] = g.Latest
+		}
+	}
+	if err != nil || len(lacking) == 0 {
+		return fileGzip, err
+	}
+	file, err := decompress(fileGzip)
+	var fields document
+	if err != nil || json.Unmarshal(file, &fields) != nil || fields["solver"] != nil {
+		return fileGzip, err
+	}
+	fields[recordedMeasurements], _ = json.Marshal(lacking) // Both were JSON a moment ago.
+	file, _ = json.Marshal(fields)
+	if compressed := compress(file); len(compressed) <= maxFileGzipBytes {
+		return compressed, nil
+	}
+	return compressTightly(file), nil
+}

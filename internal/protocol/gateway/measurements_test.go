@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store/storetest"
+)
+
+func TestARunIsGivenTheLatestMeasurementThatItsFileLacks(t *testing.T) {
+	const today, eight, nine = "2030-01-01T00:00Z", `"2030-01-01T08:00Z"`, `"2030-01-01T09:00Z"`
+	file := func(start string, initialMWh int, at string, levelMWh int) string {
+		measured := ""
+		if at != "" {
+			measured = fmt.Sprintf(`,"measured":{"at":%s,"level_mwh":%d}`, at, levelMWh)
+		}
+		return fmt.Sprintf(`{"start":%q,"storage":{"lake":{"initial_mwh":%d%s}}}`, start, initialMWh, measured)
+	}
+	measured := func(at string, levelMWh int) string { return file(today, 500, at, levelMWh) }
+	plain := measured("", 0)
+	for name, c := range map[string]struct {
+		files   []string
+		wantMWh float64
+	}{
+		"none while the file has it":     {[]string{measured(nine, 9)}, 0},
+		"a file without it":              {[]string{measured(eight, 8), measured(nine, 9), plain}, 9},
+		"tomorrow's file":                {[]string{measured(nine, 9), file("2030-01-02T00:00Z", 700, "", 0)}, 9},
+		"an old file again":              {[]string{measured(eight, 8), measured(nine, 9), measured(`"2030-01-01T09:00+01:00"`, 8)}, 9},
+		"a corrected level":              {[]string{measured(nine, 9), measured(nine, 90), measured(nine, 9), plain}, 9},
+		"a corrected time":               {[]string{measured(nine, 9), measured(eight, 8), plain}, 8},
+		"a faulty one":                   {[]string{measured(nine, 9), measured(`"noon"`, 12), plain}, 9},
+		"the store's absence":            {[]string{measured(nine, 9), `{}`, `{"solver":"pypsa"}`, plain}, 9},
+		"none for an own solver":         {[]string{measured(nine, 9), `{"solver":"pypsa"}`}, 0},
+		"a new level for the same time":  {[]string{measured("0", 9), file(today, 700, "", 0)}, 0},
+		"the same day without times":     {[]string{file("", 500, "3", 9), file("", 500, "", 0)}, 9},
+		"none for another undated start": {[]string{file("", 500, "3", 9), file("", 700, "", 0)}, 0},
+	} {
+		s, ctx := storetest.Memory{}, t.Context()
+		for _, each := range c.files {
+			if _, err := LoadArea(ctx, s, "north", &pb.LoadAreaRequest{Json: []byte(each)}); err != nil {
+				t.Fatalf("%s: %v", name, err)
+			}
+		}
+		var inputs records.Inputs
+		if err := readFiles(ctx, s, "", &inputs); err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		var given struct {
+			Recorded map[string]measurement `json:"x-recorded_measurements"`
+		}
+		text, _ := decompress(inputs.AreaGzip)
+		if err := json.Unmarshal(text, &given); err != nil || given.Recorded["lake"].LevelMWh != c.wantMWh {
+			t.Errorf("%s: the run is given %s, and should have a record of %v MWh", name, text, c.wantMWh)
+		}
+		if held, _ := ReadArea(ctx, s); string(held.Json) != c.files[len(c.files)-1] {
+			t.Errorf("%s: the operator's own file has become %s", name, held.Json)
+		}
+	}
+}
