@@ -9,9 +9,7 @@ from tieline.area.engines.patience import Attempt
 from tieline.study import InputError
 
 from tests.adapter import test_big_m, test_lost_levels
-from tests.adapter.price_taker import PERIODS, by_own_model, inputs
-from tests.adapter.test_openings import hourly, model, water_on_the_second_day
-from tests.area.model.test_store_account import IDLE, measured, opening_mwh, version
+from tests.adapter.price_taker import PERIODS, inputs
 from tests.catalogue.handmade import unit_document
 
 
@@ -65,40 +63,3 @@ def test_a_program_can_be_given_a_network_with_a_line_out():
         "recorded_outages": {"l1": {"from": 4}},
     }
     assert PglibView(inputs(area)).area().file["network"]["lines"]
-
-
-@pytest.mark.xfail(
-    strict=True, reason="known issue H210: a model file's final level does not give way"
-)
-def test_a_declared_stores_final_level_gives_way_to_a_lower_inflow(tmp_path):
-    def file(inflow):
-        return model(tmp_path, "= 510", "lake_8 >= 580", inflow, stores=["lake_{t}"])
-
-    plan = by_own_model(inputs(file(9), by_own_model(inputs(file(10))), 4))
-    assert plan.series["lake_{t}"][-1] == pytest.approx(576)
-
-
-@pytest.mark.xfail(strict=True, reason="known issue W217: only later versions record a measurement")
-def test_a_measurement_outlasts_going_back_with_a_file_that_lacks_it():
-    first = version(IDLE)
-    version(IDLE | measured(2, 100), first, first=2)
-    assert opening_mwh(IDLE, first, 3) == 100
-
-
-@pytest.mark.xfail(strict=True, reason="known issue H385: the first period's inflow is a guess")
-def test_a_day_whose_first_inflow_is_unlike_the_others_can_be_repeated(tmp_path):
-    file = model(tmp_path, "= 1050", "lake_8 >= 1000", inflow=20)
-    assert water_on_the_second_day(file) == pytest.approx(50 + 7 * 20)
-
-
-@pytest.mark.xfail(strict=True, reason="known issue W386: an unlisted lake can pass for a ramp")
-def test_an_unlisted_lake_that_may_spill_and_backs_a_reserve_is_not_refilled(tmp_path):
-    file = model(tmp_path, "<= 500", sense="<=", more=hourly("reserve_{t} - lake_{t} <= 0"))
-    with pytest.raises(InputError, match="leaves 0"):
-        water_on_the_second_day(file)
-
-
-@pytest.mark.xfail(strict=True, reason="known issue W386: a small refill can pass for inflow")
-def test_a_lake_that_ends_just_below_its_opening_level_is_not_refilled(tmp_path):
-    with pytest.raises(InputError, match="leaves 996"):
-        water_on_the_second_day(model(tmp_path, "= 1020", "lake_8 >= 996", range(21, 28)))

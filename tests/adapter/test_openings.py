@@ -1,9 +1,11 @@
 """A model file's opening levels, in intraday runs and on a new day."""
 
 import json
+from dataclasses import replace
 
 import numpy as np
 import pytest
+from tieline.area.validator import validate
 from tieline.study import InputError
 from tieline.study.model_file import read_area_source
 
@@ -84,12 +86,43 @@ def test_a_final_level_that_refers_to_the_opening_still_binds_on_a_new_day(tmp_p
     assert water_on_the_second_day(model(tmp_path, "- lake_0 = 0", more=rows)) == pytest.approx(100)
 
 
-@pytest.mark.parametrize("inflow", [range(21, 28), [26, 22, 23, 29, 25, 27, 24]], ids=str)
-def test_a_day_whose_inflow_varies_is_repeated_only_if_it_ends_where_it_began(tmp_path, inflow):
-    file = model(tmp_path, "= 1020", "lake_8 >= 1000", inflow)
-    assert water_on_the_second_day(file) == pytest.approx(20 + sum(inflow))
-    with pytest.raises(InputError, match="leaves 950"):
-        water_on_the_second_day(model(tmp_path, "= 1020", "lake_8 >= 950", inflow))
+@pytest.mark.parametrize("left", [1000, 996, 950])
+@pytest.mark.parametrize(("first", "later"), [(20, range(21, 28)), (55, [20] * 7)], ids=str)
+def test_a_declared_first_inflow_lets_a_new_day_go_on_from_what_was_left(
+    tmp_path, left, first, later
+):
+    """The constant is their sum, so without that word it could be any level with any inflow."""
+    numbers = f"= {1000 + first}", f"lake_8 >= {left}", later
+    with pytest.raises(InputError, match=f"leaves {left}.*first_inflows"):
+        water_on_the_second_day(model(tmp_path, *numbers))
+    declared = model(tmp_path, *numbers, first_inflows={"lake_{t}": first})
+    assert water_on_the_second_day(declared) == pytest.approx(first + sum(later))
+
+
+def test_a_first_inflow_must_be_that_of_a_level(tmp_path):
+    with pytest.raises(InputError, match=r"first_inflows.gas_\{t\}: is no level"):
+        inputs(model(tmp_path, "= 500", first_inflows={"gas_{t}": 0}))
+
+
+def test_a_stored_plan_that_refilled_its_lake_can_still_be_read(tmp_path):
+    first = by_own_model(inputs(file := model(tmp_path, "= 500"), hour=0))
+    assert validate(replace(inputs(file, first, hour=PERIODS), stored=True), first).valid
+
+
+def test_an_unlisted_lake_that_may_spill_and_backs_a_reserve_is_not_refilled(tmp_path):
+    file = model(tmp_path, "<= 500", sense="<=", more=hourly("reserve_{t} - lake_{t} <= 0"))
+    with pytest.raises(InputError, match="leaves 0"):
+        water_on_the_second_day(file)
+
+
+def test_an_unlisted_lake_with_a_pump_of_fixed_speed_is_not_refilled(tmp_path):
+    rows = hourly("gas_{t} + hydro_{t} - 100 on_{t} - out_{t} = 200")
+    rows += ["w1: lake_1 + hydro_1 - 70 on_1 = 500"]
+    rows += [f"w{t}: lake_{t} + hydro_{t} - 70 on_{t} - lake_{t - 1} = 0" for t in range(2, 9)]
+    binaries = "Binary\n" + " ".join(f"on_{t}" for t in range(1, 9))
+    file = packed(tmp_path, " + ".join(f"80 gas_{t}" for t in range(1, 9)), rows, binaries)
+    with pytest.raises(InputError, match="leaves 0"):
+        water_on_the_second_day(file)
 
 
 def test_a_flood_in_another_hour_does_not_excuse_a_refill(tmp_path):

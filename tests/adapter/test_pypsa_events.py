@@ -149,16 +149,40 @@ def test_a_level_does_not_give_way_to_save_the_fuel_of_a_peaking_unit(solve, nam
     assert plan.series["stores/lake/e"][-1] == pytest.approx(300)
 
 
-@pytest.mark.xfail(strict=True, reason="known issue H387: `e_min_pu` never gives way")
-def test_a_least_final_level_gives_way_while_the_charger_is_out():
-    battery = {"bus": "cells", "e_nom": 200, "e_initial": 150, "e_min_pu": [0] * 7 + [0.75]}
+def behind_links(**battery):
     links = {
         "charger": {"bus0": "x", "bus1": "cells", "p_nom": 100},
         "discharger": {"bus0": "cells", "bus1": "x", "p_nom": 100, "efficiency": 0.9},
     }
-    file = network(stores={"battery": battery}, links=links)
-    plan = by_own_model(inputs(out(file, "charger", 4), by_own_model(inputs(file)), 4))
+    battery |= {"bus": "cells", "e_nom": 200, "e_initial": 150}
+    return network(stores={"battery": battery}, links=links)
+
+
+@ROUTES
+@pytest.mark.parametrize("tripped", ["charger", "battery"])
+def test_a_least_final_level_gives_way_while_the_charger_is_out(solve, tripped):
+    file = behind_links(e_min_pu=[0.1] * 7 + [0.75])
+    plan = solve(given := inputs(out(file, tripped, 4), solve(inputs(file)), 4))
     assert mw(plan, "gas")[4:] == [200] * 4
+    assert validate(given, plan).missed["stores/battery"].mwh == pytest.approx(150 - 20)
+    assert solve(inputs(file, plan, 5)).series["stores/battery/e"][-1] == pytest.approx(150)
+
+
+@ROUTES
+def test_a_store_that_cannot_charge_leaks_below_its_floor_but_gives_nothing(solve):
+    file = behind_links(e_min_pu=0.75, e_max_pu=0.75, standing_loss=0.1)
+    plan = solve(inputs(out(file, "charger", 4), solve(inputs(file)), 4))
+    assert plan.series["stores/battery/e"][-1] == pytest.approx(150 * 0.9**4, abs=1e-3)
+
+
+@ROUTES
+def test_a_full_storage_unit_whose_p_nom_is_halved_empties_as_fast_as_it_can(solve):
+    def file(p_nom):
+        unit = {"bus": "x", "p_nom": p_nom, "max_hours": 3, "state_of_charge_initial": 120}
+        return network(storage_units={"s": unit | {"marginal_cost": 999}})
+
+    plan = solve(inputs(file(20), solve(inputs(file(40))), 4))
+    assert plan.series["storage_units/s/state_of_charge"][4:] == pytest.approx([100, 80, 60, 60])
 
 
 @ROUTES

@@ -41,20 +41,32 @@ class Matrix(Rows):
         rows = sparse.csr_array(sparse.diags_array(up) @ rows)
         return replace(self, rows=rows, row_lower=up * row_lower, row_upper=up * row_upper)
 
-    def with_aims(self, variables: Ints, low: Floats, high: Floats, price: float) -> Self:
-        """Add the price of each unit by which one of these variables is outside its range."""
-        count, size = len(variables), len(self.costs)
-        chosen = sparse.csr_array((np.ones(count), (np.arange(count), variables)), (count, size))
-        misses = sparse.hstack([sparse.eye_array(count), -sparse.eye_array(count)])
-        kept = sparse.hstack([self.rows, sparse.csr_array((len(self.row_lower), 2 * count))])
+    def with_rows(self, sums: sparse.csr_array, low: Floats, high: Floats) -> Self:
+        """Add ranges for sums, which may leave out the last variables."""
+        shape = len(low), len(self.costs)
+        rows = sparse.csr_array((sums.data, sums.indices, sums.indptr), shape)
         return replace(
             self,
-            costs=np.append(self.costs, np.full(2 * count, price)),
-            lower=np.append(self.lower, np.zeros(2 * count)),
-            upper=np.append(self.upper, np.full(2 * count, np.inf)),
-            rows=sparse.csr_array(sparse.vstack([kept, sparse.hstack([chosen, misses])])),
+            rows=sparse.csr_array(sparse.vstack([self.rows, rows])),
             row_lower=np.append(self.row_lower, low),
             row_upper=np.append(self.row_upper, high),
+        )
+
+    def with_aims(
+        self, sums: sparse.csr_array, low: Floats, high: Floats, prices: Floats | float
+    ) -> Self:
+        """Add the price of each unit by which one of these sums is outside its range."""
+        count, kept = len(low), len(self.row_lower)
+        hard, misses = (
+            self.with_rows(sums, low, high),
+            sparse.eye_array(kept + count, count, k=-kept),
+        )
+        return replace(
+            hard,
+            costs=np.append(self.costs, np.broadcast_to(prices, (2, count))),
+            lower=np.append(self.lower, np.zeros(2 * count)),
+            upper=np.append(self.upper, np.full(2 * count, np.inf)),
+            rows=sparse.csr_array(sparse.hstack([hard.rows, misses, -misses])),
         )
 
     def with_fewer_rows(self) -> Self:

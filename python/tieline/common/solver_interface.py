@@ -35,7 +35,7 @@ class Area:
     # them while the horizon has its past flows, so the file need not know them.
     closed_ties: Sequence[str] = ()
     # How many of the open periods have passed with no schedule, after the last one ran out. A plan
-    # for them is never carried out, so no store should charge in them.
+    # for them is never carried out, so no store should gain by charging in them.
     passed_periods: int = 0
 
     def series(self, value: ArrayLike) -> Floats:

@@ -81,12 +81,12 @@ def audit(
         rule = "missing" if area in study.areas else "unknown"
         findings.violations.append(Violation(rule, area, None, f"its plan is {rule}"))
     for area in (area for area in study.areas if area in result.plan_json):
-        inputs = _inputs(study, area, from_period, base, day_ms)
         try:
             plan = Plan.from_json(area, periods, result.plan_json[area])
         except InputError as error:
             findings.violations.append(Violation("format", area, None, str(error)))
             continue
+        inputs = _inputs(study, area, from_period, base, day_ms, plan)
         if plan.published or inputs.past.published:
             inputs = _after_an_absence(findings, study, inputs, plan, result, base)
         verdict = validate(inputs, plan)
@@ -119,11 +119,15 @@ def audit(
 
 
 def _inputs(
-    study: Study, area: str, from_period: int, base: Result | None, day_ms: int
+    study: Study, area: str, from_period: int, base: Result | None, day_ms: int, plan: Plan
 ) -> AreaInputs:
+    """Only the plan itself says which of its periods had passed when it was made."""
+    passed_ms = plan.initial.unplanned_until_unix_ms if plan.initial else 0
     before = _base_plan(base, area, study.grid.periods, from_period) if base else None
     starting = starting_flows(study, area, from_period, base) if base else []
-    return AreaInputs.from_study(study, area, from_period, before, starting, day_ms=day_ms)
+    return AreaInputs.from_study(
+        study, area, from_period, before, starting, day_ms=day_ms, unplanned_until_unix_ms=passed_ms
+    )
 
 
 def _after_an_absence(

@@ -45,6 +45,13 @@ class ChecksPlannable(Protocol):
     def check_plannable(self) -> None: ...
 
 
+@runtime_checkable
+class ChecksPast(Protocol):
+    """The same for a file that cannot continue the published plans."""
+
+    def check_follows_past(self) -> None: ...
+
+
 @dataclass(frozen=True)
 class OwnFile:
     """A file with a `solver` key. Its other keys but `start` and `twin` are that solver's."""

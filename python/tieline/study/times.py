@@ -48,4 +48,4 @@ def hours(brief: border_pb2.Brief) -> float:
 def passed_periods(brief: border_pb2.Brief) -> int:
     """How many of a run's open periods have passed with no schedule."""
     since_start_ms = brief.unplanned_until_unix_ms - brief.start_unix_ms
-    return max(since_start_ms // max(brief.period_ms, 1) - brief.from_period, 0)
+    return max(min(since_start_ms // max(brief.period_ms, 1), brief.periods) - brief.from_period, 0)

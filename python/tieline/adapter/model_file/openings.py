@@ -4,161 +4,152 @@ A model without a start begins again at each midnight. Its opening levels are th
 only, and to use them again would refill its stores.
 """
 
-from collections import defaultdict
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, field
 from functools import cached_property
 
 import numpy as np
 
-from tieline.adapter.model_file.reading import NamedMatrix
+from tieline.adapter.model_file.shape import Shape
 from tieline.area.validator.findings import TOLERANCE_MW
-from tieline.common.arrays import Bools, Floats, Ints
+from tieline.common.arrays import Bools, Floats
 from tieline.study.errors import FieldError
 
-# How far the first period's inflow may be from the second's, in median changes between periods.
-# See journal/bug-h385-consistent-roll-refused.md.
-_INFLOW_STEPS = 4
+
+@dataclass(frozen=True)
+class Carried:
+    """What makes a new day follow from the past."""
+
+    values: dict[int, float] = field(default_factory=dict)  # by variable
+    shifts: dict[int, float] = field(default_factory=dict)  # of the limits, by row
+    # What was left in each store that opens at a constant which is not known to fit that.
+    refilled: dict[str, float] = field(default_factory=dict)
+
+    def check(self) -> None:
+        for name, left in self.refilled.items():
+            raise FieldError(
+                f"is missing, so the model would begin again at its stated level of {name}, and "
+                f"the latest plan leaves {left:g}. To go on from that, say how much of its first "
+                f'balance\'s constant is inflow, as in "first_inflows": {{"{name}": 0}}. Or give '
+                "the file a start, and a model that covers the run. If that is no level, list "
+                "those that are in `stores`",
+                "start",
+            )
 
 
 class Openings:
-    """A model whose periods have these `numbers`."""
+    """Those of one model."""
 
-    def __init__(self, named: NamedMatrix, numbers: range) -> None:
-        self._named, self._matrix, self._numbers = named, named.matrix, numbers
-        self._series = {name: each for name, each in named.numbered.items() if numbers[0] in each}
-        self._columns = named.matrix.rows.tocsc()
+    def __init__(self, shape: Shape) -> None:
+        self._shape, self._matrix, self._numbers = shape, shape.matrix, shape.numbers
 
     def variables(self) -> Bools:
         """Those that lead into a series, such as `lake_0` before periods 1 to 24."""
-        is_opening = np.zeros(len(self._named.variables), bool)
-        for variables in self._series.values():
+        is_opening = np.zeros(len(self._matrix.costs), bool)
+        for variables in self._shape.series.values():
             is_opening[[v for number, v in variables.items() if number < self._numbers[0]]] = True
         return is_opening
 
     def carried(
-        self, past: Mapping[str, Floats], stores: Collection[str] | None
-    ) -> dict[int, float]:
-        """The values, by variable, that make a new day follow from the past.
-
-        Raise FieldError if a store's opening level is a constant that contradicts the past.
-        """
-        values, first, last = {}, self._numbers[0], self._numbers[-1]
-        for name in (name for name in self._series if name in past):
-            variables, left = self._series[name], float(past[name][-1])
+        self,
+        past: Mapping[str, Floats],
+        levels: Collection[str],
+        first_inflows: Mapping[str, float],
+    ) -> Carried:
+        carried, first, last = Carried(), self._numbers[0], self._numbers[-1]
+        for name in (name for name in self._shape.series if name in past):
+            variables, left = self._shape.series[name], float(past[name][-1])
             if first - 1 in variables:
-                values[variables[first - 1]] = left
-            elif not (self._is_level(variables) if stores is None else name in stores):
+                carried.values[variables[first - 1]] = left
+            elif name not in levels and name not in first_inflows:
                 continue
             elif last + 1 in variables:  # Its levels are those at which the periods begin.
-                closing = past.get(self._named.variables[variables[last + 1]], past[name])
-                values[variables[first]] = float(closing[-1])
+                closing = past.get(self._shape.named.variables[variables[last + 1]], past[name])
+                carried.values[variables[first]] = float(closing[-1])
             elif self._is_cyclic(variables):
-                values[variables[last]] = left
+                carried.values[variables[last]] = left
+            elif name in first_inflows:
+                carried.shifts.update(self._shifts(name, left, first_inflows[name]))
             elif not self._opens_at(variables, left):
-                raise FieldError(
-                    f"is missing, so the model would begin again at its stated level of {name}, "
-                    f"though the latest plan leaves {left:g}: give the file a start, and a model "
-                    "that covers the run. If that is no level, list those that are in `stores`",
-                    "start",
-                )
-        return values
+                carried.refilled[name] = left
+        return carried
 
     def setting(self, carried: Collection[int]) -> Bools:
         """The rows that only state what these variables were on the first day."""
         sizes = abs(self._matrix.rows)
-        is_carried = np.isin(np.arange(len(self._named.variables)), list(carried))
+        is_carried = np.isin(np.arange(len(self._matrix.costs)), list(carried))
         return np.asarray((sizes @ is_carried > 0) & (sizes @ ~is_carried == 0))
 
-    def _is_level(self, variables: Mapping[int, int]) -> bool:
-        """Whether a balance carries it on, with no whole number in it as a status would have.
+    def rows(self, name: str) -> list[int]:
+        """Those whose constant has a store's opening level and its first inflow."""
+        variables, first = self._shape.series.get(name, {}), self._numbers[0]
+        if first + 1 not in variables:
+            return []
+        return self._shape.first_balances(variables[first], variables[first + 1])
 
-        A balance that lets it spill looks like a ramp, but an output also serves the demand.
-        """
-        first, second, third = (self._rows(variables, period) for period in range(3))
-        serves = any(len(self._members(row)) > 1 for row in second.keys() - first - third.keys())
-        return any(
-            self._is_equation(row)
-            or (not serves and len(self._members(row)) > 2 and first[row] * second[row] < 0)
-            for row in first.keys() & second
-            if not np.isin(self._members(row), self._matrix.integers).any()
+    def _shifts(self, name: str, left: float, inflow: float) -> dict[int, float]:
+        shape, matrix, rows = self._shape, self._matrix, self.rows(name)
+        weights = shape.rows(shape.series[name][self._numbers[0]])
+        stated = max(
+            (limit - self._fixed_terms[row]) / weights[row]
+            for row in rows
+            for limit in (matrix.row_lower[row], matrix.row_upper[row])
+            if np.isfinite(limit)
         )
+        change = self._kept(shape.series[name]) * left + inflow - stated
+        return {row: change * weights[row] for row in rows}
 
     def _is_cyclic(self, variables: Mapping[int, int]) -> bool:
         """Whether the first period's balance of energy begins from the last level."""
-        shared = self._rows(variables, 0).keys() & self._rows(variables, len(self._numbers) - 1)
-        return len(self._numbers) > 2 and any(len(self._members(row)) > 2 for row in shared)
+        first, last = variables[self._numbers[0]], variables.get(self._numbers[-1])
+        return len(self._numbers) > 2 and bool(self._shape.balances(last, first))
 
     def _opens_at(self, variables: Mapping[int, int], level: float) -> bool:
-        """Whether its opening constant is this level, with no inflow or a likely one."""
-        stated = np.array(self._stated(variables))
-        likely = [(level, 0.0)]
-        for kept, inflows in self._balances(variables):
-            margin = _INFLOW_STEPS * float(np.median(abs(np.diff(inflows)))) if inflows[1:] else 0
-            likely += [(share * level + inflows[0], margin) for share in (1, kept)]
-        return any((abs(stated - mwh) <= margin + TOLERANCE_MW).any() for mwh, margin in likely)
+        """Whether its constant is just this level, or that and the inflow of every other period."""
+        fitting = [level]
+        for inflows in self._inflows(variables):
+            if np.ptp(inflows) <= TOLERANCE_MW:
+                fitting += [share * level + inflows[0] for share in (1, self._kept(variables))]
+        return any(abs(a - b) <= TOLERANCE_MW for a in self._stated(variables) for b in fitting)
 
     def _stated(self, variables: Mapping[int, int]) -> list[float]:
-        """The constants that may hold the opening level. A limit that recurs is none of them."""
-        first, second = self._rows(variables, 0), self._rows(variables, 1)
-        recurring = {self._shape(row) for row in second.keys() - first}
-        stated = [
-            (self._constant(row) - self._fixed_terms[row]) / first[row]
-            for row in first.keys() - second
-            if self._shape(row) not in recurring
-            and (self._is_equation(row) or len(self._members(row)) > 1)
-        ]
-        variable = variables[self._numbers[0]]
+        """The numbers that may hold the opening level. A limit that recurs is none of them."""
+        shape, variable = self._shape, variables[self._numbers[0]]
+        first, second = shape.rows(variable), shape.rows(variables.get(self._numbers[0] + 1))
+        recurring, stated = {shape.kind(row) for row in second.keys() - first}, []
+        for row in first.keys() - second:
+            is_limit = len(shape.terms(row)) == 1 and not shape.is_equation(row)
+            if shape.kind(row) not in recurring and not is_limit:
+                fixed = -self._fixed_terms[row] / first[row]
+                stated += [fixed + shape.constant(row) / first[row], *filter(None, [fixed])]
         lower, upper = self._matrix.lower[variable], self._matrix.upper[variable]
         return stated or ([float(lower)] if lower == upper else [])
 
-    def _balances(self, variables: Mapping[int, int]) -> Iterator[tuple[float, list[float]]]:
-        """For each kind of row that carries it on: the share that is kept, and the inflows."""
-        kept: dict[frozenset[str], float] = {}
-        inflows = defaultdict(list)
-        for period in range(1, len(self._numbers)):
-            before, now = self._rows(variables, period - 1), self._rows(variables, period)
-            for row in sorted(before.keys() & now):
-                if before[row] * now[row] < 0 and len(members := self._members(row)) > 2:
-                    kind = frozenset(self._names[v] for v in members)
-                    inflows[kind].append(self._constant(row) / now[row])
-                    if period == 1:
-                        kept[kind] = -before[row] / now[row]
-        return ((share, inflows[kind]) for kind, share in kept.items())
+    def _kept(self, variables: Mapping[int, int]) -> float:
+        """The share of a level that lasts a period."""
+        shape = self._shape
+        first, second = (variables.get(self._numbers[0] + period) for period in range(2))
+        rows = shape.balances(first, second)
+        return -shape.rows(first)[rows[0]] / shape.rows(second)[rows[0]] if rows else 1
 
-    def _shape(self, row: int) -> tuple[bool, tuple[tuple[str, bool], ...]]:
-        """What a row has in common with its like in other periods: its series and their signs."""
-        entries = self._matrix.rows[[row]]
-        terms = zip(entries.indices, entries.data, strict=True)
-        return self._is_equation(row), tuple(sorted((self._names[v], x > 0) for v, x in terms))
+    def _inflows(self, variables: Mapping[int, int]) -> list[list[float]]:
+        """Those after the first period, for each kind of row that limits the level from above."""
+        shape, matrix = self._shape, self._matrix
+        inflows: dict[object, list[float]] = {}
+        for number in self._numbers[1:]:
+            weights = shape.rows(variables.get(number))
+            for row in shape.balances(variables.get(number - 1), variables.get(number)):
+                limit = (matrix.row_upper if weights[row] > 0 else matrix.row_lower)[row]
+                if np.isfinite(limit) and (
+                    number == self._numbers[1] or shape.kind(row) in inflows
+                ):
+                    inflows.setdefault(shape.kind(row), []).append(limit / weights[row])
+        return list(inflows.values())
 
     @cached_property
     def _fixed_terms(self) -> Floats:
         """By row, the sum over fixed variables of no series, such as `initial_level`."""
         bounds = self._matrix.with_fewer_rows()
         values = np.where(bounds.lower == bounds.upper, bounds.lower, 0)
-        values[[v for each in self._series.values() for v in each.values()]] = 0
+        values[[v for each in self._shape.series.values() for v in each.values()]] = 0
         return np.asarray(self._matrix.rows @ values)
-
-    @cached_property
-    def _names(self) -> list[str]:
-        """Each variable's series, or its own name if it has none."""
-        series = {v: name for name, each in self._named.numbered.items() for v in each.values()}
-        return [series.get(v, name) for v, name in enumerate(self._named.variables)]
-
-    def _members(self, row: int) -> Ints:
-        rows = self._matrix.rows
-        return np.asarray(rows.indices[rows.indptr[row] : rows.indptr[row + 1]], np.int64)
-
-    def _is_equation(self, row: int) -> bool:
-        return bool(self._matrix.row_lower[row] == self._matrix.row_upper[row])
-
-    def _rows(self, variables: Mapping[int, int], period: int) -> dict[int, float]:
-        """The coefficients of a series' variable of one period, by row."""
-        if (variable := variables.get(self._numbers[0] + period)) is None:
-            return {}
-        entries = slice(*self._columns.indptr[variable : variable + 2])
-        rows, weights = self._columns.indices[entries], self._columns.data[entries]
-        return {int(row): float(x) for row, x in zip(rows, weights, strict=True) if x}
-
-    def _constant(self, row: int) -> float:
-        return float(min(self._matrix.row_lower[row], self._matrix.row_upper[row], key=abs))

@@ -6,26 +6,30 @@ from dataclasses import replace
 from functools import cached_property
 
 import numpy as np
+from pydantic import Field
 
 from tieline.adapter import Area, Dispatch, Request, Solution, Solver
 from tieline.adapter.big_m import BigMs
 from tieline.adapter.matrix import ABSENT, Matrix, MatrixArea, MatrixModel
+from tieline.adapter.model_file.levels import Levels, price_of_a_mwh
 from tieline.adapter.model_file.lost_level import Past
 from tieline.adapter.model_file.misnumbered import by_longer_periods, misnumbered
 from tieline.adapter.model_file.objective import direct_costs
-from tieline.adapter.model_file.openings import Openings
+from tieline.adapter.model_file.openings import Carried, Openings
 from tieline.adapter.model_file.reading import PERIOD, read_model
 from tieline.adapter.model_file.row_prices import row_duals
+from tieline.adapter.model_file.shape import Shape
 from tieline.adapter.model_file.stores import Unfollowed
 from tieline.area.engines.own.model import INTEGER_TOLERANCE
 from tieline.area.explain.rows import PricedRow
 from tieline.area.model.assemble import DECIMALS
+from tieline.area.model.level_price import Miss, write_off_price
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.common.engine_error import EngineError
 from tieline.common.known_fields import suggestion
 from tieline.study.errors import FieldError
-from tieline.study.fields import Amount, Model, Positive, Time
+from tieline.study.fields import Amount, Model, Number, Positive, Time
 from tieline.study.own_file import begins_again
 from tieline.study.times import time_text
 
@@ -55,6 +59,8 @@ class ModelFile(Model):
     exports: dict[str, str]  # by tie, the name of its series
     typical_price: Positive
     stores: list[str] | None = None  # the series that are levels; the others start from zero
+    # By store, the part of its first period's constant that is not its opening level.
+    first_inflows: dict[str, Number] = Field(default_factory=dict)
     # By default the last number that stands alone in a name, as in x_3, x(a1_3), x[3,a1] or x_a_3_.
     period_pattern: str = r"^.*[_(\[,.](\d+)(?=[_)\],]|$)"
     # Each search for whole numbers ends at this proven relative gap, or after this time.
@@ -84,9 +90,12 @@ class ModelFileSolver(Solver):
         }
         self._check_periods(numbers)
         self._check_big_ms()
+        self._shape = Shape(self._named, numbers, [*file.exports.values()])
+        self._openings, self._carried = Openings(self._shape), Carried()
         self._check_stores()
-        self._openings = Openings(self._named, numbers)
-        self._carried = self._openings.carried(area.past, file.stores) if begins_again(area) else {}
+        if begins_again(area):
+            self._carried = self._openings.carried(area.past, self._stores, file.first_inflows)
+        self._typical_per_mwh: float | None = None  # set if final levels give way
 
         matrix = self._named.matrix
         integers = {*matrix.integers.tolist()}
@@ -104,7 +113,7 @@ class ModelFileSolver(Solver):
         return self._model.conflict(first_period)
 
     def violations(self, dispatch: Dispatch) -> Iterator[str]:
-        matrix, values, named = self._matrix, self._values(dispatch), self._named
+        matrix, values, named = self._hard, self._values(dispatch), self._named
         # Each was a series of its own while it lay beyond the horizon, as before a roll.
         now_placed = {*named.variables} - self._open.keys()
         for name, series in dispatch.plan.items():  # It may have been made for an earlier model.
@@ -123,16 +132,34 @@ class ModelFileSolver(Solver):
         sums = matrix.rows @ values
         off_rows = np.maximum(matrix.row_lower - sums, sums - matrix.row_upper)
         for row in np.flatnonzero(off_rows > TOLERANCE_MW * matrix.scales().clip(max=1)):
-            period = self._periods[matrix.rows[[row]].indices].max(initial=0)
-            yield f"row {named.rows[row]} is broken by {off_rows[row]:.4g} in period {period}"
+            if row < len(named.rows):
+                period = self._periods[matrix.rows[[row]].indices].max(initial=0)
+                yield f"row {named.rows[row]} is broken by {off_rows[row]:.4g} in period {period}"
+            elif self._levels:
+                store = self._levels.capped[row - len(named.rows)]
+                yield f"{store} gains {off_rows[row]:.4g} by charging in periods that have passed"
 
     def cost(self, dispatch: Dispatch) -> float:
-        return float(self._matrix.costs @ self._values(dispatch))
+        penalty = sum(miss.penalty for miss in self.missed_levels(dispatch).values())
+        return float(self._matrix.costs @ self._values(dispatch)) + penalty
+
+    def let_levels_give_way(self, typical_per_mwh: float | None) -> None:
+        self._typical_per_mwh = typical_per_mwh or self.typical_price / self._area.period_hours
+
+    def missed_levels(self, dispatch: Dispatch) -> dict[str, Miss]:
+        if not self._levels:
+            return {}
+        return self._levels.missed(self._values(dispatch), self._area.period_hours)
 
     def priced_rows(self, dispatch: Dispatch, end_prices: Mapping[str, Floats]) -> list[PricedRow]:
         matrix, exports = self._matrix, np.array([*self._exports.values()], np.int64)
         prices = np.array([end_prices[tie] for tie in self._exports])
-        duals = row_duals(matrix, self._values(dispatch), exports, prices, self.typical_price)
+        # Only a final level that has given way leaves its row without a price.
+        misses = any(miss.mwh > TOLERANCE_MW for miss in self.missed_levels(dispatch).values())
+        gave_way = self._levels if misses or self._area.passed_periods else None
+        solved, values = gave_way.priced() if gave_way else matrix, self._values(dispatch)
+        duals = row_duals(solved, values, exports, prices, self.typical_price)
+        duals = duals[: len(matrix.row_lower)]
         limits = np.where(duals > 0, matrix.row_lower, matrix.row_upper)
         members = np.split(matrix.rows.indices, matrix.rows.indptr[1:-1])
         return [
@@ -145,6 +172,9 @@ class ModelFileSolver(Solver):
             )
             for row in np.flatnonzero(duals).tolist()
         ]
+
+    def check_follows_past(self) -> None:
+        self._carried.check()
 
     def check_plannable(self) -> None:
         if found := by_longer_periods(self._named, self._numbers(), self._every_export):
@@ -246,6 +276,10 @@ class ModelFileSolver(Solver):
                 )
                 raise FieldError(reason + suggestion(name, named.numbered), "stores")
             is_level[list(named.numbered[name].values())] = True
+        for name in self._file.first_inflows:
+            if not self._openings.rows(name):
+                reason = "is no level with a balance in the model's first period"
+                raise FieldError(reason + suggestion(name, named.numbered), "first_inflows", name)
         if not self._known:
             return
         level = self._unfollowed.suspect() if stores is None else self._unfollowed.carried(is_level)
@@ -258,6 +292,32 @@ class ModelFileSolver(Solver):
                 * (stores is None),
                 "model_file",
             )
+
+    @cached_property
+    def _stores(self) -> list[str]:
+        return self._shape.levels(self._file.stores)
+
+    @cached_property
+    def _levels(self) -> Levels | None:
+        """None if nothing gives way. Only a lapse reaches the stores that are not declared."""
+        area, shape, typical = self._area, self._shape, self._typical_per_mwh
+        if not (area.passed_periods or (typical and self._file.stores)):
+            return None
+        hours, past = area.period_hours, np.flatnonzero(self._periods < area.from_period).tolist()
+        levels = Levels(shape, self._matrix, {*past, *self._carried.values})
+        missing = typical and price_of_a_mwh(shape, direct_costs(self._named), typical, hours)
+        lost = write_off_price(self.typical_price / hours)
+        passed = shape.numbers[area.from_period :][: area.passed_periods]
+        for store in self._stores:
+            if mwh := shape.worth_mw(store) * hours:
+                if missing:
+                    levels.let_give_way(store, missing * mwh)
+                levels.pass_unplanned(store, passed, lost * mwh)
+        return levels
+
+    @cached_property
+    def _hard(self) -> Matrix:
+        return self._levels.hard() if self._levels else self._matrix
 
     @cached_property
     def _unfollowed(self) -> Unfollowed:
@@ -343,21 +403,24 @@ class ModelFileSolver(Solver):
         for tie in self._file.exports.keys() - {*area.ties}:  # the grid has lost this tie
             fixed[self._open[self._file.exports[tie]]] = True
         fixed, is_opening = fixed[:-1], self._openings.variables()
-        for variable, value in (self._carried | self._chosen_openings(is_opening)).items():
+        for variable, value in (self._carried.values | self._chosen_openings(is_opening)).items():
             fixed[variable], values[variable] = True, value
         # Later periods cost nothing and trade freely, so they only show that their rows can be met.
         costs = np.where(fixed, 0, direct_costs(self._named))
         for variables in self._named.numbered.values():
             costs[[variables[n] for n in self._later_numbers if n in variables]] = 0
         is_open = (self._periods >= start) & ~is_opening
-        binds = abs(matrix.rows) @ is_open > 0 if start else ~self._openings.setting(self._carried)
+        setting = self._openings.setting(self._carried.values)
+        binds = abs(matrix.rows) @ is_open > 0 if start else ~setting
+        shifts = np.zeros(len(binds))
+        shifts[[*self._carried.shifts]] = [*self._carried.shifts.values()]
         return replace(
             matrix,
             costs=costs,
             lower=np.where(fixed, values, matrix.lower),
             upper=np.where(fixed, values, matrix.upper),
-            row_lower=np.where(binds, matrix.row_lower, -np.inf),
-            row_upper=np.where(binds, matrix.row_upper, np.inf),
+            row_lower=np.where(binds, matrix.row_lower + shifts, -np.inf),
+            row_upper=np.where(binds, matrix.row_upper + shifts, np.inf),
             integers=matrix.integers[~fixed[matrix.integers]],
         )
 
@@ -374,9 +437,8 @@ class ModelFileSolver(Solver):
             log.warning("%s looks like a store's level, but counts as zero: check `stores`", name)
         carried = {name: np.full(self._area.periods, v) for name, v in self._binding_past.items()}
         series = self._open | carried
-        area = MatrixArea(
-            self._matrix, self._exports, series, self.typical_price, self._file.mip_gap
-        )
+        matrix = self._levels.priced() if self._levels else self._matrix
+        area = MatrixArea(matrix, self._exports, series, self.typical_price, self._file.mip_gap)
         return MatrixModel(replace(area, has_past=self._area.from_period > 0))
 
     def _values(self, dispatch: Dispatch) -> Floats:

@@ -1,9 +1,26 @@
 """Where a run departs from PyPSA's rules in ways that no attribute can say."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+from typing import NamedTuple
 
 from tieline.area.model.outage_rules import Course
+from tieline.common.arrays import Floats
+
+
+class Range(NamedTuple):
+    """Of a level in each period. As in PyPSA, NaN is no limit."""
+
+    low_mwh: Floats
+    high_mwh: Floats
+
+
+class Aim(NamedTuple):
+    """A range that takes the place of a level's set points, and may be missed at a price a MWh."""
+
+    low_mwh: Floats
+    high_mwh: Floats
+    price: float
 
 
 @dataclass(frozen=True)
@@ -11,5 +28,8 @@ class Allowances:
     """The translation, PyPSA's own model and the check each apply these."""
 
     courses: Mapping[str, Course]  # by committable generator
-    # By the series of each level that may miss its set points, the price of a MWh.
-    level_prices: Mapping[str, float] = field(default_factory=dict)
+    limits: Mapping[str, Range]  # by the series of every level, in place of its attributes
+    aims: Mapping[str, Aim]  # by the series of each level that may give way
+    # So many of the first periods have passed. In them a store may write energy off, at this price.
+    passed_periods: int
+    write_off_price: float

@@ -10,6 +10,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from tieline.adapter.pypsa.allowances import Allowances
 from tieline.adapter.pypsa.file import (
     Generator,
     GlobalConstraint,
@@ -33,12 +34,12 @@ class ComponentDraft:
         self,
         file: NetworkFile,
         history: History,
-        level_prices: Mapping[str, float],
+        allowances: Allowances,
         grid_buses: Mapping[str, int],
         periods: int,
     ) -> None:
         self._file, self._history, self._buses = file, history, grid_buses
-        self._level_prices = level_prices
+        self._allowances = allowances
         self._hours, self._zeros = file.snapshot_hours, np.zeros(periods)
         self._first, self._last = (1.0 * (np.arange(periods) == t) for t in (0, periods - 1))
         self._quantities: dict[str, Quantity] = {}
@@ -63,7 +64,7 @@ class ComponentDraft:
         given, taken, level = (f"{item}/{x}" for x in ("p_dispatch", "p_store", "state_of_charge"))
         self._add(given, 0, unit.p_nom * unit.p_max_pu, unit.marginal_cost)
         self._add(taken, 0, -unit.p_nom * unit.p_min_pu)
-        self._add(level, 0, unit.p_nom * unit.max_hours, unit.marginal_cost_storage)
+        self._add(level, *self._allowances.limits[level], unit.marginal_cost_storage)
         self._feed(unit.bus, given, 1)
         self._feed(unit.bus, taken, -1)
         self._set_level(level, unit.state_of_charge_set)
@@ -76,8 +77,10 @@ class ComponentDraft:
 
     def add_store(self, item: str, store: Store) -> None:
         given, level = f"{item}/p", f"{item}/e"
-        low, high = store.e_nom * store.e_min_pu, store.e_nom * store.e_max_pu
-        most_mwh = 2 * np.abs([low, high]).max() + abs(self._history.level_before(level, store))
+        low, high = self._allowances.limits[level]
+        most_mwh = 2 * np.abs([low, high, *store.range_mwh]).max() + abs(
+            self._history.level_before(level, store)
+        )
         self._add(level, low, high, store.marginal_cost_storage)
         self._add(given, -most_mwh / self._hours, most_mwh / self._hours, store.marginal_cost)
         self._feed(store.bus, given, 1)
@@ -127,13 +130,14 @@ class ComponentDraft:
         self._quantities[name] = replace(old, minimum=low, maximum=high)
 
     def _set_level(self, level: str, set_mwh: Floats) -> None:
-        if not (price := self._level_prices.get(level)):
+        if not (aim := self._allowances.aims.get(level)):
             self._set(level, set_mwh)
             return
         limits, under, over = self._quantities[level], f"{level} under", f"{level} over"
-        for name, most_mwh in ((under, set_mwh - limits.minimum), (over, limits.maximum - set_mwh)):
+        low, high, price = aim
+        for name, most_mwh in ((under, low - limits.minimum), (over, limits.maximum - high)):
             self._add(name, 0, np.fmax(most_mwh, 0), price / self._hours)
-        self._add_rule({level: 1, under: 1, over: -1}, {}, set_mwh, set_mwh)
+        self._add_rule({level: 1, under: 1, over: -1}, {}, low, high)
 
     def _most(self, name: str, weight: Floats | float) -> Floats:
         quantity = self._quantities[name]
@@ -169,6 +173,13 @@ class ComponentDraft:
     ) -> None:
         hours, kept = self._hours, (1 - store.standing_loss) ** self._hours
         now: Weights = {level: 1 / hours} | drains
+        if passed := self._allowances.passed_periods:
+            lost, has_passed = f"{level} written off", np.arange(len(self._zeros)) < passed
+            most_mwh = hours * sum(self._most(name, weight) for name, weight in drains.items())
+            most_mwh += abs(self._history.level_before(level, store))
+            price = self._allowances.write_off_price / hours
+            self._add(lost, 0, np.where(has_passed, most_mwh, 0), price)
+            now[lost] = 1 / hours
         if store.is_cyclic:  # A constant quantity brings the last level round to the first period.
             final, is_later = f"final {level}", np.where(self._first, np.nan, 0)
             limits = self._quantities[level]

@@ -150,6 +150,14 @@ class StorageUnit(Component):
     def is_cyclic(self) -> bool:
         return self.cyclic_state_of_charge
 
+    @property
+    def set_mwh(self) -> Floats:
+        return self.state_of_charge_set
+
+    @property
+    def range_mwh(self) -> tuple[Floats, Floats]:
+        return np.zeros_like(self.inflow), np.full_like(self.inflow, self.p_nom * self.max_hours)
+
 
 class Store(Component):
     bus: str
@@ -168,6 +176,14 @@ class Store(Component):
     @property
     def is_cyclic(self) -> bool:
         return self.e_cyclic
+
+    @property
+    def set_mwh(self) -> Floats:
+        return self.e_set
+
+    @property
+    def range_mwh(self) -> tuple[Floats, Floats]:
+        return self.e_nom * self.e_min_pu, self.e_nom * self.e_max_pu
 
 
 class Line(Component):
@@ -304,6 +320,11 @@ class NetworkFile(Model):
         for kind in COMPONENTS:
             for name, component in getattr(self, kind).items():
                 yield kind, name, component
+
+    def levels(self) -> dict[str, StorageUnit | Store]:
+        """All that stores energy, by the series of its level."""
+        units = {f"storage_units/{n}/state_of_charge": u for n, u in self.storage_units.items()}
+        return {**units, **{f"stores/{name}/e": store for name, store in self.stores.items()}}
 
     def branches(self) -> dict[str, tuple[Line, float]]:
         """By the series of its flow: each line and transformer, and its reactance per unit."""

@@ -17,14 +17,13 @@ from tieline.adapter.pypsa.file import (
     GlobalConstraint,
     Link,
     NetworkFile,
-    StorageUnit,
     Store,
 )
 from tieline.area.model.assemble import DECIMALS
 from tieline.common.arrays import Bools, Floats
+from tieline.common.pypsa_plans import PLANNED
 from tieline.study.errors import FieldError
 
-PLANNED = "history/periods/planned"  # Plans of earlier builds have no counters, and so not this.
 _LEVELS = {"storage_units": "state_of_charge", "stores": "e"}
 _CYCLIC = {"storage_units": "cyclic_state_of_charge", "stores": "e_cyclic"}
 _FOR_EVER = 1_000_000  # periods
@@ -85,7 +84,7 @@ class History:
         if not np.isnan(stated_mwh := getattr(store, f"{_LEVELS[kind]}_set")[-1]):
             return float(stated_mwh)
         began_mwh = self._last(counter) if counter in self._area.past else self.latest[level]
-        return float(np.clip(began_mwh, *_final_range_mwh(store)))
+        return float(np.clip(began_mwh, *store.range_mwh)[-1])
 
     def periods_on(self, name: str, generator: Generator) -> int:
         """For how long it has been on before the first open period, or off if that is negative."""
@@ -188,7 +187,8 @@ class History:
         marked = (self._past(counter_name("periods_on", item)) != 0) | (
             self._past(counter_name("exists", item)) != 0
         )
-        return np.where(self._past(PLANNED) > 0, marked, series in self._area.past)
+        has_marks = np.logical_or.accumulate(self._past(PLANNED) > 0)
+        return np.where(has_marks, marked, series in self._area.past)
 
     def _values(self, series: str) -> Floats:
         """A past output or level. A store had its level even while the file lacked it."""
@@ -212,12 +212,6 @@ def counter_name(kind: str, item: str) -> str:
 
 def _stated_level(store: Component) -> float:
     return store.e_initial if isinstance(store, Store) else dict(store)["state_of_charge_initial"]
-
-
-def _final_range_mwh(store: Store | StorageUnit) -> tuple[float, float]:
-    if isinstance(store, Store):
-        return store.e_nom * store.e_min_pu[-1], store.e_nom * store.e_max_pu[-1]
-    return 0, store.p_nom * store.max_hours
 
 
 def _counted_on(before: int, status: ArrayLike) -> Floats:

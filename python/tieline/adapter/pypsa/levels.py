@@ -1,6 +1,7 @@
-"""The set levels of a network's stores, which events may put out of reach.
+"""The levels at which a network's stores are to be, and which events may put out of reach.
 
-A cycle's closing level is one of them. area/model/level_price.py says when they give way.
+Those are set points, a cycle's closing level, and an `e_min_pu` or `e_max_pu` that is tighter in
+one period than on either side. area/model/level_price.py says when they give way.
 """
 
 import math
@@ -10,10 +11,9 @@ from collections.abc import Iterator
 import numpy as np
 
 from tieline.adapter import Area
-from tieline.adapter.pypsa.file import Generator, NetworkFile, StorageUnit
-from tieline.adapter.pypsa.history import History
-from tieline.adapter.pypsa.outages import out_periods
-from tieline.area.model.level_price import level_price
+from tieline.adapter.pypsa.allowances import Aim
+from tieline.adapter.pypsa.file import Generator, NetworkFile
+from tieline.area.model.level_price import level_price, without_peaks
 from tieline.common.arrays import Floats
 
 # How PyPSA, PyPSA-Eur and their users name a generator that stands for load shedding.
@@ -24,21 +24,41 @@ _SHEDDING_ALONE = {"load", "lost", "shed", "voll"}
 
 def set_levels(file: NetworkFile) -> Iterator[tuple[str, Floats]]:
     """The series of each level that has set points, and those."""
-    levels = {f"stores/{name}/e": store.e_set for name, store in file.stores.items()}
-    for name, unit in file.storage_units.items():
-        levels[f"storage_units/{name}/state_of_charge"] = unit.state_of_charge_set
-    return ((series, mwh) for series, mwh in levels.items() if not np.isnan(mwh).all())
+    levels = ((series, store.set_mwh) for series, store in file.levels().items())
+    return ((series, mwh) for series, mwh in levels if not np.isnan(mwh).all())
 
 
-def level_prices(file: NetworkFile, typical_per_mwh: float | None) -> dict[str, float]:
-    """By series, for each MWh by which a level misses a set point."""
+def giving_way(
+    file: NetworkFile, area: Area, typical_per_mwh: float | None
+) -> tuple[NetworkFile, dict[str, Aim]]:
+    """Return the network with its stores' physical limits alone, and the aims, by series."""
+    if (price := _price(file, typical_per_mwh)) is None:
+        return file, {}
+    stores = {}
+    for name, stated in file.stores.items():
+        whole = area.file["stores"][name]  # The periods on either side may not be open.
+        floor = without_peaks(np.asarray(whole.get("e_min_pu", 0), float))
+        ceiling = -without_peaks(-np.asarray(whole.get("e_max_pu", 1), float))
+        limits = {
+            "e_min_pu": np.fmin(area.series(floor), stated.e_min_pu),
+            "e_max_pu": np.fmax(area.series(ceiling), stated.e_max_pu),
+        }
+        stores[name] = stated.model_copy(update=limits)
+    eased, aims = file.model_copy(update={"stores": stores}), {}
+    for (series, store), wide in zip(file.levels().items(), eased.levels().values(), strict=True):
+        low, high = np.where(np.equal(store.range_mwh, wide.range_mwh), np.nan, store.range_mwh)
+        low, high = (np.where(np.isnan(store.set_mwh), mwh, store.set_mwh) for mwh in (low, high))
+        if not np.isnan([low, high]).all():
+            aims[series] = Aim(low, high, price * _efficiency(file, series))
+    return eased, aims
+
+
+def _price(file: NetworkFile, typical_per_mwh: float | None) -> float | None:
     costs = {name: float(np.abs(g.marginal_cost).max()) for name, g in file.generators.items()}
     named = {name for name, g in file.generators.items() if _named_as_shedding(name, g)}
     dearest = max((costs[name] for name in costs.keys() - named), default=0)
     shedding = min((costs[name] for name in named if costs[name] > dearest), default=math.inf)
-    if (price := level_price(costs.values(), typical_per_mwh, shedding)) is None:
-        return {}
-    return {series: price * _efficiency(file, series) for series, _ in set_levels(file)}
+    return level_price(costs.values(), typical_per_mwh, shedding)
 
 
 def _named_as_shedding(name: str, generator: Generator) -> bool:
@@ -58,29 +78,3 @@ def _efficiency(file: NetworkFile, series: str) -> float:
         return float(file.storage_units[name].efficiency_dispatch.min())
     outlets = (link for link in file.links.values() if link.bus0 == file.stores[name].bus)
     return min([1, *(float(x) for link in outlets for x in link.efficiency if x > 0)])
-
-
-def within_reach(file: NetworkFile, area: Area, history: History) -> NetworkFile:
-    """Even where levels do not give way, a storage unit's own outage excuses what it prevents."""
-    units = dict(file.storage_units)
-    for name, unit in units.items():
-        if out_periods(file, area, name).any():
-            reachable = _reachable_set_points(name, unit, history, file.snapshot_hours)
-            units[name] = unit.model_copy(update={"state_of_charge_set": reachable})
-    return file.model_copy(update={"storage_units": units})
-
-
-def _reachable_set_points(name: str, unit: StorageUnit, history: History, hours: float) -> Floats:
-    """It comes as near to them as it can. One that is still cyclic chooses its first level."""
-    set_mwh = unit.state_of_charge_set.copy()
-    low = high = history.level_before(f"storage_units/{name}/state_of_charge", unit)
-    rises_mwh = hours * (unit.inflow - unit.p_nom * unit.p_min_pu * unit.efficiency_store)
-    falls_mwh = hours * unit.p_nom * unit.p_max_pu / unit.efficiency_dispatch
-    kept = (1 - unit.standing_loss) ** hours
-    kept[0] = kept[0] if f"storage_units/{name}/state_of_charge" in history.latest else 1
-    for period in range(0 if unit.is_cyclic else len(set_mwh)):
-        low = max(kept[period] * low - falls_mwh[period], 0)
-        high = min(kept[period] * high + rises_mwh[period], unit.p_nom * unit.max_hours)
-        if not np.isnan(set_mwh[period]):
-            low = high = set_mwh[period] = np.clip(set_mwh[period], low, high)
-    return set_mwh

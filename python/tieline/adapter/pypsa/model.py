@@ -11,10 +11,15 @@ from tieline.adapter.matrix import ABSENT, Matrix, MatrixArea
 from tieline.adapter.pypsa.allowances import Allowances
 from tieline.adapter.pypsa.file import COMPONENTS, PLANNED_SERIES, NetworkFile
 from tieline.adapter.pypsa.history import History
-from tieline.adapter.pypsa.levels import set_levels
 from tieline.adapter.pypsa.network import build_network
 
 _UNLIMITED_MW = 1e7  # the charges hold the ties' limits
+_LEVEL_LIMITS = [
+    f"{level}-{side}"
+    for level in ("StorageUnit-fix-state_of_charge", "Store-fix-e")
+    for side in ("lower", "upper")
+]
+_ENERGY_BALANCES = ["StorageUnit-energy_balance", "Store-energy_balance"]
 
 
 def matrix_area(
@@ -43,7 +48,10 @@ def matrix_area(
     for name, outage in allowances.courses.items():
         status = series[f"generators/{name}/status"]
         lower[status[outage.must_be_on]], upper[status[outage.must_be_off]] = 1, 0
-    lifted = np.isin(matrices.clabels, list(_ramps_at_trips(model, allowances)))
+    for level, limits in allowances.limits.items():
+        lower[series[level]], upper[series[level]] = limits
+    replaced = [*_ramps_at_trips(model, allowances), *_labels(model, _LEVEL_LIMITS, area.periods)]
+    lifted = np.isin(matrices.clabels, replaced)
     matrix = Matrix(
         costs=matrices.c,
         lower=lower,
@@ -53,13 +61,25 @@ def matrix_area(
         row_upper=np.where(lifted | (matrices.sense == ">"), np.inf, matrices.b),
         integers=np.array(statuses, dtype=np.int64).ravel(),
     )
-    for level, set_mwh in set_levels(file):
-        if price := allowances.level_prices.get(level):
-            is_set = ~np.isnan(set_mwh)
-            matrix = matrix.with_aims(
-                series[level][is_set], set_mwh[is_set], set_mwh[is_set], price
-            )
+    for level, (low, high, price) in allowances.aims.items():
+        has_aim = ~np.isnan([low, high]).all(axis=0)
+        levels = sparse.eye_array(len(matrices.c), format="csr")[series[level][has_aim]]
+        low, high = np.fmax(low, -np.inf)[has_aim], np.fmin(high, np.inf)[has_aim]
+        matrix = matrix.with_aims(levels, low, high, price)
+    if passed := list(_labels(model, _ENERGY_BALANCES, allowances.passed_periods)):
+        # PyPSA writes what comes in less what is kept, so a write-off passes the upper limit.
+        rows, most = np.flatnonzero(np.isin(matrices.clabels, passed)), matrix.row_upper
+        price = allowances.write_off_price
+        matrix = matrix.with_aims(matrix.rows[rows], matrix.row_lower[rows], most[rows], price)
+        matrix.row_upper[rows] = np.inf
     return MatrixArea(matrix, exports, series, typical_price, file.mip_gap, bool(area.past))
+
+
+def _labels(model: Any, constraints: list[str], periods: int) -> Iterator[int]:
+    """Those of the constraints' rows in the first periods."""
+    for name in constraints:
+        if name in model.constraints:
+            yield from model.constraints[name].labels.isel(snapshot=slice(periods)).values.flat
 
 
 def _ramps_at_trips(model: Any, allowances: Allowances) -> Iterator[int]:

@@ -99,13 +99,13 @@ def _carried_over(
 
 def _lifted(kind: str, name: str, component: Component, allowances: Allowances) -> dict[str, Any]:
     """Takes out the rules in whose place model.py puts the allowances."""
-    item, prices = f"{kind}/{name}", allowances.level_prices
+    item, aims = f"{kind}/{name}", allowances.aims
     match component:
         case Generator(committable=True) if allowances.courses[name].trips_at is not None:
             return {"up_time_before": component.min_up_time + 1}
-        case StorageUnit() if f"{item}/state_of_charge" in prices:
+        case StorageUnit() if f"{item}/state_of_charge" in aims:
             return {"state_of_charge_set": np.nan * component.state_of_charge_set}
-        case Store() if f"{item}/e" in prices:
+        case Store() if f"{item}/e" in aims:
             return {"e_set": np.nan * component.e_set}
     return {}
 

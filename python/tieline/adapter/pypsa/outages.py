@@ -61,7 +61,7 @@ def taken_out(
             if isinstance(item, Store):
                 update = {"p_set": np.where(out, 0, item.p_set)}
             elif isinstance(item, StorageUnit):
-                update = _idle(_not_charging(item, area.passed_periods), out)
+                update = _idle(item, out)
             elif isinstance(item, Generator) and item.committable:
                 is_on = history.periods_on(name, item) > 0
                 update = _jump_into_range(item, before_mw, out) if is_on else {}
@@ -73,12 +73,6 @@ def taken_out(
                 update |= _idle(item, out) | ramps
             members[name] = item.model_copy(update=update)
     return file.model_copy(update=changes), courses
-
-
-def _not_charging(unit: StorageUnit, periods: int) -> StorageUnit:
-    first = np.arange(len(unit.p_min_pu)) < periods
-    p_set = np.where(first & (unit.p_set < 0), np.nan, unit.p_set)
-    return unit.model_copy(update={"p_min_pu": unit.p_min_pu * ~first, "p_set": p_set})
 
 
 def _idle(item: Generator | Link | StorageUnit, out: Bools) -> dict[str, Any]:

@@ -19,11 +19,12 @@ from tieline.adapter.pypsa.file import (
     StorageUnit,
     Store,
 )
-from tieline.adapter.pypsa.history import PLANNED, History, counter_name
+from tieline.adapter.pypsa.history import History, counter_name
 from tieline.adapter.pypsa.levels import set_levels
 from tieline.area.model.level_price import Miss
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Floats
+from tieline.common.pypsa_plans import PLANNED
 
 Excesses = Iterator[tuple[str, Floats]]
 """What would be wrong, and by how much in each period. Zero, less or NaN is right."""
@@ -42,7 +43,7 @@ class Rules:
     ) -> None:
         self._area, self._file, self._history, self._dispatch = area, file, history, dispatch
         self._plan, self._hours = dispatch.plan, file.snapshot_hours
-        self._courses, self._level_prices = allowances.courses, allowances.level_prices
+        self._courses, self._allowances = allowances.courses, allowances
 
     def violations(self) -> Iterator[str]:
         for fault, excess in self._excesses():
@@ -78,15 +79,15 @@ class Rules:
         return float((self._hours * hourly + once).sum()) + penalty
 
     def missed_levels(self) -> dict[str, Miss]:
-        return {
-            series.rpartition("/")[0]: Miss(float(off_mwh.max()), price * float(off_mwh.sum()))
-            for series, off_mwh in self._off_set_points()
-            if (price := self._level_prices.get(series))
-        }
-
-    def _off_set_points(self) -> Iterator[tuple[str, Floats]]:
-        for series, set_mwh in set_levels(self._file):
-            yield series, np.nan_to_num(np.abs(self._plan[series] - set_mwh))
+        allowed, missed = self._allowances, {}
+        for series, store in self._file.levels().items():
+            if series in allowed.aims or allowed.passed_periods:
+                low, high, price = allowed.aims.get(series, (np.nan, np.nan, 0))
+                off_mwh = np.fmax(np.fmax(low - self._plan[series], self._plan[series] - high), 0)
+                lost_mwh = self._lost_mwh(series, store)[: allowed.passed_periods].clip(min=0)
+                penalty = price * off_mwh.sum() + allowed.write_off_price * lost_mwh.sum()
+                missed[series.rpartition("/")[0]] = Miss(float(off_mwh.max()), float(penalty))
+        return missed
 
     def _excesses(self) -> Excesses:
         for series, values in self._plan.items():  # The plan may have been made for another file.
@@ -101,9 +102,9 @@ class Rules:
             yield from self._store(f"stores/{name}", store)
         for name, link in self._file.links.items():
             yield from self._link(f"links/{name}", link)
-        for series, off_mwh in self._off_set_points():
-            if series not in self._level_prices:
-                yield f"{series} misses its set point", off_mwh
+        for series, set_mwh in set_levels(self._file):
+            if series not in self._allowances.aims:
+                yield f"{series} misses its set point", np.abs(self._plan[series] - set_mwh)
         yield from self._balances()
         yield from self._power_flow()
         if PLANNED in self._plan:
@@ -183,38 +184,44 @@ class Rules:
         yield f"{item} exceeds its ramp down", -rise_mw - link.ramp_limit_down * link.p_nom
 
     def _storage_unit(self, item: str, unit: StorageUnit) -> Excesses:
-        level = f"{item}/state_of_charge"
         yield from self._within(f"{item}/p_dispatch", 0, unit.p_max_pu, unit.p_nom)
         yield from self._within(f"{item}/p_store", 0, -unit.p_min_pu, unit.p_nom)
-        yield from self._within(level, 0, unit.max_hours, unit.p_nom)
         spill_mw = self._plan.get(f"{item}/spill", np.zeros(self._area.periods))
         yield f"{item} spills what does not flow in", np.maximum(spill_mw - unit.inflow, -spill_mw)
-        gain_mw = (
-            self._plan[f"{item}/p_store"] * unit.efficiency_store
-            - self._plan[f"{item}/p_dispatch"] / unit.efficiency_dispatch
-            + (unit.inflow - spill_mw)
-        )
-        yield from self._energy(level, unit, unit.state_of_charge_initial, gain_mw)
+        yield from self._energy(f"{item}/state_of_charge", unit)
         net_mw = self._plan[f"{item}/p_dispatch"] - self._plan[f"{item}/p_store"]
         yield f"{item} misses its p_set", np.abs(net_mw - unit.p_set)
 
     def _store(self, item: str, store: Store) -> Excesses:
-        level, gain_mw = f"{item}/e", -self._plan[f"{item}/p"]
-        yield from self._within(level, store.e_min_pu, store.e_max_pu, store.e_nom)
-        yield from self._energy(level, store, store.e_initial, gain_mw)
-        yield f"{item} misses its p_set", np.abs(gain_mw + store.p_set)
+        yield from self._energy(f"{item}/e", store)
+        yield f"{item} misses its p_set", np.abs(self._plan[f"{item}/p"] - store.p_set)
 
-    def _energy(
-        self, level: str, store: Store | StorageUnit, initial_mwh: float, gain_mw: Floats
-    ) -> Excesses:
+    def _energy(self, level: str, store: Store | StorageUnit) -> Excesses:
+        yield from self._within(level, *self._allowances.limits[level], 1)
+        lost_mwh = self._lost_mwh(level, store)
+        has_passed = np.arange(self._area.periods) < self._allowances.passed_periods
+        error_mwh = np.where(has_passed, -lost_mwh, np.abs(lost_mwh))
+        yield f"{level} does not follow from the period before", error_mwh
+
+    def _lost_mwh(self, level: str, store: Store | StorageUnit) -> Floats:
+        """What each period's level lacks of that to which the one before leads."""
+        plan, item = self._plan, level.rpartition("/")[0]
+        if isinstance(store, Store):
+            initial_mwh, gain_mw = store.e_initial, -plan[f"{item}/p"]
+        else:
+            initial_mwh = store.state_of_charge_initial
+            gain_mw = (
+                plan[f"{item}/p_store"] * store.efficiency_store
+                - plan[f"{item}/p_dispatch"] / store.efficiency_dispatch
+                + (store.inflow - plan.get(f"{item}/spill", 0))
+            )
         kept = (1 - store.standing_loss) ** self._hours
         if store.is_cyclic:
-            initial_mwh = self._plan[level][-1]
+            initial_mwh = plan[level][-1]
         elif level not in self._history.latest:
             kept[0] = 1  # PyPSA takes an initial level to have had its loss already
         kept_mwh = self._previous(level, initial_mwh) * kept
-        error_mwh = self._plan[level] - kept_mwh - gain_mw * self._hours
-        yield f"{level} does not follow from the period before", np.abs(error_mwh)
+        return np.asarray(kept_mwh + gain_mw * self._hours - plan[level])
 
     def _balances(self) -> Excesses:
         file, plan = self._file, self._plan

@@ -12,11 +12,12 @@ from tieline.adapter import Area, Dispatch, Line, Network, Request, Solution, So
 from tieline.adapter.pypsa.allowances import Allowances
 from tieline.adapter.pypsa.file import NetworkFile
 from tieline.adapter.pypsa.history import History
-from tieline.adapter.pypsa.levels import level_prices, within_reach
+from tieline.adapter.pypsa.levels import giving_way
 from tieline.adapter.pypsa.outages import taken_out
+from tieline.adapter.pypsa.reach import level_limits, with_reachable_set_points
 from tieline.adapter.pypsa.rules import Rules
 from tieline.adapter.pypsa.translation import PypsaTranslation
-from tieline.area.model.level_price import Miss
+from tieline.area.model.level_price import Miss, write_off_price
 from tieline.study.errors import FieldError
 
 if TYPE_CHECKING:
@@ -36,8 +37,8 @@ class PypsaSolver(Solver):
             raise FieldError("needs PyPSA: install tieline[pypsa]", "solver")
         self._history = History(NetworkFile.read(area), area)
         self._stated, courses = taken_out(self._history.with_cycles_closed(), area, self._history)
-        self._area, self._allowances = area, Allowances(courses)
-        self._file = within_reach(self._stated, area, self._history)
+        self._area = area
+        self._file = with_reachable_set_points(self._stated, area, self._history)
         self.has_network = len(self._file.buses) > 1
         self.search_limit_s = self._file.time_limit_s
         self.time_limit_s = max(self.time_limit_s, self.search_limit_s)
@@ -49,6 +50,13 @@ class PypsaSolver(Solver):
         least = min(1, max(prices, default=0) / 500)
         prices = [price for price in prices if price >= least]
         self.typical_price = float(np.median(prices or [1])) * area.period_hours
+        self._allowances = Allowances(
+            courses,
+            level_limits(self._file, area, self._history),
+            aims={},
+            passed_periods=area.passed_periods,
+            write_off_price=write_off_price(self.typical_price / area.period_hours),
+        )
 
     def solve(self, request: Request) -> Solution | None:
         if self._model is None:
@@ -94,9 +102,10 @@ class PypsaSolver(Solver):
         return self._rules(dispatch).cost()
 
     def let_levels_give_way(self, typical_per_mwh: float | None) -> None:
-        if prices := level_prices(self._stated, typical_per_mwh):
-            self._file = self._stated
-            self._allowances = replace(self._allowances, level_prices=prices)
+        eased, aims = giving_way(self._stated, self._area, typical_per_mwh)
+        if aims:
+            self._file, limits = eased, level_limits(eased, self._area, self._history)
+            self._allowances = replace(self._allowances, limits=limits, aims=aims)
 
     def missed_levels(self, dispatch: Dispatch) -> dict[str, Miss]:
         return self._rules(dispatch).missed_levels()

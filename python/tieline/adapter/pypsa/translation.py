@@ -109,9 +109,7 @@ class PypsaTranslation:
 
     def _component(self, allowances: Allowances) -> Component:
         file = self._file
-        draft = ComponentDraft(
-            file, self._history, allowances.level_prices, self.buses, self._area.periods
-        )
+        draft = ComponentDraft(file, self._history, allowances, self.buses, self._area.periods)
         for name, generator in file.generators.items():
             if not generator.committable and name not in self._farms:
                 draft.add_generator(f"generators/{name}/p", generator)

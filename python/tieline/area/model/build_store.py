@@ -5,16 +5,18 @@ from collections.abc import Mapping
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.level_price import write_off_price
 from tieline.area.model.plan import StorePlan
 from tieline.area.model.store_account import ledgers
 from tieline.common.arrays import Floats
 from tieline.solvers.problem import Component, InfeasibleAreaError, Quantity, Rule
 from tieline.study.series import at_periods
-from tieline.study.times import hours
+from tieline.study.times import hours, passed_periods
 
 CHARGE, DISCHARGE, RESERVE, LEVEL = StorePlan._fields
 # What the final level lacks. A solver's LEVEL includes it, so that it needs no rule of its own.
 MISSED = "missed_mwh"
+WRITTEN_OFF = "written_off_mwh"  # see unplanned.py
 
 
 def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
@@ -44,6 +46,10 @@ def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
         quantities[CHARGE] = Quantity(zeros, most_in, supply_mw=-1, bus=bus)
     if (price := inputs.level_prices.get(name)) and least_mwh[-1] > store.minimum_mwh[-1]:
         quantities[MISSED] = Quantity(zeros, least_mwh - store.minimum_mwh, price)
+    if (passed := passed_periods(brief)) and most_in.any():
+        most_mwh = gain * most_in * (np.arange(len(zeros)) < passed)
+        price = write_off_price(inputs.past.typical_per_mwh)
+        quantities[WRITTEN_OFF] = Quantity(zeros, most_mwh, price)
 
     def present(weights: dict[str, float]) -> dict[str, float]:
         return {key: weight for key, weight in weights.items() if key in quantities}
@@ -51,6 +57,7 @@ def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
     # In MW, like the balance. Its range is the inflow that need not be spilled.
     carried_mw = np.append(store.initial_mwh / h, zeros[1:])
     change = present({LEVEL: 1 / h, MISSED: -1 / h, DISCHARGE: drain / h, CHARGE: -gain / h})
+    change |= present({WRITTEN_OFF: 1 / h})
     rules = [Rule(change, {LEVEL: -1 / h}, carried_mw, carried_mw + store.inflow_mw)]
     if most_in.any():
         larger = np.maximum(most_in, most_out).clip(min=1e-9)

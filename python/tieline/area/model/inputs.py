@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
 from typing import Self
 
+from tieline.area.model.change_of_format import check_format_of_past
 from tieline.area.model.level_price import HasLevels
 from tieline.area.model.mesh import Mesh
 from tieline.area.model.overhead import overhead
@@ -32,9 +33,10 @@ from tieline.external.program import ExternalProgram
 from tieline.study import AreaFile, InputError, OwnFile, Study, parse_area
 from tieline.study.documents import validated
 from tieline.study.network import Network
+from tieline.study.own_file import ChecksPast
 from tieline.study.own_network import own_network
 from tieline.study.placing import place
-from tieline.study.times import DAY_MS, unix_ms
+from tieline.study.times import DAY_MS, passed_periods, unix_ms
 from tieline.v1 import border_pb2, worker_pb2
 
 # Every run that follows a version reads the same two plans, of a hundred thousand numbers each.
@@ -53,6 +55,7 @@ class AreaInputs:
     program: ExternalProgram | None = None  # the area's engine, if its operator has named one
     keeps_own_ramps: bool = True  # see `as_published`
     insists_on_levels: bool = False  # even if the run continues a version
+    stored: bool = False  # They only serve to read a plan that has been published.
 
     def __post_init__(self) -> None:
         if self.brief.from_period > 0 and self.base is None:
@@ -106,7 +109,7 @@ class AreaInputs:
             file = carry_stores(file, brief, record, base, known, follows_on=follows_on)
         if isinstance(file, OwnFile) and not (base or stored) and (brief.rolled or earlier):
             check_own_levels_known(name, file, brief)
-        return cls(name, file, carry_ties(brief, record), base, record)
+        return cls(name, file, carry_ties(brief, record), base, record, stored=stored)
 
     @classmethod
     @overhead
@@ -135,7 +138,10 @@ class AreaInputs:
         if base and (held := inputs.rolled_from_plan_json):
             base = corrected(base, _read_base_plan(name, brief.periods, held), brief)
         program = ExternalProgram.from_solver(only_solver or "")
-        return replace(cls.over_horizon(name, file, brief, base, stored=stored), program=program)
+        read = cls.over_horizon(name, file, brief, base, stored=stored)
+        if read.base and read.initial and not stored:
+            check_format_of_past(file, brief, read.base, read.initial)
+        return replace(read, program=program)
 
     @classmethod
     def from_study(
@@ -147,9 +153,10 @@ class AreaInputs:
         starting_flows: Iterable[border_pb2.Flow] = (),
         *,
         day_ms: int = DAY_MS,
+        unplanned_until_unix_ms: int = 0,
     ) -> Self:
         brief = study.brief(name, from_period)
-        brief.day_ms = day_ms
+        brief.day_ms, brief.unplanned_until_unix_ms = day_ms, unplanned_until_unix_ms
         brief.starting_flows.extend(starting_flows)
         brief.rolled = from_period == 0 and bool(brief.starting_flows)
         inputs = cls.over_horizon(name, study.areas[name], brief, base)
@@ -172,9 +179,14 @@ class AreaInputs:
         """Have the area's own solver read its file for this run, or raise InputError."""
         assert isinstance(self.content, OwnFile)
         file, past = self.content, self.own_past()
-        engine = validated(
-            lambda _: file.open(self.brief, past, self.program), {}, f"areas/{self.name}.json"
-        )
+
+        def opened(_: object) -> Engine:
+            engine = file.open(self.brief, past, self.program)
+            if not self.stored and isinstance(engine, ChecksPast):
+                engine.check_follows_past()
+            return engine
+
+        engine = validated(opened, {}, f"areas/{self.name}.json")
         if self._levels_give_way and isinstance(engine, HasLevels):
             engine.let_levels_give_way(self.past.typical_per_mwh)
         return engine
@@ -188,7 +200,8 @@ class AreaInputs:
 
     @property
     def _levels_give_way(self) -> bool:
-        return self.follows_on and not self.insists_on_levels
+        has_events = self.follows_on or passed_periods(self.brief) > 0
+        return has_events and not self.insists_on_levels
 
     def own_past(self) -> dict[str, Floats]:
         """What was committed of each of the own solver's series, up to the first open period."""

@@ -10,6 +10,9 @@ from collections.abc import Iterable, Mapping
 from statistics import median
 from typing import NamedTuple, Protocol, runtime_checkable
 
+import numpy as np
+
+from tieline.common.arrays import Floats
 from tieline.common.solver_interface import Dispatch
 
 # A neighbour's peaking units are to run first, but it is to shed no load. In euros or dollars this
@@ -46,8 +49,27 @@ def level_price(
     return price if 0 < price < math.inf else None
 
 
+def write_off_price(typical: float | None) -> float:
+    """For a MWh that a store takes in hours that have passed, and cannot keep: see unplanned.py.
+
+    Without a price a solver could as well write off what the store really has.
+    """
+    return _IN_TYPICAL_PRICES * typical if typical else _USUAL_PER_MWH
+
+
+def without_peaks(least: Floats) -> Floats:
+    """A store's floor, given its least levels. One that is above both neighbours is a final one."""
+    if least.size < 2:
+        return least
+    padded = np.pad(least, 1, mode="reflect")
+    return np.asarray(np.minimum(least, np.maximum(padded[:-2], padded[2:])))
+
+
 class Miss(NamedTuple):
-    """How far a plan leaves a store from a level that may give way, and the price of all that."""
+    """How far a plan leaves a store from a level that may give way, and the price of all that.
+
+    The price includes that of any energy that it writes off.
+    """
 
     mwh: float
     penalty: float

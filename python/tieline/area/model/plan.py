@@ -100,7 +100,7 @@ class StoreAccount(Model):
 
 
 # A plan has these fields of `Initial` only if they are set, and as notes that readers may skip.
-_NOTES = {"aligned_to_day": "x-aligned_to_day", "accounts": "x-accounts"}
+_NOTES = {name: f"x-{name}" for name in ("aligned_to_day", "accounts", "unplanned_until_unix_ms")}
 # The kept periods of the series in which an area that was cut off did otherwise than published.
 FOLLOWED = "followed"
 
@@ -118,6 +118,7 @@ class Initial(Model):
     # The horizon begins after midnight, and files without a start did not begin with it. A stored
     # plan of such a horizon may lack this, and is checked as it was made.
     aligned_to_day: bool = False
+    unplanned_until_unix_ms: int = Field(default=0, ge=0, lt=2**63)  # as in its run's brief
 
 
 @dataclass(frozen=True)

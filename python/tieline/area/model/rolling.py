@@ -20,7 +20,7 @@ from tieline.study import AreaFile, OwnFile
 from tieline.study.area_file import ThermalGenerator
 from tieline.study.fields import LARGEST_COUNT
 from tieline.study.timeline import since_midnight_ms
-from tieline.study.times import start_of, unix_ms
+from tieline.study.times import passed_periods, start_of, unix_ms
 from tieline.v1 import border_pb2
 
 Row = TypeVar("Row", Bools, Floats)
@@ -42,7 +42,8 @@ def roll(base: Plan, brief: border_pb2.Brief) -> Plan | None:
 
     before = base.initial.thermal
     units = dict.fromkeys(before, UnitPlan.off(brief.periods)) | dict(base.thermal)
-    stores = ledgers(base.initial, base, brief.periods)
+    # An own solver may have used the stores that the area had before it.
+    stores = {} if base.series else ledgers(base.initial, base, brief.periods)
     initial = Initial(
         carried=True,
         flows={name: float(mw[shift - 1]) for name, mw in base.flows_mw.items()},
@@ -141,6 +142,7 @@ def initial_of(file: AreaFile | OwnFile, brief: border_pb2.Brief, base: Initial 
         for flow in brief.starting_flows:
             flows[flow.tie] = _own_mw(base.flows.get(flow.tie), flow.mw[0])
     record = {"thermal": units, "flows": flows, "aligned_to_day": bool(since_midnight_ms(brief))}
+    record["unplanned_until_unix_ms"] = brief.unplanned_until_unix_ms * bool(passed_periods(brief))
     return base.model_copy(update=record | {"storage": levels, "accounts": accounts})
 
 

@@ -8,15 +8,14 @@ import math
 from collections.abc import Collection
 
 from tieline.area.model.level_price import level_price
+from tieline.area.model.level_reach import SLACK_MWH, Powers, within_reach
 from tieline.area.model.plan import Initial, Plan
 from tieline.area.model.store_account import Ledger
 from tieline.study import AreaFile, InputError, OwnFile
 from tieline.study.own_file import Start
 from tieline.study.store import Store
-from tieline.study.times import hours, unix_ms
+from tieline.study.times import hours, passed_periods, unix_ms
 from tieline.v1.border_pb2 import Brief
-
-_SLACK_MWH = 1e-6  # so that a level that can only just be reached survives rounding
 
 
 def check_levels_known(name: str, file: AreaFile, brief: Brief, record: Initial) -> None:
@@ -27,7 +26,7 @@ def check_levels_known(name: str, file: AreaFile, brief: Brief, record: Initial)
     for store in sorted(store for store in file.storage if not record.accounts[store].readings):
         reason = (
             "must give the level at the start of the run's horizon, since the area has no plan "
-            "that leads there, as after a restore or when it joins"
+            "that leads there, as after a restore or a change of format, or when it joins"
         )
         raise InputError(f"areas/{name}.json", f"storage.{store}.measured", reason)
 
@@ -64,7 +63,7 @@ def carry_stores(
         levels = {"initial_mwh": level_mwh, "final_mwh": store.least_final_mwh}
         stores[name] = store.model_copy(update=levels)
         is_credible = name in known or store.could_hold(level_mwh)
-        has_events = follows_on or store.measured or file.out(name).any()
+        has_events = follows_on or passed_periods(brief) or store.measured or file.out(name).any()
         if ledger.account.readings or (is_credible and has_events):
             stores[name] = _within_reach(stores[name], brief)
     return file.model_copy(update={"storage": stores})
@@ -86,16 +85,13 @@ def final_level_prices(
 
 
 def _within_reach(store: Store, brief: Brief) -> Store:
-    """Where events have put a level's limit out of reach, the store comes as near as it can."""
-    rises_mwh = hours(brief) * (store.charge_efficiency * store.charge_mw + store.inflow_mw)
-    falls_mwh = hours(brief) * store.discharge_mw / store.discharge_efficiency
+    h, now = hours(brief), slice(brief.from_period, None)
+    powers = Powers(
+        rises_mwh=h * (store.charge_efficiency * store.charge_mw + store.inflow_mw)[now],
+        falls_mwh=h * store.discharge_mw[now] / store.discharge_efficiency,
+    )
     least, most = store.minimum_mwh.copy(), store.capacity_mwh.copy()
-    low = high = store.initial_mwh
-    for period in range(brief.from_period, brief.periods):
-        low, high = low - falls_mwh[period], high + rises_mwh[period]
-        least[period] = min(least[period], max(high - _SLACK_MWH, 0))
-        most[period] = max(most[period], low + _SLACK_MWH)
-        low, high = max(low, least[period]), min(high, most[period])
-    final_mwh = min(store.least_final_mwh, high - _SLACK_MWH)
+    least[now], most[now], high = within_reach(store.initial_mwh, least[now], most[now], powers)
+    final_mwh = min(store.least_final_mwh, high - SLACK_MWH)
     limits = {"minimum_mwh": least, "capacity_mwh": most, "final_mwh": final_mwh}
     return store.model_copy(update=limits)

@@ -1,7 +1,8 @@
 """Stores in the periods that passed with no schedule, after the latest version had run out.
 
 A version has a plan for every period, so a run fills those in too. But nobody can act on that part,
-so it must leave no store with more than it really has.
+so it must leave no store with more than it really has. Those hours must balance all the same, so a
+store may charge in them, and write off at a price whatever it cannot give back before they end.
 """
 
 import numpy as np
@@ -48,9 +49,10 @@ def through_unplanned_periods(
 def _no_fuller_than(known: Reading, store: Store, passed: int, brief: Brief) -> Store:
     """It may still charge and discharge meanwhile, since those hours' balance may need that."""
     inflow_mwh = store.inflow_mw[known.period : passed].sum() * hours(brief)
-    most, last = store.capacity_mwh.copy(), passed - 1
-    most[last] = np.clip(known.level_mwh + inflow_mwh, store.minimum_mwh[last], most[last])
-    return store.model_copy(update={"capacity_mwh": most})
+    least, most, last = store.minimum_mwh.copy(), store.capacity_mwh.copy(), passed - 1
+    most[last] = min(known.level_mwh + inflow_mwh, most[last])
+    least[:passed] = np.minimum(least[:passed], most[last])
+    return store.model_copy(update={"minimum_mwh": least, "capacity_mwh": most})
 
 
 def _led_to(reading: Reading, store: Store, planned_mwh: float, brief: Brief) -> Store:

@@ -102,9 +102,7 @@ class Responder:
 
     @cached_property
     def _inputs(self) -> AreaInputs:
-        inputs = AreaInputs.from_message(self._message, self._solver_name)
-        _check_kind_of_past(inputs)
-        return inputs
+        return AreaInputs.from_message(self._message, self._solver_name)
 
     @cached_property
     def _tasks(self) -> Tasks | PlansOnlyTasks | TwinnedTasks:
@@ -138,23 +136,6 @@ class Responder:
         if inputs.own:
             return engine_for_own_file(inputs, settings)
         return BuiltinEngine(inputs, self._solver_name, settings)
-
-
-def _check_kind_of_past(inputs: AreaInputs) -> None:
-    """A plan has either units or series. If the past has the others, no plan can pass the check."""
-    if not (start := inputs.brief.from_period):
-        return
-    past = inputs.past
-    thermal = [unit.on for unit in past.thermal.values()]
-    stores = [row for store in past.storage.values() for row in store]
-    built_in = [*thermal, *stores, *past.renewable_mw.values(), *past.shortage_mw.values()]
-    if any(row[:start].any() for row in (built_in if inputs.own else past.series.values())):
-        reason = (
-            f"the area has {'taken up' if inputs.own else 'given up'} its own solver, and cannot "
-            "keep the periods that were planned before that: run from period 0 or, with a start "
-            "time, start the horizon at the next period"
-        )
-        raise InputError("", "from_period", reason)
 
 
 def _failure(status: Answer.Status.ValueType, text: str) -> FinishJobRequest:

@@ -1,0 +1,142 @@
+"""What a model's rows show of its series: which are powers, and which are carried on as levels."""
+
+from collections.abc import Collection, Mapping
+from functools import cached_property
+
+import numpy as np
+
+from tieline.adapter.model_file.reading import NamedMatrix
+from tieline.common.arrays import Bools
+
+Terms = dict[int, float]  # coefficients, by variable or by row
+
+
+class Shape:
+    """A model whose periods have these `numbers`, and whose `exports` are these series."""
+
+    def __init__(self, named: NamedMatrix, numbers: range, exports: Collection[str]) -> None:
+        self.named, self.matrix, self.numbers = named, named.matrix, numbers
+        self.series = {name: each for name, each in named.numbered.items() if numbers[0] in each}
+        self._columns, self._exports = named.matrix.rows.tocsc(), exports
+
+    def levels(self, declared: Collection[str] | None) -> list[str]:
+        """Unless the operator has listed them, whatever could be one."""
+        return [*filter(self._could_be_level, self.series)] if declared is None else [*declared]
+
+    def closing(self, name: str) -> Mapping[int, int]:
+        """A level's variable as each period ends. Some models number them as the next begins."""
+        variables = self.named.numbered[name]
+        first, last = self.numbers[0], self.numbers[-1]
+        is_opening = last + 1 in variables and first - 1 not in variables
+        return {number - is_opening: variable for number, variable in variables.items()}
+
+    def balances(self, before: int | None, level: int | None) -> list[int]:
+        """The rows that lead from one level to the next, by way of some flows."""
+        earlier, now = self.rows(before), self.rows(level)
+        both = sorted(earlier.keys() & now)
+        return [row for row in both if earlier[row] * now[row] < 0 and len(self.terms(row)) > 2]
+
+    def first_balances(self, level: int, following: int | None) -> list[int]:
+        """The like of those that lead on from a first level. Its opening is in their constants."""
+        later = self.rows(following)
+        kinds = [{self.names[v] for v in self.terms(r)} for r in self.balances(level, following)]
+        recurring = {self.kind(row) for row in later.keys() - self.rows(level)}
+        return [
+            row
+            for row in self.rows(level)
+            if row not in later
+            and self.kind(row) not in recurring
+            and any(len(kind & {self.names[v] for v in self.terms(row)}) > 1 for kind in kinds)
+        ]
+
+    def worth_mw(self, name: str) -> float:
+        """For how many MW a unit of a level lasts one period, at least. It is 0 if no power shows
+        that, and for a count that grows with output, as of fuel that has been burnt."""
+        closing, last, worths = self.closing(name), self.numbers[-1], []
+        for row in self.balances(closing.get(last - 1), closing.get(last)):
+            terms = self.terms(row)
+            powers = self.exports_in(row) or [v for v in terms if self.names[v] != name]
+            worths += [self.supply_mw(v) * terms[closing[last]] / terms[v] for v in powers]
+        return min((worth for worth in worths if worth > 0), default=0)
+
+    def supply_mw(self, variable: int) -> float:
+        """What a unit of it lets the area export, or 0 if it is no power."""
+        return self.powers.get(self.names[variable], 0)
+
+    def exports_in(self, row: int) -> list[int]:
+        return [variable for variable in self.terms(row) if self.names[variable] in self._exports]
+
+    @cached_property
+    def powers(self) -> dict[str, float]:
+        """`supply_mw` by series. Exports are in MW. From their rows, one period's equations lead to
+        the other powers: a bus's balance adds them up, and one of two variables converts a unit."""
+        last = self.numbers[-1]
+        found = dict.fromkeys(self._exports, 1.0)
+        queue = [self.named.numbered[name][last] for name in self._exports]
+        for known in queue:
+            is_export = self.names[known] in self._exports
+            for row, weight in self.rows(known).items():
+                terms = self.terms(row)
+                own = {v: x for v, x in terms.items() if self.number_of.get(v) == last}
+                if not (is_export or (self.is_equation(row) and own == terms)):
+                    continue
+                converts = is_export or sum(not self._is_switch[v] for v in own) == 2
+                for variable, x in own.items():
+                    if self.names[variable] not in found and (converts or abs(x) == abs(weight)):
+                        found[self.names[variable]] = -x / weight * found[self.names[known]]
+                        queue += [] if self._is_switch[variable] else [variable]
+        return found
+
+    def _could_be_level(self, name: str) -> bool:
+        """Whether a balance carries it on. One that lets it spill looks like an output's ramp."""
+        variables = [self.series[name].get(self.numbers[0] + period) for period in range(3)]
+        first, second, third = map(self.rows, variables)
+        is_used = any(len(self.terms(row)) > 1 for row in second.keys() - first - third.keys())
+        is_status, is_power = self._is_switch[variables[0]], name in self.powers
+        for row in first.keys() & second:
+            spills = not is_power and row in self.balances(*variables[:2])
+            if not np.isin([*self.terms(row)], self.matrix.integers).any():
+                if self.is_equation(row) or spills:
+                    return True
+            # With a whole number it is a pump of fixed speed, or else a status or a start's ramp.
+            elif spills and not is_status and (self.is_equation(row) or not is_used):
+                return True
+        return False
+
+    def rows(self, variable: int | None) -> Terms:
+        if variable is None:
+            return {}
+        entries = slice(*self._columns.indptr[variable : variable + 2])
+        rows, weights = self._columns.indices[entries], self._columns.data[entries]
+        return {row: x for row, x in zip(rows.tolist(), weights.tolist(), strict=True) if x}
+
+    def terms(self, row: int) -> Terms:
+        rows = self.matrix.rows
+        entries = slice(*rows.indptr[row : row + 2])
+        pairs = zip(rows.indices[entries].tolist(), rows.data[entries].tolist(), strict=True)
+        return {variable: x for variable, x in pairs if x}
+
+    def kind(self, row: int) -> tuple[bool, frozenset[tuple[str, bool]]]:
+        """What a row has in common with its like in other periods: its series and their signs."""
+        signs = frozenset((self.names[v], x > 0) for v, x in self.terms(row).items())
+        return self.is_equation(row), signs
+
+    def is_equation(self, row: int) -> bool:
+        return bool(self.matrix.row_lower[row] == self.matrix.row_upper[row])
+
+    def constant(self, row: int) -> float:
+        return float(min(self.matrix.row_lower[row], self.matrix.row_upper[row], key=abs))
+
+    @cached_property
+    def names(self) -> list[str]:
+        """Each variable's series, or its own name if it has none."""
+        series = {v: name for name, each in self.named.numbered.items() for v in each.values()}
+        return [series.get(v, name) for v, name in enumerate(self.named.variables)]
+
+    @cached_property
+    def number_of(self) -> dict[int, int]:
+        return {v: number for each in self.named.numbered.values() for number, v in each.items()}
+
+    @cached_property
+    def _is_switch(self) -> Bools:
+        return self.matrix.is_switch()
