@@ -21,9 +21,11 @@ the key that signs versions.
 
 FILE is always the newest, and may be a link but not a pipe or a device. If it
 exists, it must be a backup of the same group. The earlier ones are named by
-their times. --keep deletes only this group's. If you use it, keep older backups
-elsewhere, since one may have a plan that the archive has lost. The command
-fails if it would take the space that the store needs.`
+their times. --keep deletes only those that this group has made at its present
+addresses, since it was founded or last restored. So a drill on a copy deletes
+no real backup. If you use it, keep older backups elsewhere, since one may have
+a plan that the archive has lost. The command fails if it would take the space
+that the store needs.`
 
 	restoreHelp = `Restore a stopped group from a backup. Do this on one replica only.
 

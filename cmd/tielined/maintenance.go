@@ -117,8 +117,9 @@ func backup(command *cobra.Command, node *config.Node, args []string) error {
 		command.Println("The group has no leader, so this may lack its latest writes.")
 	}
 	if bounded {
-		if previous != "" && !own.Has(previous) {
-			command.Printf("The backup before it does not say whose it is, so it is kept as %s.\n", previous)
+		earlier, _ := generations.Earlier() // Prune fails in the same way.
+		for _, other := range slices.DeleteFunc(earlier, own.Has) {
+			command.Printf("%s is kept until you delete it: it is another group's or copy's, or from before a restore, a move or an upgrade.\n", other)
 		}
 		return generations.Prune(int(kept), own.Has)
 	}

@@ -125,12 +125,12 @@ func (r *Replica) reportRetired() rejoin.Report {
 }
 
 // sendRetired writes nothing to the disk. It sends what a power cut would leave there.
-func (r *Replica) sendRetired(w io.Writer, e *etcd) error {
+func (r *Replica) sendRetired(send func(disk.Log, io.WriterTo) error, e *etcd) error {
 	log, err := r.readLogTimed()
 	if err != nil {
 		return fmt.Errorf("reading its log: %w", err)
 	}
-	return disk.Send(w, log, disk.Timed(disk.LastCommit(e.server), r.delays.begin))
+	return send(log, disk.Timed(disk.LastCommit(e.server), r.delays.begin))
 }
 
 func (r *Replica) readLogTimed() (disk.Log, error) {

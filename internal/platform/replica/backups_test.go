@@ -48,3 +48,23 @@ func TestOnlyTheGroupsOwnBackupsMayBeDeleted(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyOfTheDisksAtOtherAddressesMayDeleteNoneOfTheGroupsBackups(t *testing.T) {
+	g, drill := startGroup(t, 1), &group{t: t}
+	g.put("version", "1")
+	path := filepath.Join(t.TempDir(), "backup")
+	must(t, os.WriteFile(path, g.backup(), 0o600))
+	g.stop(g.members...)
+	drill.adopt(replicatest.Coordinator(t, g.authorities, 1))
+	copied := drill.members[0].Node
+	copied.Members = copied.Group() // Or it would go by the card on its disk.
+	must(t, os.RemoveAll(copied.DataDir))
+	must(t, os.CopyFS(copied.DataDir, os.DirFS(g.members[0].DataDir)))
+	drill.start(drill.members...)
+	drill.expect("version", "1", drill.members...)
+
+	backups, err := replica.BackupsOf(t.Context(), copied)
+	if must(t, err); backups.Has(path) {
+		t.Error("the drill takes the real group's backup for its own")
+	}
+}

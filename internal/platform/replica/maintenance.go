@@ -43,7 +43,7 @@ func Backup(ctx context.Context, node *config.Node, w io.Writer, then ...func(st
 	if err != nil {
 		return source, err
 	}
-	transfer, err := group.post(ctx, source.Member, transferPath)
+	transfer, err := group.post(ctx, source.Member, transferPath+"?label="+labelOf(node, source))
 	if err != nil {
 		return source, err
 	}

@@ -191,18 +191,22 @@ func (r *Replica) snapshot(e *etcd) (disk.Log, backend.Snapshot, error) {
 	return log, database.Snapshot(), nil
 }
 
-func (r *Replica) serveTransfer(w http.ResponseWriter, _ *http.Request) error {
+func (r *Replica) serveTransfer(w http.ResponseWriter, request *http.Request) error {
+	send := func(log disk.Log, database io.WriterTo) error {
+		log.Label = request.FormValue("label")
+		return disk.Send(w, log, database)
+	}
 	r.files.RLock()
 	defer r.files.RUnlock()
 	if e := r.etcd.Load(); e != nil && r.retired.Load() {
-		return r.sendRetired(w, e)
+		return r.sendRetired(send, e)
 	} else if e != nil {
 		log, database, err := r.snapshot(e)
 		if err != nil {
 			return err
 		}
 		defer database.Close()
-		err = disk.Send(w, log, database)
+		err = send(log, database)
 		if _, unreadable := errors.AsType[*fs.PathError](err); unreadable || errors.Is(err, io.EOF) {
 			r.suspected.Store(true) // The caller cannot tell this from a broken connection.
 		}
@@ -212,5 +216,5 @@ func (r *Replica) serveTransfer(w http.ResponseWriter, _ *http.Request) error {
 	if held == nil || held.Database == "" {
 		return errors.New("no state to send")
 	}
-	return disk.Send(w, held.Log, disk.Timed(disk.File(held.Database), r.delays.begin))
+	return send(held.Log, disk.Timed(disk.File(held.Database), r.delays.begin))
 }

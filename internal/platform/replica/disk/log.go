@@ -29,6 +29,7 @@ type Log struct {
 	Term       uint64 // the member's current term
 	Base       rejoin.Position
 	Entries    []Entry
+	Label      string // only in a backup, whose maker chooses it
 	vote       uint64 // no part of a transfer
 }
 

@@ -13,6 +13,12 @@ import (
 // ErrNoTransfer means that a file does not even begin as a transfer does.
 var ErrNoTransfer = errors.New("it is not a backup")
 
+// TransferLabel returns the Label of a transfer's log, or "" if it cannot be read.
+func TransferLabel(r io.Reader) string {
+	log, _, _ := openTransfer(r)
+	return log.Label
+}
+
 // TransferBears reports whether a transfer has an identity, and whether it has any. An identity is random, so it is
 // enough to search for it. That needs no room for a copy, and works on what is left of a damaged transfer.
 func TransferBears(r io.Reader, identity []byte) (bears, named bool, err error) {
