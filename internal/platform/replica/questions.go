@@ -25,6 +25,18 @@ func (r *Replica) serveQuestion(_ http.ResponseWriter, request *http.Request) er
 	return answer.(func(url.Values) error)(request.URL.Query())
 }
 
+// AnySaysYes reports whether some other member does.
+func (r *Replica) AnySaysYes(ctx context.Context, question string) bool {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for _, err := range r.peers.tellEach(ctx, r.Others(), questionPath+question) {
+		if err == nil {
+			return true
+		}
+	}
+	return false
+}
+
 // AskMajority returns nil once so many other members have said yes that they are a majority with this one.
 func (r *Replica) AskMajority(ctx context.Context, question string, details url.Values) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

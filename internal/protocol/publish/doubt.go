@@ -7,10 +7,11 @@ import (
 )
 
 // A group of one cannot tell that it has been started on an older copy of its disk, since it has no other member to
-// ask. So after each start it asks another group, before it says which version is the latest.
+// ask. So after each start it asks another group, before it says which version is the latest. So does a larger
+// coordinator, once all its replicas have been down together.
 
 // errUnconfirmed is a gateway's answer while such a coordinator is still asking.
-var errUnconfirmed = errors.New("the coordinator has one replica, and since it started the areas have not confirmed that its disk has the latest version")
+var errUnconfirmed = errors.New("since the coordinator started, the areas have not confirmed that its disk has the latest version")
 
 // Doubt keeps such a gateway from answering alone. It must be kept in memory, where an older copy cannot bring
 // back a settled one. A nil Doubt is settled.
@@ -61,6 +62,13 @@ func (areas Recollections) Blank() bool {
 		}
 	}
 	return true
+}
+
+// KnowNoLater reports whether some of these areas have replied, and none has installed a version after `latest`.
+// Unlike Confirm it is no proof, since versions may have committed on their standing votes.
+func (areas Recollections) KnowNoLater(latest uint64, witnesses []string) bool {
+	return slices.ContainsFunc(witnesses, func(area string) bool { return areas[area] != nil && !areas[area].Restored }) &&
+		!slices.ContainsFunc(witnesses, func(area string) bool { return areas[area].GetInstalledVersion() > latest })
 }
 
 // Confirm reports whether the areas' replies show that no client has been told of a version after `latest`, whose

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,30 +20,67 @@ import (
 // longestDoubt is how long a read waits for the areas. It leaves time to say why the replica is unavailable.
 const longestDoubt = 2500 * time.Millisecond
 
-// objectionTime lets each area that is up attend and reply, before a ledger without a version counts as unopposed.
+// objectionTime lets each area that is up attend and reply, before a ledger counts as unopposed.
 const objectionTime = time.Second
 
-var errInDoubt = fmt.Errorf("%w: this coordinator has one replica, and since it started no area has confirmed that its disk "+
-	"has the latest version. Before the first run that can take every admitted area. If the disk is an older copy, restore it as a backup", store.ErrUnavailable)
+// confirmedQuestion asks another replica whether its doubt is settled.
+const confirmedQuestion = "confirmed"
 
-// doubt keeps a coordinator of one replica from naming the latest version until the areas have confirmed it: see
-// publish.Doubt. It lasts from the start of the process.
+// peerPatience keeps a paused replica from holding up an area's inquiry.
+const peerPatience = 250 * time.Millisecond
+
+var errInDoubt = fmt.Errorf("%w: since the coordinator started, no area has confirmed that it has the latest version. "+
+	"Before the first run that can take every admitted area. If its store is an older copy, restore that as a backup", store.ErrUnavailable)
+
+// doubt keeps a replica from naming the latest version until the areas have confirmed it: see publish.Doubt. It lasts from
+// the start of the process. A replica that has run since they did so has lost nothing, so its word does as well.
 type doubt struct {
 	settled context.Context
 	settle  context.CancelFunc
 	// unopposed is set while the ledger has no version, and nor have the areas that are up, of which there is at least one.
 	unopposed *atomic.Bool
+	// alone is set in a group of one. There a single old disk is enough, so only proof settles the doubt.
+	alone bool
 }
 
 func newDoubt(replicas int) doubt {
 	settled, settle := context.WithCancel(context.Background())
-	if replicas > 1 {
-		settle()
-	}
-	return doubt{settled, settle, new(atomic.Bool)}
+	return doubt{settled, settle, new(atomic.Bool), replicas == 1}
 }
 
 func (d doubt) stands() bool { return d.settled.Err() == nil }
+
+// needsEveryArea is false in a larger group, whose runs go on without an absent area even after a power cut.
+func (d doubt) needsEveryArea() bool { return d.alone && d.stands() }
+
+// askPeers must follow a read through the group. Before that, this replica might yet join others that are on old disks.
+func (b *border) askPeers(ctx context.Context, patience time.Duration) {
+	if !b.doubt.stands() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if b.replica.AnySaysYes(ctx, confirmedQuestion) {
+		b.doubt.settle()
+	}
+}
+
+// shareDoubt answers the other replicas, and asks them until the doubt is settled.
+func (b *border) shareDoubt(ctx context.Context) {
+	b.replica.Answer(confirmedQuestion, func(url.Values) error {
+		if b.doubt.stands() {
+			return errInDoubt
+		}
+		return nil
+	})
+	for !b.doubt.alone && b.doubt.stands() && machine.AwaitBeat(ctx, machine.TickInterval) {
+		reading, cancel := context.WithTimeout(ctx, time.Second)
+		if _, err := b.ledger.Unheard(reading); err == nil {
+			b.askPeers(ctx, time.Second)
+		}
+		cancel()
+	}
+}
 
 func (d doubt) await(ctx context.Context) error {
 	if !d.stands() {
@@ -102,10 +141,18 @@ func (s *session) recollect(area string, report *pb.Report) bool {
 	return taken
 }
 
+// admitted leaves out the areas that can no longer reply.
+func (b *border) admitted(areas []string) []string {
+	return slices.DeleteFunc(slices.Clone(areas), func(area string) bool { return !slices.Contains(b.node.Credentials.Areas(), area) })
+}
+
 // settleDoubt asks the areas what they hold, until that confirms the ledger or the term ends.
 func (b *border) settleDoubt(s *session, ledger publish.Ledger) {
 	if _, reconciled := s.machine.(*coordinator.Leader); !reconciled {
 		return
+	}
+	if !b.doubt.alone && s.epoch == 1 { // The group has only just drawn its identity, so it has no past.
+		b.doubt.settle()
 	}
 	type state struct {
 		attending, replies int
@@ -117,6 +164,9 @@ func (b *border) settleDoubt(s *session, ledger publish.Ledger) {
 		var replies publish.Recollections
 		var attending int
 		s.loop.Do(func() { replies, attending = maps.Clone(s.recollections), len(s.streams) }) // first, or they could know of a version since the read
+		if len(replies) == 0 && !b.doubt.alone { // The areas may all come back at once, and the first need not know the most.
+			began = time.Now()
+		}
 		// A disagreement or an absence can last. But an area that has just come is asked at once, since it may soon be cut off.
 		now := state{attending, len(replies), time.Since(began) > objectionTime}
 		if now == last && len(replies) > 0 && time.Since(asked) < time.Second {
@@ -131,7 +181,9 @@ func (b *border) settleDoubt(s *session, ledger publish.Ledger) {
 		if len(members) == 0 {
 			members = b.node.Credentials.Areas()
 		}
-		if replies.Confirm(latest, members) {
+		witnesses := b.admitted(members)
+		uncontested := len(witnesses) == 0 || now.heardOut && replies.KnowNoLater(latest, witnesses)
+		if replies.Confirm(latest, members) || uncontested && !b.doubt.alone {
 			b.doubt.settle()
 			return
 		}

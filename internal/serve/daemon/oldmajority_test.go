@@ -3,6 +3,8 @@ package daemon_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -12,42 +14,106 @@ import (
 	"tieline/internal/testonly/toy"
 )
 
+// groupsOfThree has committed version 1.
+type groupsOfThree struct {
+	*cluster
+	members map[string][]replicatest.Member
+}
+
+func startGroupsOfThree(t *testing.T, areaFile string) groupsOfThree {
+	grid, members := toy.Grid("north", "south"), map[string][]replicatest.Member{}
+	c := serveCluster(t, coordinator.ADMM, 3, grid.Areas, func(m replicatest.Member) { members[m.Area] = append(members[m.Area], m) })
+	c.load(grid)
+	for _, gateway := range c.gateways {
+		must(call(t.Context(), gateway, atGateway.LoadArea, &pb.LoadAreaRequest{Json: []byte(areaFile)}))(t)
+	}
+	g := groupsOfThree{c, members}
+	g.wantCommit(1)
+	return g
+}
+
+func (g groupsOfThree) wantCommit(version uint64) {
+	if run := g.outcome(g.submit(&pb.SubmitRunRequest{Deadline: fiveMinutes})); run.Version != version {
+		g.Fatalf("the run ended as %v", run)
+	}
+	for _, gateway := range g.gateways {
+		must(call(g.Context(), gateway, atGateway.GetSchedule, &pb.GetScheduleRequest{Version: version}))(g)
+	}
+}
+
+func (g groupsOfThree) halt(members ...replicatest.Member) {
+	for _, m := range members {
+		g.stop[[2]string{m.Area, m.Name}]()
+	}
+}
+
+func (g groupsOfThree) resume(members ...replicatest.Member) {
+	g.serve(members, coordinator.ADMM, func(replicatest.Member) {})
+}
+
+func (g groupsOfThree) wantLatestAtEachReplica(version uint64) {
+	for i := range g.coordinator.clients {
+		one := group[api.CoordinatorServiceClient]{clients: g.coordinator.clients[i : i+1]}
+		if seen := must(call(g.Context(), &one, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{}))(g); seen.Schedule.Version != version {
+			g.Fatalf("replica %d gives %v", i, seen)
+		}
+	}
+}
+
+func (g groupsOfThree) wantDoubtAtEachReplica() {
+	var reads sync.WaitGroup
+	for _, client := range g.coordinator.clients {
+		reads.Go(func() {
+			for g.Context().Err() == nil {
+				if seen, err := client.GetSchedule(g.Context(), &pb.GetScheduleRequest{}); err == nil {
+					g.Errorf("version %d is given as the latest", seen.Schedule.Version)
+					return
+				} else if strings.Contains(err.Error(), "older copy") {
+					return
+				}
+			}
+		})
+	}
+	reads.Wait()
+}
+
 func TestACoordinatorOfThreeOnOldDisksDoesNotServeAnOldVersionAsTheLatest(t *testing.T) {
 	t.Parallel()
-	grid, copies, members := toy.Grid("north", "south"), t.TempDir(), map[string][]replicatest.Member{}
-	c := serveCluster(t, coordinator.ADMM, 3, grid.Areas, func(m replicatest.Member) { members[m.Area] = append(members[m.Area], m) })
-	halt := func(area string) {
-		for _, m := range members[area] {
-			c.stop[[2]string{area, m.Name}]()
-		}
-	}
+	g, copies := startGroupsOfThree(t, `{}`), t.TempDir()
 	restart := func(meanwhile func(disk, copied string)) {
-		halt("")
-		for _, m := range members[""] {
+		g.halt(g.members[""]...)
+		for _, m := range g.members[""] {
 			meanwhile(m.DataDir, filepath.Join(copies, m.Name))
 		}
-		c.serve(members[""], coordinator.ADMM, func(replicatest.Member) {})
+		g.resume(g.members[""]...)
 	}
-	c.load(grid)
-	c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: fiveMinutes}))
 	restart(func(disk, copied string) { must(0, os.CopyFS(copied, os.DirFS(disk)))(t) })
-	if run := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "second", Deadline: fiveMinutes})); run.Version != 2 {
-		t.Fatalf("the second run ended as %v", run)
-	}
-	for _, area := range grid.Areas {
-		halt(area)
-	}
+	g.wantCommit(2)
+	g.halt(g.members["north"]...)
+	g.halt(g.members["south"]...)
 	restart(func(disk, copied string) {
 		must(0, os.RemoveAll(disk))(t)
 		must(0, os.CopyFS(disk, os.DirFS(copied)))(t)
 	})
-	must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{Version: 1}))(t)
-	for range 3 {
-		for _, client := range c.coordinator.clients {
-			if seen, _ := client.GetSchedule(t.Context(), &pb.GetScheduleRequest{}); seen.GetSchedule().GetVersion() == 1 {
-				t.Skip("known issue KW13: a group of three asks no area before it names the latest version")
-			}
-		}
+	must(call(t.Context(), g.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{Version: 1}))(t)
+	g.wantDoubtAtEachReplica()
+	g.resume(g.members["north"]...)
+	must(call(t.Context(), g.gateways["north"], atGateway.GetSchedule, &pb.GetScheduleRequest{Version: 2}))(t)
+	g.wantDoubtAtEachReplica()
+}
+
+func TestACoordinatorOfThreeNamesTheLatestVersionAfterRestartsDuringAnAbsence(t *testing.T) {
+	t.Parallel()
+	g := startGroupsOfThree(t, `{"standing_vote":true}`)
+	g.halt(g.members["south"]...)
+	g.halt(g.members[""]...)
+	g.resume(g.members[""]...)
+	g.wantLatestAtEachReplica(1)
+
+	g.halt(g.members["north"]...)
+	for _, member := range g.members[""] { // One at a time, they need no area.
+		g.halt(member)
+		g.resume(member)
+		g.wantLatestAtEachReplica(1)
 	}
-	t.Error("known issue KW13 is gone: no replica gave version 1 as the latest")
 }
