@@ -28,7 +28,7 @@ missing were rules about what a figure is shown *as*.
 A gateway answers the same call from its own store. It compares the plan's sources with the files in force, and lists the
 publishing runs that ended after the last version. No message across the border was added. The cost of that is that an
 area's page has no reason for a refusal, misses a run that never reached it, and learns of a tie's outage only with the
-next version. The page says the last of these.
+next version. [A later change](news-for-an-areas-page.md) put that right.
 
 A run counts as refused if it was submitted after every recent version's run. Comparing with the latest version's run alone
 would be wrong: a quick run that overtook a slow one was submitted later, is over, and did commit.

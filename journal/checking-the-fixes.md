@@ -68,4 +68,3 @@ The same goes for the rest of `tests/chains`, `tests/differential` and `tests/fa
 - By reading: the followed plan is dropped when a roll is undone, an undated outage before `--back-to` lands on the mistaken horizon, and a drill's backups can prune real ones.
 - `party status` after a blind `revoke` from a backup stores the revocation without the keys that it then learns of. Repeating `revoke` covers them.
 - A version that an area of a60cfe41 had passed over unread now has no plan, where it had a neighbour's.
-- `status` does not yet ask the function that says whether a vote covers a run, and passes after an area has been removed.

@@ -16,11 +16,6 @@ from tests.page.pair import OWN, PERIODS, grid, running_pair
 from tests.privacy import nodes
 
 pytestmark = IN_BROWSER
-SOON_MS = 1500  # for what is known not to come, once the page has loaded
-
-
-def known_bug(reason):
-    return pytest.mark.xfail(reason=reason, strict=True, raises=AssertionError)
 
 
 @pytest.fixture
@@ -197,62 +192,51 @@ def test_a_refusal_stays_in_view_with_its_whole_reason(pair, page):
     expect(region(page, "Runs").locator("article")).to_have_attribute("data-run", run)
 
 
-@known_bug("known issue W240: a unit over its new available_mw raises only OUTDATED")
 def test_a_unit_that_is_derated_below_its_plan_is_over_its_limit(pair, page, tmp_path):
     patch = {"thermal_generators": {"coal": {"available_mw": [150] * PERIODS}}}
     write_json(path := tmp_path / "derated.json", patch)
     pair("revise", path, "--patch", "--area", "a")
     open_own_page(pair, page)
     page.locator(".alarm").first.wait_for()
-    expect(alarm(page, "LIMIT")).to_contain_text("coal", timeout=SOON_MS)
+    expect(alarm(page, "LIMIT")).to_contain_text("coal")
 
 
-@known_bug("known issue W241: a gateway does not know the grid of the next run")
 def test_an_areas_page_says_that_it_would_decline_the_next_run(pair, page):
     load_as_dispatcher(pair, grid(limit_mw=500))
     open_own_page(pair, page)
-    expect(page.get_by_role("status")).to_contain_text("decline", timeout=SOON_MS)
+    expect(page.get_by_role("status")).to_contain_text("decline")
 
 
-@known_bug("known issue KW12: a gateway hears of a tie's outage only with the next run")
 def test_an_areas_page_says_that_its_tie_is_out(pair, page):
     assert pair("outage", "one", "--from", 0).status == 0
     open_own_page(pair, page)
-    expect(alarm(page, "OUTAGE")).to_contain_text("one", timeout=SOON_MS)
+    expect(alarm(page, "OUTAGE")).to_contain_text("one")
 
 
-@known_bug(
-    "known issue KW12: a gateway is not told of a run that missed it, nor why any was refused"
-)
 def test_an_areas_page_gives_the_reason_for_a_run_that_never_reached_it(pair, page):
     pair.kill("a-gateway-0")
-    reason = pair.run(deadline=2).json(3)["reason"]
+    assert "deadline" in pair.run(deadline=2).json(3)["reason"]
     pair.up()
     open_own_page(pair, page)
-    expect(alarm(page, "REFUSED")).to_contain_text(reason, ignore_case=True, timeout=SOON_MS)
+    expect(alarm(page, "REFUSED")).to_contain_text("deadline passed while it waited for your area")
 
 
-@known_bug("known issue B210: a gateway does not know the shared limits")
 def test_an_areas_page_names_the_shared_limit_that_holds_its_ties(pair, page):
     load_as_dispatcher(pair, grid(shared_mw=60))
     pair.run().json()
     open_own_page(pair, page)
     region(page, "Binding limits").wait_for()
-    expect(region(page, "Binding limits")).to_contain_text("border", timeout=SOON_MS)
+    expect(region(page, "Binding limits")).to_contain_text("border")
 
 
-@known_bug("known issue B210: the control room leaves out the prices of a tie that is out")
 def test_a_tie_that_is_out_has_its_end_prices(pair, page):
     assert pair("outage", "one", "--from", 0).status == 0
     pair.run().json()
     page.goto(pair.link())
     region(page, "Ties").wait_for()
-    expect(cells(page, "one").nth(4)).to_contain_text("→", timeout=SOON_MS)
+    expect(cells(page, "one").nth(4)).to_contain_text("→")
 
 
-@pytest.mark.xfail(
-    reason="known issue B210: the comparison's last column is out of view at 1280 px", strict=False
-)
 def test_a_comparison_fits_a_small_screen(room, page):
     page.set_viewport_size({"width": 1280, "height": 800})
     page.goto(room.link())

@@ -21,6 +21,7 @@ from tieline.v1.acceptance_pb2 import WhatIfCap
 from tieline.v1.coordinator_pb2 import Improvement, Run
 from tieline.v1.explanation_pb2 import TOPIC_DISPATCH, TOPIC_GAIN, GetExplanationRequest
 from tieline.v1.explanation_pb2_grpc import ExplanationServiceStub
+from tieline.v1.gateway_pb2 import GetBulletinRequest, GetReachedLimitsRequest
 
 from tests.catalogue.handmade import unit_document
 from tests.privacy import nodes
@@ -186,6 +187,9 @@ class _Script:
         runs["declined"] = self._run(what_if=True)
         asked = self.coordinator.tie_outages(with_next_grid=True, with_objections=True)
         assert not asked.silent_areas
+        latest = self.north.schedule().version
+        self.north.call(lambda stub: stub.GetBulletin, GetBulletinRequest(version=latest), 60)
+        self.north.call(lambda stub: stub.GetReachedLimits, GetReachedLimitsRequest(version=1), 60)
         runs["dated"] = self._run(start=_DAWN)
         for scenario in ("twin", "failing-twin"):
             runs[scenario] = self._run(scenario=scenario, start=_DAWN)
@@ -271,13 +275,21 @@ class _Script:
         return ""
 
 
+_READS: dict[str, tuple[type[Message], type[Message]]] = {
+    "/tieline.v1.BorderService/Inquire": (border.Inquiry, border.Decisions),
+    "/tieline.v1.BorderService/Review": (border.VersionQuery, border.Bulletin),
+    "/tieline.v1.BorderService/ListReached": (border.VersionQuery, border.ReachedLimits),
+}
+
+
 def _decode(request: Half, response: Half) -> Iterator[Message]:
     """Reads a call of the Connect protocol. Anything but the border's own calls is an error."""
     path = dict(request.headers)[":path"]
-    if path == "/tieline.v1.BorderService/Inquire":
-        yield border.Inquiry.FromString(request.body)
+    if path in _READS:
+        sent, received = _READS[path]
+        yield sent.FromString(request.body)
         if (":status", "200") in response.headers:
-            yield border.Decisions.FromString(response.body)
+            yield received.FromString(response.body)
     elif path == "/tieline.v1.BorderService/Locate":
         yield from _streamed(request, response, border.LocateRequest, border.LeaderDistance)
     else:

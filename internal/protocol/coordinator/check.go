@@ -11,7 +11,7 @@ import (
 
 // CheckInput returns the error with which a grid or a run would be rejected now, and changes nothing.
 func (d Frontend) CheckInput(ctx context.Context, request *pb.CheckInputRequest) (err error) {
-	d.Ledger = publish.Ledger{Store: unwritten{d.Ledger.Store}}
+	d = d.pretending()
 	if trusted := d.TrustedAreas; trusted != nil { // An area that is about to agree to leave is no more in the way than an expelled one.
 		d.TrustedAreas = func() []string { return without(slices.Clone(trusted()), request.LeavingAreas) }
 	}
@@ -22,6 +22,11 @@ func (d Frontend) CheckInput(ctx context.Context, request *pb.CheckInputRequest)
 		_, err = d.Submit(ctx, request.Run)
 	}
 	return err
+}
+
+func (d Frontend) pretending() Frontend {
+	d.Ledger = publish.Ledger{Store: unwritten{d.Ledger.Store}}
+	return d
 }
 
 // unwritten is a store that only pretends to write.

@@ -2,14 +2,18 @@ package coordinator
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/frozen"
 	"tieline/internal/protocol/gridpatch"
 	"tieline/internal/protocol/publish"
 )
 
-// AddOutlook says, in a list of outages that has its next grid, how far the public files reach in time.
+// AddOutlook says, in a list of outages that has its next grid, what that run would meet, and how far the public files reach in time.
 func (d Frontend) AddOutlook(ctx context.Context, listed *pb.ListTieOutagesResponse) error {
 	var names []string
 	grid, err := d.gridToPlace(ctx, store.Names(scenarioPrefix, &names))
@@ -17,21 +21,50 @@ func (d Frontend) AddOutlook(ctx context.Context, listed *pb.ListTieOutagesRespo
 		return err
 	}
 	listed.SeriesEnds = seriesEnds(grid, "")
-	if start := listed.NextGrid.GetStart(); start != nil {
-		latest, err := d.Ledger.LatestBase(ctx)
-		if err != nil {
-			return err
-		}
-		now, err := d.Clock(ctx)
-		if err != nil {
-			return err
-		}
-		from := begun(publish.HorizonOf(grid, start), latest, now.Earliest)
-		if err := checkCovered(grid, start, &pb.SubmitRunRequest{FromPeriod: uint32(from)}); err != nil {
-			listed.Uncovered = err.Error()
-		}
+	if err := d.tryNextRun(ctx, listed); errors.As(err, &machine.InputError{}) {
+		listed.Uncovered = err.Error()
+	} else if err != nil {
+		return err
 	}
 	return d.addScenarios(ctx, listed, grid, names)
+}
+
+// tryNextRun fails as the submission of a run without options would, and notes the standing votes that do not cover that run.
+func (d Frontend) tryNextRun(ctx context.Context, listed *pb.ListTieOutagesResponse) error {
+	latest, err := d.Ledger.LatestBase(ctx)
+	if err != nil {
+		return err
+	}
+	now, err := d.Clock(ctx)
+	if err != nil {
+		return err
+	}
+	if next := listed.NextGrid; next != nil && begun(publish.HorizonOf(next, next.Start), latest, now.Earliest) == int(next.Periods) {
+		return nil // The next run must roll the horizon, and nobody has said how far.
+	}
+	work, err := d.pretending().draft(ctx, &pb.SubmitRunRequest{}, now.Earliest)
+	if err != nil || work.GridReadAfter != latest.Version.Number {
+		return err
+	}
+	votes, err := d.Ledger.StandingVotes(ctx, latest)
+	if err != nil || len(votes) == 0 {
+		return err
+	}
+	from := int(work.Run.Request.FromPeriod)
+	grid, err := gridAfter(work.Grid, from, latest)
+	if err != nil {
+		return machine.InputErrorf("%w", err)
+	}
+	h := publish.HorizonOf(grid, grid.Start)
+	run := frozen.Run{Horizon: &pb.PlanKey{StartUnixMs: h.StartUnixMS(), PeriodMs: h.Period.Milliseconds()}, FromPeriod: from, Absent: true}
+	listed.UnfitVotes = map[string]string{}
+	for _, vote := range slices.DeleteFunc(votes, (*pb.StandingVote).GetRevoked) {
+		run.Ties = publish.TiesOf(vote.Area, grid)
+		if gap := frozen.Covers(latest.ConfirmedBy(vote.Area), run); gap != nil && slices.Contains(grid.Areas, vote.Area) {
+			listed.UnfitVotes[vote.Area] = gap.Reason
+		}
+	}
+	return nil
 }
 
 func (d Frontend) addScenarios(ctx context.Context, listed *pb.ListTieOutagesResponse, grid *pb.Grid, names []string) error {

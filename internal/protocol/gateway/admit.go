@@ -79,6 +79,23 @@ func (l *Leader) declineTask(r *run, b *branch, objection *acceptance.Objection)
 
 // VerdictOn answers the coordinator's question. The objection's text stays in the area.
 func VerdictOn(ctx context.Context, area publish.Area, question *pb.GridQuestion) (*pb.GridVerdict, error) {
+	objection, err := objectionOn(ctx, area, question)
+	if objection == nil {
+		return &pb.GridVerdict{}, err
+	}
+	return &pb.GridVerdict{Decline: objection.Decline}, err
+}
+
+// WhyDecline returns that text, or "" if the area has no objection.
+func WhyDecline(ctx context.Context, area publish.Area, question *pb.GridQuestion) (string, error) {
+	objection, err := objectionOn(ctx, area, question)
+	if objection == nil {
+		return "", err
+	}
+	return objection.Text, err
+}
+
+func objectionOn(ctx context.Context, area publish.Area, question *pb.GridQuestion) (*acceptance.Objection, error) {
 	grid := &pb.Grid{Periods: question.Periods, PeriodMinutes: question.PeriodMinutes, Areas: []string{area.Name}, Ties: question.Ties, KeptVersion: question.KeptVersion}
 	for _, i := range question.KeptTies {
 		if int(i) < len(grid.Ties) {
@@ -91,11 +108,9 @@ func VerdictOn(ctx context.Context, area publish.Area, question *pb.GridQuestion
 	}
 	objection, err := ObjectionTo(ctx, area, grid, accepted)
 	if errors.As(err, &machine.InputError{}) {
-		return &pb.GridVerdict{Decline: &pb.Decline{Cause: pb.Decline_CAUSE_MALFORMED}}, nil
-	} else if objection == nil {
-		return &pb.GridVerdict{}, err
+		return &acceptance.Objection{Decline: &pb.Decline{Cause: pb.Decline_CAUSE_MALFORMED}, Text: err.Error()}, nil
 	}
-	return &pb.GridVerdict{Decline: objection.Decline}, err
+	return objection, err
 }
 
 // ObjectionTo says why the area would decline a run on a grid without a scenario, or returns nil.

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -57,9 +59,28 @@ func Changes(ctx context.Context, area publish.Area) (*pb.GetChangesResponse, er
 	} else {
 		changes.Incomparable = "the gateway no longer has the files on which it was planned"
 	}
+	if changes.FilesChanged {
+		changes.Files = hex.EncodeToString(filesDigest(&inForce))
+	}
 	file, err := decompress(inForce.AreaGzip)
 	changes.UnitOutages = unitOutages(file, horizonOf(schedule, sources.GetBrief()))
 	return changes, err
+}
+
+// UseFilesInForce replaces the files in a plan's inputs with those that Changes has named.
+func UseFilesInForce(ctx context.Context, s store.Store, inputs *pb.GetInputsResponse, name string) error {
+	var inForce records.Inputs
+	err := readFiles(ctx, s, inputs.Brief.GetScenario(), &inForce)
+	if err == nil && hex.EncodeToString(filesDigest(&inForce)) != name {
+		return fmt.Errorf("the files have changed again, so these are %w", publish.ErrNotFound)
+	}
+	if err == nil {
+		inputs.AreaJson, err = decompress(inForce.AreaGzip)
+	}
+	if err == nil {
+		inputs.PatchJson, err = decompress(inForce.PatchGzip)
+	}
+	return err
 }
 
 // answeredSinceInstalled lists the answered runs back to that of the installed version at least, however many came after it.

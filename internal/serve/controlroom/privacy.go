@@ -71,6 +71,8 @@ func redact(area string, response proto.Message) {
 			default:
 				m.Flows, m.ShadowPrices = nil, nil
 			}
+		case *pb.ListTieOutagesResponse:
+			maps.DeleteFunc(m.UnfitVotes, func(name, _ string) bool { return isOther(name) })
 		case *pb.Slot:
 			if m.State == pb.Slot_STATE_REFUSED {
 				m.Reason = "" // Its run has what the area may know.

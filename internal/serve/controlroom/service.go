@@ -24,6 +24,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/platform/identity"
 	"tieline/internal/protocol/publish"
 	"tieline/internal/serve/rpc"
 )
@@ -79,7 +80,18 @@ func (s *Service) ListVersions(ctx context.Context, request *pb.ListVersionsRequ
 	return &pb.ListVersionsResponse{Runs: runs, Abandoned: abandoned}, err
 }
 
-func (s *Service) GetDetail(ctx context.Context, request *pb.GetDetailRequest) (detail *pb.GetDetailResponse, err error) {
+func (s *Service) GetDetail(ctx context.Context, request *pb.GetDetailRequest) (*pb.GetDetailResponse, error) {
+	detail, err := s.readDetail(ctx, request)
+	if err == nil && request.ReachedBy != "" {
+		if area := identity.FromContext(ctx).Area; area != "" {
+			redact(area, detail) // first, since a limit that is reached betrays the flows on which it weighs
+		}
+		detail.ReachedLimits = publish.ReachedLimits(request.ReachedBy, detail)
+	}
+	return detail, err
+}
+
+func (s *Service) readDetail(ctx context.Context, request *pb.GetDetailRequest) (detail *pb.GetDetailResponse, err error) {
 	if id := request.GetRun(); id != "" {
 		return s.Ledger.RunDetail(ctx, id)
 	}

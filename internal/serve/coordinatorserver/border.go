@@ -24,6 +24,7 @@ import (
 	"tieline/internal/platform/replica"
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/serve/controlroom"
 	"tieline/internal/serve/presence"
 	"tieline/internal/serve/rpc"
 )
@@ -45,6 +46,9 @@ type border struct {
 	gatewayReplicas  gatewayReplicas
 	doubt            doubt
 	filesUnconfirmed atomic.Bool
+	// These serve the areas' own pages.
+	news *sharedRead[coordinator.News]
+	room *controlroom.Service
 
 	mu      sync.Mutex
 	current *session

@@ -7,7 +7,6 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/once"
-	"tieline/internal/platform/identity"
 	"tieline/internal/protocol/folder"
 	"tieline/internal/protocol/publish"
 )
@@ -96,8 +95,8 @@ func (s *Service) ListTieOutages(ctx context.Context, request *pb.ListTieOutages
 			err = s.frontend.AddOutlook(ctx, listed)
 		}
 	}
-	if err == nil && request.WithObjections && identity.FromContext(ctx).Area == "" {
-		listed.Objections, listed.SilentAreas, err = s.border.objections(ctx, listed.NextGrid)
+	if err == nil && request.WithObjections && listed.NextGrid != nil {
+		err = s.addObjections(ctx, listed)
 	}
 	if err == nil {
 		listed.Mark = mark

@@ -2,29 +2,64 @@ package coordinatorserver
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/platform/identity"
 	"tieline/internal/protocol/coordinator"
 )
 
 // gridQuestion gathers the areas' verdicts on one grid.
 type gridQuestion struct {
 	awaited  map[string]*pb.GridQuestion
-	objected []string
+	reasons  map[string]string
 	answered chan struct{}
 }
 
-// objections asks every area whether it would decline a run on a grid. It returns the reasons of those that would, and
-// the areas that did not say. Only the leader has the streams to ask on.
-func (b *border) objections(ctx context.Context, grid *pb.Grid) (reasons, silent []string, err error) {
+// verdicts has the reason of each area that would decline a run, and the areas that did not say.
+type verdicts struct {
+	reasons map[string]string
+	silent  []string
+}
+
+// addObjections asks the areas about a list's next grid. An operator learns which others would decline it, but not why.
+func (s *Service) addObjections(ctx context.Context, listed *pb.ListTieOutagesResponse) (err error) {
+	var found verdicts
+	caller := identity.FromContext(ctx).Area
+	if caller == "" {
+		found, err = s.border.verdictsOn(ctx, listed.NextGrid)
+	} else {
+		found, err = s.operatorsVerdicts.get()
+	}
+	for _, area := range slices.Sorted(maps.Keys(found.reasons)) {
+		reason := found.reasons[area]
+		if caller != "" && caller != area {
+			reason = area + " would decline a run"
+		}
+		listed.Objections = append(listed.Objections, reason)
+	}
+	listed.SilentAreas = slices.Clone(found.silent)
+	return err
+}
+
+func (s *Service) verdictsOnNextGrid(ctx context.Context) (verdicts, error) {
+	grid, err := s.frontend.NextGrid(ctx)
+	if err != nil {
+		return verdicts{}, err
+	}
+	return s.border.verdictsOn(ctx, grid)
+}
+
+// verdictsOn asks every area whether it would decline a run on a grid. Only the leader has the streams to ask on.
+func (b *border) verdictsOn(ctx context.Context, grid *pb.Grid) (found verdicts, err error) {
 	if len(grid.GetAreas()) == 0 {
-		return nil, nil, nil
+		return found, nil
 	}
 	var asking *session
-	id, q := rand.Uint64(), &gridQuestion{awaited: map[string]*pb.GridQuestion{}, answered: make(chan struct{})}
+	id, q := rand.Uint64(), &gridQuestion{awaited: map[string]*pb.GridQuestion{}, reasons: map[string]string{}, answered: make(chan struct{})}
 	b.ifLeading(func(s *session) {
 		asking, s.questions[id] = s, q
 		for _, area := range grid.Areas {
@@ -33,7 +68,7 @@ func (b *border) objections(ctx context.Context, grid *pb.Grid) (reasons, silent
 		}
 	})
 	if asking == nil {
-		return nil, nil, errTermOver
+		return found, errTermOver
 	}
 	select {
 	case <-q.answered:
@@ -43,10 +78,10 @@ func (b *border) objections(ctx context.Context, grid *pb.Grid) (reasons, silent
 	err = errTermOver
 	asking.loop.Do(func() {
 		delete(asking.questions, id)
-		reasons, err = slices.Sorted(slices.Values(q.objected)), nil
-		silent = slices.DeleteFunc(slices.Clone(grid.Areas), func(area string) bool { return q.awaited[area] == nil })
+		found.reasons, err = q.reasons, nil
+		found.silent = slices.DeleteFunc(slices.Clone(grid.Areas), func(area string) bool { return q.awaited[area] == nil })
 	})
-	return reasons, silent, err
+	return found, err
 }
 
 // noteVerdict reports whether a report is a verdict on a grid, which is none of the machine's concern.
@@ -54,7 +89,7 @@ func (s *session) noteVerdict(area string, report *pb.Report) bool {
 	verdict := report.GetGridVerdict()
 	if q := s.questions[report.Sequence]; verdict != nil && q != nil && q.awaited[area] != nil {
 		if verdict.Decline != nil {
-			q.objected = append(q.objected, coordinator.ReasonToDecline(area, q.awaited[area], verdict.Decline))
+			q.reasons[area] = coordinator.ReasonToDecline(area, q.awaited[area], verdict.Decline)
 		}
 		if delete(q.awaited, area); len(q.awaited) == 0 {
 			close(q.answered)

@@ -79,6 +79,8 @@ var (
 		api.BorderServiceAttendProcedure:                  gateways,
 		api.BorderServiceRelayProcedure:                   append(gateways, identity.Coordinator),
 		api.BorderServiceLocateProcedure:                  gateways,
+		api.BorderServiceReviewProcedure:                  gateways,
+		api.BorderServiceListReachedProcedure:             gateways,
 		api.BorderServiceInquireProcedure:                 gateways,
 	}
 )
@@ -92,6 +94,8 @@ type Service struct {
 	clock    *clock.Watch
 	border   *border
 	room     *controlroom.Service
+	// operatorsVerdicts keeps one area's people from flooding the others' gateways with questions.
+	operatorsVerdicts *sharedRead[verdicts]
 	// heard is a version that an area is known to have.
 	heard atomic.Uint64
 	// Submissions of each kind have their own lane, so that none waits for another kind.
@@ -118,6 +122,7 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 		Node: node, Store: ledger.Store, Ready: r.Ready, Hung: r.Hung, Clock: s.clock, Attendance: s.border.attendance,
 		StoreHealth: func() *pb.StoreHealth { return presence.StoreHealth(r, s.border.keeper) },
 	})
+	s.border.news, s.border.room, s.operatorsVerdicts = share(s.frontend.News), s.room, share(s.verdictsOnNextGrid)
 	return s
 }
 
@@ -136,6 +141,8 @@ func (s *Service) Handler() http.Handler {
 	_, inquiries := api.NewBorderServiceHandler(s.border, rpc.Options(maxInquiryBytes))
 	mux.Handle(api.BorderServiceInquireProcedure, inquiries)
 	mux.Handle(api.BorderServiceLocateProcedure, inquiries)
+	mux.Handle(api.BorderServiceReviewProcedure, inquiries)
+	mux.Handle(api.BorderServiceListReachedProcedure, inquiries)
 	mux.Handle(controlroom.API(s.room, s.withholding()))
 	return policy.Guard("", &s.border.mismatches, mux)
 }

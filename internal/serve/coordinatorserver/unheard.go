@@ -58,7 +58,7 @@ func (s *Service) withholdUnheard(ctx context.Context, response any) error {
 		}
 	case *pb.ListTieOutagesResponse:
 		if s.awaitHeard(ctx, newest, longestStatusWait) != nil {
-			r.NextGrid.KeptVersion = 0
+			r.NextGrid.KeptVersion, r.UnfitVotes = 0, nil
 		}
 	default:
 		return s.awaitHeard(ctx, newest, longestWithholding)

@@ -34,7 +34,7 @@ func (s *Service) newRoom(log *slog.Logger) *controlroom.Group {
 	})
 }
 
-// Page shows the area's operator its own plan and replicas. Nothing on it passes through the coordinator.
+// Page shows the area's operator its own plan and replicas. Nothing of the area's passes through the coordinator.
 func (s *Service) Page() http.Handler {
 	calls := http.NewServeMux()
 	calls.Handle(api.NewControlRoomServiceHandler(s.room, controlroom.PageOptions()))
@@ -49,6 +49,8 @@ func (s *Service) Page() http.Handler {
 			api.GatewayServiceGetScheduleProcedure,
 			api.GatewayServiceGetPlanProcedure,
 			api.GatewayServiceGetFailureProcedure,
+			api.GatewayServiceGetBulletinProcedure,
+			api.GatewayServiceGetReachedLimitsProcedure,
 			api.ExplanationServiceGetExplanationProcedure,
 		},
 	})

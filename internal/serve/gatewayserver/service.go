@@ -41,6 +41,8 @@ var (
 		api.GatewayServiceListScenariosProcedure:      operators,
 		api.GatewayServiceGetScheduleProcedure:        operators,
 		api.GatewayServiceGetPlanProcedure:            operators,
+		api.GatewayServiceGetBulletinProcedure:        operators,
+		api.GatewayServiceGetReachedLimitsProcedure:   operators,
 		api.GatewayServiceGetFailureProcedure:         operators,
 		api.GatewayServiceAcceptTiesProcedure:         operators,
 		api.GatewayServiceCapWhatIfsProcedure:         operators,
@@ -137,6 +139,11 @@ func (s *Service) GetSchedule(ctx context.Context, request *pb.GetScheduleReques
 
 func (s *Service) GetPlan(ctx context.Context, request *pb.GetPlanRequest) (*pb.GetPlanResponse, error) {
 	return gateway.ReadPlan(ctx, s.area, s.node.Area, request)
+}
+
+// UseFilesInForce is questions.Versions'.
+func (s *Service) UseFilesInForce(ctx context.Context, inputs *pb.GetInputsResponse, name string) error {
+	return gateway.UseFilesInForce(ctx, s.area.Store, inputs, name)
 }
 
 func (s *Service) GetFailure(ctx context.Context, request *pb.GetFailureRequest) (*pb.GetFailureResponse, error) {

@@ -25,6 +25,7 @@ var errBusy = errors.New("too many questions are waiting for a worker")
 type question struct {
 	topic          pb.Topic
 	version, since uint64
+	files          string
 }
 
 type entry struct {
@@ -39,7 +40,7 @@ func (e *entry) isOpen() bool { return e.json == "" && e.failure == "" }
 
 func (e *entry) needsWorker(now time.Time) bool { return e.isOpen() && now.Sub(e.heard) > lease }
 
-// desk holds the open questions and the latest answers. A version never changes, so no answer is ever out of date.
+// desk holds the open questions and the latest answers. Neither a version nor named files ever change, so no answer is ever out of date.
 type desk struct {
 	mu sync.Mutex
 	// entries begins with the one that was asked last.

@@ -18,6 +18,8 @@ import (
 type Versions interface {
 	GetSchedule(context.Context, *pb.GetScheduleRequest) (*pb.GetScheduleResponse, error)
 	GetPlan(context.Context, *pb.GetPlanRequest) (*pb.GetPlanResponse, error)
+	// UseFilesInForce replaces the files in a plan's inputs, unless those in force have another name by now.
+	UseFilesInForce(ctx context.Context, inputs *pb.GetInputsResponse, name string) error
 }
 
 // Service implements ExplanationService at one replica of a gateway.
@@ -30,8 +32,8 @@ type Service struct {
 func (s *Service) NeedsWorker() bool { return s.desk.needsWorker(time.Now()) }
 
 func (s *Service) GetExplanation(ctx context.Context, request *pb.GetExplanationRequest) (*pb.GetExplanationResponse, error) {
-	if request.Topic != pb.Topic_TOPIC_DISPATCH && request.Topic != pb.Topic_TOPIC_GAIN {
-		return nil, machine.InputErrorf("topic: must be TOPIC_DISPATCH or TOPIC_GAIN")
+	if request.Topic < pb.Topic_TOPIC_DISPATCH || request.Topic > pb.Topic_TOPIC_LIMITS {
+		return nil, machine.InputErrorf("topic: must be TOPIC_DISPATCH, TOPIC_GAIN or TOPIC_LIMITS")
 	}
 	if request.Version == 0 {
 		return nil, machine.InputErrorf("version: is required")
@@ -60,12 +62,15 @@ func (s *Service) TakeQuestion(ctx context.Context, request *pb.TakeQuestionRequ
 		return &pb.TakeQuestionResponse{}, nil
 	}
 	version, err := s.read(ctx, q.version)
+	if inputs := version.GetPlan().GetInputs(); err == nil && q.topic == pb.Topic_TOPIC_LIMITS && inputs != nil {
+		err = s.Versions.UseFilesInForce(ctx, inputs, q.files)
+	}
 	if errors.Is(err, publish.ErrNotFound) {
 		s.desk.answer(q, worker, "", err.Error(), time.Now())
 		return &pb.TakeQuestionResponse{}, nil
 	}
 	taken := &pb.TakeQuestionResponse{
-		Question: &pb.GetExplanationRequest{Topic: q.topic, Version: q.version, SinceVersion: q.since}, Version: version,
+		Question: &pb.GetExplanationRequest{Topic: q.topic, Version: q.version, SinceVersion: q.since, Files: q.files}, Version: version,
 	}
 	if err == nil && q.since > 0 {
 		if taken.Since, err = s.read(ctx, q.since); errors.Is(err, publish.ErrNotFound) {
@@ -94,5 +99,5 @@ func (s *Service) read(ctx context.Context, version uint64) (*pb.OwnVersion, err
 }
 
 func questionOf(request *pb.GetExplanationRequest) question {
-	return question{request.GetTopic(), request.GetVersion(), request.GetSinceVersion()}
+	return question{request.GetTopic(), request.GetVersion(), request.GetSinceVersion(), request.GetFiles()}
 }

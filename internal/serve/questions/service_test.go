@@ -22,6 +22,8 @@ func (installed) GetPlan(context.Context, *pb.GetPlanRequest) (*pb.GetPlanRespon
 	return &pb.GetPlanResponse{}, nil
 }
 
+func (installed) UseFilesInForce(context.Context, *pb.GetInputsResponse, string) error { return nil }
+
 func TestAVersionThatWasAskedForTooEarlyIsExplainedOnceItExists(t *testing.T) {
 	s, question := &Service{}, &pb.GetExplanationRequest{Topic: pb.Topic_TOPIC_DISPATCH, Version: 2}
 	for _, latest := range []installed{1, 2} {

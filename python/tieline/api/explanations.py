@@ -35,7 +35,7 @@ class Explanations:
         self._access, self.area, in_force = access, area, 0
         if run:
             with ControlRoom(access.endpoint()) as room:
-                self._detail = detail = room.detail(0, run)
+                self._detail = detail = room.detail(0, run, reached_by=area)
             schedule = Schedule.from_message(detail)
             version, in_force = schedule.version or 0, detail.run.latest_version
         if run and not version:
@@ -69,7 +69,7 @@ class Explanations:
             found = self._as_planned(found)
         if self._detail is None:
             return replace(found, notes=[*found.notes, _NO_COORDINATOR])
-        return with_shared_limits(found, self._detail, self.area)
+        return with_shared_limits(found, self._detail.reached_limits)
 
     @property
     def present_period(self) -> int:
@@ -124,5 +124,5 @@ class Explanations:
             suppress(BadRequestError, UnavailableError),
             ControlRoom(self._access.endpoint(), _COORDINATORS_PATIENCE_S) as room,
         ):
-            return room.detail(self.version or 0)
+            return room.detail(self.version or 0, reached_by=self.area)
         return None

@@ -104,15 +104,14 @@ class Health:
             self.obstacles.append(f"{area} has accepted no ties: run `tieline load`")
 
     def review_grid(self, coordinator: Endpoint, gateways: Mapping[str, Endpoint]) -> None:
-        """The areas are asked through the coordinator, unless we can ask their own gateways."""
+        """An area's own gateway gives the fuller reason, so the coordinator asks only the rest."""
         from tieline.cli.outlook import Outlook
 
         with Coordinator(coordinator, _PATIENCE_S) as client:
-            asks = not (gateways or self.obstacles)
-            listed = client.tie_outages(with_next_grid=True, with_objections=asks)
-        self.obstacles += listed.objections
+            listed = client.tie_outages(with_next_grid=True)
         self.warnings += [
-            f"{a} did not say whether it accepts the grid" for a in listed.silent_areas
+            f"runs cannot go on without {area}: {why}"
+            for area, why in sorted(listed.unfit_votes.items())
         ]
         if not listed.period_minutes:
             self.obstacles.append("the coordinator has no grid: a dispatcher must load one")
@@ -124,10 +123,20 @@ class Health:
                     self.obstacles.append(f"{area} would decline a run: {objection}")
                 if listed.period_minutes:
                     outlook.add_gateway(area, gateway, listed)
+        if not self.obstacles and {*listed.next_grid.areas} - gateways.keys():
+            self._ask_areas(coordinator)
         self.obstacles += outlook.obstacles
         self.warnings += outlook.warnings
         self.notes += outlook.notes()
         self.series_ends = outlook.series_ends()
+
+    def _ask_areas(self, coordinator: Endpoint) -> None:
+        with Coordinator(coordinator, _PATIENCE_S) as client:
+            asked = client.tie_outages(with_next_grid=True, with_objections=True)
+        self.obstacles += asked.objections
+        self.warnings += [
+            f"{area} did not say whether it accepts the grid" for area in asked.silent_areas
+        ]
 
     def warn_of_expiries(self, reported: Iterable[Expiry]) -> None:
         self.warnings += expiries.warnings(reported)

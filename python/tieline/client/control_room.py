@@ -36,9 +36,12 @@ class ControlRoom(Replicas[ControlRoomServiceStub]):
         request = pb.ListVersionsRequest(before=1)
         return list(self.call(lambda stub: stub.ListVersions, request, self._patience_s).abandoned)
 
-    def detail(self, version: int = 0, run: str = "") -> pb.GetDetailResponse:
+    def detail(
+        self, version: int = 0, run: str = "", *, reached_by: str = ""
+    ) -> pb.GetDetailResponse:
         """A run or a version, by default the latest, with its grid, flows and border prices."""
         request = pb.GetDetailRequest(run=run) if run else pb.GetDetailRequest(version=version)
+        request.reached_by = reached_by
         return self.call(lambda stub: stub.GetDetail, request, self._patience_s)
 
     def health(self) -> pb.GetHealthResponse:

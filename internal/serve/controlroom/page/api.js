@@ -88,7 +88,9 @@ async function attempt(url, method, body, login = ownLogin()) {
       "Content-Type": "application/json",
     },
     signal: AbortSignal.timeout(
-      /\/Get(Plan|Changes|Explanation|Detail)$/.test(url) ? PLAN_PATIENCE_MS : PATIENCE_MS,
+      /\/Get(Plan|Changes|Explanation|Detail|Bulletin|ReachedLimits)$/.test(url)
+        ? PLAN_PATIENCE_MS
+        : PATIENCE_MS,
     ),
   });
   return { status: response.status, text: await response.text() };

@@ -1,6 +1,7 @@
 // Keeps the state of an area's own page up to date.
 
 import { callExplanations, callGateway } from "./api.js";
+import { readBulletin, readReached, refusedSince } from "./bulletin.js";
 import { changesOf, readChanges } from "./changes.js";
 import { ageMs, stamp } from "./clock.js";
 import { matchingPeriod } from "./detail.js";
@@ -29,6 +30,9 @@ export async function startFeed() {
   poll(readLatest);
   poll(readInForce);
   poll(readChanges, CHANGES_POLL_MS);
+  poll(readBulletin, CHANGES_POLL_MS);
+  poll(() => readReached(shownPlan()?.version));
+  poll(readUnitLimits, QUESTION_POLL_MS);
   poll(readFailure);
   poll(readStatus);
   poll(readChosen, CHOICE_POLL_MS);
@@ -60,7 +64,9 @@ async function readLatest() {
   } finally {
     latestAt = stamp();
   }
+  const isNew = !state.schedule || schedule.version !== state.schedule.version;
   update(change);
+  if (isNew) readBulletin().catch(failed);
 }
 
 /** An area with a standing vote cannot name the latest version alone, but knows what it must follow. */
@@ -158,8 +164,28 @@ async function ask(question) {
   if (isNew) update();
 }
 
+/** The question that the plan and the files in force call for, if any. */
+function limitsQuestion() {
+  const { version, files } = changesOf(lastVersion());
+  return files && state.plan && JSON.stringify({ topic: "TOPIC_LIMITS", version, files });
+}
+
+/** {found}, {failure} or, until then, {askedAt}. It is empty if the files have not changed. */
+export const unitLimits = () =>
+  (state.unitLimits?.question === limitsQuestion() && state.unitLimits) || {};
+
+/** Even a hidden page asks this, since its title shows the alarm. */
+async function readUnitLimits() {
+  const question = limitsQuestion();
+  const { found, askedAt = stamp() } = unitLimits();
+  if (!question || found) return;
+  if (!unitLimits().askedAt) update({ unitLimits: { question, askedAt } });
+  const { json, failure } = await callExplanations("GetExplanation", JSON.parse(question));
+  update({ unitLimits: { question, askedAt, found: json && JSON.parse(json), failure } });
+}
+
 async function readFailure() {
-  const run = changesOf(lastVersion()).refusedRuns?.[0].run;
+  const run = refusedSince(lastVersion())[0]?.run;
   if (run && run !== state.failure?.run) {
     update({ failure: { run, ...(await callGateway("GetFailure", { run })) } });
   }

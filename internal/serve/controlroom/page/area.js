@@ -2,6 +2,7 @@
 
 import { gain, outages, shortages, standingVote } from "./area-facts.js";
 import { lastVersion, shownPlan, shownVersion, startFeed } from "./area-feed.js";
+import { bulletinOf, refusedSince } from "./bulletin.js";
 import { changesOf, noticeView } from "./changes.js";
 import { isStale } from "./clock.js";
 import { isSound, replicaList } from "./health.js";
@@ -17,9 +18,6 @@ import { beside, count, few, sentence } from "./words.js";
 
 /** A gateway keeps the files of so many. */
 const VERSIONS_OFFERED = 200;
-
-const ELSEWHERE = html`<p class="muted footnote">A tie’s outage reaches this page only with the next version.
-  The control-room page shows it at once. A limit that ties share may also hold a tie: see <code>tieline explain</code>.</p>`;
 
 const changes = () => changesOf(lastVersion());
 const unitOutages = () => changes().version && (changes().unitOutages ?? []);
@@ -37,7 +35,7 @@ function page() {
       </div>
       <aside>
         ${plan ? [gain(plan), shortages(plan)] : nothing} ${state.plan ? outages(state.plan, unitOutages()) : nothing}
-        ${standingVote()} ${replicas()} ${plan?.ties.length ? ELSEWHERE : nothing}
+        ${standingVote()} ${replicas()}
       </aside>
     </main>`;
 }
@@ -78,7 +76,7 @@ function whyNoPlan() {
 
 const alarmWord = () => (isStale(state.overviewAt) ? "STALE" : planNotices()[0]?.word);
 
-/** What needs attention, the gravest first, as [level, text]. */
+/** What needs attention, the gravest first, as [level, text, reason]. */
 function troubles() {
   const { epoch, replicas } = state.health;
   const {
@@ -95,6 +93,7 @@ function troubles() {
       2,
     );
   const [down, full] = [named((replica) => !isSound(replica)), named(({ store }) => store?.full)];
+  const { objection, nextRunRejected } = bulletinOf(lastVersion());
   const cut = links.some(({ to, cut }) => to === "coordinator" && cut);
   return [
     ["bad", !epoch && "Your gateway has no leader"],
@@ -108,10 +107,12 @@ function troubles() {
     ["bad", full && `The store of ${full} is full`],
     ...mismatches.map((text) => ["bad", sentence(text)]),
     ["bad", changes().coordinatorUnconfirmed && "The coordinator was restored, and refuses runs"],
+    ["bad", objection && "Your area would decline the next run", objection],
+    ["bad", nextRunRejected && "The next run would be rejected", "the control-room page says why"],
     ["weak", cut && `${state.status.node} cannot reach the coordinator`],
     ["weak", state.cutOff && "The latest version is not known"],
     ["weak", down && `${down} down`],
-    ["weak", changes().refusedRuns && "Runs are refused"],
+    ["weak", refusedSince(lastVersion()).length && "Runs are refused"],
   ].filter(([, text]) => text);
 }
 
@@ -136,7 +137,7 @@ function replicas() {
         known,
       )}
       <ul aria-label="Workers">${state.status?.workers?.map((name) => html`<li class="light good">${own(name)}</li>`)}</ul>
-      ${(known ? troubles() : []).map(([level, text]) => html`<p class=${level}>${text}</p>`)}
+      ${(known ? troubles() : []).map(([level, text, reason]) => html`<p class=${level}>${text}${beside(": ", reason)}</p>`)}
     </div>
   </section>`;
 }

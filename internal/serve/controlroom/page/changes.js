@@ -48,9 +48,10 @@ export function uncovered(schedule, version) {
 }
 
 /** Silence must not pass for a match. */
+export const isOverdue = (readAt) => ageMs(readAt) > UNCHECKED_MS && !isStale(state.overviewAt);
+
 export const unchecked = () =>
-  ageMs(state.changesAt) > UNCHECKED_MS &&
-  !isStale(state.overviewAt) && {
+  isOverdue(state.changesAt) && {
     look: "past",
     word: "UNCHECKED",
     headline: "The page cannot tell whether the outages or the files have changed.",
@@ -80,12 +81,12 @@ export function misuse(schedule, version, word, verb, uses) {
 export const livePeriods = (schedule) =>
   [...Array(schedule.periods).keys()].slice(firstLivePeriod(schedule, now()));
 
-const todays = (latest, tie) =>
-  changesOf(latest.run?.version).ties?.find(({ name }) => name === tie.name) ?? tie;
+const changedTies = (latest) => changesOf(latest.run?.version).ties;
+const todays = (tie, changed) => changed?.find(({ name }) => name === tie.name) ?? tie;
 
 /** {breach, limitMw} if the latest version's flow on a tie breaks today's limits in a period that has yet to end. */
-export function breach(latest, tie, period) {
-  const { limitMw, reverseLimitMw } = todays(latest, tie);
+export function breach(latest, tie, period, changed = changedTies(latest)) {
+  const { limitMw, reverseLimitMw } = todays(tie, changed);
   const [mw, forwardMw, reverseMw] = [tie.flowMw[period], limitMw[period], reverseLimitMw[period]];
   const breaks = Math.max(mw - forwardMw, -mw - reverseMw) > TOLERANCE_MW;
   if (!breaks || period < firstLivePeriod(latest, now())) return null;
@@ -120,37 +121,63 @@ function matters(latest, today, live) {
   return !was || live.some(differs) || ![...was.limitMw.keys()].some(differs);
 }
 
-/** The control room's notices about the latest version. */
-export function gridNotices(latest) {
-  const version = latest?.run?.version;
-  if (!version) return [];
+/**
+ * How a schedule fits today's limits of the ties that have changed. `out` and `over` are as `misuse` takes them, and
+ * `others` names the rest of those whose change matters.
+ */
+export function tieFindings(latest, changed = []) {
   const live = livePeriods(latest);
-  const changed = latest.ties.filter((tie) => todays(latest, tie) !== tie);
   const kept = live.filter((t) => t < latest.fromPeriod); // The run itself allowed for its limits in the others.
   const uses = (kind) =>
     latest.ties
       .map((tie) => ({
         name: tie.name,
-        periods: (changed.includes(tie) ? live : kept).filter(
-          (t) => breach(latest, tie, t)?.breach === kind,
+        periods: (todays(tie, changed) === tie ? kept : live).filter(
+          (t) => breach(latest, tie, t, changed)?.breach === kind,
         ),
         mw: (t) => tie.flowMw[t],
       }))
       .filter(({ periods }) => periods.length);
-  const [out, over] = [uses("out"), [...uses("over"), ...breachedLimits(latest)]];
-  const { ties = [], limits = [], incomparable } = live.length ? changesOf(version) : {};
-  const others = ties
-    .filter((tie) => matters(latest, tie, live))
-    .concat(limits)
+  const [out, over] = [uses("out"), uses("over")];
+  const others = changed
+    .filter((tie) => live.length && matters(latest, tie, live))
     .map(({ name }) => name)
     .filter((name) => ![...out, ...over].some((use) => use.name === name));
+  return { out, over, others };
+}
+
+export const usesTieThatIsOut = (latest, version, uses) =>
+  misuse(latest, version, "OUTAGE", (tie) => `still uses ${tie}, which is out of service`, uses);
+
+export const isOverLimit = (latest, version, uses) =>
+  misuse(latest, version, "LIMIT", (name) => `is over the present limit of ${name}`, uses);
+
+/** The control room's notices about the latest version. */
+export function gridNotices(latest) {
+  const version = latest?.run?.version;
+  if (!version) return [];
+  const { out, over, others } = tieFindings(latest, changedTies(latest));
+  const { limits = [], incomparable } = livePeriods(latest).length ? changesOf(version) : {};
+  const breached = breachedLimits(latest);
+  const changed = limits
+    .map(({ name }) => name)
+    .filter((name) => !breached.some((use) => use.name === name));
+  changed.unshift(...others);
   return [
     uncovered(latest, version),
-    misuse(latest, version, "OUTAGE", (tie) => `still uses ${tie}, which is out of service`, out),
-    misuse(latest, version, "LIMIT", (tie) => `is over the present limit of ${tie}`, over),
-    (others.length || incomparable) && outdated(version, few(others, 3), incomparable),
+    usesTieThatIsOut(latest, version, out),
+    isOverLimit(latest, version, [...over, ...breached]),
+    (changed.length || incomparable) && outdated(version, few(changed, 3), incomparable),
     unchecked(),
   ].filter(Boolean);
+}
+
+/** What OUTDATED may promise. */
+export function nextRunAdvice(declined, rejected) {
+  if (declined) return "An area would decline the next run: see Health.";
+  return rejected
+    ? "The next run would be rejected: see Health."
+    : "The next run takes it into account.";
 }
 
 /** After a restore, it may be the files that are out of date, and not the version. */
@@ -163,9 +190,7 @@ function outdated(version, ties, incomparable) {
       ]
     : [
         `Version ${version} was planned before a change to ${what}.`,
-        state.objections.length
-          ? "An area would decline the next run: see Health."
-          : "The next run takes it into account.",
+        nextRunAdvice(state.objections.length, state.rejection),
       ];
   const more = incomparable ? `${sentence(incomparable)}.` : advice;
   return { look: "past", word: "OUTDATED", headline, more };

@@ -100,8 +100,7 @@ function standing(detail, tie, period) {
   const congested = !out && Math.abs(flowMw) >= reachedMw;
   const loading = limitMw <= 0 ? Number(congested) : Math.abs(flowMw) / limitMw;
   const physicalMw = tie.physicalMw[period];
-  const priced = out ? { prices: [] } : pricesOf(tie, period);
-  return { flowMw, physicalMw, ...priced, limitMw, loading, congested, out };
+  return { flowMw, physicalMw, ...pricesOf(tie, period), limitMw, loading, congested, out };
 }
 
 /** The limit in the flow's direction. A tie that is idle and closed one way is at that limit. */

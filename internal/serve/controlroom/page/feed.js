@@ -21,7 +21,7 @@ export async function startFeed() {
   poll(readOverview);
   poll(readChanges, SLOW_POLL_MS);
   poll(readOutages, SLOW_POLL_MS);
-  if (!state.holder.area) poll(readObjections, SLOW_POLL_MS); // An operator is not told.
+  poll(readObjections, SLOW_POLL_MS);
   poll(readTrace, SLOW_POLL_MS);
   updates.addEventListener("change", readChosen);
 }
@@ -50,15 +50,19 @@ async function readOverview() {
 
 let objectionsRead = null;
 
-/** Asks what `tieline status` does: whether any area would decline the next run. */
+/** Asks what `tieline status` does: whether the next run would be rejected, or declined by an area. */
 async function readObjections() {
   const about = JSON.stringify([state.outages?.gridRevision, latestVersion(), awayAreas()]);
   const isFresh = objectionsRead?.about === about && ageMs(objectionsRead.at) < OBJECTIONS_MS;
-  if (isFresh && !state.objections.length) return;
+  if (isFresh && !state.objections.length && !state.rejection) return;
   const request = { withNextGrid: true, withObjections: true };
-  const { objections = [] } = await callLeader("ListTieOutages", request);
+  const {
+    objections = [],
+    uncovered,
+    unfitVotes = {},
+  } = await callLeader("ListTieOutages", request);
   objectionsRead = { about, at: stamp() };
-  update({ objections });
+  update({ objections, rejection: uncovered, unfitVotes });
 }
 
 /** Keeps the older versions too, unless some are missing in between. */

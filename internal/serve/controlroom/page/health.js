@@ -88,6 +88,7 @@ export function healthSummary() {
   const full = fullStores();
   if (full.length) return { level: "bad", text: `The store of ${few(full, 1)} is full` };
   if (state.objections.length) return { level: "bad", text: "The next run would be declined" };
+  if (state.rejection) return { level: "bad", text: "The next run would be rejected" };
   if (disputed.length) return { level: "weak", text: clocks };
   if (down.length) return { level: "weak", text: `${few(down, 2)} down` };
   if (silent.length) return { level: "weak", text: `${few(silent, 2)} not heard from` };
@@ -111,6 +112,8 @@ export function health() {
       ${state.holder?.area ? html`<p class="muted">Your plan is on your gateway’s own page: <code>tieline login --gateway</code></p>` : nothing}
       ${areas.filter((area) => away.includes(area.name)).map(troubleView)}
       ${state.objections.map((text) => html`<p class="refused">${text}</p>`)}
+      ${state.rejection ? html`<p class="refused">A run would be rejected: ${state.rejection}</p>` : nothing}
+      ${Object.entries(state.unfitVotes).map(([area, why]) => html`<p class="weak">Runs cannot go on without ${area}: ${why}</p>`)}
       ${knownAreas()
         .filter((area) => area.relayedBy)
         .map(relayView)}

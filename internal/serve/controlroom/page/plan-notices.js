@@ -1,7 +1,21 @@
 // What an area's operator must not miss about its plan.
 
-import { changesOf, livePeriods, misuse, unchecked, uncovered } from "./changes.js";
-import { horizonOf, runsWhileOut, shortageText } from "./plan.js";
+import { unitLimits } from "./area-feed.js";
+import { bulletinOf, refusedSince } from "./bulletin.js";
+import {
+  changesOf,
+  isOverdue,
+  isOverLimit,
+  livePeriods,
+  misuse,
+  nextRunAdvice,
+  tieFindings,
+  unchecked,
+  uncovered,
+  usesTieThatIsOut,
+} from "./changes.js";
+import { TOLERANCE_MW } from "./detail.js";
+import { horizonOf, isOut, runsWhileOut, shortageText } from "./plan.js";
 import { state } from "./state.js";
 import { beside, count, few, sentence, when } from "./words.js";
 
@@ -14,22 +28,34 @@ export function planNotices() {
     filesChanged,
     incomparable,
     unitOutages = [],
-    refusedRuns,
     coordinatorUnconfirmed,
   } = changesOf(version);
+  const bulletin = bulletinOf(version);
+  const flows = ownFlows(schedule, plan);
+  const ties = tieFindings(flows, bulletin.changedTies);
+  const refusedRuns = refusedSince(version);
+  const changed = [
+    filesChanged && !state.cutOff && "your files or outages",
+    few(ties.others, 3) || (bulletin.incomparable && "the public files"),
+  ].filter(Boolean);
   const outage = plan && misusedUnits(plan, version, unitOutages);
   const shed = plan && shortageText(plan, plan.shedMw, livePeriods(plan));
   const overload = plan && shortageText(plan, plan.overloadMw, livePeriods(plan));
   const notices = [
     uncovered(plan || horizonOf(schedule), version),
     outage,
+    usesTieThatIsOut(flows, version, ties.out),
+    isOverLimit(plan || flows, version, [
+      ...ties.over,
+      ...(plan ? overloadedUnits(plan, unitOutages) : []),
+    ]),
     shed && { look: "standing", word: "SHED", headline: `This plan sheds load in ${shed}.` },
     overload && {
       look: "standing",
       word: "OVERLOAD",
       headline: `This plan overloads lines, as it is or after a contingency, in ${overload}.`,
     },
-    refusedRuns && refusal(refusedRuns, version),
+    refusedRuns.length && refusal(refusedRuns, version),
     state.status?.filesUnconfirmed && {
       look: "standing",
       word: "RESTORED",
@@ -55,17 +81,68 @@ export function planNotices() {
       word: "HELD",
       headline: "Your solver did not answer, so this version keeps your earlier plan and flows.",
     },
-    filesChanged &&
-      !state.cutOff && {
-        look: "past",
-        word: "OUTDATED",
-        headline: `Version ${version} was planned before the last change to your files or outages.`,
-        more: "The next run takes it into account.",
-      },
-    incomparable ? uncompared(version, incomparable, plan ? [] : unitOutages) : unchecked(),
+    changed.length && {
+      look: "past",
+      word: "OUTDATED",
+      headline: `Version ${version} was planned before the last change to ${changed.join(", and to ")}.`,
+      more: nextRunAdvice(bulletin.objection, bulletin.nextRunRejected),
+    },
+    incomparable
+      ? uncompared(version, incomparable, plan ? [] : unitOutages)
+      : unchecked() || uncheckedUnits(),
+    !state.cutOff && uncheckedTies(),
   ].filter(Boolean);
   return notices.toSorted((a, b) => (b.look === "standing") - (a.look === "standing"));
 }
+
+/** The published flows, which are known even if the plan is lost, as `tieFindings` takes them. */
+const ownFlows = (schedule, plan) => ({
+  ...horizonOf(schedule),
+  fromPeriod: plan?.fromPeriod ?? 0,
+  ties: (schedule.flows ?? []).map(({ tie, mw }) => ({
+    limitMw: [],
+    reverseLimitMw: [],
+    ...plan?.briefedTies.find(({ name }) => name === tie),
+    name: tie,
+    flowMw: mw,
+  })),
+});
+
+/** A unit's reserve counts against its limit too. One that is out has an alarm of its own. */
+function overloadedUnits(plan, outages) {
+  const [limits, live] = [unitLimits().found ?? {}, livePeriods(plan)];
+  return [...plan.units, ...plan.components]
+    .map((unit) => {
+      const [takesMw, givesMw] = limits[`${unit.kind}/${unit.name}`] ?? [];
+      const heldMw = (t) => unit.mw[t] + (unit.reserve_mw?.[t] ?? 0);
+      const givesMore = (t) => heldMw(t) - givesMw[t] > TOLERANCE_MW;
+      const isOver = (t) => givesMore(t) || -unit.mw[t] - takesMw[t] > TOLERANCE_MW;
+      const counts = (t) => givesMw[t] !== null && isOver(t) && !isOut(unit, t, outages);
+      const mw = (t) => (givesMore(t) ? heldMw(t) : unit.mw[t]);
+      return { name: unit.name, periods: givesMw ? live.filter(counts) : [], mw };
+    })
+    .filter(({ periods }) => periods.length);
+}
+
+function uncheckedUnits() {
+  const { found, failure, askedAt } = unitLimits();
+  return (
+    (failure || (askedAt && !found && isOverdue(askedAt))) && {
+      look: "past",
+      word: "UNCHECKED",
+      headline: "The page cannot tell whether the plan keeps your units’ present limits.",
+      more: failure ? `${sentence(failure)}.` : "No worker has read the new files yet.",
+    }
+  );
+}
+
+const uncheckedTies = () =>
+  isOverdue(state.bulletinAt) && {
+    look: "past",
+    word: "UNCHECKED",
+    headline: "The page cannot tell whether your ties have changed, or a run has been refused.",
+    more: "The coordinator does not answer your gateway.",
+  };
 
 /** Without the plan, any unit that is out may be one that it runs. */
 function uncompared(version, reason, outages) {
@@ -112,9 +189,9 @@ function misusedUnits(plan, version, outages) {
   );
 }
 
-/** A gateway is not told why a run ended, but knows if it was the cause. */
+/** If the area was the cause, its gateway knows more than the coordinator. */
 function refusal(runs, version) {
-  const [{ run, received, declined, noSchedule }] = runs;
+  const [{ run, received, declined, noSchedule, reason }] = runs;
   const failure = state.failure?.run === run && state.failure.text;
   const own =
     (declined && `Your gateway declined it: ${declined}.`) ||
@@ -125,6 +202,6 @@ function refusal(runs, version) {
     look: "standing",
     word: "REFUSED",
     headline: `${sentence(which)} refused or cancelled, so ${version ? `version ${version} is still the latest` : "there is no plan yet"}.`,
-    more: `${runs.length > 1 ? "The last" : "It"} began on ${when(received)}. ${own || "The control-room page says why."}`,
+    more: `${runs.length > 1 ? "The last" : "It"} began on ${when(received)}. ${own || `${beside("", reason, ". ")}The control-room page says more.`}`,
   };
 }

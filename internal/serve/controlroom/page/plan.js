@@ -29,6 +29,7 @@ const pypsaComponents = (series) =>
     const [on, storedMw] = ["status", "p_store"].map((each) => series[`${kind}/${name}/${each}`]);
     return {
       name,
+      kind,
       on: on?.map(Math.round),
       mw: outputMw.map((mw, t) => mw - (storedMw?.[t] ?? 0)),
     };
@@ -40,10 +41,15 @@ export function readPlan(area, schedule, { json, inputs }) {
     new TextDecoder().decode(Uint8Array.from(atob(json), (c) => c.charCodeAt(0))),
   );
   const units = [
-    ...Object.entries(plan.thermal ?? {}).map(([name, unit]) => ({ name, ...unit })),
-    ...Object.entries(plan.renewable ?? {}).map(([name, mw]) => ({ name, mw })),
+    ...Object.entries(plan.thermal ?? {}).map(([name, unit]) => ({
+      name,
+      kind: "thermal",
+      ...unit,
+    })),
+    ...Object.entries(plan.renewable ?? {}).map(([name, mw]) => ({ name, kind: "renewable", mw })),
     ...Object.entries(plan.storage ?? {}).map(([name, store]) => ({
       name,
+      kind: "storage",
       ...store,
       mw: store.discharge_mw.map((mw, t) => mw - store.charge_mw[t]),
     })),
@@ -88,6 +94,8 @@ export function readPlan(area, schedule, { json, inputs }) {
     units,
     components: pypsaComponents(plan.series ?? {}),
     ties,
+    /** With the limits that its run had. */
+    briefedTies: inputs?.brief.ties ?? [],
     generationMw,
     exportMw,
     shedMw,
@@ -147,7 +155,7 @@ function chart(plan, period, sheds) {
 export const runsWhileOut = (unit, t, outages) =>
   (unit.on?.[t] ?? Math.abs(unit.mw[t]) >= LEAST_SHORTAGE_MW) && isOut(unit, t, outages);
 
-const isOut = ({ name }, t, outages) =>
+export const isOut = ({ name }, t, outages) =>
   outages.some(
     ({ unit, fromPeriod = 0, untilPeriod }) => unit === name && fromPeriod <= t && t < untilPeriod,
   );

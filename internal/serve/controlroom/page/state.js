@@ -25,6 +25,9 @@ export const state = {
   outages: null,
   /** Why areas would decline the next run. */
   objections: [],
+  /** Why the coordinator would reject it, and by area why a standing vote does not cover it. */
+  rejection: null,
+  unfitVotes: {},
 
   // An area's own page has these instead of the overview, the versions and the outages.
   schedule: null,
@@ -35,9 +38,16 @@ export const state = {
   earlier: null,
   /** The workers' answers, by question. */
   answers: new Map(),
+  /** A worker's answer on the units' limits, once the files have changed. */
+  unitLimits: null,
   /** The version for which the viewer has asked the area's own solver to go alone. */
   gainWanted: null,
   status: null,
+  /** What has happened at the coordinator since a version: a Bulletin, with that `version` and any `objection`. */
+  bulletin: null,
+  bulletinAt: stamp(),
+  /** {version, periods}: the shared limits that hold the area's ties. */
+  reached: null,
   /** {run, text} for the last refused run. The text is there if the area's own files or solver failed in it. */
   failure: null,
 

@@ -32,7 +32,7 @@ export function tieTable(scene) {
     ? ["Was", "Is", "Change", "Price was", "Price is", "Largest change", "MWh moved"]
     : ["MW", ...(physical ? ["Physical"] : []), "Limit", "Loading", ...priceTitles];
   const chosen = charted(scene);
-  return html`<section class="card table" aria-label="Ties"><table>
+  return html`<section class="card table" aria-label="Ties"><table class=${scene.other ? "compared" : nothing}>
     <thead><tr>
       <th>${state.area ? `Ties of ${state.area}` : "Ties"}</th>
       ${titles.map((title) => html`<th>${title}</th>`)}

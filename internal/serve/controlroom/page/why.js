@@ -1,6 +1,7 @@
 // Why an area's plan is as it is in one period. A worker has worked it all out, as `tieline explain` does.
 
 import { answerTo, comparedVersion, dispatchOf, plannerOf } from "./area-feed.js";
+import { reachedIn } from "./bulletin.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { matches } from "./search.js";
 import { state } from "./state.js";
@@ -39,11 +40,12 @@ export function whyView(plan, shown) {
   const { version, answer, facts } = asPlanned(plan, shown);
   if (!facts)
     return html`<section class="card empty why" aria-label="Why">${pending(answer)}</section>`;
+  const shared = reachedIn(plan.version, shown);
   return html`<section class="card why" aria-label="Why">
     <p class="note">${facts.price === null ? nothing : headline(facts)}
       <span class="muted">${version === plan.version ? "" : `This period was last planned by version ${version}.`}
-      ${facts.notes.join(" ")}</span></p>
-    <div>${facts.price === null ? nothing : marginalTable(facts)} ${bindingTable(facts)}
+      ${facts.notes.join(" ")} ${plan.ties.length ? sharedNote(shared) : nothing}</span></p>
+    <div>${facts.price === null ? nothing : marginalTable(facts)} ${bindingTable(facts, shared?.reached)}
       ${answer.found.buses.length ? busTable(answer.found.buses, facts) : nothing}</div>
   </section>`;
 }
@@ -63,11 +65,29 @@ const marginalTable = ({ marginal }) =>
 const whereabouts = ({ kind, from_bus, to_bus, after_loss_of }) =>
   (from_bus ? `${from_bus} → ${to_bus}` : kind) + beside(", after the loss of ", after_loss_of);
 
-const bindingTable = ({ binding }) =>
+const sharedNote = (shared) =>
+  shared
+    ? beside(
+        "Shared limits that may hold your ties, but weigh others’ too and so are hidden: ",
+        shared.hidden,
+        ".",
+      )
+    : "The coordinator has not said whether a shared limit holds your ties.";
+
+const asBinding = ({ limit, limitMw = 0, shadowPerMwh = 0 }) => ({
+  name: limit,
+  kind: "shared",
+  limit_mw: limitMw,
+  shadow_price: Number(shadowPerMwh),
+});
+
+const bindingTable = ({ binding }, shared = []) =>
   table(
     "Binding limits",
     ["Binding limits", "Limit", "Shadow price"],
-    binding.filter((limit) => matches(limit.name, whereabouts(limit))),
+    [...binding, ...shared.map(asBinding)].filter((limit) =>
+      matches(limit.name, whereabouts(limit)),
+    ),
     (limit) => [
       named(limit.name, whereabouts(limit)),
       whole(limit.limit_mw),

@@ -1,20 +1,30 @@
 """The documents with which a worker answers the questions of its area's page."""
 
+from collections.abc import Callable
+
 from pydantic_core import to_json
 
 from tieline.area.explain.account import Account
 from tieline.area.explain.explainer import Explainer
 from tieline.area.explain.published import Published
-from tieline.v1.explanation_pb2 import TOPIC_GAIN, TakeQuestionResponse
+from tieline.area.explain.unit_limits import unit_limits
+from tieline.v1.explanation_pb2 import (
+    TOPIC_DISPATCH,
+    TOPIC_GAIN,
+    TOPIC_LIMITS,
+    TakeQuestionResponse,
+)
 
 
 def answer(taken: TakeQuestionResponse, only_solver: str | None = None) -> bytes:
     published = Published(taken.version, only_solver)
     since = Published(taken.since, only_solver) if taken.HasField("since") else None
-    is_gain = taken.question.topic == TOPIC_GAIN
-    return to_json(
-        _gain(published) if is_gain else _dispatch(published, since), inf_nan_mode="null"
-    )
+    documents: dict[int, Callable[[], object]] = {
+        TOPIC_DISPATCH: lambda: _dispatch(published, since),
+        TOPIC_GAIN: lambda: _gain(published),
+        TOPIC_LIMITS: lambda: unit_limits(taken.version.plan.inputs, only_solver),
+    }
+    return to_json(documents[taken.question.topic](), inf_nan_mode="null")
 
 
 def _dispatch(published: Published, since: Published | None) -> dict[str, object]:

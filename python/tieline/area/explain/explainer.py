@@ -9,7 +9,7 @@ Every area gets `ties` and `changes`. Beyond those:
 
 A period that a run kept has the prices of the version that last planned it. A shared limit is shown
 only if it weighs no ties but the area's own, since the sum would reveal others' flows. Only the
-coordinator has those limits, so they are missing while it is out of reach, and on the area's page.
+coordinator has those limits, so they are missing while it is out of reach.
 """
 
 from collections.abc import Callable

@@ -22,6 +22,7 @@ from tieline.v1.explanation_pb2_grpc import ExplanationServiceStub
 log = logging.getLogger(__name__)
 
 _RENEW_S, _PATIENCE_S, _LOOK_S = 2.0, 20.0, 0.02
+_TOPICS = pb.TOPIC_DISPATCH, pb.TOPIC_GAIN, pb.TOPIC_LIMITS
 _MOST_BYTES = 60 << 20  # A gateway takes little more in one call.
 
 
@@ -30,7 +31,7 @@ class Questions:
 
     def __init__(self, solver: str, is_publishing: Callable[[], bool]) -> None:
         self._solver, self._is_publishing = solver, is_publishing
-        self._busy = {topic: threading.Lock() for topic in (pb.TOPIC_DISPATCH, pb.TOPIC_GAIN)}
+        self._busy = {topic: threading.Lock() for topic in _TOPICS}
 
     def take_from(self, replica: grpc.Channel) -> None:
         """Returns at once."""
