@@ -2005,6 +2005,175 @@ class Decisions(_message.Message):
 Global___Decisions: _TypeAlias = Decisions  # noqa: Y015
 
 @_typing.final
+class VersionQuery(_message.Message):
+    """VersionQuery names the version that an area's page shows, or 0 before the first."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    VERSION_FIELD_NUMBER: _builtins.int
+    version: _builtins.int
+    def __init__(
+        self,
+        *,
+        version: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["version", b"version"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___VersionQuery: _TypeAlias = VersionQuery  # noqa: Y015
+
+@_typing.final
+class Bulletin(_message.Message):
+    """Bulletin is what has happened at the coordinator since a version, as far as it concerns one area."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    @_typing.final
+    class RefusedRun(_message.Message):
+        """RefusedRun was meant to publish, whether or not it reached the area."""
+
+        DESCRIPTOR: _descriptor.Descriptor
+
+        RUN_FIELD_NUMBER: _builtins.int
+        SUBMITTED_UNIX_MS_FIELD_NUMBER: _builtins.int
+        REFUSAL_FIELD_NUMBER: _builtins.int
+        OWN_CAUSE_FIELD_NUMBER: _builtins.int
+        run: _builtins.str
+        submitted_unix_ms: _builtins.int
+        refusal: _builtins.int
+        """A Run.Refusal of coordinator.proto."""
+        own_cause: _builtins.bool
+        """The area was at fault, or the deadline passed while the run waited for it."""
+        def __init__(
+            self,
+            *,
+            run: _builtins.str = ...,
+            submitted_unix_ms: _builtins.int = ...,
+            refusal: _builtins.int = ...,
+            own_cause: _builtins.bool = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["own_cause", b"own_cause", "refusal", b"refusal", "run", b"run", "submitted_unix_ms", b"submitted_unix_ms"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+    SUPERSEDED_FIELD_NUMBER: _builtins.int
+    CHANGED_TIES_FIELD_NUMBER: _builtins.int
+    INCOMPARABLE_FIELD_NUMBER: _builtins.int
+    REFUSED_RUNS_FIELD_NUMBER: _builtins.int
+    NEXT_RUN_REJECTED_FIELD_NUMBER: _builtins.int
+    NEXT_GRID_FIELD_NUMBER: _builtins.int
+    superseded: _builtins.bool
+    """There is a later version, so nothing else is set."""
+    incomparable: _builtins.bool
+    """Today's public files cannot be compared with the version's."""
+    next_run_rejected: _builtins.bool
+    """A run without options would be rejected as it was submitted."""
+    @_builtins.property
+    def changed_ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]:
+        """The area's own among the `ties` of a GetChangesResponse."""
+
+    @_builtins.property
+    def refused_runs(self) -> _containers.RepeatedCompositeFieldContainer[Global___Bulletin.RefusedRun]:
+        """The last few, newest first."""
+
+    @_builtins.property
+    def next_grid(self) -> Global___GridQuestion:
+        """Unset if the area would have no part in that run."""
+
+    def __init__(
+        self,
+        *,
+        superseded: _builtins.bool = ...,
+        changed_ties: _abc.Iterable[Global___Tie] | None = ...,
+        incomparable: _builtins.bool = ...,
+        refused_runs: _abc.Iterable[Global___Bulletin.RefusedRun] | None = ...,
+        next_run_rejected: _builtins.bool = ...,
+        next_grid: Global___GridQuestion | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["next_grid", b"next_grid"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["changed_ties", b"changed_ties", "incomparable", b"incomparable", "next_grid", b"next_grid", "next_run_rejected", b"next_run_rejected", "refused_runs", b"refused_runs", "superseded", b"superseded"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Bulletin: _TypeAlias = Bulletin  # noqa: Y015
+
+@_typing.final
+class ReachedLimits(_message.Message):
+    """ReachedLimits are the shared limits that hold an area's ties in a schedule."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    @_typing.final
+    class Reached(_message.Message):
+        DESCRIPTOR: _descriptor.Descriptor
+
+        LIMIT_FIELD_NUMBER: _builtins.int
+        LIMIT_MW_FIELD_NUMBER: _builtins.int
+        SHADOW_PER_MWH_FIELD_NUMBER: _builtins.int
+        limit: _builtins.str
+        limit_mw: _builtins.float
+        shadow_per_mwh: _builtins.float
+        """NaN if it is not known."""
+        def __init__(
+            self,
+            *,
+            limit: _builtins.str = ...,
+            limit_mw: _builtins.float = ...,
+            shadow_per_mwh: _builtins.float = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["limit", b"limit", "limit_mw", b"limit_mw", "shadow_per_mwh", b"shadow_per_mwh"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+    @_typing.final
+    class Period(_message.Message):
+        DESCRIPTOR: _descriptor.Descriptor
+
+        REACHED_FIELD_NUMBER: _builtins.int
+        HIDDEN_FIELD_NUMBER: _builtins.int
+        hidden: _builtins.int
+        """So many more may hold them, but also weigh on ties whose flows the reader is not shown."""
+        @_builtins.property
+        def reached(self) -> _containers.RepeatedCompositeFieldContainer[Global___ReachedLimits.Reached]:
+            """The dearest first."""
+
+        def __init__(
+            self,
+            *,
+            reached: _abc.Iterable[Global___ReachedLimits.Reached] | None = ...,
+            hidden: _builtins.int = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["hidden", b"hidden", "reached", b"reached"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+    PERIODS_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def periods(self) -> _containers.RepeatedCompositeFieldContainer[Global___ReachedLimits.Period]: ...
+    def __init__(
+        self,
+        *,
+        periods: _abc.Iterable[Global___ReachedLimits.Period] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["periods", b"periods"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ReachedLimits: _TypeAlias = ReachedLimits  # noqa: Y015
+
+@_typing.final
 class Version(_message.Message):
     """Version is a committed schedule."""
 

@@ -56,6 +56,16 @@ class BorderServiceStub:
                 request_serializer=tieline_dot_v1_dot_border__pb2.Inquiry.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_border__pb2.Decisions.FromString,
                 _registered_method=True)
+        self.Review = channel.unary_unary(
+                '/tieline.v1.BorderService/Review',
+                request_serializer=tieline_dot_v1_dot_border__pb2.VersionQuery.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_border__pb2.Bulletin.FromString,
+                _registered_method=True)
+        self.ListReached = channel.unary_unary(
+                '/tieline.v1.BorderService/ListReached',
+                request_serializer=tieline_dot_v1_dot_border__pb2.VersionQuery.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_border__pb2.ReachedLimits.FromString,
+                _registered_method=True)
 
 
 class BorderServiceServicer:
@@ -94,6 +104,19 @@ class BorderServiceServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def Review(self, request, context):
+        """Review and ListReached are such reads too. They serve the area's own page, and say no more than its operator is told.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def ListReached(self, request, context):
+        """Missing associated documentation comment in .proto file."""
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
 
 def add_BorderServiceServicer_to_server(servicer, server):
     rpc_method_handlers = {
@@ -116,6 +139,16 @@ def add_BorderServiceServicer_to_server(servicer, server):
                     servicer.Inquire,
                     request_deserializer=tieline_dot_v1_dot_border__pb2.Inquiry.FromString,
                     response_serializer=tieline_dot_v1_dot_border__pb2.Decisions.SerializeToString,
+            ),
+            'Review': grpc.unary_unary_rpc_method_handler(
+                    servicer.Review,
+                    request_deserializer=tieline_dot_v1_dot_border__pb2.VersionQuery.FromString,
+                    response_serializer=tieline_dot_v1_dot_border__pb2.Bulletin.SerializeToString,
+            ),
+            'ListReached': grpc.unary_unary_rpc_method_handler(
+                    servicer.ListReached,
+                    request_deserializer=tieline_dot_v1_dot_border__pb2.VersionQuery.FromString,
+                    response_serializer=tieline_dot_v1_dot_border__pb2.ReachedLimits.SerializeToString,
             ),
     }
     generic_handler = grpc.method_handlers_generic_handler(
@@ -228,6 +261,60 @@ class BorderService:
             '/tieline.v1.BorderService/Inquire',
             tieline_dot_v1_dot_border__pb2.Inquiry.SerializeToString,
             tieline_dot_v1_dot_border__pb2.Decisions.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def Review(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.BorderService/Review',
+            tieline_dot_v1_dot_border__pb2.VersionQuery.SerializeToString,
+            tieline_dot_v1_dot_border__pb2.Bulletin.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ListReached(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.BorderService/ListReached',
+            tieline_dot_v1_dot_border__pb2.VersionQuery.SerializeToString,
+            tieline_dot_v1_dot_border__pb2.ReachedLimits.FromString,
             options,
             channel_credentials,
             insecure,

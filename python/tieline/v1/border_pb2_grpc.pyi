@@ -55,6 +55,9 @@ class BorderServiceStub:
     """
     Inquire: _grpc.UnaryUnaryMultiCallable[_border_pb2.Inquiry, _border_pb2.Decisions]
     """Inquire is a linearizable read, at any replica, of what has been decided."""
+    Review: _grpc.UnaryUnaryMultiCallable[_border_pb2.VersionQuery, _border_pb2.Bulletin]
+    """Review and ListReached are such reads too. They serve the area's own page, and say no more than its operator is told."""
+    ListReached: _grpc.UnaryUnaryMultiCallable[_border_pb2.VersionQuery, _border_pb2.ReachedLimits]
 
 @_typing.type_check_only
 class BorderServiceAsyncStub(BorderServiceStub):
@@ -77,6 +80,9 @@ class BorderServiceAsyncStub(BorderServiceStub):
     """
     Inquire: _aio.UnaryUnaryMultiCallable[_border_pb2.Inquiry, _border_pb2.Decisions]  # type: ignore[assignment]
     """Inquire is a linearizable read, at any replica, of what has been decided."""
+    Review: _aio.UnaryUnaryMultiCallable[_border_pb2.VersionQuery, _border_pb2.Bulletin]  # type: ignore[assignment]
+    """Review and ListReached are such reads too. They serve the area's own page, and say no more than its operator is told."""
+    ListReached: _aio.UnaryUnaryMultiCallable[_border_pb2.VersionQuery, _border_pb2.ReachedLimits]  # type: ignore[assignment]
 
 class BorderServiceServicer(metaclass=_abc_1.ABCMeta):
     """BorderService is the coordinator's API for gateways, and the only one open to them. The area
@@ -120,5 +126,20 @@ class BorderServiceServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_border_pb2.Decisions, _abc.Awaitable[_border_pb2.Decisions]]:
         """Inquire is a linearizable read, at any replica, of what has been decided."""
+
+    @_abc_1.abstractmethod
+    def Review(
+        self,
+        request: _border_pb2.VersionQuery,
+        context: _ServicerContext,
+    ) -> _typing.Union[_border_pb2.Bulletin, _abc.Awaitable[_border_pb2.Bulletin]]:
+        """Review and ListReached are such reads too. They serve the area's own page, and say no more than its operator is told."""
+
+    @_abc_1.abstractmethod
+    def ListReached(
+        self,
+        request: _border_pb2.VersionQuery,
+        context: _ServicerContext,
+    ) -> _typing.Union[_border_pb2.ReachedLimits, _abc.Awaitable[_border_pb2.ReachedLimits]]: ...
 
 def add_BorderServiceServicer_to_server(servicer: BorderServiceServicer, server: _typing.Union[_grpc.Server, _aio.Server]) -> None: ...

@@ -241,17 +241,21 @@ class GetDetailRequest(_message.Message):
 
     VERSION_FIELD_NUMBER: _builtins.int
     RUN_FIELD_NUMBER: _builtins.int
+    REACHED_BY_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     run: _builtins.str
+    reached_by: _builtins.str
+    """Also return the `reached_limits` of this area."""
     def __init__(
         self,
         *,
         version: _builtins.int = ...,
         run: _builtins.str = ...,
+        reached_by: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["of", b"of", "run", b"run", "version", b"version"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["of", b"of", "run", b"run", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["of", b"of", "reached_by", b"reached_by", "run", b"run", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_of: _TypeAlias = _typing.Literal["version", "run"]  # noqa: Y015
     _WhichOneofArgType_of: _TypeAlias = _typing.Literal["of", b"of"]  # noqa: Y015
@@ -269,6 +273,7 @@ class GetDetailResponse(_message.Message):
     PRICES_FIELD_NUMBER: _builtins.int
     PHYSICAL_FLOWS_FIELD_NUMBER: _builtins.int
     LIMITS_LOST_FIELD_NUMBER: _builtins.int
+    REACHED_LIMITS_FIELD_NUMBER: _builtins.int
     limits_lost: _builtins.bool
     """A restore has rebuilt the version from the areas, so any shared limits and their shadow prices are lost."""
     @_builtins.property
@@ -293,6 +298,8 @@ class GetDetailResponse(_message.Message):
         that is not known. An area gets those of its own ties only.
         """
 
+    @_builtins.property
+    def reached_limits(self) -> _border_pb2.ReachedLimits: ...
     def __init__(
         self,
         *,
@@ -302,10 +309,11 @@ class GetDetailResponse(_message.Message):
         prices: _abc.Iterable[Global___Price] | None = ...,
         physical_flows: _abc.Iterable[_border_pb2.Flow] | None = ...,
         limits_lost: _builtins.bool = ...,
+        reached_limits: _border_pb2.ReachedLimits | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid", "run", b"run"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid", "reached_limits", b"reached_limits", "run", b"run"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "grid", b"grid", "limits_lost", b"limits_lost", "physical_flows", b"physical_flows", "prices", b"prices", "run", b"run"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "grid", b"grid", "limits_lost", b"limits_lost", "physical_flows", b"physical_flows", "prices", b"prices", "reached_limits", b"reached_limits", "run", b"run"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -361,6 +369,7 @@ class GetChangesResponse(_message.Message):
     LIMITS_FIELD_NUMBER: _builtins.int
     INCOMPARABLE_FIELD_NUMBER: _builtins.int
     FILES_CHANGED_FIELD_NUMBER: _builtins.int
+    FILES_FIELD_NUMBER: _builtins.int
     UNIT_OUTAGES_FIELD_NUMBER: _builtins.int
     REFUSED_RUNS_FIELD_NUMBER: _builtins.int
     COORDINATOR_UNCONFIRMED_FIELD_NUMBER: _builtins.int
@@ -372,6 +381,8 @@ class GetChangesResponse(_message.Message):
     """
     files_changed: _builtins.bool
     """At a gateway: the area's file, its outages or its patch for the version's scenario have changed since."""
+    files: _builtins.str
+    """With that: a name for the files now in force, to ask about in a GetExplanationRequest."""
     coordinator_unconfirmed: _builtins.bool
     """The coordinator was restored, and refuses every publishing run before it reaches the area."""
     @_builtins.property
@@ -400,13 +411,14 @@ class GetChangesResponse(_message.Message):
         limits: _abc.Iterable[_coordinator_pb2.Limit] | None = ...,
         incomparable: _builtins.str = ...,
         files_changed: _builtins.bool = ...,
+        files: _builtins.str = ...,
         unit_outages: _abc.Iterable[Global___GetChangesResponse.UnitOutage] | None = ...,
         refused_runs: _abc.Iterable[_acceptance_pb2.AnsweredRun] | None = ...,
         coordinator_unconfirmed: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["coordinator_unconfirmed", b"coordinator_unconfirmed", "files_changed", b"files_changed", "incomparable", b"incomparable", "limits", b"limits", "refused_runs", b"refused_runs", "ties", b"ties", "unit_outages", b"unit_outages", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["coordinator_unconfirmed", b"coordinator_unconfirmed", "files", b"files", "files_changed", b"files_changed", "incomparable", b"incomparable", "limits", b"limits", "refused_runs", b"refused_runs", "ties", b"ties", "unit_outages", b"unit_outages", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

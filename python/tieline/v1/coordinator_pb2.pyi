@@ -1426,7 +1426,7 @@ class ListTieOutagesRequest(_message.Message):
     with_next_grid: _builtins.bool
     """Also return `next_grid`."""
     with_objections: _builtins.bool
-    """With it, also ask each area whether it would decline that run. Only the leader can, and not for an operator."""
+    """With it, also ask each area whether it would decline that run. Only the leader can. An operator is given no other area's reason."""
     def __init__(
         self,
         *,
@@ -1445,6 +1445,26 @@ Global___ListTieOutagesRequest: _TypeAlias = ListTieOutagesRequest  # noqa: Y015
 class ListTieOutagesResponse(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    @_typing.final
+    class UnfitVotesEntry(_message.Message):
+        DESCRIPTOR: _descriptor.Descriptor
+
+        KEY_FIELD_NUMBER: _builtins.int
+        VALUE_FIELD_NUMBER: _builtins.int
+        key: _builtins.str
+        value: _builtins.str
+        def __init__(
+            self,
+            *,
+            key: _builtins.str = ...,
+            value: _builtins.str = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "value", b"value"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
     OUTAGES_FIELD_NUMBER: _builtins.int
     TIES_FIELD_NUMBER: _builtins.int
     START_FIELD_NUMBER: _builtins.int
@@ -1458,6 +1478,7 @@ class ListTieOutagesResponse(_message.Message):
     UNFIT_SCENARIOS_FIELD_NUMBER: _builtins.int
     OBJECTIONS_FIELD_NUMBER: _builtins.int
     SILENT_AREAS_FIELD_NUMBER: _builtins.int
+    UNFIT_VOTES_FIELD_NUMBER: _builtins.int
     period_minutes: _builtins.float
     grid_revision: _builtins.int
     periods: _builtins.int
@@ -1483,7 +1504,7 @@ class ListTieOutagesResponse(_message.Message):
 
     @_builtins.property
     def series_ends(self) -> _containers.RepeatedCompositeFieldContainer[Global___SeriesEnd]:
-        """These come with `next_grid`. When the grid's series run out, and why they would have that run refused."""
+        """These come with `next_grid`. When the grid's series run out, and why that run would be rejected."""
 
     @_builtins.property
     def unfit_scenarios(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
@@ -1495,6 +1516,10 @@ class ListTieOutagesResponse(_message.Message):
 
     @_builtins.property
     def silent_areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
+    @_builtins.property
+    def unfit_votes(self) -> _containers.ScalarMap[_builtins.str, _builtins.str]:
+        """With `next_grid`, by area: why its standing vote does not cover that run. An operator gets only its own."""
+
     def __init__(
         self,
         *,
@@ -1511,10 +1536,11 @@ class ListTieOutagesResponse(_message.Message):
         unfit_scenarios: _abc.Iterable[_builtins.str] | None = ...,
         objections: _abc.Iterable[_builtins.str] | None = ...,
         silent_areas: _abc.Iterable[_builtins.str] | None = ...,
+        unfit_votes: _abc.Mapping[_builtins.str, _builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["next_grid", b"next_grid", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["grid_revision", b"grid_revision", "mark", b"mark", "next_grid", b"next_grid", "objections", b"objections", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "series_ends", b"series_ends", "silent_areas", b"silent_areas", "start", b"start", "ties", b"ties", "uncovered", b"uncovered", "unfit_scenarios", b"unfit_scenarios"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["grid_revision", b"grid_revision", "mark", b"mark", "next_grid", b"next_grid", "objections", b"objections", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "series_ends", b"series_ends", "silent_areas", b"silent_areas", "start", b"start", "ties", b"ties", "uncovered", b"uncovered", "unfit_scenarios", b"unfit_scenarios", "unfit_votes", b"unfit_votes"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

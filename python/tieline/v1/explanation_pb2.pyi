@@ -30,6 +30,8 @@ class _TopicEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[_Topic.ValueType
     """Prices, marginal units, binding limits and changes, in every period."""
     TOPIC_GAIN: _Topic.ValueType  # 2
     """The cost, and the gain against going alone. That takes a unit commitment of its own."""
+    TOPIC_LIMITS: _Topic.ValueType  # 3
+    """The units' limits over the version's horizon, by the files now in force."""
 
 class Topic(_Topic, metaclass=_TopicEnumTypeWrapper): ...
 
@@ -38,6 +40,8 @@ TOPIC_DISPATCH: Topic.ValueType  # 1
 """Prices, marginal units, binding limits and changes, in every period."""
 TOPIC_GAIN: Topic.ValueType  # 2
 """The cost, and the gain against going alone. That takes a unit commitment of its own."""
+TOPIC_LIMITS: Topic.ValueType  # 3
+"""The units' limits over the version's horizon, by the files now in force."""
 Global___Topic: _TypeAlias = Topic  # noqa: Y015
 
 @_typing.final
@@ -47,20 +51,24 @@ class GetExplanationRequest(_message.Message):
     TOPIC_FIELD_NUMBER: _builtins.int
     VERSION_FIELD_NUMBER: _builtins.int
     SINCE_VERSION_FIELD_NUMBER: _builtins.int
+    FILES_FIELD_NUMBER: _builtins.int
     topic: Global___Topic.ValueType
     version: _builtins.int
     since_version: _builtins.int
     """The version to compare it with, or 0 for none."""
+    files: _builtins.str
+    """For TOPIC_LIMITS: the `files` of a GetChangesResponse."""
     def __init__(
         self,
         *,
         topic: Global___Topic.ValueType = ...,
         version: _builtins.int = ...,
         since_version: _builtins.int = ...,
+        files: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["since_version", b"since_version", "topic", b"topic", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["files", b"files", "since_version", b"since_version", "topic", b"topic", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -5,6 +5,7 @@ A gateway's API for its own area's operator. None of this leaves the area."""
 
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
+from tieline.v1 import border_pb2 as _border_pb2
 from tieline.v1 import ticket_pb2 as _ticket_pb2
 from tieline.v1 import worker_pb2 as _worker_pb2
 import builtins as _builtins
@@ -235,6 +236,91 @@ class GetFailureResponse(_message.Message):
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___GetFailureResponse: _TypeAlias = GetFailureResponse  # noqa: Y015
+
+@_typing.final
+class GetBulletinRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    VERSION_FIELD_NUMBER: _builtins.int
+    version: _builtins.int
+    """0 stands for "none yet"."""
+    def __init__(
+        self,
+        *,
+        version: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["version", b"version"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GetBulletinRequest: _TypeAlias = GetBulletinRequest  # noqa: Y015
+
+@_typing.final
+class GetBulletinResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    BULLETIN_FIELD_NUMBER: _builtins.int
+    OBJECTION_FIELD_NUMBER: _builtins.int
+    objection: _builtins.str
+    """Why the area would decline a run on that grid. Empty if it would not."""
+    @_builtins.property
+    def bulletin(self) -> _border_pb2.Bulletin:
+        """Without its `next_grid`."""
+
+    def __init__(
+        self,
+        *,
+        bulletin: _border_pb2.Bulletin | None = ...,
+        objection: _builtins.str = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["bulletin", b"bulletin"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bulletin", b"bulletin", "objection", b"objection"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GetBulletinResponse: _TypeAlias = GetBulletinResponse  # noqa: Y015
+
+@_typing.final
+class GetReachedLimitsRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    VERSION_FIELD_NUMBER: _builtins.int
+    version: _builtins.int
+    def __init__(
+        self,
+        *,
+        version: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["version", b"version"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GetReachedLimitsRequest: _TypeAlias = GetReachedLimitsRequest  # noqa: Y015
+
+@_typing.final
+class GetReachedLimitsResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    LIMITS_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def limits(self) -> _border_pb2.ReachedLimits: ...
+    def __init__(
+        self,
+        *,
+        limits: _border_pb2.ReachedLimits | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["limits", b"limits"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["limits", b"limits"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GetReachedLimitsResponse: _TypeAlias = GetReachedLimitsResponse  # noqa: Y015
 
 @_typing.final
 class ForgetEpochRequest(_message.Message):

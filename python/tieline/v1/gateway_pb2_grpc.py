@@ -73,6 +73,16 @@ class GatewayServiceStub:
                 request_serializer=tieline_dot_v1_dot_gateway__pb2.GetFailureRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_gateway__pb2.GetFailureResponse.FromString,
                 _registered_method=True)
+        self.GetBulletin = channel.unary_unary(
+                '/tieline.v1.GatewayService/GetBulletin',
+                request_serializer=tieline_dot_v1_dot_gateway__pb2.GetBulletinRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_gateway__pb2.GetBulletinResponse.FromString,
+                _registered_method=True)
+        self.GetReachedLimits = channel.unary_unary(
+                '/tieline.v1.GatewayService/GetReachedLimits',
+                request_serializer=tieline_dot_v1_dot_gateway__pb2.GetReachedLimitsRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_gateway__pb2.GetReachedLimitsResponse.FromString,
+                _registered_method=True)
         self.AcceptTies = channel.unary_unary(
                 '/tieline.v1.GatewayService/AcceptTies',
                 request_serializer=tieline_dot_v1_dot_acceptance__pb2.AcceptTiesRequest.SerializeToString,
@@ -167,6 +177,20 @@ class GatewayServiceServicer:
 
     def GetFailure(self, request, context):
         """GetFailure reads the text of the error that this area met in a run.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def GetBulletin(self, request, context):
+        """GetBulletin asks the coordinator what has happened there since a version, and whether the next run could start.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def GetReachedLimits(self, request, context):
+        """GetReachedLimits asks the coordinator which shared limits hold the area's ties in a version.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -267,6 +291,16 @@ def add_GatewayServiceServicer_to_server(servicer, server):
                     servicer.GetFailure,
                     request_deserializer=tieline_dot_v1_dot_gateway__pb2.GetFailureRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_gateway__pb2.GetFailureResponse.SerializeToString,
+            ),
+            'GetBulletin': grpc.unary_unary_rpc_method_handler(
+                    servicer.GetBulletin,
+                    request_deserializer=tieline_dot_v1_dot_gateway__pb2.GetBulletinRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_gateway__pb2.GetBulletinResponse.SerializeToString,
+            ),
+            'GetReachedLimits': grpc.unary_unary_rpc_method_handler(
+                    servicer.GetReachedLimits,
+                    request_deserializer=tieline_dot_v1_dot_gateway__pb2.GetReachedLimitsRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_gateway__pb2.GetReachedLimitsResponse.SerializeToString,
             ),
             'AcceptTies': grpc.unary_unary_rpc_method_handler(
                     servicer.AcceptTies,
@@ -499,6 +533,60 @@ class GatewayService:
             '/tieline.v1.GatewayService/GetFailure',
             tieline_dot_v1_dot_gateway__pb2.GetFailureRequest.SerializeToString,
             tieline_dot_v1_dot_gateway__pb2.GetFailureResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def GetBulletin(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.GatewayService/GetBulletin',
+            tieline_dot_v1_dot_gateway__pb2.GetBulletinRequest.SerializeToString,
+            tieline_dot_v1_dot_gateway__pb2.GetBulletinResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def GetReachedLimits(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.GatewayService/GetReachedLimits',
+            tieline_dot_v1_dot_gateway__pb2.GetReachedLimitsRequest.SerializeToString,
+            tieline_dot_v1_dot_gateway__pb2.GetReachedLimitsResponse.FromString,
             options,
             channel_credentials,
             insecure,

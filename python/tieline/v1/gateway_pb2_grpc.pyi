@@ -56,6 +56,10 @@ class GatewayServiceStub:
     """GetPlan reads the area's plan for a version or for an evaluated what-if."""
     GetFailure: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.GetFailureRequest, _gateway_pb2.GetFailureResponse]
     """GetFailure reads the text of the error that this area met in a run."""
+    GetBulletin: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.GetBulletinRequest, _gateway_pb2.GetBulletinResponse]
+    """GetBulletin asks the coordinator what has happened there since a version, and whether the next run could start."""
+    GetReachedLimits: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.GetReachedLimitsRequest, _gateway_pb2.GetReachedLimitsResponse]
+    """GetReachedLimits asks the coordinator which shared limits hold the area's ties in a version."""
     AcceptTies: _grpc.UnaryUnaryMultiCallable[_acceptance_pb2.AcceptTiesRequest, _acceptance_pb2.AcceptTiesResponse]
     """AcceptTies says which ties, and how wide, the area answers for. It declines any other run, and every run
     until this has been called.
@@ -102,6 +106,10 @@ class GatewayServiceAsyncStub(GatewayServiceStub):
     """GetPlan reads the area's plan for a version or for an evaluated what-if."""
     GetFailure: _aio.UnaryUnaryMultiCallable[_gateway_pb2.GetFailureRequest, _gateway_pb2.GetFailureResponse]  # type: ignore[assignment]
     """GetFailure reads the text of the error that this area met in a run."""
+    GetBulletin: _aio.UnaryUnaryMultiCallable[_gateway_pb2.GetBulletinRequest, _gateway_pb2.GetBulletinResponse]  # type: ignore[assignment]
+    """GetBulletin asks the coordinator what has happened there since a version, and whether the next run could start."""
+    GetReachedLimits: _aio.UnaryUnaryMultiCallable[_gateway_pb2.GetReachedLimitsRequest, _gateway_pb2.GetReachedLimitsResponse]  # type: ignore[assignment]
+    """GetReachedLimits asks the coordinator which shared limits hold the area's ties in a version."""
     AcceptTies: _aio.UnaryUnaryMultiCallable[_acceptance_pb2.AcceptTiesRequest, _acceptance_pb2.AcceptTiesResponse]  # type: ignore[assignment]
     """AcceptTies says which ties, and how wide, the area answers for. It declines any other run, and every run
     until this has been called.
@@ -187,6 +195,22 @@ class GatewayServiceServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_gateway_pb2.GetFailureResponse, _abc.Awaitable[_gateway_pb2.GetFailureResponse]]:
         """GetFailure reads the text of the error that this area met in a run."""
+
+    @_abc_1.abstractmethod
+    def GetBulletin(
+        self,
+        request: _gateway_pb2.GetBulletinRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_gateway_pb2.GetBulletinResponse, _abc.Awaitable[_gateway_pb2.GetBulletinResponse]]:
+        """GetBulletin asks the coordinator what has happened there since a version, and whether the next run could start."""
+
+    @_abc_1.abstractmethod
+    def GetReachedLimits(
+        self,
+        request: _gateway_pb2.GetReachedLimitsRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_gateway_pb2.GetReachedLimitsResponse, _abc.Awaitable[_gateway_pb2.GetReachedLimitsResponse]]:
+        """GetReachedLimits asks the coordinator which shared limits hold the area's ties in a version."""
 
     @_abc_1.abstractmethod
     def AcceptTies(

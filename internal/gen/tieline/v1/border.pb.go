@@ -4046,6 +4046,187 @@ func (x *Decisions) GetService() *Token {
 	return nil
 }
 
+// VersionQuery names the version that an area's page shows, or 0 before the first.
+type VersionQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionQuery) Reset() {
+	*x = VersionQuery{}
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionQuery) ProtoMessage() {}
+
+func (x *VersionQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionQuery.ProtoReflect.Descriptor instead.
+func (*VersionQuery) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *VersionQuery) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// Bulletin is what has happened at the coordinator since a version, as far as it concerns one area.
+type Bulletin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// There is a later version, so nothing else is set.
+	Superseded bool `protobuf:"varint,1,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	// The area's own among the `ties` of a GetChangesResponse.
+	ChangedTies []*Tie `protobuf:"bytes,2,rep,name=changed_ties,json=changedTies,proto3" json:"changed_ties,omitempty"`
+	// Today's public files cannot be compared with the version's.
+	Incomparable bool `protobuf:"varint,3,opt,name=incomparable,proto3" json:"incomparable,omitempty"`
+	// The last few, newest first.
+	RefusedRuns []*Bulletin_RefusedRun `protobuf:"bytes,4,rep,name=refused_runs,json=refusedRuns,proto3" json:"refused_runs,omitempty"`
+	// A run without options would be rejected as it was submitted.
+	NextRunRejected bool `protobuf:"varint,5,opt,name=next_run_rejected,json=nextRunRejected,proto3" json:"next_run_rejected,omitempty"`
+	// Unset if the area would have no part in that run.
+	NextGrid      *GridQuestion `protobuf:"bytes,6,opt,name=next_grid,json=nextGrid,proto3" json:"next_grid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bulletin) Reset() {
+	*x = Bulletin{}
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bulletin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bulletin) ProtoMessage() {}
+
+func (x *Bulletin) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
+func (*Bulletin) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *Bulletin) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
+}
+
+func (x *Bulletin) GetChangedTies() []*Tie {
+	if x != nil {
+		return x.ChangedTies
+	}
+	return nil
+}
+
+func (x *Bulletin) GetIncomparable() bool {
+	if x != nil {
+		return x.Incomparable
+	}
+	return false
+}
+
+func (x *Bulletin) GetRefusedRuns() []*Bulletin_RefusedRun {
+	if x != nil {
+		return x.RefusedRuns
+	}
+	return nil
+}
+
+func (x *Bulletin) GetNextRunRejected() bool {
+	if x != nil {
+		return x.NextRunRejected
+	}
+	return false
+}
+
+func (x *Bulletin) GetNextGrid() *GridQuestion {
+	if x != nil {
+		return x.NextGrid
+	}
+	return nil
+}
+
+// ReachedLimits are the shared limits that hold an area's ties in a schedule.
+type ReachedLimits struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Periods       []*ReachedLimits_Period `protobuf:"bytes,1,rep,name=periods,proto3" json:"periods,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReachedLimits) Reset() {
+	*x = ReachedLimits{}
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReachedLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReachedLimits) ProtoMessage() {}
+
+func (x *ReachedLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReachedLimits.ProtoReflect.Descriptor instead.
+func (*ReachedLimits) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *ReachedLimits) GetPeriods() []*ReachedLimits_Period {
+	if x != nil {
+		return x.Periods
+	}
+	return nil
+}
+
 // Version is a committed schedule.
 type Version struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -4077,7 +4258,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4089,7 +4270,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4102,7 +4283,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -4216,7 +4397,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4409,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4422,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Certificate) GetService() *Token {
@@ -4328,7 +4509,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4340,7 +4521,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4353,7 +4534,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Origin) GetKeyDigestHigh() uint64 {
@@ -4430,7 +4611,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4442,7 +4623,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4455,7 +4636,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -4497,7 +4678,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4509,7 +4690,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4522,7 +4703,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -4620,7 +4801,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4632,7 +4813,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4645,7 +4826,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -4673,7 +4854,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[44]
+	mi := &file_tieline_v1_border_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4685,7 +4866,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[44]
+	mi := &file_tieline_v1_border_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4727,7 +4908,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[45]
+	mi := &file_tieline_v1_border_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4739,7 +4920,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[45]
+	mi := &file_tieline_v1_border_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4767,6 +4948,192 @@ func (x *Decisions_Ending) GetEvaluated() *PlanKey {
 		return x.Evaluated
 	}
 	return nil
+}
+
+// RefusedRun was meant to publish, whether or not it reached the area.
+type Bulletin_RefusedRun struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Run             string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	SubmittedUnixMs int64                  `protobuf:"varint,2,opt,name=submitted_unix_ms,json=submittedUnixMs,proto3" json:"submitted_unix_ms,omitempty"`
+	// A Run.Refusal of coordinator.proto.
+	Refusal uint32 `protobuf:"varint,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The area was at fault, or the deadline passed while the run waited for it.
+	OwnCause      bool `protobuf:"varint,4,opt,name=own_cause,json=ownCause,proto3" json:"own_cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bulletin_RefusedRun) Reset() {
+	*x = Bulletin_RefusedRun{}
+	mi := &file_tieline_v1_border_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bulletin_RefusedRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bulletin_RefusedRun) ProtoMessage() {}
+
+func (x *Bulletin_RefusedRun) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bulletin_RefusedRun.ProtoReflect.Descriptor instead.
+func (*Bulletin_RefusedRun) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39, 0}
+}
+
+func (x *Bulletin_RefusedRun) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *Bulletin_RefusedRun) GetSubmittedUnixMs() int64 {
+	if x != nil {
+		return x.SubmittedUnixMs
+	}
+	return 0
+}
+
+func (x *Bulletin_RefusedRun) GetRefusal() uint32 {
+	if x != nil {
+		return x.Refusal
+	}
+	return 0
+}
+
+func (x *Bulletin_RefusedRun) GetOwnCause() bool {
+	if x != nil {
+		return x.OwnCause
+	}
+	return false
+}
+
+type ReachedLimits_Reached struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Limit   string                 `protobuf:"bytes,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	LimitMw float64                `protobuf:"fixed64,2,opt,name=limit_mw,json=limitMw,proto3" json:"limit_mw,omitempty"`
+	// NaN if it is not known.
+	ShadowPerMwh  float64 `protobuf:"fixed64,3,opt,name=shadow_per_mwh,json=shadowPerMwh,proto3" json:"shadow_per_mwh,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReachedLimits_Reached) Reset() {
+	*x = ReachedLimits_Reached{}
+	mi := &file_tieline_v1_border_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReachedLimits_Reached) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReachedLimits_Reached) ProtoMessage() {}
+
+func (x *ReachedLimits_Reached) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReachedLimits_Reached.ProtoReflect.Descriptor instead.
+func (*ReachedLimits_Reached) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 0}
+}
+
+func (x *ReachedLimits_Reached) GetLimit() string {
+	if x != nil {
+		return x.Limit
+	}
+	return ""
+}
+
+func (x *ReachedLimits_Reached) GetLimitMw() float64 {
+	if x != nil {
+		return x.LimitMw
+	}
+	return 0
+}
+
+func (x *ReachedLimits_Reached) GetShadowPerMwh() float64 {
+	if x != nil {
+		return x.ShadowPerMwh
+	}
+	return 0
+}
+
+type ReachedLimits_Period struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The dearest first.
+	Reached []*ReachedLimits_Reached `protobuf:"bytes,1,rep,name=reached,proto3" json:"reached,omitempty"`
+	// So many more may hold them, but also weigh on ties whose flows the reader is not shown.
+	Hidden        uint32 `protobuf:"varint,2,opt,name=hidden,proto3" json:"hidden,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReachedLimits_Period) Reset() {
+	*x = ReachedLimits_Period{}
+	mi := &file_tieline_v1_border_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReachedLimits_Period) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReachedLimits_Period) ProtoMessage() {}
+
+func (x *ReachedLimits_Period) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReachedLimits_Period.ProtoReflect.Descriptor instead.
+func (*ReachedLimits_Period) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 1}
+}
+
+func (x *ReachedLimits_Period) GetReached() []*ReachedLimits_Reached {
+	if x != nil {
+		return x.Reached
+	}
+	return nil
+}
+
+func (x *ReachedLimits_Period) GetHidden() uint32 {
+	if x != nil {
+		return x.Hidden
+	}
+	return 0
 }
 
 var File_tieline_v1_border_proto protoreflect.FileDescriptor
@@ -5113,7 +5480,33 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aservice\x18\x17 \x01(\v2\x11.tieline.v1.TokenR\aservice\x1aM\n" +
 	"\x06Ending\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x121\n" +
-	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\xb4\x03\n" +
+	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"(\n" +
+	"\fVersionQuery\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xad\x03\n" +
+	"\bBulletin\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\x01 \x01(\bR\n" +
+	"superseded\x122\n" +
+	"\fchanged_ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\vchangedTies\x12\"\n" +
+	"\fincomparable\x18\x03 \x01(\bR\fincomparable\x12B\n" +
+	"\frefused_runs\x18\x04 \x03(\v2\x1f.tieline.v1.Bulletin.RefusedRunR\vrefusedRuns\x12*\n" +
+	"\x11next_run_rejected\x18\x05 \x01(\bR\x0fnextRunRejected\x125\n" +
+	"\tnext_grid\x18\x06 \x01(\v2\x18.tieline.v1.GridQuestionR\bnextGrid\x1a\x81\x01\n" +
+	"\n" +
+	"RefusedRun\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12*\n" +
+	"\x11submitted_unix_ms\x18\x02 \x01(\x03R\x0fsubmittedUnixMs\x12\x18\n" +
+	"\arefusal\x18\x03 \x01(\rR\arefusal\x12\x1b\n" +
+	"\town_cause\x18\x04 \x01(\bR\bownCause\"\x8c\x02\n" +
+	"\rReachedLimits\x12:\n" +
+	"\aperiods\x18\x01 \x03(\v2 .tieline.v1.ReachedLimits.PeriodR\aperiods\x1a`\n" +
+	"\aReached\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\tR\x05limit\x12\x19\n" +
+	"\blimit_mw\x18\x02 \x01(\x01R\alimitMw\x12$\n" +
+	"\x0eshadow_per_mwh\x18\x03 \x01(\x01R\fshadowPerMwh\x1a]\n" +
+	"\x06Period\x12;\n" +
+	"\areached\x18\x01 \x03(\v2!.tieline.v1.ReachedLimits.ReachedR\areached\x12\x16\n" +
+	"\x06hidden\x18\x02 \x01(\rR\x06hidden\"\xb4\x03\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12%\n" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
@@ -5182,12 +5575,14 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x10VOTE_PLAN_STANDS\x10\x14\x12\x16\n" +
 	"\x12VOTE_OTHER_PERIODS\x10\x15\x12\x13\n" +
 	"\x0fVOTE_OTHER_TIES\x10\x16\x12\x18\n" +
-	"\x14VOTE_NEW_PLAN_STANDS\x10\x172\x80\x02\n" +
+	"\x14VOTE_NEW_PLAN_STANDS\x10\x172\xfe\x02\n" +
 	"\rBorderService\x129\n" +
 	"\x06Attend\x12\x12.tieline.v1.Report\x1a\x17.tieline.v1.Instruction(\x010\x01\x128\n" +
 	"\x05Relay\x12\x12.tieline.v1.Report\x1a\x17.tieline.v1.Instruction(\x010\x01\x12C\n" +
 	"\x06Locate\x12\x19.tieline.v1.LocateRequest\x1a\x1a.tieline.v1.LeaderDistance(\x010\x01\x125\n" +
-	"\aInquire\x12\x13.tieline.v1.Inquiry\x1a\x15.tieline.v1.DecisionsB\x91\x01\n" +
+	"\aInquire\x12\x13.tieline.v1.Inquiry\x1a\x15.tieline.v1.Decisions\x128\n" +
+	"\x06Review\x12\x18.tieline.v1.VersionQuery\x1a\x14.tieline.v1.Bulletin\x12B\n" +
+	"\vListReached\x12\x18.tieline.v1.VersionQuery\x1a\x19.tieline.v1.ReachedLimitsB\x91\x01\n" +
 	"\x0ecom.tieline.v1B\vBorderProtoP\x01Z)tieline/internal/gen/tieline/v1;tielinev1\xa2\x02\x03TXX\xaa\x02\n" +
 	"Tieline.V1\xca\x02\n" +
 	"Tieline\\V1\xe2\x02\x16Tieline\\V1\\GPBMetadata\xea\x02\vTieline::V1b\x06proto3"
@@ -5205,62 +5600,68 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_tieline_v1_border_proto_goTypes = []any{
-	(Vote)(0),                // 0: tieline.v1.Vote
-	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
-	(FixTask_Rounding)(0),    // 2: tieline.v1.FixTask.Rounding
-	(Answer_Status)(0),       // 3: tieline.v1.Answer.Status
-	(Answer_Source)(0),       // 4: tieline.v1.Answer.Source
-	(Decline_Cause)(0),       // 5: tieline.v1.Decline.Cause
-	(Receipt_Upgrade)(0),     // 6: tieline.v1.Receipt.Upgrade
-	(Inquiry_Archived)(0),    // 7: tieline.v1.Inquiry.Archived
-	(*Tie)(nil),              // 8: tieline.v1.Tie
-	(*Flow)(nil),             // 9: tieline.v1.Flow
-	(*EndPrices)(nil),        // 10: tieline.v1.EndPrices
-	(*Brief)(nil),            // 11: tieline.v1.Brief
-	(*Task)(nil),             // 12: tieline.v1.Task
-	(*Terms)(nil),            // 13: tieline.v1.Terms
-	(*QuoteTask)(nil),        // 14: tieline.v1.QuoteTask
-	(*PriceTask)(nil),        // 15: tieline.v1.PriceTask
-	(*BoundTask)(nil),        // 16: tieline.v1.BoundTask
-	(*CertifyTask)(nil),      // 17: tieline.v1.CertifyTask
-	(*FixTask)(nil),          // 18: tieline.v1.FixTask
-	(*OfferTask)(nil),        // 19: tieline.v1.OfferTask
-	(*NetBids)(nil),          // 20: tieline.v1.NetBids
-	(*SettleTask)(nil),       // 21: tieline.v1.SettleTask
-	(*ConfirmTask)(nil),      // 22: tieline.v1.ConfirmTask
-	(*KeepTask)(nil),         // 23: tieline.v1.KeepTask
-	(*PlanTask)(nil),         // 24: tieline.v1.PlanTask
-	(*TransitTask)(nil),      // 25: tieline.v1.TransitTask
-	(*AppraiseTask)(nil),     // 26: tieline.v1.AppraiseTask
-	(*SurveyTask)(nil),       // 27: tieline.v1.SurveyTask
-	(*CheckTask)(nil),        // 28: tieline.v1.CheckTask
-	(*Answer)(nil),           // 29: tieline.v1.Answer
-	(*PlanKey)(nil),          // 30: tieline.v1.PlanKey
-	(*Instruction)(nil),      // 31: tieline.v1.Instruction
-	(*GridQuestion)(nil),     // 32: tieline.v1.GridQuestion
-	(*GridVerdict)(nil),      // 33: tieline.v1.GridVerdict
-	(*Agenda)(nil),           // 34: tieline.v1.Agenda
-	(*Order)(nil),            // 35: tieline.v1.Order
-	(*HoldQuestion)(nil),     // 36: tieline.v1.HoldQuestion
-	(*Prepare)(nil),          // 37: tieline.v1.Prepare
-	(*Token)(nil),            // 38: tieline.v1.Token
-	(*Report)(nil),           // 39: tieline.v1.Report
-	(*Decline)(nil),          // 40: tieline.v1.Decline
-	(*Receipt)(nil),          // 41: tieline.v1.Receipt
-	(*LocateRequest)(nil),    // 42: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),   // 43: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),          // 44: tieline.v1.Inquiry
-	(*Decisions)(nil),        // 45: tieline.v1.Decisions
-	(*Version)(nil),          // 46: tieline.v1.Version
-	(*Certificate)(nil),      // 47: tieline.v1.Certificate
-	(*Origin)(nil),           // 48: tieline.v1.Origin
-	(*Recall)(nil),           // 49: tieline.v1.Recall
-	(*Recollection)(nil),     // 50: tieline.v1.Recollection
-	(*Holding)(nil),          // 51: tieline.v1.Holding
-	(*Agenda_OpenOrder)(nil), // 52: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil), // 53: tieline.v1.Decisions.Ending
+	(Vote)(0),                     // 0: tieline.v1.Vote
+	(Tie_Kind)(0),                 // 1: tieline.v1.Tie.Kind
+	(FixTask_Rounding)(0),         // 2: tieline.v1.FixTask.Rounding
+	(Answer_Status)(0),            // 3: tieline.v1.Answer.Status
+	(Answer_Source)(0),            // 4: tieline.v1.Answer.Source
+	(Decline_Cause)(0),            // 5: tieline.v1.Decline.Cause
+	(Receipt_Upgrade)(0),          // 6: tieline.v1.Receipt.Upgrade
+	(Inquiry_Archived)(0),         // 7: tieline.v1.Inquiry.Archived
+	(*Tie)(nil),                   // 8: tieline.v1.Tie
+	(*Flow)(nil),                  // 9: tieline.v1.Flow
+	(*EndPrices)(nil),             // 10: tieline.v1.EndPrices
+	(*Brief)(nil),                 // 11: tieline.v1.Brief
+	(*Task)(nil),                  // 12: tieline.v1.Task
+	(*Terms)(nil),                 // 13: tieline.v1.Terms
+	(*QuoteTask)(nil),             // 14: tieline.v1.QuoteTask
+	(*PriceTask)(nil),             // 15: tieline.v1.PriceTask
+	(*BoundTask)(nil),             // 16: tieline.v1.BoundTask
+	(*CertifyTask)(nil),           // 17: tieline.v1.CertifyTask
+	(*FixTask)(nil),               // 18: tieline.v1.FixTask
+	(*OfferTask)(nil),             // 19: tieline.v1.OfferTask
+	(*NetBids)(nil),               // 20: tieline.v1.NetBids
+	(*SettleTask)(nil),            // 21: tieline.v1.SettleTask
+	(*ConfirmTask)(nil),           // 22: tieline.v1.ConfirmTask
+	(*KeepTask)(nil),              // 23: tieline.v1.KeepTask
+	(*PlanTask)(nil),              // 24: tieline.v1.PlanTask
+	(*TransitTask)(nil),           // 25: tieline.v1.TransitTask
+	(*AppraiseTask)(nil),          // 26: tieline.v1.AppraiseTask
+	(*SurveyTask)(nil),            // 27: tieline.v1.SurveyTask
+	(*CheckTask)(nil),             // 28: tieline.v1.CheckTask
+	(*Answer)(nil),                // 29: tieline.v1.Answer
+	(*PlanKey)(nil),               // 30: tieline.v1.PlanKey
+	(*Instruction)(nil),           // 31: tieline.v1.Instruction
+	(*GridQuestion)(nil),          // 32: tieline.v1.GridQuestion
+	(*GridVerdict)(nil),           // 33: tieline.v1.GridVerdict
+	(*Agenda)(nil),                // 34: tieline.v1.Agenda
+	(*Order)(nil),                 // 35: tieline.v1.Order
+	(*HoldQuestion)(nil),          // 36: tieline.v1.HoldQuestion
+	(*Prepare)(nil),               // 37: tieline.v1.Prepare
+	(*Token)(nil),                 // 38: tieline.v1.Token
+	(*Report)(nil),                // 39: tieline.v1.Report
+	(*Decline)(nil),               // 40: tieline.v1.Decline
+	(*Receipt)(nil),               // 41: tieline.v1.Receipt
+	(*LocateRequest)(nil),         // 42: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),        // 43: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),               // 44: tieline.v1.Inquiry
+	(*Decisions)(nil),             // 45: tieline.v1.Decisions
+	(*VersionQuery)(nil),          // 46: tieline.v1.VersionQuery
+	(*Bulletin)(nil),              // 47: tieline.v1.Bulletin
+	(*ReachedLimits)(nil),         // 48: tieline.v1.ReachedLimits
+	(*Version)(nil),               // 49: tieline.v1.Version
+	(*Certificate)(nil),           // 50: tieline.v1.Certificate
+	(*Origin)(nil),                // 51: tieline.v1.Origin
+	(*Recall)(nil),                // 52: tieline.v1.Recall
+	(*Recollection)(nil),          // 53: tieline.v1.Recollection
+	(*Holding)(nil),               // 54: tieline.v1.Holding
+	(*Agenda_OpenOrder)(nil),      // 55: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil),      // 56: tieline.v1.Decisions.Ending
+	(*Bulletin_RefusedRun)(nil),   // 57: tieline.v1.Bulletin.RefusedRun
+	(*ReachedLimits_Reached)(nil), // 58: tieline.v1.ReachedLimits.Reached
+	(*ReachedLimits_Period)(nil),  // 59: tieline.v1.ReachedLimits.Period
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
@@ -5293,11 +5694,11 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	34, // 27: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
 	35, // 28: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
 	45, // 29: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	49, // 30: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	52, // 30: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
 	32, // 31: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
 	8,  // 32: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
 	40, // 33: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
-	52, // 34: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	55, // 34: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
 	38, // 35: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
 	11, // 36: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
 	12, // 37: tieline.v1.Order.task:type_name -> tieline.v1.Task
@@ -5309,46 +5710,55 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	41, // 43: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
 	29, // 44: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
 	0,  // 45: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	50, // 46: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	53, // 46: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
 	40, // 47: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
 	33, // 48: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
 	5,  // 49: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
 	6,  // 50: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
 	7,  // 51: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	46, // 52: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	53, // 53: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	49, // 52: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	56, // 53: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
 	38, // 54: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
-	30, // 55: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	9,  // 56: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	48, // 57: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	8,  // 58: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
-	38, // 59: tieline.v1.Version.salts:type_name -> tieline.v1.Token
-	47, // 60: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
-	38, // 61: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
-	38, // 62: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
-	38, // 63: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
-	38, // 64: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
-	51, // 65: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	51, // 66: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	46, // 67: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	38, // 68: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
-	46, // 69: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
-	46, // 70: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	8,  // 71: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	30, // 72: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	39, // 73: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	39, // 74: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	42, // 75: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	44, // 76: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	31, // 77: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	31, // 78: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	43, // 79: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	45, // 80: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	77, // [77:81] is the sub-list for method output_type
-	73, // [73:77] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	8,  // 55: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
+	57, // 56: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
+	32, // 57: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
+	59, // 58: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
+	30, // 59: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	9,  // 60: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	51, // 61: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	8,  // 62: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
+	38, // 63: tieline.v1.Version.salts:type_name -> tieline.v1.Token
+	50, // 64: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
+	38, // 65: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
+	38, // 66: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
+	38, // 67: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
+	38, // 68: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
+	54, // 69: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	54, // 70: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	49, // 71: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	38, // 72: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
+	49, // 73: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
+	49, // 74: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	8,  // 75: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	30, // 76: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	58, // 77: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
+	39, // 78: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	39, // 79: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	42, // 80: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	44, // 81: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	46, // 82: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
+	46, // 83: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
+	31, // 84: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	31, // 85: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	43, // 86: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	45, // 87: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	47, // 88: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
+	48, // 89: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
+	84, // [84:90] is the sub-list for method output_type
+	78, // [78:84] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -5400,7 +5810,7 @@ func file_tieline_v1_border_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   46,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -557,7 +557,9 @@ type GetDetailRequest struct {
 	//
 	//	*GetDetailRequest_Version
 	//	*GetDetailRequest_Run
-	Of            isGetDetailRequest_Of `protobuf_oneof:"of"`
+	Of isGetDetailRequest_Of `protobuf_oneof:"of"`
+	// Also return the `reached_limits` of this area.
+	ReachedBy     string `protobuf:"bytes,40,opt,name=reached_by,json=reachedBy,proto3" json:"reached_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -617,6 +619,13 @@ func (x *GetDetailRequest) GetRun() string {
 	return ""
 }
 
+func (x *GetDetailRequest) GetReachedBy() string {
+	if x != nil {
+		return x.ReachedBy
+	}
+	return ""
+}
+
 type isGetDetailRequest_Of interface {
 	isGetDetailRequest_Of()
 }
@@ -647,7 +656,8 @@ type GetDetailResponse struct {
 	// that is not known. An area gets those of its own ties only.
 	PhysicalFlows []*Flow `protobuf:"bytes,5,rep,name=physical_flows,json=physicalFlows,proto3" json:"physical_flows,omitempty"`
 	// A restore has rebuilt the version from the areas, so any shared limits and their shadow prices are lost.
-	LimitsLost    bool `protobuf:"varint,30,opt,name=limits_lost,json=limitsLost,proto3" json:"limits_lost,omitempty"`
+	LimitsLost    bool           `protobuf:"varint,30,opt,name=limits_lost,json=limitsLost,proto3" json:"limits_lost,omitempty"`
+	ReachedLimits *ReachedLimits `protobuf:"bytes,40,opt,name=reached_limits,json=reachedLimits,proto3" json:"reached_limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,6 +734,13 @@ func (x *GetDetailResponse) GetLimitsLost() bool {
 	return false
 }
 
+func (x *GetDetailResponse) GetReachedLimits() *ReachedLimits {
+	if x != nil {
+		return x.ReachedLimits
+	}
+	return nil
+}
+
 type GetChangesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -774,6 +791,8 @@ type GetChangesResponse struct {
 	Incomparable string `protobuf:"bytes,3,opt,name=incomparable,proto3" json:"incomparable,omitempty"`
 	// At a gateway: the area's file, its outages or its patch for the version's scenario have changed since.
 	FilesChanged bool `protobuf:"varint,4,opt,name=files_changed,json=filesChanged,proto3" json:"files_changed,omitempty"`
+	// With that: a name for the files now in force, to ask about in a GetExplanationRequest.
+	Files string `protobuf:"bytes,40,opt,name=files,proto3" json:"files,omitempty"`
 	// Those in the area's file, whether or not the version's run had them.
 	UnitOutages []*GetChangesResponse_UnitOutage `protobuf:"bytes,5,rep,name=unit_outages,json=unitOutages,proto3" json:"unit_outages,omitempty"`
 	// The publishing runs that were submitted after the version's, reached the area, and ended without a version. Newest first.
@@ -847,6 +866,13 @@ func (x *GetChangesResponse) GetFilesChanged() bool {
 		return x.FilesChanged
 	}
 	return false
+}
+
+func (x *GetChangesResponse) GetFiles() string {
+	if x != nil {
+		return x.Files
+	}
+	return ""
 }
 
 func (x *GetChangesResponse) GetUnitOutages() []*GetChangesResponse_UnitOutage {
@@ -1503,11 +1529,13 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\tabandoned\x18\x02 \x03(\v2\x1c.tieline.v1.AbandonedHorizonR\tabandoned\"^\n" +
 	"\x10AbandonedHorizon\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
-	"\x05start\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\"H\n" +
+	"\x05start\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\"g\n" +
 	"\x10GetDetailRequest\x12\x1a\n" +
 	"\aversion\x18\x01 \x01(\x04H\x00R\aversion\x12\x12\n" +
-	"\x03run\x18\x02 \x01(\tH\x00R\x03runB\x04\n" +
-	"\x02of\"\x89\x02\n" +
+	"\x03run\x18\x02 \x01(\tH\x00R\x03run\x12\x1d\n" +
+	"\n" +
+	"reached_by\x18( \x01(\tR\treachedByB\x04\n" +
+	"\x02of\"\xcb\x02\n" +
 	"\x11GetDetailResponse\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\x12$\n" +
 	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12&\n" +
@@ -1515,14 +1543,16 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x06prices\x18\x04 \x03(\v2\x11.tieline.v1.PriceR\x06prices\x127\n" +
 	"\x0ephysical_flows\x18\x05 \x03(\v2\x10.tieline.v1.FlowR\rphysicalFlows\x12\x1f\n" +
 	"\vlimits_lost\x18\x1e \x01(\bR\n" +
-	"limitsLost\"\x13\n" +
-	"\x11GetChangesRequest\"\xf0\x03\n" +
+	"limitsLost\x12@\n" +
+	"\x0ereached_limits\x18( \x01(\v2\x19.tieline.v1.ReachedLimitsR\rreachedLimits\"\x13\n" +
+	"\x11GetChangesRequest\"\x86\x04\n" +
 	"\x12GetChangesResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12)\n" +
 	"\x06limits\x18\b \x03(\v2\x11.tieline.v1.LimitR\x06limits\x12\"\n" +
 	"\fincomparable\x18\x03 \x01(\tR\fincomparable\x12#\n" +
-	"\rfiles_changed\x18\x04 \x01(\bR\ffilesChanged\x12L\n" +
+	"\rfiles_changed\x18\x04 \x01(\bR\ffilesChanged\x12\x14\n" +
+	"\x05files\x18( \x01(\tR\x05files\x12L\n" +
 	"\funit_outages\x18\x05 \x03(\v2).tieline.v1.GetChangesResponse.UnitOutageR\vunitOutages\x12:\n" +
 	"\frefused_runs\x18\x06 \x03(\v2\x17.tieline.v1.AnsweredRunR\vrefusedRuns\x127\n" +
 	"\x17coordinator_unconfirmed\x18\a \x01(\bR\x16coordinatorUnconfirmed\x1ad\n" +
@@ -1643,13 +1673,14 @@ var file_tieline_v1_control_room_proto_goTypes = []any{
 	(*Slot)(nil),                           // 22: tieline.v1.Slot
 	(*Grid)(nil),                           // 23: tieline.v1.Grid
 	(*Flow)(nil),                           // 24: tieline.v1.Flow
-	(*Tie)(nil),                            // 25: tieline.v1.Tie
-	(*Limit)(nil),                          // 26: tieline.v1.Limit
-	(*AnsweredRun)(nil),                    // 27: tieline.v1.AnsweredRun
-	(*durationpb.Duration)(nil),            // 28: google.protobuf.Duration
-	(*Expiry)(nil),                         // 29: tieline.v1.Expiry
-	(*StoreHealth)(nil),                    // 30: tieline.v1.StoreHealth
-	(*StandingVote)(nil),                   // 31: tieline.v1.StandingVote
+	(*ReachedLimits)(nil),                  // 25: tieline.v1.ReachedLimits
+	(*Tie)(nil),                            // 26: tieline.v1.Tie
+	(*Limit)(nil),                          // 27: tieline.v1.Limit
+	(*AnsweredRun)(nil),                    // 28: tieline.v1.AnsweredRun
+	(*durationpb.Duration)(nil),            // 29: google.protobuf.Duration
+	(*Expiry)(nil),                         // 30: tieline.v1.Expiry
+	(*StoreHealth)(nil),                    // 31: tieline.v1.StoreHealth
+	(*StandingVote)(nil),                   // 32: tieline.v1.StandingVote
 }
 var file_tieline_v1_control_room_proto_depIdxs = []int32{
 	20, // 0: tieline.v1.GetOverviewResponse.now:type_name -> google.protobuf.Timestamp
@@ -1666,39 +1697,40 @@ var file_tieline_v1_control_room_proto_depIdxs = []int32{
 	24, // 11: tieline.v1.GetDetailResponse.flows:type_name -> tieline.v1.Flow
 	2,  // 12: tieline.v1.GetDetailResponse.prices:type_name -> tieline.v1.Price
 	24, // 13: tieline.v1.GetDetailResponse.physical_flows:type_name -> tieline.v1.Flow
-	25, // 14: tieline.v1.GetChangesResponse.ties:type_name -> tieline.v1.Tie
-	26, // 15: tieline.v1.GetChangesResponse.limits:type_name -> tieline.v1.Limit
-	16, // 16: tieline.v1.GetChangesResponse.unit_outages:type_name -> tieline.v1.GetChangesResponse.UnitOutage
-	27, // 17: tieline.v1.GetChangesResponse.refused_runs:type_name -> tieline.v1.AnsweredRun
-	17, // 18: tieline.v1.GetHealthResponse.replicas:type_name -> tieline.v1.GetHealthResponse.Replica
-	18, // 19: tieline.v1.GetHealthResponse.areas:type_name -> tieline.v1.GetHealthResponse.Area
-	20, // 20: tieline.v1.GetHealthResponse.now:type_name -> google.protobuf.Timestamp
-	28, // 21: tieline.v1.CreateLoginRequest.lifetime:type_name -> google.protobuf.Duration
-	20, // 22: tieline.v1.CreateLoginResponse.expires:type_name -> google.protobuf.Timestamp
-	0,  // 23: tieline.v1.GetHealthResponse.Replica.state:type_name -> tieline.v1.GetHealthResponse.Replica.State
-	29, // 24: tieline.v1.GetHealthResponse.Replica.expiry:type_name -> tieline.v1.Expiry
-	30, // 25: tieline.v1.GetHealthResponse.Replica.store:type_name -> tieline.v1.StoreHealth
-	1,  // 26: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
-	20, // 27: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
-	19, // 28: tieline.v1.GetHealthResponse.Area.gateways:type_name -> tieline.v1.GetHealthResponse.Area.Gateway
-	31, // 29: tieline.v1.GetHealthResponse.Area.standing_vote:type_name -> tieline.v1.StandingVote
-	3,  // 30: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
-	5,  // 31: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
-	8,  // 32: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
-	10, // 33: tieline.v1.ControlRoomService.GetChanges:input_type -> tieline.v1.GetChangesRequest
-	12, // 34: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
-	14, // 35: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
-	4,  // 36: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
-	6,  // 37: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
-	9,  // 38: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
-	11, // 39: tieline.v1.ControlRoomService.GetChanges:output_type -> tieline.v1.GetChangesResponse
-	13, // 40: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
-	15, // 41: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
-	36, // [36:42] is the sub-list for method output_type
-	30, // [30:36] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	25, // 14: tieline.v1.GetDetailResponse.reached_limits:type_name -> tieline.v1.ReachedLimits
+	26, // 15: tieline.v1.GetChangesResponse.ties:type_name -> tieline.v1.Tie
+	27, // 16: tieline.v1.GetChangesResponse.limits:type_name -> tieline.v1.Limit
+	16, // 17: tieline.v1.GetChangesResponse.unit_outages:type_name -> tieline.v1.GetChangesResponse.UnitOutage
+	28, // 18: tieline.v1.GetChangesResponse.refused_runs:type_name -> tieline.v1.AnsweredRun
+	17, // 19: tieline.v1.GetHealthResponse.replicas:type_name -> tieline.v1.GetHealthResponse.Replica
+	18, // 20: tieline.v1.GetHealthResponse.areas:type_name -> tieline.v1.GetHealthResponse.Area
+	20, // 21: tieline.v1.GetHealthResponse.now:type_name -> google.protobuf.Timestamp
+	29, // 22: tieline.v1.CreateLoginRequest.lifetime:type_name -> google.protobuf.Duration
+	20, // 23: tieline.v1.CreateLoginResponse.expires:type_name -> google.protobuf.Timestamp
+	0,  // 24: tieline.v1.GetHealthResponse.Replica.state:type_name -> tieline.v1.GetHealthResponse.Replica.State
+	30, // 25: tieline.v1.GetHealthResponse.Replica.expiry:type_name -> tieline.v1.Expiry
+	31, // 26: tieline.v1.GetHealthResponse.Replica.store:type_name -> tieline.v1.StoreHealth
+	1,  // 27: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
+	20, // 28: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
+	19, // 29: tieline.v1.GetHealthResponse.Area.gateways:type_name -> tieline.v1.GetHealthResponse.Area.Gateway
+	32, // 30: tieline.v1.GetHealthResponse.Area.standing_vote:type_name -> tieline.v1.StandingVote
+	3,  // 31: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
+	5,  // 32: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
+	8,  // 33: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
+	10, // 34: tieline.v1.ControlRoomService.GetChanges:input_type -> tieline.v1.GetChangesRequest
+	12, // 35: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
+	14, // 36: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
+	4,  // 37: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
+	6,  // 38: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
+	9,  // 39: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
+	11, // 40: tieline.v1.ControlRoomService.GetChanges:output_type -> tieline.v1.GetChangesResponse
+	13, // 41: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
+	15, // 42: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
+	37, // [37:43] is the sub-list for method output_type
+	31, // [31:37] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_control_room_proto_init() }

@@ -2644,7 +2644,7 @@ type ListTieOutagesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also return `next_grid`.
 	WithNextGrid bool `protobuf:"varint,1,opt,name=with_next_grid,json=withNextGrid,proto3" json:"with_next_grid,omitempty"`
-	// With it, also ask each area whether it would decline that run. Only the leader can, and not for an operator.
+	// With it, also ask each area whether it would decline that run. Only the leader can. An operator is given no other area's reason.
 	WithObjections bool `protobuf:"varint,80,opt,name=with_objections,json=withObjections,proto3" json:"with_objections,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -2710,14 +2710,16 @@ type ListTieOutagesResponse struct {
 	// The areas and limits that a run without options would have now. Ties have no ramps here, and are
 	// closed in their outages and in the periods that the run would keep.
 	NextGrid *Grid `protobuf:"bytes,62,opt,name=next_grid,json=nextGrid,proto3" json:"next_grid,omitempty"`
-	// These come with `next_grid`. When the grid's series run out, and why they would have that run refused.
+	// These come with `next_grid`. When the grid's series run out, and why that run would be rejected.
 	SeriesEnds []*SeriesEnd `protobuf:"bytes,70,rep,name=series_ends,json=seriesEnds,proto3" json:"series_ends,omitempty"`
 	Uncovered  string       `protobuf:"bytes,71,opt,name=uncovered,proto3" json:"uncovered,omitempty"`
 	// Why each scenario that no longer fits the grid would be refused.
 	UnfitScenarios []string `protobuf:"bytes,72,rep,name=unfit_scenarios,json=unfitScenarios,proto3" json:"unfit_scenarios,omitempty"`
 	// Why each area that would decline that run would do so, and the areas that did not say.
-	Objections    []string `protobuf:"bytes,80,rep,name=objections,proto3" json:"objections,omitempty"`
-	SilentAreas   []string `protobuf:"bytes,81,rep,name=silent_areas,json=silentAreas,proto3" json:"silent_areas,omitempty"`
+	Objections  []string `protobuf:"bytes,80,rep,name=objections,proto3" json:"objections,omitempty"`
+	SilentAreas []string `protobuf:"bytes,81,rep,name=silent_areas,json=silentAreas,proto3" json:"silent_areas,omitempty"`
+	// With `next_grid`, by area: why its standing vote does not cover that run. An operator gets only its own.
+	UnfitVotes    map[string]string `protobuf:"bytes,140,rep,name=unfit_votes,json=unfitVotes,proto3" json:"unfit_votes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2839,6 +2841,13 @@ func (x *ListTieOutagesResponse) GetObjections() []string {
 func (x *ListTieOutagesResponse) GetSilentAreas() []string {
 	if x != nil {
 		return x.SilentAreas
+	}
+	return nil
+}
+
+func (x *ListTieOutagesResponse) GetUnfitVotes() map[string]string {
+	if x != nil {
+		return x.UnfitVotes
 	}
 	return nil
 }
@@ -4686,7 +4695,7 @@ type GetStatusResponse_Link struct {
 
 func (x *GetStatusResponse_Link) Reset() {
 	*x = GetStatusResponse_Link{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[61]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4698,7 +4707,7 @@ func (x *GetStatusResponse_Link) String() string {
 func (*GetStatusResponse_Link) ProtoMessage() {}
 
 func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[61]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4997,7 +5006,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x18ChangeTieOutagesResponse\"f\n" +
 	"\x15ListTieOutagesRequest\x12$\n" +
 	"\x0ewith_next_grid\x18\x01 \x01(\bR\fwithNextGrid\x12'\n" +
-	"\x0fwith_objections\x18P \x01(\bR\x0ewithObjections\"\xfa\x03\n" +
+	"\x0fwith_objections\x18P \x01(\bR\x0ewithObjections\"\x8f\x05\n" +
 	"\x16ListTieOutagesResponse\x12/\n" +
 	"\aoutages\x18\x01 \x03(\v2\x15.tieline.v1.TieOutageR\aoutages\x12\x12\n" +
 	"\x04ties\x18\x02 \x03(\tR\x04ties\x120\n" +
@@ -5014,7 +5023,12 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"objections\x18P \x03(\tR\n" +
 	"objections\x12!\n" +
-	"\fsilent_areas\x18Q \x03(\tR\vsilentAreas\"A\n" +
+	"\fsilent_areas\x18Q \x03(\tR\vsilentAreas\x12T\n" +
+	"\vunfit_votes\x18\x8c\x01 \x03(\v22.tieline.v1.ListTieOutagesResponse.UnfitVotesEntryR\n" +
+	"unfitVotes\x1a=\n" +
+	"\x0fUnfitVotesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"A\n" +
 	"\x13ConfirmFilesRequest\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x16\n" +
 	"\x14ConfirmFilesResponse\"\x98\x03\n" +
@@ -5168,7 +5182,7 @@ func file_tieline_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(Progress_Stage)(0),                // 0: tieline.v1.Progress.Stage
 	(Run_Outcome)(0),                   // 1: tieline.v1.Run.Outcome
@@ -5236,158 +5250,160 @@ var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(*Limit_Weight)(nil),               // 63: tieline.v1.Limit.Weight
 	nil,                                // 64: tieline.v1.Progress.SolvesEntry
 	(*Progress_Sample)(nil),            // 65: tieline.v1.Progress.Sample
-	(*GetStatusResponse_Link)(nil),     // 66: tieline.v1.GetStatusResponse.Link
-	(*Tie)(nil),                        // 67: tieline.v1.Tie
-	(*timestamppb.Timestamp)(nil),      // 68: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 69: google.protobuf.Duration
-	(*Flow)(nil),                       // 70: tieline.v1.Flow
-	(*Ticket)(nil),                     // 71: tieline.v1.Ticket
-	(*Expiry)(nil),                     // 72: tieline.v1.Expiry
-	(*ListAuditRequest)(nil),           // 73: tieline.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),          // 74: tieline.v1.ListAuditResponse
+	nil,                                // 66: tieline.v1.ListTieOutagesResponse.UnfitVotesEntry
+	(*GetStatusResponse_Link)(nil),     // 67: tieline.v1.GetStatusResponse.Link
+	(*Tie)(nil),                        // 68: tieline.v1.Tie
+	(*timestamppb.Timestamp)(nil),      // 69: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 70: google.protobuf.Duration
+	(*Flow)(nil),                       // 71: tieline.v1.Flow
+	(*Ticket)(nil),                     // 72: tieline.v1.Ticket
+	(*Expiry)(nil),                     // 73: tieline.v1.Expiry
+	(*ListAuditRequest)(nil),           // 74: tieline.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),          // 75: tieline.v1.ListAuditResponse
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
-	67,  // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
-	68,  // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
+	68,  // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
+	69,  // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
 	10,  // 2: tieline.v1.Grid.outages:type_name -> tieline.v1.TieOutage
 	10,  // 3: tieline.v1.Grid.forgotten_outages:type_name -> tieline.v1.TieOutage
 	10,  // 4: tieline.v1.Grid.marked_outages:type_name -> tieline.v1.TieOutage
-	67,  // 5: tieline.v1.Grid.ties_before:type_name -> tieline.v1.Tie
+	68,  // 5: tieline.v1.Grid.ties_before:type_name -> tieline.v1.Tie
 	8,   // 6: tieline.v1.Grid.listed_series:type_name -> tieline.v1.TieSeries
-	69,  // 7: tieline.v1.Grid.day:type_name -> google.protobuf.Duration
+	70,  // 7: tieline.v1.Grid.day:type_name -> google.protobuf.Duration
 	5,   // 8: tieline.v1.Grid.rolled:type_name -> tieline.v1.Grid
 	6,   // 9: tieline.v1.Grid.limits:type_name -> tieline.v1.Limit
 	63,  // 10: tieline.v1.Limit.ties:type_name -> tieline.v1.Limit.Weight
 	63,  // 11: tieline.v1.Limit.net_exports:type_name -> tieline.v1.Limit.Weight
 	8,   // 12: tieline.v1.SeriesEnd.series:type_name -> tieline.v1.TieSeries
-	68,  // 13: tieline.v1.SeriesEnd.end:type_name -> google.protobuf.Timestamp
-	68,  // 14: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
-	68,  // 15: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
+	69,  // 13: tieline.v1.SeriesEnd.end:type_name -> google.protobuf.Timestamp
+	69,  // 14: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
+	69,  // 15: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
 	13,  // 16: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
 	8,   // 17: tieline.v1.GridPatch.listed_series:type_name -> tieline.v1.TieSeries
-	68,  // 18: tieline.v1.GridPatch.start:type_name -> google.protobuf.Timestamp
+	69,  // 18: tieline.v1.GridPatch.start:type_name -> google.protobuf.Timestamp
 	12,  // 19: tieline.v1.GridPatch.limits:type_name -> tieline.v1.LimitPatch
 	6,   // 20: tieline.v1.LimitPatch.limit:type_name -> tieline.v1.Limit
-	67,  // 21: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
-	70,  // 22: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
-	68,  // 23: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
+	68,  // 21: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
+	71,  // 22: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
+	69,  // 23: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
 	7,   // 24: tieline.v1.Schedule.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	68,  // 25: tieline.v1.StandingVote.rolled_start:type_name -> google.protobuf.Timestamp
-	68,  // 26: tieline.v1.StandingVote.until:type_name -> google.protobuf.Timestamp
+	69,  // 25: tieline.v1.StandingVote.rolled_start:type_name -> google.protobuf.Timestamp
+	69,  // 26: tieline.v1.StandingVote.until:type_name -> google.protobuf.Timestamp
 	0,   // 27: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
 	64,  // 28: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
 	65,  // 29: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
 	37,  // 30: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	68,  // 31: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	68,  // 32: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	68,  // 33: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	69,  // 31: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	69,  // 32: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	69,  // 33: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
 	16,  // 34: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
 	1,   // 35: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
 	2,   // 36: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	70,  // 37: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	68,  // 38: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
+	71,  // 37: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	69,  // 38: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
 	20,  // 39: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
 	7,   // 40: tieline.v1.Run.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	69,  // 41: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
-	69,  // 42: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
-	69,  // 43: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
-	69,  // 44: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
-	69,  // 45: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
+	70,  // 41: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
+	70,  // 42: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
+	70,  // 43: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
+	70,  // 44: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
+	70,  // 45: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
 	18,  // 46: tieline.v1.Timetable.improvement:type_name -> tieline.v1.Improvement
 	3,   // 47: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
-	68,  // 48: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
-	68,  // 49: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
+	69,  // 48: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
+	69,  // 49: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
 	4,   // 50: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
 	5,   // 51: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
-	71,  // 52: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
+	72,  // 52: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
 	5,   // 53: tieline.v1.CheckInputRequest.grid:type_name -> tieline.v1.Grid
 	37,  // 54: tieline.v1.CheckInputRequest.run:type_name -> tieline.v1.SubmitRunRequest
 	11,  // 55: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
-	71,  // 56: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	71,  // 57: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	72,  // 56: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	72,  // 57: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
 	10,  // 58: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
 	10,  // 59: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
 	10,  // 60: tieline.v1.ChangeTieOutagesRequest.marked:type_name -> tieline.v1.TieOutage
-	71,  // 61: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
+	72,  // 61: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
 	10,  // 62: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
-	68,  // 63: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
+	69,  // 63: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
 	5,   // 64: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
 	9,   // 65: tieline.v1.ListTieOutagesResponse.series_ends:type_name -> tieline.v1.SeriesEnd
-	71,  // 66: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
-	69,  // 67: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	68,  // 68: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
-	18,  // 69: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
-	17,  // 70: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	69,  // 71: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
-	17,  // 72: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
-	17,  // 73: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
-	65,  // 74: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
-	17,  // 75: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
-	17,  // 76: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	69,  // 77: tieline.v1.GetScheduleRequest.wait:type_name -> google.protobuf.Duration
-	14,  // 78: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	71,  // 79: tieline.v1.RevokeStandingVoteRequest.ticket:type_name -> tieline.v1.Ticket
-	69,  // 80: tieline.v1.Quota.per:type_name -> google.protobuf.Duration
-	51,  // 81: tieline.v1.SetQuotaRequest.quota:type_name -> tieline.v1.Quota
-	71,  // 82: tieline.v1.SetQuotaRequest.ticket:type_name -> tieline.v1.Ticket
-	51,  // 83: tieline.v1.ListQuotasResponse.quotas:type_name -> tieline.v1.Quota
-	19,  // 84: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
-	71,  // 85: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
-	19,  // 86: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
-	20,  // 87: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
-	20,  // 88: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	66,  // 89: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
-	72,  // 90: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
-	62,  // 91: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
-	15,  // 92: tieline.v1.GetStatusResponse.standing_votes:type_name -> tieline.v1.StandingVote
-	0,   // 93: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	21,  // 94: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	23,  // 95: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
-	25,  // 96: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	27,  // 97: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	29,  // 98: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	31,  // 99: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
-	33,  // 100: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
-	35,  // 101: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	37,  // 102: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	39,  // 103: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	41,  // 104: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
-	43,  // 105: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	45,  // 106: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	47,  // 107: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	52,  // 108: tieline.v1.CoordinatorService.SetQuota:input_type -> tieline.v1.SetQuotaRequest
-	54,  // 109: tieline.v1.CoordinatorService.ListQuotas:input_type -> tieline.v1.ListQuotasRequest
-	56,  // 110: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	58,  // 111: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	49,  // 112: tieline.v1.CoordinatorService.RevokeStandingVote:input_type -> tieline.v1.RevokeStandingVoteRequest
-	73,  // 113: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	60,  // 114: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	22,  // 115: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	24,  // 116: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
-	26,  // 117: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	28,  // 118: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	30,  // 119: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	32,  // 120: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	34,  // 121: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	36,  // 122: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	38,  // 123: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	40,  // 124: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	42,  // 125: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
-	44,  // 126: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	46,  // 127: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	48,  // 128: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	53,  // 129: tieline.v1.CoordinatorService.SetQuota:output_type -> tieline.v1.SetQuotaResponse
-	55,  // 130: tieline.v1.CoordinatorService.ListQuotas:output_type -> tieline.v1.ListQuotasResponse
-	57,  // 131: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	59,  // 132: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	50,  // 133: tieline.v1.CoordinatorService.RevokeStandingVote:output_type -> tieline.v1.RevokeStandingVoteResponse
-	74,  // 134: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	61,  // 135: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	115, // [115:136] is the sub-list for method output_type
-	94,  // [94:115] is the sub-list for method input_type
-	94,  // [94:94] is the sub-list for extension type_name
-	94,  // [94:94] is the sub-list for extension extendee
-	0,   // [0:94] is the sub-list for field type_name
+	66,  // 66: tieline.v1.ListTieOutagesResponse.unfit_votes:type_name -> tieline.v1.ListTieOutagesResponse.UnfitVotesEntry
+	72,  // 67: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
+	70,  // 68: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	69,  // 69: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	18,  // 70: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
+	17,  // 71: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
+	70,  // 72: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	17,  // 73: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
+	17,  // 74: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
+	65,  // 75: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
+	17,  // 76: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
+	17,  // 77: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
+	70,  // 78: tieline.v1.GetScheduleRequest.wait:type_name -> google.protobuf.Duration
+	14,  // 79: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
+	72,  // 80: tieline.v1.RevokeStandingVoteRequest.ticket:type_name -> tieline.v1.Ticket
+	70,  // 81: tieline.v1.Quota.per:type_name -> google.protobuf.Duration
+	51,  // 82: tieline.v1.SetQuotaRequest.quota:type_name -> tieline.v1.Quota
+	72,  // 83: tieline.v1.SetQuotaRequest.ticket:type_name -> tieline.v1.Ticket
+	51,  // 84: tieline.v1.ListQuotasResponse.quotas:type_name -> tieline.v1.Quota
+	19,  // 85: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
+	72,  // 86: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
+	19,  // 87: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
+	20,  // 88: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
+	20,  // 89: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
+	67,  // 90: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	73,  // 91: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
+	62,  // 92: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
+	15,  // 93: tieline.v1.GetStatusResponse.standing_votes:type_name -> tieline.v1.StandingVote
+	0,   // 94: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	21,  // 95: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	23,  // 96: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
+	25,  // 97: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	27,  // 98: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	29,  // 99: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	31,  // 100: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
+	33,  // 101: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
+	35,  // 102: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	37,  // 103: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	39,  // 104: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	41,  // 105: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
+	43,  // 106: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	45,  // 107: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	47,  // 108: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	52,  // 109: tieline.v1.CoordinatorService.SetQuota:input_type -> tieline.v1.SetQuotaRequest
+	54,  // 110: tieline.v1.CoordinatorService.ListQuotas:input_type -> tieline.v1.ListQuotasRequest
+	56,  // 111: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	58,  // 112: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	49,  // 113: tieline.v1.CoordinatorService.RevokeStandingVote:input_type -> tieline.v1.RevokeStandingVoteRequest
+	74,  // 114: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	60,  // 115: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	22,  // 116: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	24,  // 117: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
+	26,  // 118: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	28,  // 119: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	30,  // 120: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	32,  // 121: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	34,  // 122: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	36,  // 123: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	38,  // 124: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	40,  // 125: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	42,  // 126: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
+	44,  // 127: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	46,  // 128: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	48,  // 129: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	53,  // 130: tieline.v1.CoordinatorService.SetQuota:output_type -> tieline.v1.SetQuotaResponse
+	55,  // 131: tieline.v1.CoordinatorService.ListQuotas:output_type -> tieline.v1.ListQuotasResponse
+	57,  // 132: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	59,  // 133: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	50,  // 134: tieline.v1.CoordinatorService.RevokeStandingVote:output_type -> tieline.v1.RevokeStandingVoteResponse
+	75,  // 135: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	61,  // 136: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	116, // [116:137] is the sub-list for method output_type
+	95,  // [95:116] is the sub-list for method input_type
+	95,  // [95:95] is the sub-list for extension type_name
+	95,  // [95:95] is the sub-list for extension extendee
+	0,   // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }
@@ -5415,7 +5431,7 @@ func file_tieline_v1_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_coordinator_proto_rawDesc), len(file_tieline_v1_coordinator_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   62,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,8 @@ const (
 	Topic_TOPIC_DISPATCH Topic = 1
 	// The cost, and the gain against going alone. That takes a unit commitment of its own.
 	Topic_TOPIC_GAIN Topic = 2
+	// The units' limits over the version's horizon, by the files now in force.
+	Topic_TOPIC_LIMITS Topic = 3
 )
 
 // Enum value maps for Topic.
@@ -39,11 +41,13 @@ var (
 		0: "TOPIC_UNSPECIFIED",
 		1: "TOPIC_DISPATCH",
 		2: "TOPIC_GAIN",
+		3: "TOPIC_LIMITS",
 	}
 	Topic_value = map[string]int32{
 		"TOPIC_UNSPECIFIED": 0,
 		"TOPIC_DISPATCH":    1,
 		"TOPIC_GAIN":        2,
+		"TOPIC_LIMITS":      3,
 	}
 )
 
@@ -79,7 +83,9 @@ type GetExplanationRequest struct {
 	Topic   Topic                  `protobuf:"varint,1,opt,name=topic,proto3,enum=tieline.v1.Topic" json:"topic,omitempty"`
 	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The version to compare it with, or 0 for none.
-	SinceVersion  uint64 `protobuf:"varint,3,opt,name=since_version,json=sinceVersion,proto3" json:"since_version,omitempty"`
+	SinceVersion uint64 `protobuf:"varint,3,opt,name=since_version,json=sinceVersion,proto3" json:"since_version,omitempty"`
+	// For TOPIC_LIMITS: the `files` of a GetChangesResponse.
+	Files         string `protobuf:"bytes,4,opt,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +139,13 @@ func (x *GetExplanationRequest) GetSinceVersion() uint64 {
 		return x.SinceVersion
 	}
 	return 0
+}
+
+func (x *GetExplanationRequest) GetFiles() string {
+	if x != nil {
+		return x.Files
+	}
+	return ""
 }
 
 type GetExplanationResponse struct {
@@ -467,11 +480,12 @@ var File_tieline_v1_explanation_proto protoreflect.FileDescriptor
 const file_tieline_v1_explanation_proto_rawDesc = "" +
 	"\n" +
 	"\x1ctieline/v1/explanation.proto\x12\n" +
-	"tieline.v1\x1a\x1ctieline/v1/coordinator.proto\x1a\x18tieline/v1/gateway.proto\"\x7f\n" +
+	"tieline.v1\x1a\x1ctieline/v1/coordinator.proto\x1a\x18tieline/v1/gateway.proto\"\x95\x01\n" +
 	"\x15GetExplanationRequest\x12'\n" +
 	"\x05topic\x18\x01 \x01(\x0e2\x11.tieline.v1.TopicR\x05topic\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
-	"\rsince_version\x18\x03 \x01(\x04R\fsinceVersion\"`\n" +
+	"\rsince_version\x18\x03 \x01(\x04R\fsinceVersion\x12\x14\n" +
+	"\x05files\x18\x04 \x01(\tR\x05files\"`\n" +
 	"\x16GetExplanationResponse\x12\x18\n" +
 	"\aworking\x18\x01 \x01(\bR\aworking\x12\x12\n" +
 	"\x04json\x18\x02 \x01(\tR\x04json\x12\x18\n" +
@@ -491,12 +505,13 @@ const file_tieline_v1_explanation_proto_rawDesc = "" +
 	"\x04json\x18\x02 \x01(\tR\x04json\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\"0\n" +
 	"\x16AnswerQuestionResponse\x12\x16\n" +
-	"\x06wanted\x18\x01 \x01(\bR\x06wanted*B\n" +
+	"\x06wanted\x18\x01 \x01(\bR\x06wanted*T\n" +
 	"\x05Topic\x12\x15\n" +
 	"\x11TOPIC_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eTOPIC_DISPATCH\x10\x01\x12\x0e\n" +
 	"\n" +
-	"TOPIC_GAIN\x10\x022\x99\x02\n" +
+	"TOPIC_GAIN\x10\x02\x12\x10\n" +
+	"\fTOPIC_LIMITS\x10\x032\x99\x02\n" +
 	"\x12ExplanationService\x12W\n" +
 	"\x0eGetExplanation\x12!.tieline.v1.GetExplanationRequest\x1a\".tieline.v1.GetExplanationResponse\x12Q\n" +
 	"\fTakeQuestion\x12\x1f.tieline.v1.TakeQuestionRequest\x1a .tieline.v1.TakeQuestionResponse\x12W\n" +

@@ -535,6 +535,193 @@ func (x *GetFailureResponse) GetText() string {
 	return ""
 }
 
+type GetBulletinRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 stands for "none yet".
+	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBulletinRequest) Reset() {
+	*x = GetBulletinRequest{}
+	mi := &file_tieline_v1_gateway_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBulletinRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBulletinRequest) ProtoMessage() {}
+
+func (x *GetBulletinRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_gateway_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBulletinRequest.ProtoReflect.Descriptor instead.
+func (*GetBulletinRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetBulletinRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type GetBulletinResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without its `next_grid`.
+	Bulletin *Bulletin `protobuf:"bytes,1,opt,name=bulletin,proto3" json:"bulletin,omitempty"`
+	// Why the area would decline a run on that grid. Empty if it would not.
+	Objection     string `protobuf:"bytes,2,opt,name=objection,proto3" json:"objection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBulletinResponse) Reset() {
+	*x = GetBulletinResponse{}
+	mi := &file_tieline_v1_gateway_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBulletinResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBulletinResponse) ProtoMessage() {}
+
+func (x *GetBulletinResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_gateway_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBulletinResponse.ProtoReflect.Descriptor instead.
+func (*GetBulletinResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GetBulletinResponse) GetBulletin() *Bulletin {
+	if x != nil {
+		return x.Bulletin
+	}
+	return nil
+}
+
+func (x *GetBulletinResponse) GetObjection() string {
+	if x != nil {
+		return x.Objection
+	}
+	return ""
+}
+
+type GetReachedLimitsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReachedLimitsRequest) Reset() {
+	*x = GetReachedLimitsRequest{}
+	mi := &file_tieline_v1_gateway_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReachedLimitsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReachedLimitsRequest) ProtoMessage() {}
+
+func (x *GetReachedLimitsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_gateway_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReachedLimitsRequest.ProtoReflect.Descriptor instead.
+func (*GetReachedLimitsRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GetReachedLimitsRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type GetReachedLimitsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Limits        *ReachedLimits         `protobuf:"bytes,1,opt,name=limits,proto3" json:"limits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReachedLimitsResponse) Reset() {
+	*x = GetReachedLimitsResponse{}
+	mi := &file_tieline_v1_gateway_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReachedLimitsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReachedLimitsResponse) ProtoMessage() {}
+
+func (x *GetReachedLimitsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_gateway_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReachedLimitsResponse.ProtoReflect.Descriptor instead.
+func (*GetReachedLimitsResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GetReachedLimitsResponse) GetLimits() *ReachedLimits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
 type ForgetEpochRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The highest that the area has seen, as its status gives it.
@@ -546,7 +733,7 @@ type ForgetEpochRequest struct {
 
 func (x *ForgetEpochRequest) Reset() {
 	*x = ForgetEpochRequest{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[8]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +745,7 @@ func (x *ForgetEpochRequest) String() string {
 func (*ForgetEpochRequest) ProtoMessage() {}
 
 func (x *ForgetEpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[8]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +758,7 @@ func (x *ForgetEpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetEpochRequest.ProtoReflect.Descriptor instead.
 func (*ForgetEpochRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{8}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ForgetEpochRequest) GetEpoch() uint64 {
@@ -596,7 +783,7 @@ type ForgetEpochResponse struct {
 
 func (x *ForgetEpochResponse) Reset() {
 	*x = ForgetEpochResponse{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[9]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +795,7 @@ func (x *ForgetEpochResponse) String() string {
 func (*ForgetEpochResponse) ProtoMessage() {}
 
 func (x *ForgetEpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[9]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +808,7 @@ func (x *ForgetEpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetEpochResponse.ProtoReflect.Descriptor instead.
 func (*ForgetEpochResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{9}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 type LeaveRequest struct {
@@ -633,7 +820,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[10]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +832,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[10]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +845,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{10}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LeaveRequest) GetTicket() *Ticket {
@@ -676,7 +863,7 @@ type LeaveResponse struct {
 
 func (x *LeaveResponse) Reset() {
 	*x = LeaveResponse{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[11]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +875,7 @@ func (x *LeaveResponse) String() string {
 func (*LeaveResponse) ProtoMessage() {}
 
 func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[11]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +888,7 @@ func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveResponse.ProtoReflect.Descriptor instead.
 func (*LeaveResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{11}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 var File_tieline_v1_gateway_proto protoreflect.FileDescriptor
@@ -709,7 +896,7 @@ var File_tieline_v1_gateway_proto protoreflect.FileDescriptor
 const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x18tieline/v1/gateway.proto\x12\n" +
-	"tieline.v1\x1a\x1btieline/v1/acceptance.proto\x1a\x16tieline/v1/audit.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\x1a\x17tieline/v1/worker.proto\"\xca\x01\n" +
+	"tieline.v1\x1a\x1btieline/v1/acceptance.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\x1a\x17tieline/v1/worker.proto\"\xca\x01\n" +
 	"\x0fLoadAreaRequest\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12\x12\n" +
 	"\x04json\x18\x02 \x01(\fR\x04json\x12\x1a\n" +
@@ -743,14 +930,24 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\x11GetFailureRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\"(\n" +
 	"\x12GetFailureResponse\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text\"V\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\".\n" +
+	"\x12GetBulletinRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"e\n" +
+	"\x13GetBulletinResponse\x120\n" +
+	"\bbulletin\x18\x01 \x01(\v2\x14.tieline.v1.BulletinR\bbulletin\x12\x1c\n" +
+	"\tobjection\x18\x02 \x01(\tR\tobjection\"3\n" +
+	"\x17GetReachedLimitsRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"M\n" +
+	"\x18GetReachedLimitsResponse\x121\n" +
+	"\x06limits\x18\x01 \x01(\v2\x19.tieline.v1.ReachedLimitsR\x06limits\"V\n" +
 	"\x12ForgetEpochRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x15\n" +
 	"\x13ForgetEpochResponse\":\n" +
 	"\fLeaveRequest\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x0f\n" +
-	"\rLeaveResponse2\x8a\t\n" +
+	"\rLeaveResponse2\xb9\n" +
+	"\n" +
 	"\x0eGatewayService\x12E\n" +
 	"\bLoadArea\x12\x1b.tieline.v1.LoadAreaRequest\x1a\x1c.tieline.v1.LoadAreaResponse\x12B\n" +
 	"\aGetArea\x12\x1a.tieline.v1.GetAreaRequest\x1a\x1b.tieline.v1.GetAreaResponse\x12T\n" +
@@ -759,7 +956,9 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\vGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12B\n" +
 	"\aGetPlan\x12\x1a.tieline.v1.GetPlanRequest\x1a\x1b.tieline.v1.GetPlanResponse\x12K\n" +
 	"\n" +
-	"GetFailure\x12\x1d.tieline.v1.GetFailureRequest\x1a\x1e.tieline.v1.GetFailureResponse\x12K\n" +
+	"GetFailure\x12\x1d.tieline.v1.GetFailureRequest\x1a\x1e.tieline.v1.GetFailureResponse\x12N\n" +
+	"\vGetBulletin\x12\x1e.tieline.v1.GetBulletinRequest\x1a\x1f.tieline.v1.GetBulletinResponse\x12]\n" +
+	"\x10GetReachedLimits\x12#.tieline.v1.GetReachedLimitsRequest\x1a$.tieline.v1.GetReachedLimitsResponse\x12K\n" +
 	"\n" +
 	"AcceptTies\x12\x1d.tieline.v1.AcceptTiesRequest\x1a\x1e.tieline.v1.AcceptTiesResponse\x12K\n" +
 	"\n" +
@@ -786,81 +985,93 @@ func file_tieline_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_gateway_proto_rawDescData
 }
 
-var file_tieline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tieline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tieline_v1_gateway_proto_goTypes = []any{
-	(*LoadAreaRequest)(nil),       // 0: tieline.v1.LoadAreaRequest
-	(*LoadAreaResponse)(nil),      // 1: tieline.v1.LoadAreaResponse
-	(*GetAreaRequest)(nil),        // 2: tieline.v1.GetAreaRequest
-	(*GetAreaResponse)(nil),       // 3: tieline.v1.GetAreaResponse
-	(*GetPlanRequest)(nil),        // 4: tieline.v1.GetPlanRequest
-	(*GetPlanResponse)(nil),       // 5: tieline.v1.GetPlanResponse
-	(*GetFailureRequest)(nil),     // 6: tieline.v1.GetFailureRequest
-	(*GetFailureResponse)(nil),    // 7: tieline.v1.GetFailureResponse
-	(*ForgetEpochRequest)(nil),    // 8: tieline.v1.ForgetEpochRequest
-	(*ForgetEpochResponse)(nil),   // 9: tieline.v1.ForgetEpochResponse
-	(*LeaveRequest)(nil),          // 10: tieline.v1.LeaveRequest
-	(*LeaveResponse)(nil),         // 11: tieline.v1.LeaveResponse
-	(*Ticket)(nil),                // 12: tieline.v1.Ticket
-	(*GetInputsResponse)(nil),     // 13: tieline.v1.GetInputsResponse
-	(*ListScenariosRequest)(nil),  // 14: tieline.v1.ListScenariosRequest
-	(*ConfirmFilesRequest)(nil),   // 15: tieline.v1.ConfirmFilesRequest
-	(*GetScheduleRequest)(nil),    // 16: tieline.v1.GetScheduleRequest
-	(*AcceptTiesRequest)(nil),     // 17: tieline.v1.AcceptTiesRequest
-	(*CapWhatIfsRequest)(nil),     // 18: tieline.v1.CapWhatIfsRequest
-	(*GetAcceptanceRequest)(nil),  // 19: tieline.v1.GetAcceptanceRequest
-	(*ListAnsweredRequest)(nil),   // 20: tieline.v1.ListAnsweredRequest
-	(*ListAuditRequest)(nil),      // 21: tieline.v1.ListAuditRequest
-	(*GetStatusRequest)(nil),      // 22: tieline.v1.GetStatusRequest
-	(*ListScenariosResponse)(nil), // 23: tieline.v1.ListScenariosResponse
-	(*ConfirmFilesResponse)(nil),  // 24: tieline.v1.ConfirmFilesResponse
-	(*GetScheduleResponse)(nil),   // 25: tieline.v1.GetScheduleResponse
-	(*AcceptTiesResponse)(nil),    // 26: tieline.v1.AcceptTiesResponse
-	(*CapWhatIfsResponse)(nil),    // 27: tieline.v1.CapWhatIfsResponse
-	(*GetAcceptanceResponse)(nil), // 28: tieline.v1.GetAcceptanceResponse
-	(*ListAnsweredResponse)(nil),  // 29: tieline.v1.ListAnsweredResponse
-	(*ListAuditResponse)(nil),     // 30: tieline.v1.ListAuditResponse
-	(*GetStatusResponse)(nil),     // 31: tieline.v1.GetStatusResponse
+	(*LoadAreaRequest)(nil),          // 0: tieline.v1.LoadAreaRequest
+	(*LoadAreaResponse)(nil),         // 1: tieline.v1.LoadAreaResponse
+	(*GetAreaRequest)(nil),           // 2: tieline.v1.GetAreaRequest
+	(*GetAreaResponse)(nil),          // 3: tieline.v1.GetAreaResponse
+	(*GetPlanRequest)(nil),           // 4: tieline.v1.GetPlanRequest
+	(*GetPlanResponse)(nil),          // 5: tieline.v1.GetPlanResponse
+	(*GetFailureRequest)(nil),        // 6: tieline.v1.GetFailureRequest
+	(*GetFailureResponse)(nil),       // 7: tieline.v1.GetFailureResponse
+	(*GetBulletinRequest)(nil),       // 8: tieline.v1.GetBulletinRequest
+	(*GetBulletinResponse)(nil),      // 9: tieline.v1.GetBulletinResponse
+	(*GetReachedLimitsRequest)(nil),  // 10: tieline.v1.GetReachedLimitsRequest
+	(*GetReachedLimitsResponse)(nil), // 11: tieline.v1.GetReachedLimitsResponse
+	(*ForgetEpochRequest)(nil),       // 12: tieline.v1.ForgetEpochRequest
+	(*ForgetEpochResponse)(nil),      // 13: tieline.v1.ForgetEpochResponse
+	(*LeaveRequest)(nil),             // 14: tieline.v1.LeaveRequest
+	(*LeaveResponse)(nil),            // 15: tieline.v1.LeaveResponse
+	(*Ticket)(nil),                   // 16: tieline.v1.Ticket
+	(*GetInputsResponse)(nil),        // 17: tieline.v1.GetInputsResponse
+	(*Bulletin)(nil),                 // 18: tieline.v1.Bulletin
+	(*ReachedLimits)(nil),            // 19: tieline.v1.ReachedLimits
+	(*ListScenariosRequest)(nil),     // 20: tieline.v1.ListScenariosRequest
+	(*ConfirmFilesRequest)(nil),      // 21: tieline.v1.ConfirmFilesRequest
+	(*GetScheduleRequest)(nil),       // 22: tieline.v1.GetScheduleRequest
+	(*AcceptTiesRequest)(nil),        // 23: tieline.v1.AcceptTiesRequest
+	(*CapWhatIfsRequest)(nil),        // 24: tieline.v1.CapWhatIfsRequest
+	(*GetAcceptanceRequest)(nil),     // 25: tieline.v1.GetAcceptanceRequest
+	(*ListAnsweredRequest)(nil),      // 26: tieline.v1.ListAnsweredRequest
+	(*ListAuditRequest)(nil),         // 27: tieline.v1.ListAuditRequest
+	(*GetStatusRequest)(nil),         // 28: tieline.v1.GetStatusRequest
+	(*ListScenariosResponse)(nil),    // 29: tieline.v1.ListScenariosResponse
+	(*ConfirmFilesResponse)(nil),     // 30: tieline.v1.ConfirmFilesResponse
+	(*GetScheduleResponse)(nil),      // 31: tieline.v1.GetScheduleResponse
+	(*AcceptTiesResponse)(nil),       // 32: tieline.v1.AcceptTiesResponse
+	(*CapWhatIfsResponse)(nil),       // 33: tieline.v1.CapWhatIfsResponse
+	(*GetAcceptanceResponse)(nil),    // 34: tieline.v1.GetAcceptanceResponse
+	(*ListAnsweredResponse)(nil),     // 35: tieline.v1.ListAnsweredResponse
+	(*ListAuditResponse)(nil),        // 36: tieline.v1.ListAuditResponse
+	(*GetStatusResponse)(nil),        // 37: tieline.v1.GetStatusResponse
 }
 var file_tieline_v1_gateway_proto_depIdxs = []int32{
-	12, // 0: tieline.v1.LoadAreaRequest.ticket:type_name -> tieline.v1.Ticket
-	13, // 1: tieline.v1.GetPlanResponse.inputs:type_name -> tieline.v1.GetInputsResponse
-	12, // 2: tieline.v1.ForgetEpochRequest.ticket:type_name -> tieline.v1.Ticket
-	12, // 3: tieline.v1.LeaveRequest.ticket:type_name -> tieline.v1.Ticket
-	0,  // 4: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
-	2,  // 5: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
-	14, // 6: tieline.v1.GatewayService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	15, // 7: tieline.v1.GatewayService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	16, // 8: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	4,  // 9: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
-	6,  // 10: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
-	17, // 11: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
-	18, // 12: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
-	19, // 13: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
-	20, // 14: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
-	10, // 15: tieline.v1.GatewayService.Leave:input_type -> tieline.v1.LeaveRequest
-	8,  // 16: tieline.v1.GatewayService.ForgetEpoch:input_type -> tieline.v1.ForgetEpochRequest
-	21, // 17: tieline.v1.GatewayService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	22, // 18: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	1,  // 19: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
-	3,  // 20: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
-	23, // 21: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	24, // 22: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	25, // 23: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	5,  // 24: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
-	7,  // 25: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
-	26, // 26: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
-	27, // 27: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
-	28, // 28: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
-	29, // 29: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
-	11, // 30: tieline.v1.GatewayService.Leave:output_type -> tieline.v1.LeaveResponse
-	9,  // 31: tieline.v1.GatewayService.ForgetEpoch:output_type -> tieline.v1.ForgetEpochResponse
-	30, // 32: tieline.v1.GatewayService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	31, // 33: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	19, // [19:34] is the sub-list for method output_type
-	4,  // [4:19] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	16, // 0: tieline.v1.LoadAreaRequest.ticket:type_name -> tieline.v1.Ticket
+	17, // 1: tieline.v1.GetPlanResponse.inputs:type_name -> tieline.v1.GetInputsResponse
+	18, // 2: tieline.v1.GetBulletinResponse.bulletin:type_name -> tieline.v1.Bulletin
+	19, // 3: tieline.v1.GetReachedLimitsResponse.limits:type_name -> tieline.v1.ReachedLimits
+	16, // 4: tieline.v1.ForgetEpochRequest.ticket:type_name -> tieline.v1.Ticket
+	16, // 5: tieline.v1.LeaveRequest.ticket:type_name -> tieline.v1.Ticket
+	0,  // 6: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
+	2,  // 7: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
+	20, // 8: tieline.v1.GatewayService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	21, // 9: tieline.v1.GatewayService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	22, // 10: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	4,  // 11: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
+	6,  // 12: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
+	8,  // 13: tieline.v1.GatewayService.GetBulletin:input_type -> tieline.v1.GetBulletinRequest
+	10, // 14: tieline.v1.GatewayService.GetReachedLimits:input_type -> tieline.v1.GetReachedLimitsRequest
+	23, // 15: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
+	24, // 16: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
+	25, // 17: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
+	26, // 18: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
+	14, // 19: tieline.v1.GatewayService.Leave:input_type -> tieline.v1.LeaveRequest
+	12, // 20: tieline.v1.GatewayService.ForgetEpoch:input_type -> tieline.v1.ForgetEpochRequest
+	27, // 21: tieline.v1.GatewayService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	28, // 22: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	1,  // 23: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
+	3,  // 24: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
+	29, // 25: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	30, // 26: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	31, // 27: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	5,  // 28: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
+	7,  // 29: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
+	9,  // 30: tieline.v1.GatewayService.GetBulletin:output_type -> tieline.v1.GetBulletinResponse
+	11, // 31: tieline.v1.GatewayService.GetReachedLimits:output_type -> tieline.v1.GetReachedLimitsResponse
+	32, // 32: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
+	33, // 33: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
+	34, // 34: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
+	35, // 35: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
+	15, // 36: tieline.v1.GatewayService.Leave:output_type -> tieline.v1.LeaveResponse
+	13, // 37: tieline.v1.GatewayService.ForgetEpoch:output_type -> tieline.v1.ForgetEpochResponse
+	36, // 38: tieline.v1.GatewayService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	37, // 39: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	23, // [23:40] is the sub-list for method output_type
+	6,  // [6:23] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_gateway_proto_init() }
@@ -870,6 +1081,7 @@ func file_tieline_v1_gateway_proto_init() {
 	}
 	file_tieline_v1_acceptance_proto_init()
 	file_tieline_v1_audit_proto_init()
+	file_tieline_v1_border_proto_init()
 	file_tieline_v1_coordinator_proto_init()
 	file_tieline_v1_ticket_proto_init()
 	file_tieline_v1_worker_proto_init()
@@ -883,7 +1095,7 @@ func file_tieline_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_gateway_proto_rawDesc), len(file_tieline_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

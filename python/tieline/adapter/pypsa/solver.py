@@ -1,6 +1,6 @@
 """The adapter itself. Reading and checking need no PyPSA, which takes seconds to import."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from importlib import import_module
 from importlib.util import find_spec
@@ -21,6 +21,7 @@ from tieline.study.errors import FieldError
 
 if TYPE_CHECKING:
     from tieline.adapter.matrix import MatrixModel
+    from tieline.area.explain.unit_limits import Rating
 
 
 class PypsaSolver(Solver):
@@ -86,6 +87,12 @@ class PypsaSolver(Solver):
             for name, (line, per_unit) in file.branches().items()
         }
         return Network(lines, buses)
+
+    def ratings(self) -> Iterator["Rating"]:
+        for kind in "generators", "storage_units", "links":
+            for name, item in getattr(self._stated, kind).items():
+                taken_mw = np.maximum(-item.p_nom * item.p_min_pu, 0)
+                yield f"{kind}/{name}", taken_mw, np.maximum(item.p_nom * item.p_max_pu, 0)
 
     def violations(self, dispatch: Dispatch) -> Iterable[str]:
         return self._rules(dispatch).violations()

@@ -48,6 +48,11 @@ const (
 	BorderServiceLocateProcedure = "/tieline.v1.BorderService/Locate"
 	// BorderServiceInquireProcedure is the fully-qualified name of the BorderService's Inquire RPC.
 	BorderServiceInquireProcedure = "/tieline.v1.BorderService/Inquire"
+	// BorderServiceReviewProcedure is the fully-qualified name of the BorderService's Review RPC.
+	BorderServiceReviewProcedure = "/tieline.v1.BorderService/Review"
+	// BorderServiceListReachedProcedure is the fully-qualified name of the BorderService's ListReached
+	// RPC.
+	BorderServiceListReachedProcedure = "/tieline.v1.BorderService/ListReached"
 )
 
 // BorderServiceClient is a client for the tieline.v1.BorderService service.
@@ -63,6 +68,9 @@ type BorderServiceClient interface {
 	Locate(context.Context) (*connect.BidiStreamForClientSimple[v1.LocateRequest, v1.LeaderDistance], error)
 	// Inquire is a linearizable read, at any replica, of what has been decided.
 	Inquire(context.Context, *v1.Inquiry) (*v1.Decisions, error)
+	// Review and ListReached are such reads too. They serve the area's own page, and say no more than its operator is told.
+	Review(context.Context, *v1.VersionQuery) (*v1.Bulletin, error)
+	ListReached(context.Context, *v1.VersionQuery) (*v1.ReachedLimits, error)
 }
 
 // NewBorderServiceClient constructs a client for the tieline.v1.BorderService service. By default,
@@ -100,15 +108,29 @@ func NewBorderServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(borderServiceMethods.ByName("Inquire")),
 			connect.WithClientOptions(opts...),
 		),
+		review: connect.NewClient[v1.VersionQuery, v1.Bulletin](
+			httpClient,
+			baseURL+BorderServiceReviewProcedure,
+			connect.WithSchema(borderServiceMethods.ByName("Review")),
+			connect.WithClientOptions(opts...),
+		),
+		listReached: connect.NewClient[v1.VersionQuery, v1.ReachedLimits](
+			httpClient,
+			baseURL+BorderServiceListReachedProcedure,
+			connect.WithSchema(borderServiceMethods.ByName("ListReached")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // borderServiceClient implements BorderServiceClient.
 type borderServiceClient struct {
-	attend  *connect.Client[v1.Report, v1.Instruction]
-	relay   *connect.Client[v1.Report, v1.Instruction]
-	locate  *connect.Client[v1.LocateRequest, v1.LeaderDistance]
-	inquire *connect.Client[v1.Inquiry, v1.Decisions]
+	attend      *connect.Client[v1.Report, v1.Instruction]
+	relay       *connect.Client[v1.Report, v1.Instruction]
+	locate      *connect.Client[v1.LocateRequest, v1.LeaderDistance]
+	inquire     *connect.Client[v1.Inquiry, v1.Decisions]
+	review      *connect.Client[v1.VersionQuery, v1.Bulletin]
+	listReached *connect.Client[v1.VersionQuery, v1.ReachedLimits]
 }
 
 // Attend calls tieline.v1.BorderService.Attend.
@@ -135,6 +157,24 @@ func (c *borderServiceClient) Inquire(ctx context.Context, req *v1.Inquiry) (*v1
 	return nil, err
 }
 
+// Review calls tieline.v1.BorderService.Review.
+func (c *borderServiceClient) Review(ctx context.Context, req *v1.VersionQuery) (*v1.Bulletin, error) {
+	response, err := c.review.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListReached calls tieline.v1.BorderService.ListReached.
+func (c *borderServiceClient) ListReached(ctx context.Context, req *v1.VersionQuery) (*v1.ReachedLimits, error) {
+	response, err := c.listReached.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // BorderServiceHandler is an implementation of the tieline.v1.BorderService service.
 type BorderServiceHandler interface {
 	// Attend stays open from a gateway's leader to every replica of the coordinator, and whichever
@@ -148,6 +188,9 @@ type BorderServiceHandler interface {
 	Locate(context.Context, *connect.BidiStream[v1.LocateRequest, v1.LeaderDistance]) error
 	// Inquire is a linearizable read, at any replica, of what has been decided.
 	Inquire(context.Context, *v1.Inquiry) (*v1.Decisions, error)
+	// Review and ListReached are such reads too. They serve the area's own page, and say no more than its operator is told.
+	Review(context.Context, *v1.VersionQuery) (*v1.Bulletin, error)
+	ListReached(context.Context, *v1.VersionQuery) (*v1.ReachedLimits, error)
 }
 
 // NewBorderServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -181,6 +224,18 @@ func NewBorderServiceHandler(svc BorderServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(borderServiceMethods.ByName("Inquire")),
 		connect.WithHandlerOptions(opts...),
 	)
+	borderServiceReviewHandler := connect.NewUnaryHandlerSimple(
+		BorderServiceReviewProcedure,
+		svc.Review,
+		connect.WithSchema(borderServiceMethods.ByName("Review")),
+		connect.WithHandlerOptions(opts...),
+	)
+	borderServiceListReachedHandler := connect.NewUnaryHandlerSimple(
+		BorderServiceListReachedProcedure,
+		svc.ListReached,
+		connect.WithSchema(borderServiceMethods.ByName("ListReached")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tieline.v1.BorderService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case BorderServiceAttendProcedure:
@@ -191,6 +246,10 @@ func NewBorderServiceHandler(svc BorderServiceHandler, opts ...connect.HandlerOp
 			borderServiceLocateHandler.ServeHTTP(w, r)
 		case BorderServiceInquireProcedure:
 			borderServiceInquireHandler.ServeHTTP(w, r)
+		case BorderServiceReviewProcedure:
+			borderServiceReviewHandler.ServeHTTP(w, r)
+		case BorderServiceListReachedProcedure:
+			borderServiceListReachedHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -214,4 +273,12 @@ func (UnimplementedBorderServiceHandler) Locate(context.Context, *connect.BidiSt
 
 func (UnimplementedBorderServiceHandler) Inquire(context.Context, *v1.Inquiry) (*v1.Decisions, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.BorderService.Inquire is not implemented"))
+}
+
+func (UnimplementedBorderServiceHandler) Review(context.Context, *v1.VersionQuery) (*v1.Bulletin, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.BorderService.Review is not implemented"))
+}
+
+func (UnimplementedBorderServiceHandler) ListReached(context.Context, *v1.VersionQuery) (*v1.ReachedLimits, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.BorderService.ListReached is not implemented"))
 }

@@ -53,6 +53,12 @@ const (
 	// GatewayServiceGetFailureProcedure is the fully-qualified name of the GatewayService's GetFailure
 	// RPC.
 	GatewayServiceGetFailureProcedure = "/tieline.v1.GatewayService/GetFailure"
+	// GatewayServiceGetBulletinProcedure is the fully-qualified name of the GatewayService's
+	// GetBulletin RPC.
+	GatewayServiceGetBulletinProcedure = "/tieline.v1.GatewayService/GetBulletin"
+	// GatewayServiceGetReachedLimitsProcedure is the fully-qualified name of the GatewayService's
+	// GetReachedLimits RPC.
+	GatewayServiceGetReachedLimitsProcedure = "/tieline.v1.GatewayService/GetReachedLimits"
 	// GatewayServiceAcceptTiesProcedure is the fully-qualified name of the GatewayService's AcceptTies
 	// RPC.
 	GatewayServiceAcceptTiesProcedure = "/tieline.v1.GatewayService/AcceptTies"
@@ -98,6 +104,10 @@ type GatewayServiceClient interface {
 	GetPlan(context.Context, *v1.GetPlanRequest) (*v1.GetPlanResponse, error)
 	// GetFailure reads the text of the error that this area met in a run.
 	GetFailure(context.Context, *v1.GetFailureRequest) (*v1.GetFailureResponse, error)
+	// GetBulletin asks the coordinator what has happened there since a version, and whether the next run could start.
+	GetBulletin(context.Context, *v1.GetBulletinRequest) (*v1.GetBulletinResponse, error)
+	// GetReachedLimits asks the coordinator which shared limits hold the area's ties in a version.
+	GetReachedLimits(context.Context, *v1.GetReachedLimitsRequest) (*v1.GetReachedLimitsResponse, error)
 	// AcceptTies says which ties, and how wide, the area answers for. It declines any other run, and every run
 	// until this has been called.
 	AcceptTies(context.Context, *v1.AcceptTiesRequest) (*v1.AcceptTiesResponse, error)
@@ -171,6 +181,18 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(gatewayServiceMethods.ByName("GetFailure")),
 			connect.WithClientOptions(opts...),
 		),
+		getBulletin: connect.NewClient[v1.GetBulletinRequest, v1.GetBulletinResponse](
+			httpClient,
+			baseURL+GatewayServiceGetBulletinProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("GetBulletin")),
+			connect.WithClientOptions(opts...),
+		),
+		getReachedLimits: connect.NewClient[v1.GetReachedLimitsRequest, v1.GetReachedLimitsResponse](
+			httpClient,
+			baseURL+GatewayServiceGetReachedLimitsProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("GetReachedLimits")),
+			connect.WithClientOptions(opts...),
+		),
 		acceptTies: connect.NewClient[v1.AcceptTiesRequest, v1.AcceptTiesResponse](
 			httpClient,
 			baseURL+GatewayServiceAcceptTiesProcedure,
@@ -224,21 +246,23 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // gatewayServiceClient implements GatewayServiceClient.
 type gatewayServiceClient struct {
-	loadArea      *connect.Client[v1.LoadAreaRequest, v1.LoadAreaResponse]
-	getArea       *connect.Client[v1.GetAreaRequest, v1.GetAreaResponse]
-	listScenarios *connect.Client[v1.ListScenariosRequest, v1.ListScenariosResponse]
-	confirmFiles  *connect.Client[v1.ConfirmFilesRequest, v1.ConfirmFilesResponse]
-	getSchedule   *connect.Client[v1.GetScheduleRequest, v1.GetScheduleResponse]
-	getPlan       *connect.Client[v1.GetPlanRequest, v1.GetPlanResponse]
-	getFailure    *connect.Client[v1.GetFailureRequest, v1.GetFailureResponse]
-	acceptTies    *connect.Client[v1.AcceptTiesRequest, v1.AcceptTiesResponse]
-	capWhatIfs    *connect.Client[v1.CapWhatIfsRequest, v1.CapWhatIfsResponse]
-	getAcceptance *connect.Client[v1.GetAcceptanceRequest, v1.GetAcceptanceResponse]
-	listAnswered  *connect.Client[v1.ListAnsweredRequest, v1.ListAnsweredResponse]
-	leave         *connect.Client[v1.LeaveRequest, v1.LeaveResponse]
-	forgetEpoch   *connect.Client[v1.ForgetEpochRequest, v1.ForgetEpochResponse]
-	listAudit     *connect.Client[v1.ListAuditRequest, v1.ListAuditResponse]
-	getStatus     *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	loadArea         *connect.Client[v1.LoadAreaRequest, v1.LoadAreaResponse]
+	getArea          *connect.Client[v1.GetAreaRequest, v1.GetAreaResponse]
+	listScenarios    *connect.Client[v1.ListScenariosRequest, v1.ListScenariosResponse]
+	confirmFiles     *connect.Client[v1.ConfirmFilesRequest, v1.ConfirmFilesResponse]
+	getSchedule      *connect.Client[v1.GetScheduleRequest, v1.GetScheduleResponse]
+	getPlan          *connect.Client[v1.GetPlanRequest, v1.GetPlanResponse]
+	getFailure       *connect.Client[v1.GetFailureRequest, v1.GetFailureResponse]
+	getBulletin      *connect.Client[v1.GetBulletinRequest, v1.GetBulletinResponse]
+	getReachedLimits *connect.Client[v1.GetReachedLimitsRequest, v1.GetReachedLimitsResponse]
+	acceptTies       *connect.Client[v1.AcceptTiesRequest, v1.AcceptTiesResponse]
+	capWhatIfs       *connect.Client[v1.CapWhatIfsRequest, v1.CapWhatIfsResponse]
+	getAcceptance    *connect.Client[v1.GetAcceptanceRequest, v1.GetAcceptanceResponse]
+	listAnswered     *connect.Client[v1.ListAnsweredRequest, v1.ListAnsweredResponse]
+	leave            *connect.Client[v1.LeaveRequest, v1.LeaveResponse]
+	forgetEpoch      *connect.Client[v1.ForgetEpochRequest, v1.ForgetEpochResponse]
+	listAudit        *connect.Client[v1.ListAuditRequest, v1.ListAuditResponse]
+	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 }
 
 // LoadArea calls tieline.v1.GatewayService.LoadArea.
@@ -298,6 +322,24 @@ func (c *gatewayServiceClient) GetPlan(ctx context.Context, req *v1.GetPlanReque
 // GetFailure calls tieline.v1.GatewayService.GetFailure.
 func (c *gatewayServiceClient) GetFailure(ctx context.Context, req *v1.GetFailureRequest) (*v1.GetFailureResponse, error) {
 	response, err := c.getFailure.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetBulletin calls tieline.v1.GatewayService.GetBulletin.
+func (c *gatewayServiceClient) GetBulletin(ctx context.Context, req *v1.GetBulletinRequest) (*v1.GetBulletinResponse, error) {
+	response, err := c.getBulletin.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetReachedLimits calls tieline.v1.GatewayService.GetReachedLimits.
+func (c *gatewayServiceClient) GetReachedLimits(ctx context.Context, req *v1.GetReachedLimitsRequest) (*v1.GetReachedLimitsResponse, error) {
+	response, err := c.getReachedLimits.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -396,6 +438,10 @@ type GatewayServiceHandler interface {
 	GetPlan(context.Context, *v1.GetPlanRequest) (*v1.GetPlanResponse, error)
 	// GetFailure reads the text of the error that this area met in a run.
 	GetFailure(context.Context, *v1.GetFailureRequest) (*v1.GetFailureResponse, error)
+	// GetBulletin asks the coordinator what has happened there since a version, and whether the next run could start.
+	GetBulletin(context.Context, *v1.GetBulletinRequest) (*v1.GetBulletinResponse, error)
+	// GetReachedLimits asks the coordinator which shared limits hold the area's ties in a version.
+	GetReachedLimits(context.Context, *v1.GetReachedLimitsRequest) (*v1.GetReachedLimitsResponse, error)
 	// AcceptTies says which ties, and how wide, the area answers for. It declines any other run, and every run
 	// until this has been called.
 	AcceptTies(context.Context, *v1.AcceptTiesRequest) (*v1.AcceptTiesResponse, error)
@@ -465,6 +511,18 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		connect.WithSchema(gatewayServiceMethods.ByName("GetFailure")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayServiceGetBulletinHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceGetBulletinProcedure,
+		svc.GetBulletin,
+		connect.WithSchema(gatewayServiceMethods.ByName("GetBulletin")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gatewayServiceGetReachedLimitsHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceGetReachedLimitsProcedure,
+		svc.GetReachedLimits,
+		connect.WithSchema(gatewayServiceMethods.ByName("GetReachedLimits")),
+		connect.WithHandlerOptions(opts...),
+	)
 	gatewayServiceAcceptTiesHandler := connect.NewUnaryHandlerSimple(
 		GatewayServiceAcceptTiesProcedure,
 		svc.AcceptTies,
@@ -529,6 +587,10 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceGetPlanHandler.ServeHTTP(w, r)
 		case GatewayServiceGetFailureProcedure:
 			gatewayServiceGetFailureHandler.ServeHTTP(w, r)
+		case GatewayServiceGetBulletinProcedure:
+			gatewayServiceGetBulletinHandler.ServeHTTP(w, r)
+		case GatewayServiceGetReachedLimitsProcedure:
+			gatewayServiceGetReachedLimitsHandler.ServeHTTP(w, r)
 		case GatewayServiceAcceptTiesProcedure:
 			gatewayServiceAcceptTiesHandler.ServeHTTP(w, r)
 		case GatewayServiceCapWhatIfsProcedure:
@@ -580,6 +642,14 @@ func (UnimplementedGatewayServiceHandler) GetPlan(context.Context, *v1.GetPlanRe
 
 func (UnimplementedGatewayServiceHandler) GetFailure(context.Context, *v1.GetFailureRequest) (*v1.GetFailureResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.GetFailure is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) GetBulletin(context.Context, *v1.GetBulletinRequest) (*v1.GetBulletinResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.GetBulletin is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) GetReachedLimits(context.Context, *v1.GetReachedLimitsRequest) (*v1.GetReachedLimitsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.GetReachedLimits is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) AcceptTies(context.Context, *v1.AcceptTiesRequest) (*v1.AcceptTiesResponse, error) {
