@@ -95,7 +95,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 		Epoch: term.Epoch, Host: s.loop, Clock: b.replica.Clocks().Now, Ledger: publish.Ledger{Store: archive.Behind(term, b.node)},
 		Method: b.method, Limits: b.limits, Send: s.send, Watch: s.loop.Watch, Random: rand.Uint64, Secret: cryptorand.Text(),
 		Log: b.log.With("epoch", term.Epoch), Decided: observeUnlessCancelled, Missed: missedSlots.Inc, Mismatch: s.mismatch,
-		TrustedAreas: b.node.Credentials.Areas, RaiseEpoch: term.RaiseEpoch, Resign: resign, Unconfirmed: b.doubt.stands,
+		TrustedAreas: b.node.Credentials.Areas, RaiseEpoch: term.RaiseEpoch, Resign: resign, Unconfirmed: b.doubt.needsEveryArea,
 	})
 	if err != nil {
 		return err
@@ -258,6 +258,7 @@ func (b *border) Inquire(ctx context.Context, inquiry *pb.Inquiry) (*pb.Decision
 	}
 	decisions, err := coordinator.Frontend{Ledger: b.ledger}.Inquire(ctx, identity.FromContext(ctx).Area, inquiry)
 	if err == nil {
+		b.askPeers(ctx, peerPatience)
 		decisions.Unconfirmed = b.doubt.stands()
 	}
 	// These have been read already, so the caller must not escape the charge by hanging up.

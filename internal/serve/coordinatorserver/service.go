@@ -152,6 +152,7 @@ func (s *Service) Run(ctx context.Context) error {
 	go s.clock.Run(ctx)
 	go s.border.keeper.Watch(ctx)
 	go s.border.watchConfirmation(ctx)
+	go s.border.shareDoubt(ctx)
 	return s.replica.Lead(ctx, s.border.lead)
 }
 
@@ -245,6 +246,9 @@ func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 	var unconfirmed bool
 	if err == nil {
 		unconfirmed, err = publish.FilesUnconfirmed(ctx, s.frontend.Ledger.Store)
+	}
+	if err == nil {
+		s.border.askPeers(ctx, peerPatience)
 	}
 	var votes publish.LatestVotes
 	if err == nil && !s.border.doubt.stands() {

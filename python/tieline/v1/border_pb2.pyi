@@ -1968,7 +1968,7 @@ class Decisions(_message.Message):
     leaving: _builtins.bool
     """For a forgetful Inquiry: the area's consent to leave still stands."""
     unconfirmed: _builtins.bool
-    """The coordinator has one replica, and the areas have not confirmed its disk since it started. If that is an older
+    """The areas have not confirmed the coordinator's disk since the whole group was last down. If that is an older
     copy, there are later versions, and a run that seems to be over may have committed.
     """
     @_builtins.property

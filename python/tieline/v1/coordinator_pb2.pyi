@@ -837,7 +837,7 @@ class Run(_message.Message):
     latest_version: _builtins.int
     """The latest version once the run was decided: for a refusal, the one that was kept."""
     latest_version_unconfirmed: _builtins.bool
-    """The coordinator has one replica, and no area has confirmed since its start that its disk is no older copy.
+    """Since all of the coordinator's replicas were down, no area has confirmed that its disk is no older copy.
     `latest_version` is then only what that disk had, and must not be taken for the version in force.
     """
     gap_bound: _builtins.float

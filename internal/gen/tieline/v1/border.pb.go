@@ -3958,7 +3958,7 @@ type Decisions struct {
 	OpenRuns []string `protobuf:"bytes,4,rep,name=open_runs,json=openRuns,proto3" json:"open_runs,omitempty"`
 	// For a forgetful Inquiry: the area's consent to leave still stands.
 	Leaving bool `protobuf:"varint,21,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	// The coordinator has one replica, and the areas have not confirmed its disk since it started. If that is an older
+	// The areas have not confirmed the coordinator's disk since the whole group was last down. If that is an older
 	// copy, there are later versions, and a run that seems to be over may have committed.
 	Unconfirmed bool `protobuf:"varint,22,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// As in a Certificate.

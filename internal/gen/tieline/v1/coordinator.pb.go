@@ -1441,7 +1441,7 @@ type Run struct {
 	Version uint64 `protobuf:"varint,11,opt,name=version,proto3" json:"version,omitempty"`
 	// The latest version once the run was decided: for a refusal, the one that was kept.
 	LatestVersion uint64 `protobuf:"varint,12,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
-	// The coordinator has one replica, and no area has confirmed since its start that its disk is no older copy.
+	// Since all of the coordinator's replicas were down, no area has confirmed that its disk is no older copy.
 	// `latest_version` is then only what that disk had, and must not be taken for the version in force.
 	LatestVersionUnconfirmed bool `protobuf:"varint,53,opt,name=latest_version_unconfirmed,json=latestVersionUnconfirmed,proto3" json:"latest_version_unconfirmed,omitempty"`
 	// The schedule costs at most this much more than the central optimum, in currency. It is infinite if
