@@ -79,6 +79,8 @@ var (
 		api.BorderServiceAttendProcedure:                  gateways,
 		api.BorderServiceRelayProcedure:                   append(gateways, identity.Coordinator),
 		api.BorderServiceLocateProcedure:                  gateways,
+		api.BorderServiceReviewProcedure:                  gateways,
+		api.BorderServiceListReachedProcedure:             gateways,
 		api.BorderServiceInquireProcedure:                 gateways,
 	}
 )
@@ -92,6 +94,8 @@ type Service struct {
 	clock    *clock.Watch
 	border   *border
 	room     *controlroom.Service
+	// operatorsVerdicts keeps one area's people from flooding the others' gateways with questions.
+	operatorsVerdicts *sharedRead[verdicts]
 	// heard is a version that an area is known to have.
 	heard atomic.Uint64
 	// Submissions of each kind have their own lane, so that none waits for another kind.
@@ -118,6 +122,7 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 		Node: node, Store: ledger.Store, Ready: r.Ready, Hung: r.Hung, Clock: s.clock, Attendance: s.border.attendance,
 		StoreHealth: func() *pb.StoreHealth { return presence.StoreHealth(r, s.border.keeper) },
 	})
+	s.border.news, s.border.room, s.operatorsVerdicts = share(s.frontend.News), s.room, share(s.verdictsOnNextGrid)
 	return s
 }
 
@@ -136,6 +141,8 @@ func (s *Service) Handler() http.Handler {
 	_, inquiries := api.NewBorderServiceHandler(s.border, rpc.Options(maxInquiryBytes))
 	mux.Handle(api.BorderServiceInquireProcedure, inquiries)
 	mux.Handle(api.BorderServiceLocateProcedure, inquiries)
+	mux.Handle(api.BorderServiceReviewProcedure, inquiries)
+	mux.Handle(api.BorderServiceListReachedProcedure, inquiries)
 	mux.Handle(controlroom.API(s.room, s.withholding()))
 	return policy.Guard("", &s.border.mismatches, mux)
 }
@@ -145,6 +152,7 @@ func (s *Service) Run(ctx context.Context) error {
 	go s.clock.Run(ctx)
 	go s.border.keeper.Watch(ctx)
 	go s.border.watchConfirmation(ctx)
+	go s.border.shareDoubt(ctx)
 	return s.replica.Lead(ctx, s.border.lead)
 }
 
@@ -238,6 +246,9 @@ func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 	var unconfirmed bool
 	if err == nil {
 		unconfirmed, err = publish.FilesUnconfirmed(ctx, s.frontend.Ledger.Store)
+	}
+	if err == nil {
+		s.border.askPeers(ctx, peerPatience)
 	}
 	var votes publish.LatestVotes
 	if err == nil && !s.border.doubt.stands() {
