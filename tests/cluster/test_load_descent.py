@@ -154,12 +154,31 @@ def test_a_new_grid_may_bring_the_usual_limits_back_but_an_old_one_may_not(rig):
     assert load(rig.study, bob).status == 0
 
 
-@pytest.mark.xfail(strict=True, reason="known issue L396: it passes for one made from a template")
-def test_tomorrows_folder_undoes_no_load_when_it_is_renamed_to_todays(rig, tmp_path):
+def rename_and_edit(source, target):
+    edit(source.rename(target) / AREA, reserves=3)
+
+
+@pytest.mark.parametrize(
+    ("move", "is_marked"),
+    [(Path.rename, True), (Path.rename, False), (rename_and_edit, True), (shutil.copytree, True)],
+)
+def test_tomorrows_folder_undoes_no_load_when_it_takes_todays_place(rig, tmp_path, move, is_marked):
     today, tomorrow = (shutil.copytree(rig.study, tmp_path / day) for day in ("today", "tomorrow"))
+    if not is_marked:
+        (tomorrow / lineage.NAME).unlink()
     edit(tomorrow / AREA, reserves=2)
     edit(today / AREA, shedding_price=900)
-    load(today, keys(rig))
+    assert load(today, keys(rig)).status == 0
     shutil.rmtree(today)
-    load(tomorrow.rename(today), keys(rig))
-    assert in_force(rig).get("shedding_price") == 900
+    move(tomorrow, today)
+    for _ in range(2):
+        load(today, keys(rig)).assert_bad_input("differs in reserves, shedding_price")
+    assert in_force(rig)["shedding_price"] == 900
+
+
+def test_a_folder_can_be_made_anew_from_its_template_for_each_load(rig, tmp_path):
+    for reserves in (2, 3, 4):
+        edit(shutil.copytree(rig.study, tmp_path / "next") / AREA, reserves=reserves)
+        shutil.rmtree(tmp_path / "today", ignore_errors=True)
+        assert load((tmp_path / "next").rename(tmp_path / "today"), keys(rig)).status == 0
+        assert in_force(rig)["reserves"] == reserves

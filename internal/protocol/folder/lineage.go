@@ -41,6 +41,8 @@ type lineage struct {
 	// ids has the loads that the folder names, oldest first. The last is this one, if it has an `id`.
 	ids []string
 	id  string
+	// notedNs is when the folder noted this load.
+	notedNs int64
 	// seat is the name of `seated`, which is this person's record at this path.
 	seat   string
 	seated *records.FolderLoads
@@ -58,7 +60,7 @@ func recordName(text string) string { return hex.EncodeToString(Sum([]byte(text)
 // it, those that went to another cluster, and those that a restore has undone.
 func trace(ctx context.Context, s store.Store, request *pb.LoadFolderRequest, latest *records.LatestLoads) (*lineage, error) {
 	who := personOf(ctx, request)
-	l := &lineage{ids: request.Lineage, id: request.Id, folder: request.Folder}
+	l := &lineage{ids: request.Lineage, id: request.Id, notedNs: request.NotedNs, folder: request.Folder}
 	l.seat = recordName(fmt.Sprintf("%q %q %q", l.folder, who.caller, who.loader))
 	if l.id != "" {
 		l.ids = append(slices.Clone(l.ids), l.id)
@@ -66,6 +68,7 @@ func trace(ctx context.Context, s store.Store, request *pb.LoadFolderRequest, la
 	if err := store.Read(ctx, s, store.Names(seatPrefix, &l.seats), store.Names(loadPrefix, &l.loads), store.One(seatPrefix+l.seat, &l.seated)); err != nil {
 		return nil, err
 	}
+	isMadeAnew := request.MadeNs >= l.seated.GetNotedNs()
 	for _, id := range slices.Backward(l.ids) {
 		if id == l.seated.GetLastId() { // Only the seat knows of later loads from a folder that is read-only.
 			l.base, l.origin = l.seated, l.seated.OriginId
@@ -76,7 +79,7 @@ func trace(ctx context.Context, s store.Store, request *pb.LoadFolderRequest, la
 			if l.base.GetFolder() != l.folder {
 				l.origin = id
 			}
-			if id == l.seated.GetOriginId() {
+			if id == l.seated.GetOriginId() && isMadeAnew {
 				l.base = l.copiedAgain(latest, who)
 			}
 			return l, err
@@ -90,7 +93,7 @@ func trace(ctx context.Context, s store.Store, request *pb.LoadFolderRequest, la
 	case l.seated.LastId == "": // It has never been able to note a load.
 		l.base = l.seated
 	case slices.Contains(l.ids, l.seated.FirstId): // It branched off so long ago that the load has been forgotten.
-	default: // It has been made anew, perhaps from an old copy. It succeeds only what this person loaded.
+	case isMadeAnew: // Perhaps from an old copy, so it succeeds only what this person loaded.
 		l.base = doubting(l.seated, latest, func(load *records.LatestLoads_Load) bool { return !who.made(load) })
 	}
 	return l, nil
@@ -131,7 +134,7 @@ func (l *lineage) record(change *store.Change, parts map[string]*records.FolderL
 	if l.isRecorded(serial) && maps.EqualFunc(parts, l.base.Parts, func(a, b *records.FolderLoads_Load) bool { return proto.Equal(a, b) }) {
 		return
 	}
-	next := &records.FolderLoads{Parts: parts, IsAhead: l.id == "", Serial: serial, Folder: l.folder, OriginId: l.origin}
+	next := &records.FolderLoads{Parts: parts, IsAhead: l.id == "", Serial: serial, Folder: l.folder, OriginId: l.origin, NotedNs: l.notedNs}
 	if len(l.ids) > 0 {
 		next.FirstId, next.LastId = l.ids[0], l.ids[len(l.ids)-1]
 	}

@@ -86,6 +86,8 @@ class LoadFolderRequest(_message.Message):
     LINEAGE_FIELD_NUMBER: _builtins.int
     ID_FIELD_NUMBER: _builtins.int
     SHOW_FIELD_NUMBER: _builtins.int
+    MADE_NS_FIELD_NUMBER: _builtins.int
+    NOTED_NS_FIELD_NUMBER: _builtins.int
     TICKET_FIELD_NUMBER: _builtins.int
     folder: _builtins.str
     """Names the folder among all that load this group, such as by its machine and its path."""
@@ -103,6 +105,11 @@ class LoadFolderRequest(_message.Message):
     """A new random name for this load, which the caller has already added to the folder's lineage. Empty if it cannot."""
     show: _builtins.str
     """Return what is in force of this part. Only for a call that loads nothing."""
+    made_ns: _builtins.int
+    """When the folder was made, and when `id` was added to it, in nanoseconds by the clock of its file system. One that
+    was made before the last load from its path has come from elsewhere, and does not succeed that load.
+    """
+    noted_ns: _builtins.int
     @_builtins.property
     def grid(self) -> _coordinator_pb2.Grid:
         """A gateway needs only the ties that end in its area, in the grid or in any scenario."""
@@ -146,11 +153,13 @@ class LoadFolderRequest(_message.Message):
         lineage: _abc.Iterable[_builtins.str] | None = ...,
         id: _builtins.str = ...,
         show: _builtins.str = ...,
+        made_ns: _builtins.int = ...,
+        noted_ns: _builtins.int = ...,
         ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid", "ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["area_gzip", b"area_gzip", "bring_back", b"bring_back", "first_load", b"first_load", "folder", b"folder", "grid", b"grid", "id", b"id", "keep", b"keep", "keep_earlier", b"keep_earlier", "lineage", b"lineage", "loader", b"loader", "parts", b"parts", "replace", b"replace", "scenarios", b"scenarios", "show", b"show", "ticket", b"ticket"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area_gzip", b"area_gzip", "bring_back", b"bring_back", "first_load", b"first_load", "folder", b"folder", "grid", b"grid", "id", b"id", "keep", b"keep", "keep_earlier", b"keep_earlier", "lineage", b"lineage", "loader", b"loader", "made_ns", b"made_ns", "noted_ns", b"noted_ns", "parts", b"parts", "replace", b"replace", "scenarios", b"scenarios", "show", b"show", "ticket", b"ticket"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

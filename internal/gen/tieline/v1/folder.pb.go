@@ -115,7 +115,11 @@ type LoadFolderRequest struct {
 	// A new random name for this load, which the caller has already added to the folder's lineage. Empty if it cannot.
 	Id string `protobuf:"bytes,13,opt,name=id,proto3" json:"id,omitempty"`
 	// Return what is in force of this part. Only for a call that loads nothing.
-	Show          string  `protobuf:"bytes,14,opt,name=show,proto3" json:"show,omitempty"`
+	Show string `protobuf:"bytes,14,opt,name=show,proto3" json:"show,omitempty"`
+	// When the folder was made, and when `id` was added to it, in nanoseconds by the clock of its file system. One that
+	// was made before the last load from its path has come from elsewhere, and does not succeed that load.
+	MadeNs        int64   `protobuf:"varint,15,opt,name=made_ns,json=madeNs,proto3" json:"made_ns,omitempty"`
+	NotedNs       int64   `protobuf:"varint,16,opt,name=noted_ns,json=notedNs,proto3" json:"noted_ns,omitempty"`
 	Ticket        *Ticket `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -247,6 +251,20 @@ func (x *LoadFolderRequest) GetShow() string {
 		return x.Show
 	}
 	return ""
+}
+
+func (x *LoadFolderRequest) GetMadeNs() int64 {
+	if x != nil {
+		return x.MadeNs
+	}
+	return 0
+}
+
+func (x *LoadFolderRequest) GetNotedNs() int64 {
+	if x != nil {
+		return x.NotedNs
+	}
+	return 0
 }
 
 func (x *LoadFolderRequest) GetTicket() *Ticket {
@@ -474,7 +492,7 @@ var File_tieline_v1_folder_proto protoreflect.FileDescriptor
 const file_tieline_v1_folder_proto_rawDesc = "" +
 	"\n" +
 	"\x17tieline/v1/folder.proto\x12\n" +
-	"tieline.v1\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\"\xb1\x05\n" +
+	"tieline.v1\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\"\xe5\x05\n" +
 	"\x11LoadFolderRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x16\n" +
 	"\x06loader\x18\x02 \x01(\tR\x06loader\x12$\n" +
@@ -492,7 +510,9 @@ const file_tieline_v1_folder_proto_rawDesc = "" +
 	"bring_back\x18\v \x01(\bR\tbringBack\x12\x18\n" +
 	"\alineage\x18\f \x03(\tR\alineage\x12\x0e\n" +
 	"\x02id\x18\r \x01(\tR\x02id\x12\x12\n" +
-	"\x04show\x18\x0e \x01(\tR\x04show\x12*\n" +
+	"\x04show\x18\x0e \x01(\tR\x04show\x12\x17\n" +
+	"\amade_ns\x18\x0f \x01(\x03R\x06madeNs\x12\x19\n" +
+	"\bnoted_ns\x18\x10 \x01(\x03R\anotedNs\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\x1ah\n" +
 	"\bScenario\x124\n" +
 	"\n" +

@@ -30,6 +30,7 @@ from tieline.client.results import ask_gateways
 from tieline.client.tickets import ticket
 from tieline.common import files
 from tieline.operations.cluster.layout import Cluster
+from tieline.operations.cluster.lineage import Note
 from tieline.operations.cluster.study_files import StudyFiles
 from tieline.v1.folder_pb2 import LoadFolderRequest, LoadFolderResponse
 
@@ -107,6 +108,8 @@ class GroupLoad:
             loader=whole.loader,
             lineage=whole.lineage,
             id=whole.id,
+            made_ns=self._study.lineage.made_ns,
+            noted_ns=whole.noted_ns,
             grid=whole.grid,
             area_gzip=whole.area_gzip,
             scenarios={n: whole.scenarios[n] for n in scenarios if n in whole.scenarios},
@@ -160,8 +163,8 @@ class GroupLoad:
     def is_due(self) -> bool:
         return bool(self._due)
 
-    def identify(self, load_id: str) -> None:
-        self._request.id = load_id
+    def identify(self, note: Note) -> None:
+        self._request.id, self._request.noted_ns = note.id, note.at_ns
 
     def _name(self, path: str) -> str:
         if not self.area:
@@ -271,9 +274,9 @@ class FolderLoad:
     def begin(self) -> None:
         """Notes the load in the folder first, so that no interruption leaves the folder behind."""
         if due := [group for group in self.groups if group.is_due()]:
-            load_id = self._lineage.extend(group.area for group in due)
+            note = self._lineage.extend(group.area for group in due)
             for group in due:
-                group.identify(load_id)
+                group.identify(note)
 
     def _check(self, choices: Choices) -> None:
         paths = [path for group in self.groups for path in group.parts]

@@ -4,9 +4,11 @@ Only the groups know what each load had, so the file stays true after an interru
 restore. It is not hidden, because `cp folder/*` must take it along with the files that it is about.
 """
 
+import os
 import re
 import secrets
 from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
@@ -30,9 +32,18 @@ def _group(area: str | None) -> str:
 
 
 @dataclass(frozen=True)
+class Note:
+    """A load as its folder has noted it."""
+
+    id: str = ""
+    at_ns: int = 0
+
+
+@dataclass(frozen=True)
 class Lineage:
     folder: Path
     ids: dict[str, list[str]]  # by group, oldest first
+    made_ns: int  # as in `LoadFolderRequest`
 
     @classmethod
     def read(cls, folder: Path) -> Self:
@@ -47,26 +58,45 @@ class Lineage:
                 ids.setdefault(found[2], []).append(found[1])
             elif line.strip() and not line.startswith("#"):
                 raise BadRequestError(f"{path}: line {number}: is damaged: delete that line")
-        return cls(folder, ids)
+        return cls(folder, ids, _made_ns(folder))
 
     def of(self, area: str | None) -> list[str]:
         return _shortened(self.ids.get(_group(area), []))
 
-    def extend(self, areas: Iterable[str | None]) -> str:
-        """Notes a load at some groups before it is made. Returns its id, or "" if it cannot."""
+    def extend(self, areas: Iterable[str | None]) -> Note:
+        """Notes a load at some groups before it is made. The note is empty if it cannot."""
         new = secrets.token_hex(8)
         try:
             with files.locked_folder(self.folder):
                 ids = self.read(self.folder).ids  # Another party may be loading it too.
                 if any(own[-1] not in ids.get(group, ()) for group, own in self.ids.items()):
-                    return ""  # Another copy has taken the folder's place.
+                    return Note()  # Another copy has taken the folder's place.
                 for area in areas:
                     ids.setdefault(_group(area), []).append(new)
                 lines = (f"{each} {group}\n" for group in ids for each in _shortened(ids[group]))
                 files.write(self.folder / NAME, "".join([_HEADER, *lines]).encode(), noted=False)
+                return Note(new, (self.folder / NAME).stat().st_mtime_ns)
         except OSError:
-            return ""
-        return new
+            return Note()
+
+
+def _made_ns(folder: Path) -> int:
+    """Renaming a folder changes none of its files' times, and any copy has new times of change.
+
+    A copy of a loaded folder has also been made no later than its last edit. Other folders' times
+    of modification are not believed, since archives and build tools set them at will.
+    """
+    stats: list[os.stat_result] = []
+    for path in (folder / "grid.json", *folder.glob("areas/*"), *folder.glob("scenarios/**/*")):
+        with suppress(OSError):  # It may be another party's.
+            stats.append(path.stat())
+    with suppress(OSError):
+        stats.append((folder / "scenarios").stat())  # A deletion shows only here.
+    try:
+        copied = (folder / NAME).stat().st_ctime_ns
+    except OSError:
+        return max((stat.st_ctime_ns for stat in stats), default=0)
+    return min(copied, max((stat.st_mtime_ns for stat in stats), default=0))
 
 
 def _shortened(ids: list[str]) -> list[str]:

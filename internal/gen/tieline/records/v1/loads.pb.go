@@ -37,7 +37,9 @@ type FolderLoads struct {
 	// As in LoadFolderRequest.
 	Folder string `protobuf:"bytes,6,opt,name=folder,proto3" json:"folder,omitempty"`
 	// The last load of the other folder that this one was copied from.
-	OriginId      string `protobuf:"bytes,7,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
+	OriginId string `protobuf:"bytes,7,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
+	// As in LoadFolderRequest.
+	NotedNs       int64 `protobuf:"varint,8,opt,name=noted_ns,json=notedNs,proto3" json:"noted_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +121,13 @@ func (x *FolderLoads) GetOriginId() string {
 		return x.OriginId
 	}
 	return ""
+}
+
+func (x *FolderLoads) GetNotedNs() int64 {
+	if x != nil {
+		return x.NotedNs
+	}
+	return 0
 }
 
 // LatestLoads has the load that last changed each part, from whichever folder.
@@ -330,7 +339,7 @@ var File_tieline_records_v1_loads_proto protoreflect.FileDescriptor
 
 const file_tieline_records_v1_loads_proto_rawDesc = "" +
 	"\n" +
-	"\x1etieline/records/v1/loads.proto\x12\x12tieline.records.v1\"\x83\x03\n" +
+	"\x1etieline/records/v1/loads.proto\x12\x12tieline.records.v1\"\x9e\x03\n" +
 	"\vFolderLoads\x12@\n" +
 	"\x05parts\x18\x01 \x03(\v2*.tieline.records.v1.FolderLoads.PartsEntryR\x05parts\x12\x19\n" +
 	"\bfirst_id\x18\x02 \x01(\tR\afirstId\x12\x17\n" +
@@ -338,7 +347,8 @@ const file_tieline_records_v1_loads_proto_rawDesc = "" +
 	"\bis_ahead\x18\x04 \x01(\bR\aisAhead\x12\x16\n" +
 	"\x06serial\x18\x05 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06folder\x18\x06 \x01(\tR\x06folder\x12\x1b\n" +
-	"\torigin_id\x18\a \x01(\tR\boriginId\x1a6\n" +
+	"\torigin_id\x18\a \x01(\tR\boriginId\x12\x19\n" +
+	"\bnoted_ns\x18\b \x01(\x03R\anotedNs\x1a6\n" +
 	"\x04Load\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\fR\x06source\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x1a^\n" +
