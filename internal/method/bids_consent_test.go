@@ -8,15 +8,15 @@ import (
 )
 
 func TestAnAreaThatSharesNoOffersIsSentNone(t *testing.T) {
-	m, wasSentBids := tradingTrial(t), false
-	east := m.traders["east"]
-	east.fleet.offers = false
-	east.takes = func(task *pb.Task) time.Duration {
-		wasSentBids = wasSentBids || task.GetOffer().GetBids() != nil
-		return 0
+	for private := range tradingTrial(t).traders {
+		m, wasSentBids := tradingTrial(t), false
+		m.traders[private].fleet.offers = false
+		m.traders[private].takes = func(task *pb.Task) time.Duration {
+			wasSentBids = wasSentBids || task.GetOffer().GetBids() != nil
+			return 0
+		}
+		if m.version(); wasSentBids {
+			t.Errorf("%s was sent the others' offers", private)
+		}
 	}
-	if m.version(); wasSentBids {
-		t.Skip("known issue KS6: an area gets a turn, and so the others' offers, although it makes none")
-	}
-	t.Error("known issue KS6 is gone: the area was sent no offers")
 }

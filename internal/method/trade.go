@@ -90,7 +90,7 @@ func (s *trading) step(b *branch) event {
 	switch {
 	case b.StageRounds == 0:
 		b.ask(func(a *area) *pb.Task { return s.opening(b.run, a) })
-	case !slices.ContainsFunc(s.OfferedMW, func(offer table.Table) bool { return len(offer) > 0 }):
+	case s.offers() < 2:
 		return declined
 	case len(s.Order) > 0:
 		s.giveTurn(b)
@@ -104,9 +104,17 @@ func (s *trading) step(b *branch) event {
 	return pending
 }
 
-// opening asks for the offers that the first turn needs.
+func (s *trading) offers() (count int) {
+	for _, offer := range s.OfferedMW {
+		count += min(len(offer), 1)
+	}
+	return count
+}
+
+// opening asks for the offers that the first turn needs. It asks the first area too, since only one that has shared
+// its own offer is shown the others'.
 func (s *trading) opening(r *Run, a *area) *pb.Task {
-	if !r.trades(a) || a.Index == s.Order[0] && !s.Futile {
+	if !r.trades(a) {
 		return nil
 	}
 	offer := r.offerTask(a)
@@ -129,6 +137,7 @@ func (s *trading) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
 	periods, offered, was := b.run.Coupling.Periods, answer.GetOfferedMw(), s.OfferedMW[a.Index]
 	if s.OfferedMW[a.Index] = table.Unflatten(offered, len(offered)/periods, periods); len(offered) == 0 {
 		b.run.NoOffer[a.Index] = true
+		s.Order = slices.DeleteFunc(s.Order, func(index int) bool { return index == a.Index })
 	}
 	if len(was) > 0 && !slices.EqualFunc(was.Flatten(), offered, func(x, y float64) bool { return math.Abs(x-y) <= toleratedMW }) {
 		s.Futile = false

@@ -51,6 +51,24 @@ func consentOf(inputs *records.Inputs) (given consent) {
 	return given
 }
 
+// sendAnswer is the only way in which an answer leaves. A run can do without offers, so their consent is not kept for
+// it as that to market flows is: each offer needs that of the files in force.
+func (l *Leader) sendAnswer(r *run, b *branch, answer *pb.Answer) {
+	instruction, given := b.order, r.consent
+	send := func() {
+		l.respond(b, instruction, &pb.Report{Body: &pb.Report_Answer{Answer: given.allowed(answer)}})
+	}
+	if !given.offers || len(answer.OfferedMw) == 0 && answer.ResidualChange == nil {
+		send()
+		return
+	}
+	l.effect(r, &b.busy, func(ctx context.Context) (func(), error) {
+		today, err := given.stillGiven(ctx, l.Area.Store, instruction.GetOrder().Brief.Scenario)
+		given.offers = today.offers
+		return send, err
+	})
+}
+
 // allowed returns as much of an answer as may leave the area, whatever build or solver its worker has.
 func (c consent) allowed(answer *pb.Answer) *pb.Answer {
 	answer = proto.CloneOf(answer)

@@ -221,7 +221,7 @@ func (l *Leader) solve(r *run, b *branch) {
 		if b.solving.GetEpoch() == instruction.Epoch {
 			l.stopSolving(b)
 		}
-		l.respond(b, instruction, &pb.Report{Body: &pb.Report_Answer{Answer: r.consent.allowed(result.Answer)}})
+		l.sendAnswer(r, b, result.Answer)
 		return
 	}
 	from := order.GetTask().FromState
