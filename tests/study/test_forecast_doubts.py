@@ -65,14 +65,42 @@ def test_no_row_of_a_header_is_dropped(header, words):
         hours_set(f"{header}\n{ROW}")
 
 
-@pytest.mark.xfail(strict=True, reason="known issue W390: a title's or footer's prose is not read")
-@pytest.mark.parametrize("form", ["All times are in UTC\n{}", "{}\nAll times are in UTC,"])
-def test_a_zone_in_a_sentence_is_not_dropped(form):
-    try:
-        hours = hours_set(form.format(f"time,demand\n{ROW}"))
-    except InputError:
-        return
-    assert hours == {14: 1}
+AROUND = pytest.mark.parametrize("form", ["{note}\n{table}", "{table}\n{note},"])
+
+
+@AROUND
+@pytest.mark.parametrize(
+    ("note", "words"),
+    [
+        ("All times are in UTC", "UTC.*Berlin"),
+        ("Time zone: America/New_York", "New_York.*Berlin"),
+        ("Load forecast (EET)", "EET.*Berlin"),
+        ("load_forecast_utc", "utc.*Berlin"),
+        ("Issued 08:00 CET. Times in GMT+2", "GMT.2.*Berlin"),
+        ("All values in MWh", "MWh"),
+        ("Load forecast (GW)", "GW"),
+        ("Hours are hour-ending", "each row begins"),
+        ("A time marks the end of the interval", "each row begins"),
+    ],
+)
+def test_a_sentence_that_changes_the_tables_meaning_is_not_dropped(form, note, words):
+    with pytest.raises(InputError, match=rf"line \d.*{words}"):
+        hours_set(form.format(note=note, table=f"time,demand\n{ROW}"))
+
+
+@AROUND
+@pytest.mark.parametrize(
+    ("note", "header"),
+    [
+        ("Times in CET/CEST and values in MW", "time,demand"),
+        ("Issued 2030-01-30 08:00 UTC", "time,demand"),
+        ("BEST COST for WEST and North/South", "time,demand"),
+        ("With a battery of 20 MWh at 80 EUR/MWh", "time,demand"),
+        ("Converted from UTC and kW", "time (Europe/Berlin),demand [MW]"),
+    ],
+)
+def test_other_sentences_are_skipped(form, note, header):
+    assert hours_set(form.format(note=note, table=f"{header}\n{ROW}")) == {13: 1}
 
 
 @pytest.mark.parametrize(

@@ -88,6 +88,9 @@ class Names:
     def has(self, column: str) -> bool:
         return bool(self._matches(column))
 
+    def unit_of(self, column: str) -> str | None:
+        return unit[1] if column not in self._exact and (unit := _UNIT.search(column)) else None
+
     def paths(self, columns: list[str]) -> dict[str, Path]:
         found: dict[Path, str] = {}
         for column in columns:
@@ -101,8 +104,8 @@ class Names:
                     else ": to skip it, begin its name with x-"
                 )
                 raise FieldError(reason + hint, field)
-            if column not in self._exact and (unit := _UNIT.search(column)):
-                check_unit(unit[1], paths[0], field)
+            if (unit := self.unit_of(column)) is not None:
+                check_unit(unit, paths[0], field)
             if paths[0] in found:
                 raise FieldError(f"repeats column {found[paths[0]]}", field)
             found[paths[0]] = column

@@ -13,7 +13,7 @@ from tieline.study.forecast.clock import Span, read_spans
 from tieline.study.forecast.columns import Names
 from tieline.study.forecast.numbers import Decimal, read_numbers
 from tieline.study.forecast.time_header import TimeHeader, is_time_name
-from tieline.study.forecast.titles import check_titles, zones_in
+from tieline.study.forecast.titles import check_notes, check_titles, check_zones
 from tieline.study.forecast.written_times import DateOrder, fault, parts_of, read_written
 from tieline.study.usual_values import Path
 
@@ -83,10 +83,13 @@ def read_sheet(text: str, notation: Notation, names: Names) -> Sheet:
     if not cells:
         raise FieldError("has no numbers")
     _check_captions(table, {place.line for place in moments}, time_header)
+    last = max(place.line for place in moments)
+    notes = table.titles | {line: row for line, row in table.rows.items() if line > last}
+    check_notes(notes, [path for name, path in paths.items() if not names.unit_of(name)])
     numbers = read_numbers(cells, notation.decimal)
     if time_header.name.lower() != _PERIOD or any(map(parts_of, moments.values())):
         given = [[at for at in moments if Cell(at.line, name) in cells] for name in columns]
-        return Sheet(paths, _spans(moments, given, time_header, table.titles, notation), numbers)
+        return Sheet(paths, _spans(moments, given, time_header, notes, notation), numbers)
     for place, cell in moments.items():
         if not cell.isdecimal() or len(cell) > 9:
             raise fault(moments, place, "is not a period's number")
@@ -108,7 +111,7 @@ def _spans(
     cells: dict[Cell, str],
     series: list[list[Cell]],
     header: TimeHeader,
-    titles: _Rows,
+    notes: _Rows,
     notation: Notation,
 ) -> dict[Cell, Span]:
     """What the file says of its zone counts for more than the operator's usual option."""
@@ -120,12 +123,7 @@ def _spans(
         if objection := header.objection(written[place].begins, span.begins, zone):
             raise fault(cells, place, objection)
     local = [span.begins for place, span in spans.items() if not written[place].begins.tzinfo]
-    for line, title in zones_in(titles):
-        if any(
-            t.astimezone(title.zone).utcoffset() != t.astimezone(zone).utcoffset() for t in local
-        ):
-            reason = f"says {title.name!r}, but the times would be read in {zone}"
-            raise FieldError(f"{reason}: name their zone as in `time (UTC)`", f"line {line}")
+    check_zones(notes, header, zone, local)
     return spans
 
 

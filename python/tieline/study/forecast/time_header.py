@@ -22,6 +22,11 @@ _OFFSET = re.compile(r"(?:utc|gmt) ?([-+])(\d\d?)(?::?(\d\d))?", re.I)
 _ZONE = re.compile(r"[A-Z][a-z]+(?:/[A-Z][\w+-]*)+")
 # The abbreviation does not say whether its zone has summer time, so it only checks --zone.
 _ABBREVIATION = re.compile(r"[CEW]ES?T|MES?Z|[A-Z]{1,2}[SD]T")
+# In prose, only those count that are no words, as WEST and COST are.
+_MENTION = re.compile(
+    rf"(?<![^\W_])(?:(?i:{_OFFSET.pattern}|utc|gmt)|{_ZONE.pattern}"
+    r"|[CE]ES?T|WET/WEST|MES?Z|[BIJ]ST|(?:[AECMP]|A[ECW]|NZ)[SD]T)(?![^\W_])"
+)
 _IN_ENGLISH = {"MEZ": "CET", "MESZ": "CEST"}
 
 
@@ -63,6 +68,14 @@ class TimeHeader:
             raise FieldError("names two zones", f"column {name}")
         return cls(name, next(iter(zones), None), frozenset(abbreviations))
 
+    def fits(self, instant: datetime, zone: tzinfo | None) -> bool:
+        """Prose says CET all year round."""
+        local = instant.astimezone(zone)
+        if self.zone:
+            return instant.astimezone(self.zone).utcoffset() == local.utcoffset()
+        seasons = (instant.replace(month=month, day=1).astimezone(zone) for month in (1, 7))
+        return any(time.tzname() in self.abbreviations for time in seasons)
+
     def objection(self, shown: datetime, instant: datetime, zone: tzinfo | None) -> str:
         """Why a row's time cannot be in the zone that the header names, or else ""."""
         if self.zone and shown.utcoffset() not in (None, instant.astimezone(self.zone).utcoffset()):
@@ -74,6 +87,12 @@ class TimeHeader:
                 "--zone, or name the offset, as in `time (UTC+1)`"
             )
         return ""
+
+
+def zones_mentioned(text: str) -> list[TimeHeader]:
+    names = (found[0] for found in _MENTION.finditer(text))
+    read = (TimeHeader.read([name]) for name in names if is_time_name(name))
+    return [each for each in read if each.zone or each.abbreviations]
 
 
 def is_time_name(name: str) -> bool:
