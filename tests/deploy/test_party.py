@@ -296,7 +296,7 @@ def test_a_holder_takes_only_its_own_partys_trust_files(north: Party, tmp_path: 
 
 
 class Answering(TrustServiceServicer):
-    def GetCard(self, request: object, context: object) -> NoReturn:  # noqa: N802
+    def ExchangeCards(self, request: object, context: object) -> NoReturn:  # noqa: N802
         raise NotImplementedError
 
     def ExchangeTrust(self, request: object, context: object) -> ExchangeTrustResponse:  # noqa: N802

@@ -68,7 +68,7 @@ AT_COORDINATOR = {
     "ControlRoomService/GetHealth": VIEWERS | {"coordination/coordinator"},
     "FolderService/LoadFolder": DISPATCHERS,
     "TrustService/ExchangeTrust": READERS,
-    "TrustService/GetCard": GATEWAYS,
+    "TrustService/ExchangeCards": GATEWAYS,
 }
 AT_GATEWAY = {
     f"GatewayService/{method}": {"area/north/operator"}

@@ -145,3 +145,12 @@ def test_two_forecasts_keep_each_others_constants(as_scenario):
     lengthen(file, 6)
     assert file["generators"]["gas"]["marginal_cost"] == [50, 80, 50, 50, 50, 50]
     assert file["generators"]["wind"]["p_max_pu"] == [0.5, 1, 0.5, 0.5, 0.5, 0.5]
+
+
+def test_a_forecast_that_adds_a_period_to_a_pypsa_network_must_fill_each_list():
+    wind = {"p_max_pu": [0.5, 0.6, 0.5, 0.6], "p_set": [None, 0.5, None, None]}
+    network = merge_patch(NETWORK, {"generators": {"wind": wind}})
+    with pytest.raises(InputError, match=r"wind\.p_max_pu.*no number for 2030-01-13T15"):
+        patch("time,town\n2030-01-13T15:00Z,5", network)
+    whole = patch("time,town,wind.p_max_pu\n2030-01-13T15:00Z,5,0.7", network)
+    assert [series[4:] for series in whole["generators"]["wind"].values()] == [[0.7], [None]]

@@ -11,7 +11,7 @@ from google.protobuf.descriptor_pb2 import FileDescriptorSet, MethodDescriptorPr
 
 ROOT = Path(__file__).parents[3]
 PACKAGE = ".tieline.v1."
-FOR_NODES = "BorderService", "WorkerService", "TakeQuestion", "AnswerQuestion", "GetCard"
+FOR_NODES = "BorderService", "WorkerService", "TakeQuestion", "AnswerQuestion", "ExchangeCards"
 
 
 class Protos:

@@ -5,46 +5,54 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/url"
 	"os"
 	"path/filepath"
 
 	"tieline/internal/platform/identity"
 )
 
-// cardPath is where a gateway's replica keeps the coordination service's later card. The group stores the card too, but
-// may have no majority when the replica learns of it, and may be restored from an older backup.
-func (n *Node) cardPath() string {
-	return filepath.Join(filepath.Dir(n.TLS.Trust), "coordination-card.json")
+// cardPath is where a replica keeps a partner's later card. The group stores the card too, but may have no majority
+// when the replica learns of it, and may be restored from an older backup.
+func (n *Node) cardPath(area string) string {
+	name := "coordination-card.json"
+	if area != "" {
+		name = "card-of-" + url.PathEscape(area) + ".json"
+	}
+	return filepath.Join(filepath.Dir(n.TLS.Trust), name)
 }
 
-// loadCard needs no trust in the file, which is signed. If it is damaged, the group's copy replaces it.
-func (n *Node) loadCard() error {
-	document, err := os.ReadFile(n.cardPath())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("tls.trust: %w", err)
+// loadCards needs no trust in the files, which are signed. If one is damaged, the group's copy replaces it.
+func (n *Node) loadCards() error {
+	for _, partner := range n.Credentials.Trust().Partners {
+		document, err := os.ReadFile(n.cardPath(partner.Area))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("tls.trust: %w", err)
+		}
+		n.Credentials.Follow(identity.ParseSignedCard(document))
 	}
-	n.Credentials.Follow(identity.ParseSignedCard(document))
 	return nil
 }
 
-// OfferCard takes the coordination service's card from anybody, if the admitted authority has signed it and it is later
-// than the node's. It holds at once, even if it cannot be saved. Reload tries that again, and says why it fails.
+// OfferCard takes a partner's card from anybody, if the admitted authority has signed it and it is later than the
+// node's. It holds at once, even if it cannot be saved. Reload tries that again, and says why it fails.
 func (n *Node) OfferCard(document []byte) (taken bool) {
 	if taken = n.Credentials.Follow(identity.ParseSignedCard(document)); taken {
-		_ = n.saveCard()
+		_ = n.saveCards()
 	}
 	return taken
 }
 
-func (n *Node) saveCard() error {
+func (n *Node) saveCards() (err error) {
 	n.adopting.Lock()
 	defer n.adopting.Unlock()
-	card := n.Credentials.Trust().LaterCard()
-	if card == nil {
-		return nil
+	trust := n.Credentials.Trust()
+	for _, partner := range trust.Partners {
+		if card, path := trust.LaterCard(partner.Area), n.cardPath(partner.Area); card != nil {
+			if saved, _ := os.ReadFile(path); !bytes.Equal(saved, card.Document) {
+				err = errors.Join(err, savePublic(path, card.Document))
+			}
+		}
 	}
-	if saved, _ := os.ReadFile(n.cardPath()); bytes.Equal(saved, card.Document) {
-		return nil
-	}
-	return savePublic(n.cardPath(), card.Document)
+	return err
 }

@@ -32,7 +32,7 @@ func (n *Node) loadCredentials() error {
 		return fmt.Errorf("tls.cert: %w", err)
 	}
 	n.loadSeen()
-	if err := n.loadCard(); err != nil {
+	if err := n.loadCards(); err != nil {
 		return err
 	}
 	if want := (identity.Identity{Area: n.Area, Role: n.Role, Name: n.Name}); n.Credentials.Self != want {
@@ -87,7 +87,7 @@ func (n *Node) checkHost(certificate tls.Certificate) error {
 
 // Reload takes up a new certificate or a later trust file. After an error the old ones stay in use.
 func (n *Node) Reload() error {
-	return errors.Join(n.reloadTrust(), n.saveRenewal(), n.reloadCertificate(), n.saveCard(), n.saveSeen())
+	return errors.Join(n.reloadTrust(), n.saveRenewal(), n.reloadCertificate(), n.saveCards(), n.saveSeen())
 }
 
 // reloadTrust asks for no signature: whoever can write the file can also replace the program.

@@ -24,16 +24,16 @@ func (t *Trust) ChangesSince(earlier *Trust) string {
 	return strings.Join(changes, "; ")
 }
 
-// ChangesSince says for the audit log what a gateway takes from a later card. It had followed `earlier`, which may be
+// ChangesSince says for the audit log what a node takes from a later card. It had followed `earlier`, which may be
 // nil, beyond the card in a trust file.
 func (s *SignedCard) ChangesSince(earlier *SignedCard, file *Trust) string {
-	known := cmp.Or(file.Card(""), &Card{})
-	if earlier != nil && earlier.follows(known) {
-		known = file.with(earlier).Card("")
+	taken, known := *s.card, cmp.Or(file.with(earlier).Card(s.card.Area), &Card{})
+	followed := fmt.Sprintf("followed card %d of %s", s.Serial(), taken.title())
+	if taken.Area != "" { // An area must not choose what the service's log is filled with.
+		return followed
 	}
-	taken := *s.card
 	taken.Authorities = known.Authorities // Those are the operator's to admit.
-	return strings.Join(append([]string{fmt.Sprintf("followed card %d of %s", s.Serial(), taken.title())}, taken.changesSince(known)...), "; ")
+	return strings.Join(append([]string{followed}, taken.changesSince(known)...), "; ")
 }
 
 func (c *Card) hasAuthorityBeyond(other *Card) bool {

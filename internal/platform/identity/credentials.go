@@ -78,7 +78,7 @@ func (c *Credentials) Trust() *Trust { return c.trust.Load() }
 func (c *Credentials) Adopt(trust *Trust) {
 	c.adopting.Lock()
 	defer c.adopting.Unlock()
-	if later := c.Trust().later; later.follows(trust.Card("")) {
+	for _, later := range c.Trust().later {
 		trust = trust.with(later)
 	}
 	c.replaceTrust(trust)

@@ -4,16 +4,17 @@ import (
 	"bytes"
 	"crypto/x509"
 	"encoding/json"
+	"maps"
 	"slices"
 )
 
-// A gateway follows the coordination service's card without waiting for its own operator to admit it, so that
-// a replica of the coordinator can be replaced at any hour. It takes the addresses and the revocations, and
-// only from a card that an admitted authority has signed. Which authorities to trust stays the operator's choice.
+// A node follows its partners' cards without waiting for its own party to admit them. So a revocation holds across
+// the border, and a replica of the coordinator can be replaced, at any hour. It takes the addresses and the revocations,
+// and only from a card that an admitted authority has signed. Which authorities to trust stays the party's choice.
 
-// SignedCard is the coordination service's public card, as its trust file carries it.
+// SignedCard is a party's public card, as its trust file carries it.
 type SignedCard struct {
-	// Document is what the coordinator gives to gateways.
+	// Document is what crosses the border.
 	Document   []byte
 	card       *Card
 	signed     []byte
@@ -48,9 +49,12 @@ func (s *SignedCard) Serial() uint64 {
 	return s.card.Serial
 }
 
+// IsOf reports whether this is an area's card, or for "" the coordination service's.
+func (s *SignedCard) IsOf(area string) bool { return s != nil && s.card.Area == area }
+
 // follows reports whether the card is a later one of the party that was admitted.
 func (s *SignedCard) follows(admitted *Card) bool {
-	return admitted != nil && s.Serial() > admitted.Serial && s.card.Area == admitted.Area &&
+	return admitted != nil && s.Serial() > admitted.Serial && s.IsOf(admitted.Area) &&
 		slices.ContainsFunc(s.signatures, func(signature []byte) bool { return admitted.hasSigned(s.signed, signature) })
 }
 
@@ -60,39 +64,40 @@ func (c *Card) hasSigned(message, signature []byte) bool {
 	})
 }
 
-// with returns a trust in which the coordination service has the addresses and revocations of a later card.
+// with returns a trust in which a partner has the addresses and revocations of a later card. It returns this trust
+// itself if the card is no such one.
 func (t *Trust) with(later *SignedCard) *Trust {
-	next := *t
-	next.later, next.Partners = later, slices.Clone(t.Partners)
-	for i, admitted := range t.Partners {
-		if admitted.Area == "" {
-			card := *admitted
-			card.Replicas, card.Revoked = later.card.Replicas, slices.Compact(slices.Sorted(slices.Values(slices.Concat(card.Revoked, later.card.Revoked))))
-			next.Partners[i] = &card
-		}
+	i := slices.IndexFunc(t.admitted, func(card *Card) bool { return later.IsOf(card.Area) })
+	if i < 0 || later.Serial() <= t.SerialOf(later.card.Area) || !later.follows(t.admitted[i]) {
+		return t
 	}
+	next, card := *t, *t.admitted[i]
+	card.Replicas, card.Revoked = later.card.Replicas, slices.Compact(slices.Sorted(slices.Values(slices.Concat(card.Revoked, later.card.Revoked))))
+	next.later, next.Partners = map[string]*SignedCard{}, slices.Clone(t.Partners)
+	maps.Copy(next.later, t.later)
+	next.later[card.Area], next.Partners[i] = later, &card
 	return &next
 }
 
-// CoordinationSerial returns the serial of the coordination service's latest card that is known here.
-func (t *Trust) CoordinationSerial() uint64 {
-	if admitted := t.Card(""); admitted != nil {
-		return max(admitted.Serial, t.later.Serial())
+// SerialOf returns the serial of a party's latest card that is known here.
+func (t *Trust) SerialOf(area string) uint64 {
+	if admitted := t.Card(area); admitted != nil {
+		return max(admitted.Serial, t.later[area].Serial())
 	}
 	return 0
 }
 
-// LaterCard returns the card that has been followed past the admitted one, or nil.
-func (t *Trust) LaterCard() *SignedCard { return t.later }
+// LaterCard returns a partner's card that has been followed past the admitted one, or nil.
+func (t *Trust) LaterCard(area string) *SignedCard { return t.later[area] }
 
-// Follow takes up a later card of the coordination service, and reports whether it was one.
+// Follow takes up a partner's later card, and reports whether it was one.
 func (c *Credentials) Follow(later *SignedCard) bool {
 	c.adopting.Lock()
 	defer c.adopting.Unlock()
 	current := c.Trust()
-	if later.Serial() <= current.CoordinationSerial() || !later.follows(current.Card("")) {
-		return false
+	next := current.with(later)
+	if next != current {
+		c.replaceTrust(next)
 	}
-	c.replaceTrust(current.with(later))
-	return true
+	return next != current
 }

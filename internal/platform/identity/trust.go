@@ -46,9 +46,11 @@ type Trust struct {
 	// Document is the file as it was read.
 	Document          []byte `json:"-"`
 	signed, signature []byte
-	// PublicCard is set in the coordination service's file. An area's may have a later one: see Follow.
+	// PublicCard is the party's own, for its partners.
 	PublicCard *SignedCard `json:"-"`
-	later      *SignedCard
+	// admitted has the partners' cards as they are in the file, and later those that have been followed since.
+	admitted []*Card
+	later    map[string]*SignedCard
 }
 
 // A chain is kept with its connection, and stored with a login. Ours are under 1 kB, and have a
@@ -67,7 +69,7 @@ func ParseTrust(document []byte) (*Trust, error) {
 	if err := errors.Join(json.Compact(&signed, envelope["trust"]), json.Unmarshal(envelope["trust"], t)); err != nil {
 		return nil, fmt.Errorf("trust: %w", err)
 	}
-	t.signed, t.PublicCard = signed.Bytes(), ParseSignedCard(envelope["card"])
+	t.signed, t.admitted, t.PublicCard = signed.Bytes(), t.Partners, ParseSignedCard(envelope["card"])
 	_ = json.Unmarshal(envelope["signature"], &t.signature) // Without one, no file is allowed.
 	for _, card := range t.cards() {
 		if card == nil {

@@ -69,7 +69,7 @@ func TestAGatewayLogsTheCardThatItFollows(t *testing.T) {
 	outcomes := make([]error, 8)
 	var calls sync.WaitGroup
 	for i := range outcomes {
-		calls.Go(func() { outcomes[i] = only.ShareCard(t.Context()) })
+		calls.Go(func() { outcomes[i] = only.ShareCard(t.Context(), "") })
 	}
 	calls.Wait()
 	must(t, errors.Join(outcomes...))

@@ -55,6 +55,7 @@ type Replica struct {
 	settings   settings
 	candidacy  candidacy
 	answers    sync.Map // by question: see Answer
+	cardPace   sync.Map // a *rate.Limiter for each partner: see FollowCard
 
 	dir       *disk.Dir // set before held
 	inspected time.Time
@@ -170,7 +171,9 @@ func (r *Replica) run(ctx context.Context) {
 	select {
 	case <-e.server.ReadyNotify(): // a write of its own has been committed, and applied here
 		_ = r.node.Offer(r.readOwnCopy(ctx, trustKey)) // before it answers. keepTrust reports a failure.
-		r.node.OfferCard(r.readOwnCopy(ctx, cardKey))
+		for _, partner := range r.node.Credentials.Trust().Partners {
+			r.node.OfferCard(r.readOwnCopy(ctx, cardKey(partner.Area)))
+		}
 		r.log.Info("caught up with the group")
 		r.measure(ctx, e)
 		close(r.caughtUp)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"golang.org/x/time/rate"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
@@ -22,13 +24,16 @@ import (
 
 // A node's trust file is copied to the group's store, and from there to every member. So a
 // revocation is as durable as a version, and a member with an old disk has it before it answers.
-// So is the coordination service's later card, which a gateway follows without its operator.
+// So are the partners' later cards, which a node follows without its party.
 const (
 	trustKey      = "replica/trust"
-	cardKey       = trustKey + "-card" // One watch and one read cover both.
 	trustInterval = time.Second
 	maxTrustBytes = 4 << 20
+	cardsAtOnce   = 100
 )
+
+// cardKey begins with the trust file's key, so that one watch and one read cover them all.
+func cardKey(area string) string { return trustKey + "-card" + area }
 
 // keepTrust follows the node's files and the group's store, until ctx ends.
 func (r *Replica) keepTrust(ctx context.Context) {
@@ -41,8 +46,10 @@ func (r *Replica) keepTrust(ctx context.Context) {
 			if shared := r.shareTrust(ctx, r.readOwnCopy(ctx, trustKey)); shared != errTrustRaced && ctx.Err() == nil {
 				err = errors.Join(err, shared)
 			}
-			if shared := r.shareCard(ctx, r.readOwnCopy(ctx, cardKey)); shared != errTrustRaced && ctx.Err() == nil {
-				err = errors.Join(err, shared)
+			for _, partner := range credentials.Trust().Partners {
+				if shared := r.shareCard(ctx, partner.Area, r.readOwnCopy(ctx, cardKey(partner.Area))); shared != errTrustRaced && ctx.Err() == nil {
+					err = errors.Join(err, shared)
+				}
 			}
 			sharedSeen, _ = r.shareSeen(ctx, sharedSeen) // A store that takes no writes says so elsewhere.
 		}
@@ -73,7 +80,7 @@ func (n news) tell(level slog.Level, message, key string, value any) {
 	n.last[message] = text
 }
 
-// adoptStoredTrust takes up a snapshot's trust file and card before anything is read from it. A member that was
+// adoptStoredTrust takes up a snapshot's trust file and cards before anything is read from it. A member that was
 // cut off during a revocation would otherwise answer the holder's waiting calls as it catches up.
 func (r *Replica) adoptStoredTrust(ctx context.Context, snapshot mvcc.ReadView) error {
 	found, err := readSpan(ctx, snapshot, store.Span{Key: trustKey, Prefix: true, KeysOnly: true})
@@ -144,15 +151,30 @@ func (r *Replica) shareTrust(ctx context.Context, stored []byte) error {
 	return r.replaceSigned(ctx, trustKey, stored, own.Document, "the party's authority", own.ChangesSince(earlier))
 }
 
-// ShareCard stores the coordination service's later card in the group. If it fails, keepTrust tries again.
-func (r *Replica) ShareCard(ctx context.Context) error { return r.share(ctx, cardKey, r.shareCard) }
+// FollowCard takes up a partner's later card, has the group store it, and reports whether it was one.
+func (r *Replica) FollowCard(ctx context.Context, area string, document []byte) bool {
+	// Each costs a write and an audit entry. Only true ones count, or else a stolen key could hold up its revocation.
+	found, _ := r.cardPace.LoadOrStore(area, rate.NewLimiter(rate.Every(time.Minute), cardsAtOnce))
+	pace := found.(*rate.Limiter)
+	if pace.Tokens() < 1 || !identity.ParseSignedCard(document).IsOf(area) || !r.node.OfferCard(document) {
+		return false
+	}
+	pace.Reserve()
+	_ = r.ShareCard(ctx, area) // keepTrust tries again, and logs a failure.
+	return true
+}
+
+// ShareCard stores a partner's later card in the group.
+func (r *Replica) ShareCard(ctx context.Context, area string) error {
+	return r.share(ctx, cardKey(area), func(ctx context.Context, stored []byte) error { return r.shareCard(ctx, area, stored) })
+}
 
 // shareCard leaves the node and the store with the later of their cards. A stored one that the node cannot
 // follow is from an authority that has been expelled, and is replaced even by a lower serial.
-func (r *Replica) shareCard(ctx context.Context, stored []byte) error {
+func (r *Replica) shareCard(ctx context.Context, area string, stored []byte) error {
 	r.node.OfferCard(stored)
 	trust, earlier := r.node.Credentials.Trust(), identity.ParseSignedCard(stored)
-	own := trust.LaterCard()
+	own := trust.LaterCard(area)
 	if own == nil || own.Serial() == earlier.Serial() {
 		return nil
 	}
@@ -160,7 +182,8 @@ func (r *Replica) shareCard(ctx context.Context, stored []byte) error {
 	if err != nil {
 		return err
 	}
-	return r.replaceSigned(ctx, cardKey, stored, own.Document, "the coordination service's authority", own.ChangesSince(earlier, file))
+	authority := cmp.Or(area, "the coordination service") + "'s authority"
+	return r.replaceSigned(ctx, cardKey(area), stored, own.Document, authority, own.ChangesSince(earlier, file))
 }
 
 // askPeersForTrust comes before a replica opens its port or believes a report. If its whole disk is

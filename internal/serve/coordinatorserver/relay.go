@@ -29,20 +29,21 @@ func (b *border) Locate(ctx context.Context, wire *connect.BidiStream[pb.LocateR
 			return err
 		}
 		b.gatewayReplicas.hear(identity.FromContext(ctx), probe)
-		if err := wire.Send(b.leaderDistance()); err != nil {
+		if err := wire.Send(b.leaderDistance(identity.FromContext(ctx).Area)); err != nil {
 			return err
 		}
 	}
 }
 
-func (b *border) leaderDistance() *pb.LeaderDistance {
+func (b *border) leaderDistance(area string) *pb.LeaderDistance {
 	leader, distance := b.replica.LeaderName(), placement.Distance{}
 	if leader != b.node.Name {
 		distance = b.replica.Peer(leader).Distance
 	}
+	trust := b.node.Credentials.Trust()
 	return &pb.LeaderDistance{
 		Leads: leader == b.node.Name, UsualMs: uint32(distance.Usual.Milliseconds()), WorstMs: uint32(distance.Worst.Milliseconds()),
-		CardSerial: b.node.Credentials.Trust().PublicCard.Serial(), FilesUnconfirmed: b.filesUnconfirmed.Load(),
+		CardSerial: trust.PublicCard.Serial(), AreaCardSerial: trust.SerialOf(area), FilesUnconfirmed: b.filesUnconfirmed.Load(),
 	}
 }
 

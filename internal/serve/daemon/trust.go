@@ -17,7 +17,11 @@ import (
 	"tieline/internal/serve/rpc"
 )
 
-const maxTrustRequestBytes = 4 << 20
+const (
+	maxTrustRequestBytes = 4 << 20
+	// This has room for the largest card that can be admitted, with its signatures and layout.
+	maxAreaCardBytes = 32 << 10
+)
 
 // trustService exchanges trust files with the party's own people and workers.
 type trustService struct {
@@ -31,7 +35,7 @@ func (t trustService) before(next http.Handler) http.Handler {
 	if t.node.Role == identity.Coordinator {
 		policy = rpc.Policy{
 			api.TrustServiceExchangeTrustProcedure: {identity.Dispatcher, identity.Reader},
-			api.TrustServiceGetCardProcedure:       {identity.Gateway},
+			api.TrustServiceExchangeCardsProcedure:       {identity.Gateway},
 		}
 	}
 	_, exchange := api.NewTrustServiceHandler(t, rpc.Options(maxTrustRequestBytes))
@@ -45,11 +49,14 @@ func (t trustService) before(next http.Handler) http.Handler {
 	})
 }
 
-func (t trustService) GetCard(context.Context, *pb.GetCardRequest) (*pb.GetCardResponse, error) {
-	if card := t.node.Credentials.Trust().PublicCard; card != nil {
-		return &pb.GetCardResponse{CardJson: card.Document}, nil
+func (t trustService) ExchangeCards(ctx context.Context, request *pb.ExchangeCardsRequest) (*pb.ExchangeCardsResponse, error) {
+	if len(request.CardJson) <= maxAreaCardBytes {
+		t.replica.FollowCard(ctx, identity.FromContext(ctx).Area, request.CardJson)
 	}
-	return &pb.GetCardResponse{}, nil
+	if card := t.node.Credentials.Trust().PublicCard; card != nil {
+		return &pb.ExchangeCardsResponse{CardJson: card.Document}, nil
+	}
+	return &pb.ExchangeCardsResponse{}, nil
 }
 
 func (t trustService) ExchangeTrust(ctx context.Context, request *pb.ExchangeTrustRequest) (*pb.ExchangeTrustResponse, error) {

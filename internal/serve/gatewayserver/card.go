@@ -19,20 +19,22 @@ const (
 	maxCardBytes = 1 << 20
 )
 
-// followCard fetches the coordination service's card from one replica of the coordinator, whenever that
-// replica's answers to the probes announce a later one. It returns when the context ends.
+// followCard exchanges cards with one replica of the coordinator, whenever that replica's answers to the probes show
+// that either lacks the other's latest. It returns when the context ends.
 func (g *coordinatorGroup) followCard(ctx context.Context, own *replica.Replica, client connect.HTTPClient, link string) {
 	coordinator := api.NewTrustServiceClient(client, rpc.CoordinatorURL, connect.WithReadMaxBytes(maxCardBytes))
 	for machine.AwaitBeat(ctx, cardInterval) {
-		if g.links.Result(link).Answer.GetCardSerial() <= g.credentials.Trust().CoordinationSerial() {
+		trust, theirs, request := g.credentials.Trust(), g.links.Result(link).Answer, &pb.ExchangeCardsRequest{}
+		if known := theirs.GetAreaCardSerial(); known > 0 && known < trust.PublicCard.Serial() {
+			request.CardJson = trust.PublicCard.Document
+		} else if theirs.GetCardSerial() <= trust.SerialOf("") {
 			continue
 		}
 		asking, cancel := context.WithTimeout(ctx, cardPatience)
-		response, _ := coordinator.GetCard(asking, &pb.GetCardRequest{}) // After a failure the next tick asks again.
+		response, _ := coordinator.ExchangeCards(asking, request) // After a failure the next tick asks again.
 		cancel()
-		if g.node.OfferCard(response.GetCardJson()) {
-			_ = own.ShareCard(ctx) // The replica tries again, and logs a failure.
-			g.log.Info("took the addresses and revocations of the coordination service's new card", "serial", g.credentials.Trust().CoordinationSerial())
+		if own.FollowCard(ctx, "", response.GetCardJson()) {
+			g.log.Info("took the addresses and revocations of the coordination service's new card", "serial", g.credentials.Trust().SerialOf(""))
 		}
 	}
 }

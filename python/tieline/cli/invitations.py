@@ -140,7 +140,7 @@ def join(
 ) -> None:
     """Wait for your party's call, then enrol and start this machine's replica and workers."""
     from tieline.operations.party import machine
-    from tieline.operations.party.invitation import Code, answer
+    from tieline.operations.party.invitation import Code, answer, is_for_a_replica
 
     invited = Code.parse(code)
     fields = parties.node_settings(settings or [], "gateway")
@@ -150,6 +150,9 @@ def join(
         typer.echo(f"Waiting for the party to call on port {invited.port}.", err=True)
         while True:
             connection, caller = listener.accept()
+            if is_for_a_replica(connection):
+                connection.close()
+                continue
             folders = answer(connection, invited, here, workers, fields, worker_fields)
             if folders is not None:
                 break

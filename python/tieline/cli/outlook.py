@@ -191,9 +191,10 @@ def _next_horizon(listed: ListTieOutagesResponse) -> Brief:
 
 
 def _periods_of(name: str, file: OwnFile) -> int:
-    """The periods of a model's exports, or else the length of the longest list of numbers."""
+    """The periods of a model's exports, or of its lists. An own format's may be no series."""
     if file.solver != model_file.SOLVER:
-        return max(list_lengths(usual_values.without_them(file.document)), default=0)
+        lengths = filter(None, list_lengths(usual_values.without_them(file.document)))
+        return (min if file.solver == "pypsa" else max)(lengths, default=0)
     from tieline.adapter.model_file.reading import read_model
     from tieline.adapter.model_file.solver import ModelFile
 

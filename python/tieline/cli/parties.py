@@ -172,7 +172,7 @@ def renew(
     with _changing(folder, wait_for_all=True) as group:
         running = (issued.name for issued in group.in_use())
         renewed = sorted({*due(group.party, running), *(names or ())})
-        group.party.renew(renewed)
+        group.party.renew(renewed, group.in_use())
         take_up_personal(folder)
     lines = [f"Renewed {name}." for name in renewed] or ["Nothing was due."]
     _publish(group.party, as_json, *lines, may_wait=not group.may_run())

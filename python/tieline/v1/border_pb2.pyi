@@ -1844,14 +1844,17 @@ class LeaderDistance(_message.Message):
     WORST_MS_FIELD_NUMBER: _builtins.int
     CARD_SERIAL_FIELD_NUMBER: _builtins.int
     FILES_UNCONFIRMED_FIELD_NUMBER: _builtins.int
+    AREA_CARD_SERIAL_FIELD_NUMBER: _builtins.int
     leads: _builtins.bool
     usual_ms: _builtins.int
     """Its recent round trips to the leader. They are 10,000 if it reaches none."""
     worst_ms: _builtins.int
     card_serial: _builtins.int
-    """The serial of the coordination service's card. A gateway that has an older one calls GetCard in trust.proto."""
+    """The serial of the coordination service's card. A gateway that has an older one calls ExchangeCards in trust.proto."""
     files_unconfirmed: _builtins.bool
     """The coordinator was restored from a backup, and refuses every publishing run until its files are confirmed."""
+    area_card_serial: _builtins.int
+    """The serial of the latest card of the asker's area that this replica has. A gateway with a later one sends it."""
     def __init__(
         self,
         *,
@@ -1860,10 +1863,11 @@ class LeaderDistance(_message.Message):
         worst_ms: _builtins.int = ...,
         card_serial: _builtins.int = ...,
         files_unconfirmed: _builtins.bool = ...,
+        area_card_serial: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["card_serial", b"card_serial", "files_unconfirmed", b"files_unconfirmed", "leads", b"leads", "usual_ms", b"usual_ms", "worst_ms", b"worst_ms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area_card_serial", b"area_card_serial", "card_serial", b"card_serial", "files_unconfirmed", b"files_unconfirmed", "leads", b"leads", "usual_ms", b"usual_ms", "worst_ms", b"worst_ms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

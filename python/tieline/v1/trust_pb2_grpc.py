@@ -40,10 +40,10 @@ class TrustServiceStub:
                 request_serializer=tieline_dot_v1_dot_trust__pb2.ExchangeTrustRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_trust__pb2.ExchangeTrustResponse.FromString,
                 _registered_method=True)
-        self.GetCard = channel.unary_unary(
-                '/tieline.v1.TrustService/GetCard',
-                request_serializer=tieline_dot_v1_dot_trust__pb2.GetCardRequest.SerializeToString,
-                response_deserializer=tieline_dot_v1_dot_trust__pb2.GetCardResponse.FromString,
+        self.ExchangeCards = channel.unary_unary(
+                '/tieline.v1.TrustService/ExchangeCards',
+                request_serializer=tieline_dot_v1_dot_trust__pb2.ExchangeCardsRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_trust__pb2.ExchangeCardsResponse.FromString,
                 _registered_method=True)
 
 
@@ -59,8 +59,8 @@ class TrustServiceServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
-    def GetCard(self, request, context):
-        """GetCard gives a gateway the coordination service's public card, with its signatures.
+    def ExchangeCards(self, request, context):
+        """ExchangeCards gives a gateway and the coordinator each other's public cards, with their signatures.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -74,10 +74,10 @@ def add_TrustServiceServicer_to_server(servicer, server):
                     request_deserializer=tieline_dot_v1_dot_trust__pb2.ExchangeTrustRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_trust__pb2.ExchangeTrustResponse.SerializeToString,
             ),
-            'GetCard': grpc.unary_unary_rpc_method_handler(
-                    servicer.GetCard,
-                    request_deserializer=tieline_dot_v1_dot_trust__pb2.GetCardRequest.FromString,
-                    response_serializer=tieline_dot_v1_dot_trust__pb2.GetCardResponse.SerializeToString,
+            'ExchangeCards': grpc.unary_unary_rpc_method_handler(
+                    servicer.ExchangeCards,
+                    request_deserializer=tieline_dot_v1_dot_trust__pb2.ExchangeCardsRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_trust__pb2.ExchangeCardsResponse.SerializeToString,
             ),
     }
     generic_handler = grpc.method_handlers_generic_handler(
@@ -119,7 +119,7 @@ class TrustService:
             _registered_method=True)
 
     @staticmethod
-    def GetCard(request,
+    def ExchangeCards(request,
             target,
             options=(),
             channel_credentials=None,
@@ -132,9 +132,9 @@ class TrustService:
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/tieline.v1.TrustService/GetCard',
-            tieline_dot_v1_dot_trust__pb2.GetCardRequest.SerializeToString,
-            tieline_dot_v1_dot_trust__pb2.GetCardResponse.FromString,
+            '/tieline.v1.TrustService/ExchangeCards',
+            tieline_dot_v1_dot_trust__pb2.ExchangeCardsRequest.SerializeToString,
+            tieline_dot_v1_dot_trust__pb2.ExchangeCardsResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -3786,12 +3786,14 @@ type LeaderDistance struct {
 	// Its recent round trips to the leader. They are 10,000 if it reaches none.
 	UsualMs uint32 `protobuf:"varint,2,opt,name=usual_ms,json=usualMs,proto3" json:"usual_ms,omitempty"`
 	WorstMs uint32 `protobuf:"varint,3,opt,name=worst_ms,json=worstMs,proto3" json:"worst_ms,omitempty"`
-	// The serial of the coordination service's card. A gateway that has an older one calls GetCard in trust.proto.
+	// The serial of the coordination service's card. A gateway that has an older one calls ExchangeCards in trust.proto.
 	CardSerial uint64 `protobuf:"varint,4,opt,name=card_serial,json=cardSerial,proto3" json:"card_serial,omitempty"`
 	// The coordinator was restored from a backup, and refuses every publishing run until its files are confirmed.
 	FilesUnconfirmed bool `protobuf:"varint,5,opt,name=files_unconfirmed,json=filesUnconfirmed,proto3" json:"files_unconfirmed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The serial of the latest card of the asker's area that this replica has. A gateway with a later one sends it.
+	AreaCardSerial uint64 `protobuf:"varint,20,opt,name=area_card_serial,json=areaCardSerial,proto3" json:"area_card_serial,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LeaderDistance) Reset() {
@@ -3857,6 +3859,13 @@ func (x *LeaderDistance) GetFilesUnconfirmed() bool {
 		return x.FilesUnconfirmed
 	}
 	return false
+}
+
+func (x *LeaderDistance) GetAreaCardSerial() uint64 {
+	if x != nil {
+		return x.AreaCardSerial
+	}
+	return 0
 }
 
 // Inquiry asks for the versions after the area's own latest, and for the fate of some runs.
@@ -5084,14 +5093,15 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\rstore_filling\x18\x02 \x01(\bR\fstoreFilling\x12\x1d\n" +
 	"\n" +
 	"store_full\x18\x03 \x01(\bR\tstoreFull\x12\x1a\n" +
-	"\breplicas\x18\x04 \x01(\rR\breplicas\"\xaa\x01\n" +
+	"\breplicas\x18\x04 \x01(\rR\breplicas\"\xd4\x01\n" +
 	"\x0eLeaderDistance\x12\x14\n" +
 	"\x05leads\x18\x01 \x01(\bR\x05leads\x12\x19\n" +
 	"\busual_ms\x18\x02 \x01(\rR\ausualMs\x12\x19\n" +
 	"\bworst_ms\x18\x03 \x01(\rR\aworstMs\x12\x1f\n" +
 	"\vcard_serial\x18\x04 \x01(\x04R\n" +
 	"cardSerial\x12+\n" +
-	"\x11files_unconfirmed\x18\x05 \x01(\bR\x10filesUnconfirmed\"\xb3\x02\n" +
+	"\x11files_unconfirmed\x18\x05 \x01(\bR\x10filesUnconfirmed\x12(\n" +
+	"\x10area_card_serial\x18\x14 \x01(\x04R\x0eareaCardSerial\"\xb3\x02\n" +
 	"\aInquiry\x12+\n" +
 	"\x11installed_version\x18\x01 \x01(\x04R\x10installedVersion\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\tR\x04runs\x12\x18\n" +

@@ -52,8 +52,8 @@ def write_card(path: Path, card: Card, signers: Iterable[Authority]) -> None:
     files.write_json(path, asdict(card) | {"signatures": _signatures(card, signers)})
 
 
-def for_gateways(card: Card, signers: Iterable[Authority]) -> dict[str, object]:
-    """The form in which the coordinator passes a card on: exactly what is signed, and by whom."""
+def for_partners(card: Card, signers: Iterable[Authority]) -> dict[str, object]:
+    """The form in which a replica passes a card on: exactly what is signed, and by whom."""
     return {"signed": json.loads(_message(card)), "signatures": _signatures(card, signers)}
 
 

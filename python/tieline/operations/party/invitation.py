@@ -156,6 +156,14 @@ def _has_never_run(group: Group, replica: str) -> bool:
     return not (has_run or group.party.register.may_be_in_use(replica))
 
 
+def is_for_a_replica(connection: socket.socket) -> bool:
+    """Other nodes call a moved replica's port before it has joined. They begin a TLS handshake."""
+    connection.settimeout(0.5)
+    with suppress(OSError):
+        return connection.recv(2, socket.MSG_PEEK) == b"\x16\x03"
+    return False
+
+
 def answer(
     connection: socket.socket,
     code: Code,

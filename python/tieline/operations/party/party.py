@@ -191,23 +191,34 @@ class Party:
         token = (self.folder / "monitor.token").read_text() if role in enrolment.NODE_ROLES else ""
         return Grant(name, role, chain, self.trust.document.decode(), token)
 
-    def renew(self, names: Iterable[str]) -> None:
-        """Certifies each holder's newest key for as long again, in a new trust file."""
+    def renew(self, names: Iterable[str], in_use: Iterable[Issued] = ()) -> None:
+        """Certifies each holder's newest key for as long again, in a new trust file.
+
+        A node may never have accepted that key, so the one that it runs with is certified too.
+        """
         trust, newest = self.trust, [self._issued_to(name)[-1] for name in names]
         for issued in (issued for issued in newest if issued.serial in trust.own.revoked):
             raise BadRequestError(f"{issued.name} has been revoked, so it must be enrolled again")
-        made = (
-            self._certify(i.certificate, i.role, i.name, term(i.certificate).days) for i in newest
-        )
+        older = {i.name: i for i in self.behind_grants(in_use) if i.name in names}
+        made = [self._again(issued) for issued in older.values()]
+        made += (self._again(issued, after=int(issued.name in older)) for issued in newest)
         if renewals := [Renewal(issued.name, issued.generation, chain) for issued, chain in made]:
             # The register comes second. A certificate that was only there would never arrive.
             self._sign_trust("renew", trust.own, trust.partners, *renewals)
             self.learn(())
 
-    def _certify(self, holder: _Keyed, role: str, name: str, days: int) -> tuple[Issued, str]:
-        """The next certificate for the key of a request or an earlier one, and its chain in PEM."""
+    def _again(self, old: Issued, after: int = 0) -> tuple[Issued, str]:
+        return self._certify(old.certificate, old.role, old.name, term(old.certificate).days, after)
+
+    def _certify(
+        self, holder: _Keyed, role: str, name: str, days: int, after: int = 0
+    ) -> tuple[Issued, str]:
+        """The next certificate for the key of a request or an earlier one, and its chain in PEM.
+
+        It comes `after` so many of the holder's that are not yet in the register.
+        """
         trust, earlier = self.trust, self.register.of(name)
-        generation = earlier[-1].generation + 1 if earlier else 1
+        generation = earlier[-1].generation + 1 + after if earlier else 1
         hosts: list[str] = []
         for index, replica in enumerate(trust.own.replicas):
             if replica.name == name:
@@ -426,8 +437,7 @@ class Party:
             "changes": [*lineage.values(), change],
         }
         card = self._public_part(own)
-        passed_on = {} if own.area else {"card": cards.for_gateways(card, signers)}
-        signers[0].sign(content, **passed_on).write(self.folder)
+        signers[0].sign(content, card=cards.for_partners(card, signers)).write(self.folder)
         self.write_card()
 
     def _sent_card(self) -> Card | None:

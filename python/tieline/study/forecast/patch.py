@@ -129,10 +129,13 @@ def _patch(
     patch: Document = {}
     if axis.start and (origin or not is_numbered):
         patch["start"] = document["start"]
-    if (length := max(known, last.stop)) > known:
+    length = max(known, last.stop)
+    # Only an own solver knows which of its lists are series.
+    fills_all = is_pglib or (document["solver"] == "pypsa" and length > known)
+    if length > known:
         if is_pglib:  # All its lists must have one length.
             patch["time_periods"] = length
-        for path in lists if is_pglib else usual:
+        for path in lists if fills_all else usual:
             changes.setdefault(path, {})
     for path, numbers in changes.items():
         old = lists.get(path, [])
@@ -140,7 +143,9 @@ def _patch(
             old = old + [usual[path]] * (length - len(old))
         elif is_pglib and path[-1] == "power_output_minimum" and not any(old):
             old = [0] * length  # That is no forecast.
-        own_length = length if is_pglib else max(len(old), max(numbers, default=0) + 1)
+        elif None in old:  # Its gaps mean the default.
+            old = old + [None] * (length - len(old))
+        own_length = length if fills_all else max(len(old), max(numbers, default=0) + 1)
         put(patch, path, _spliced(path, old, numbers, own_length, axis))
     if axis.start and (noted := {path: usual[path] for path in changes if path in usual}):
         patch[NOTE] = notes_on(patch, noted)
