@@ -35,7 +35,7 @@ func (t trustService) before(next http.Handler) http.Handler {
 	if t.node.Role == identity.Coordinator {
 		policy = rpc.Policy{
 			api.TrustServiceExchangeTrustProcedure: {identity.Dispatcher, identity.Reader},
-			api.TrustServiceExchangeCardsProcedure:       {identity.Gateway},
+			api.TrustServiceExchangeCardsProcedure: {identity.Gateway},
 		}
 	}
 	_, exchange := api.NewTrustServiceHandler(t, rpc.Options(maxTrustRequestBytes))
