@@ -171,7 +171,8 @@ def renew(
 
     with _changing(folder, wait_for_all=True) as group:
         running = (issued.name for issued in group.in_use())
-        renewed = sorted({*due(group.party, running), *(names or ())})
+        behind = group.party.behind_grants(group.in_use())
+        renewed = sorted({*due(group.party, running, behind), *(names or ())})
         group.party.renew(renewed, group.in_use())
         take_up_personal(folder)
     lines = [f"Renewed {name}." for name in renewed] or ["Nothing was due."]

@@ -35,11 +35,12 @@ def of_party(party: Party) -> Iterable[Expiry]:
                 yield _expiry(name, newest.certificate.not_valid_after_utc, of_authority=False)
 
 
-def due(party: Party, running: Iterable[str]) -> list[str]:
+def due(party: Party, running: Iterable[str], behind: Iterable[Issued] = ()) -> list[str]:
     """The holders that are in the last third of their term, or under an authority being replaced.
 
     Only the replicas, the workers that are running and the party's own folder count. So the
     certificate of a forgotten machine runs out, and so does that of a person who has left.
+    `behind` is from `Party.behind_grants`.
     """
     own, now = party.trust.own, datetime.now(UTC)
     issuer = x509.load_pem_x509_certificate(own.authorities[-1].encode()).subject
@@ -55,7 +56,8 @@ def due(party: Party, running: Iterable[str]) -> list[str]:
         is_old = 3 * (held.not_valid_after_utc - now) < term(held) or held.issuer != issuer
         return is_wanted and is_old and newest.serial not in own.revoked
 
-    return [n for n in party.register.names() if any(map(is_due, party.register.of(n)[-1:]))]
+    latest = (issued for name in party.register.names() for issued in party.register.of(name)[-1:])
+    return sorted({issued.name for issued in (*latest, *behind) if is_due(issued)})
 
 
 def _expiry(holder: str, at: datetime, *, of_authority: bool) -> Expiry:

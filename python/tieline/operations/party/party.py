@@ -191,7 +191,20 @@ class Party:
         token = (self.folder / "monitor.token").read_text() if role in enrolment.NODE_ROLES else ""
         return Grant(name, role, chain, self.trust.document.decode(), token)
 
-    def renew(self, names: Iterable[str], in_use: Iterable[Issued] = ()) -> None:
+    def behind_grants(self, in_use: Sequence[Issued]) -> list[Issued]:
+        """Those in use whose holders have not accepted the grant for a newer key.
+
+        The old key may have been stolen, so a rotation does not carry it to the new authority.
+        """
+        keys, issuer = [i.certificate.public_key() for i in in_use], _issuers(self.trust.own)[-1]
+        return [
+            issued
+            for issued in in_use
+            if self.register.of(issued.name)[-1].certificate.public_key() not in keys
+            and issued.certificate.issuer == issuer
+        ]
+
+    def renew(self, names: Sequence[str], in_use: Sequence[Issued] = ()) -> None:
         """Certifies each holder's newest key for as long again, in a new trust file.
 
         A node may never have accepted that key, so the one that it runs with is certified too.

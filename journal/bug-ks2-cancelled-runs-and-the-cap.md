@@ -1,0 +1,13 @@
+# KS2: cancelled publishing runs get round a cap on what-ifs (open)
+
+**Found by** a review of the limits that the manual only stated.
+
+**How it showed.** An area that declines all what-ifs answers 50 runs that are started and cancelled.
+
+**Cause.** The cap counts only what-ifs.
+
+**Fix.** None is possible by default. The manual promises that a cap never stops a publishing run. An area sees the same whether 50 runs were probes, or a dispatcher's honest
+attempts after a trip, and in the second case the 51st is the one that the grid needs. A cap of their own for such runs would be a new option, with that risk.
+The dispatcher gets the run's progress and the areas' processor time, but no flows or prices, since a cancelled run has no result.
+
+**Test.** `TestCancelledRunsDoNotGetRoundACapOnWhatIfs` is expected to fail.
