@@ -141,4 +141,5 @@ def test_a_constant_does_not_run_out_because_one_hour_was_set():
     OwnFile(constant).open(Brief(periods=4, period_ms=3_600_000, start_unix_ms=tomorrow), {})
 
     replaced = merge_patch(file, {"generators": {"gas": {"marginal_cost": [1, 2, 3, 4]}}})
-    assert "generators" not in patch(one_more, replaced)
+    with pytest.raises(InputError, match="marginal_cost: has no number"):
+        patch(one_more, replaced)
