@@ -104,11 +104,14 @@ func (l *Leader) standingVotes(r *run) (votes []*pb.StandingVote) {
 		switch vote := r.votes[area].GetVote(); {
 		case isWhatIf(r):
 		case slices.Contains(key.Absent, area):
-			votes = append(votes, frozen.Carried(l.latest.StandingVote(area), frozen.ShiftBetween(l.latest.Version.Key, key)))
+			votes = append(votes, frozen.Carried(l.latest.StandingVote(area), l.latest.Version.Key, key))
 		case vote == pb.Vote_VOTE_STANDING:
 			votes = append(votes, frozen.NewVote(area, key, from, r.grid.Periods, 0))
 		case vote == pb.Vote_VOTE_STANDING_WITH_TAIL:
 			votes = append(votes, frozen.NewVote(area, key, from, r.grid.Periods, r.tailPeriods()))
+			if r.votes[area].CoversEve && r.tailPeriods() > 1 {
+				frozen.CoverEve(votes[len(votes)-1], key)
+			}
 		}
 	}
 	return votes

@@ -48,8 +48,8 @@ func (l *Leader) addTail(r *run, proposal *records.Proposal) {
 	past, stated := l.pastOf(r), proto.CloneOf(&pb.Grid{Ties: grid.Ties}).Ties
 	wantedMW := table.Zeros(len(grid.Ties), int(r.tailPeriods()))
 	var earlier []*pb.Flow
-	if shift, leadsIn := past.Shift(r.horizon()); leadsIn && shift == 0 {
-		earlier = past.Version.Flows
+	if shift, leadsIn := past.Shift(r.horizon()); leadsIn {
+		earlier = publish.FrozenFlows(past.Version.Flows, shift)
 	}
 	for k, tie := range grid.Ties {
 		if flow := flowOn(tie.Name, proposal.Flows); flow != nil {
@@ -103,7 +103,7 @@ func (r *run) keepAbsentFlows(flows []*pb.Flow) {
 	for _, area := range r.absent {
 		for _, kept := range publish.FrozenFlows(publish.FlowsOn(publish.TiesOf(area, r.grid), r.past.Version.Flows), shift) {
 			flow := flowOn(kept.Tie, flows)
-			if flow.Mw = kept.Mw; shift == 0 {
+			if flow.Mw = kept.Mw; shift == 0 || len(kept.TailMw) > 0 {
 				flow.TailMw = kept.TailMw
 			}
 		}

@@ -55,7 +55,7 @@ func Covers(c Confirmed, run Run) *Gap {
 		}
 	}
 	shift := ShiftBetween(c.Horizon, run.Horizon)
-	if first := int(c.Vote.GetFromPeriod()) - shift; run.FromPeriod < first {
+	if first := int(Carried(c.Vote, c.Horizon, run.Horizon).GetFromPeriod()); run.FromPeriod < first {
 		return gap(pb.Vote_VOTE_OTHER_PERIODS, "its plan of version %d is confirmed only from period %d, so the run must keep the periods before that", c.Version, first)
 	}
 	if c = c.WithoutRemovedTies(run); len(c.Flows) != len(c.Ties) || !SameTies(c.Ties, run.Ties) {
@@ -112,7 +112,7 @@ func (c Confirmed) voteCounts(run Run) *Gap {
 		return falls("has been revoked")
 	case run.Absent && c.Vote.LastVersion <= c.Version:
 		return falls("has lasted its %d versions", VoteLasts)
-	case start == c.Horizon.GetStartUnixMs():
+	case start == c.Horizon.GetStartUnixMs(), IsEve(c.Vote, run.Horizon):
 	case c.Vote.RolledStart == nil:
 		return falls("does not cover this run's periods")
 	case c.Vote.RolledStart.AsTime().UnixMilli() != start:

@@ -30,13 +30,14 @@ type Past struct {
 
 // Published returns a plan as a version has it. That is the same bytes unless it continues another past.
 func Published(plan []byte, past Past) ([]byte, error) {
-	if !past.Departed && !mayState(past.Plan) || past.Shift < 0 || past.Shift > past.Periods {
+	if !past.Departed && !mayState(past.Plan) || past.Shift < 0 {
 		return plan, nil
 	}
 	now, before, err := parseBoth(plan, past.Plan)
 	if err != nil {
 		return nil, err
 	}
+	past.Shift = min(past.Shift, past.Periods)
 	kept, followed := min(past.Kept, past.Periods-past.Shift), document{}
 	for _, s := range seriesOf(now, before, past.Periods) {
 		published := s.other[past.Shift:][:kept]

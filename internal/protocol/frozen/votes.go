@@ -31,14 +31,30 @@ func NewVote(area string, key *pb.PlanKey, from, periods, tail uint32) *pb.Stand
 	return vote
 }
 
-// Carried returns a vote as it stands on a horizon that begins `shift` periods later. It covers no further roll.
-func Carried(vote *pb.StandingVote, shift int) *pb.StandingVote {
+// CoverEve extends a vote with a tail to the roll that stops one period short of it.
+func CoverEve(vote *pb.StandingVote, horizon Placed) {
+	vote.EveStart = timestamppb.New(time.UnixMilli(vote.RolledStart.AsTime().UnixMilli() - horizon.GetPeriodMs()))
+}
+
+// IsEve reports whether a horizon is that of this roll.
+func IsEve(vote *pb.StandingVote, horizon Placed) bool {
+	return vote.GetEveStart() != nil && vote.EveStart.AsTime().UnixMilli() == horizon.GetStartUnixMs()
+}
+
+// Carried returns a vote as it stands once its horizon has moved. Only on the eve does it cover a further roll.
+func Carried(vote *pb.StandingVote, from, to Placed) *pb.StandingVote {
+	shift := ShiftBetween(from, to)
 	if vote == nil || shift == 0 {
 		return vote
 	}
-	vote = proto.CloneOf(vote)
-	vote.RolledStart, vote.FromPeriod = nil, uint32(max(int(vote.FromPeriod)-shift, 0))
-	return vote
+	carried := proto.CloneOf(vote)
+	carried.EveStart, carried.FromPeriod = nil, uint32(max(int(vote.FromPeriod)-shift, 0))
+	if IsEve(vote, to) {
+		carried.FromPeriod = max(carried.FromPeriod, 1)
+	} else {
+		carried.RolledStart = nil
+	}
+	return carried
 }
 
 // Ends reports whether a revocation, which may be nil, applies to a vote.

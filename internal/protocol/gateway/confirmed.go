@@ -39,7 +39,7 @@ func readConfirmed(ctx context.Context, area publish.Area, brief *pb.Brief) (c *
 	}
 	c.hasOtherFiles = !bytes.Equal(s.Own.Files, files)
 	replan, plans, err := newestPlans(ctx, area, s, s.Last.Key, func(replan *records.Replans_Replan) bool {
-		return isPlanned(replan) && bytes.Equal(replan.Files, files)
+		return isUsable(replan) && bytes.Equal(replan.Files, files)
 	})
 	onHorizon := publish.OnHorizon(plans, brief)
 	if err != nil || onHorizon == nil || !bytes.Equal(plans.Files, files) || sinceMidnightMS(onHorizon.Brief) != sinceMidnightMS(brief) {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,7 @@ import (
 // A run's workers continue from what the area has really done, and its version keeps the past as it was published. The two
 // differ only after the area has been cut off. Package frozen says how a plan holds both.
 
-// followedKey has the plan that a run continues, if that is not its base version's. It stays as it was when the run began.
+// followedKey has the plan that a run continues, if that is not its base version's.
 func followedKey(brief *pb.Brief) string {
 	return fmt.Sprintf("%sfollowed/%d", publish.Scratch(brief.Run), publish.PastVersion(brief))
 }
@@ -34,35 +35,78 @@ func departure(ctx context.Context, area publish.Area, brief *pb.Brief) (*record
 	if err != nil {
 		return nil, err
 	}
+	s, err := area.Standing(ctx)
 	var plans *records.StandingPlan
-	if base.Number == brief.BaseVersion {
-		plans, err = followedSince(ctx, area, base, published != nil)
-	} else {
-		plans, err = followedBeforeUndoing(ctx, area, base)
+	switch {
+	case err != nil:
+	case base.Number == brief.BaseVersion && s.Own != nil:
+		plans, err = followedSince(ctx, area, s, base, brief, published != nil)
+	case base.Number != brief.BaseVersion || published != nil:
+		plans, err = followedUnderEndedVote(ctx, area, base)
 	}
-	if rolled := publish.OnHorizon(plans, base.Key); rolled != nil {
-		plans = rolled
-	}
-	if plans == nil || frozen.ShiftBetween(plans.Brief, brief)+int(brief.FromPeriod) > int(brief.Periods) { // It had no plan for the tail.
+	if plans == nil {
 		return nil, err
 	}
 	return &records.StandingPlan{Brief: plans.Brief, PlanGzip: plans.PlanGzip}, err
 }
 
 // followedSince returns the plans that the area has last followed, or nil if its latest version is known to have them.
-func followedSince(ctx context.Context, area publish.Area, latest *pb.Version, hasPlan bool) (*records.StandingPlan, error) {
-	s, err := area.Standing(ctx)
-	followed := s.LastReplan((*records.Replans_Replan).GetFollowed)
-	if err != nil || s.Own == nil || s.Own.Vote.Version > latest.Number || hasPlan && isPublished(s, followed) || publish.PlansFor(s.Own, latest) == nil {
-		return nil, err
+func followedSince(ctx context.Context, area publish.Area, s publish.Standing, latest *pb.Version, brief *pb.Brief, hasPlan bool) (*records.StandingPlan, error) {
+	followed, periods := s.LastFollowed(), int(brief.Periods)
+	afterTail := s.Replans.GetFollowedTail() && frozen.ShiftBetween(latest.Key, brief) > periods
+	if s.Own.Vote.Version > latest.Number || hasPlan && isPublished(s, followed) && !afterTail || publish.PlansFor(s.Own, latest) == nil {
+		return nil, nil
 	}
-	return area.PlansOf(ctx, s, followed)
+	plans, err := area.PlansOf(ctx, s, followed)
+	switch onHorizon := publish.OnHorizon(plans, latest.Key); {
+	case err != nil:
+		return nil, err
+	case afterTail && publish.RollOf(onHorizon) > 0: // The run begins after a gap.
+		return publish.OnHorizon(onHorizon, &pb.Brief{StartUnixMs: onHorizon.Vote.RolledStart.AsTime().UnixMilli()}), nil
+	case onHorizon != nil:
+		return onHorizon, nil
+	case frozen.ShiftBetween(plans.Brief, brief)+int(brief.FromPeriod) > periods: // It had no plan for the tail.
+		return nil, nil
+	}
+	return plans, nil
 }
 
-// followedBeforeUndoing is the same for the version that a run goes back to.
-func followedBeforeUndoing(ctx context.Context, area publish.Area, version *pb.Version) (*records.StandingPlan, error) {
+// followedUnderEndedVote is the same for the version that a run goes back to, and for the latest after a restore.
+func followedUnderEndedVote(ctx context.Context, area publish.Area, version *pb.Version) (*records.StandingPlan, error) {
+	if _, err := area.Sources(ctx, version.Number, ""); errors.Is(err, publish.ErrNotFound) { // The version may be newer than the backup.
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
 	plans, err := area.FollowedAfter(ctx, version)
 	return publish.PlansFor(plans, version), err
+}
+
+// continuesAnotherPast reports whether the area has come to follow another plan since a run began, in periods that the run
+// keeps or drops. If so, it gives the run that past, and drops all its results.
+func continuesAnotherPast(ctx context.Context, area publish.Area, brief *pb.Brief) (bool, error) {
+	var then *records.StandingPlan
+	now, err := departure(ctx, area, brief)
+	if err = errors.Join(err, store.Read(ctx, area.Store, store.One(followedKey(brief), &then))); err != nil || bytes.Equal(now.GetPlanGzip(), then.GetPlanGzip()) {
+		return false, err
+	}
+	old, oldErr := continuedPlan(ctx, area, brief, then)
+	current, currentErr := continuedPlan(ctx, area, brief, now)
+	if err = errors.Join(oldErr, currentErr); err != nil || old == nil || current == nil {
+		return false, err
+	}
+	past := min(frozen.ShiftBetween(cmp.Or(now, then).Brief, brief)+int(brief.FromPeriod), int(brief.Periods))
+	if first, err := firstDifference(old, current, brief); err != nil || first >= past {
+		return false, err
+	}
+	change := store.Change{If: []store.Condition{publish.Joined(brief.Run)}, Delete: allResults(brief.Run)}
+	if now == nil {
+		change.Delete = append(change.Delete, store.Key(followedKey(brief)))
+	}
+	if change.Put, err = followedRecords(ctx, area, brief); err == nil {
+		_, err = area.Store.Write(ctx, change)
+	}
+	return true, err
 }
 
 // tailKey has the plan for the next roll, if the area has followed that in periods which no version has planned.
@@ -74,11 +118,11 @@ func followedTail(ctx context.Context, area publish.Area, brief *pb.Brief) ([]by
 		return nil, nil
 	}
 	s, err := area.Standing(ctx)
-	if err != nil || !s.Replans.GetFollowedTail() || s.Own.Vote.Version > brief.BaseVersion || s.Last.Key.StartUnixMs != s.Own.Brief.StartUnixMs {
+	if err != nil || !s.Replans.GetFollowedTail() || s.Own.Vote.Version > brief.BaseVersion {
 		return nil, err
 	}
-	plans, err := area.PlansOf(ctx, s, s.LastReplan((*records.Replans_Replan).GetFollowed))
-	return plans.GetRolledPlanGzip(), err
+	plans, err := area.PlansOf(ctx, s, s.LastFollowed())
+	return publish.OnHorizon(plans, s.Last.Key).GetRolledPlanGzip(), err
 }
 
 // followedRecords returns what a run must store of both when it begins.

@@ -76,9 +76,9 @@ func settle(ctx context.Context, area publish.Area, s publish.Standing, version 
 		return s.Replans, area.SettleWithoutPlans(ctx, version)
 	}
 	if after.Replans != nil {
-		after.Replans.Published, after.Replans.PublishedReopening = chosen.replan.GetNumber(), chosen.reopened
+		after.Replans.Published, after.Replans.PublishedUnfollowed = chosen.replan.GetNumber(), chosen.unfollowed
 	}
-	if chosen.replan != nil {
+	if chosen.replan != nil && !chosen.replan.Outdated {
 		chosen.replan.Followed = true
 	}
 	before, err := area.LastKnownPlan(ctx, version.Number-1)
@@ -89,7 +89,7 @@ func settle(ctx context.Context, area publish.Area, s publish.Standing, version 
 	brief.FromPeriod = version.Origin.GetFromPeriod()
 	plan, err := planOn(version.Ties, plans)
 	if err == nil {
-		plan, err = asPublished(plan, brief, before, chosen.reopened || !isPublished(s, chosen.replan))
+		plan, err = asPublished(plan, brief, before, chosen.unfollowed || !isPublished(s, chosen.replan))
 	}
 	if err != nil {
 		return nil, err
@@ -99,26 +99,30 @@ func settle(ctx context.Context, area publish.Area, s publish.Standing, version 
 
 // isPublished reports whether the area's last version has a replan's plan, or for nil the vote's own.
 func isPublished(s publish.Standing, replan *records.Replans_Replan) bool {
-	return replan.GetNumber() == s.Replans.GetPublished() && !s.Replans.GetPublishedReopening()
+	return replan.GetNumber() == s.Replans.GetPublished() && !s.Replans.GetPublishedUnfollowed()
 }
 
 // A choice has the plans for a missed version, on its horizon, and the replan whose files they are for.
 type choice struct {
-	replan   *records.Replans_Replan
-	plans    *records.StandingPlan
-	reopened bool
+	replan     *records.Replans_Replan
+	plans      *records.StandingPlan
+	unfollowed bool
 }
 
-// choosePlans takes only plans that were confirmed for all of the version's open periods. With ErrPlanAwaited it returns
-// the replan for which a worker is needed first, and that replan's plans if it has any: they then begin too late.
+// choosePlans takes only plans that were confirmed for all of the version's open periods, and continue the true past.
+// With ErrPlanAwaited it returns the replan for which a worker is needed first, and that replan's plans if it has any.
 func choosePlans(ctx context.Context, area publish.Area, s publish.Standing, version *pb.Version) (c choice, err error) {
 	if c.replan = replanAt(s, version); lacksPlan(c.replan) {
 		return c, publish.ErrPlanAwaited
 	}
-	from := version.Origin.GetFromPeriod()
+	then, from := c.replan, version.Origin.GetFromPeriod()
+	opensUnixMS := version.Key.StartUnixMs + int64(from)*version.Key.PeriodMs
 	for last := c.replan.GetNumber(); ; last = c.replan.Number - 1 {
-		c.replan, c.plans, err = newestPlans(ctx, area, s, version.Key, func(replan *records.Replans_Replan) bool { return replan.Number <= last })
-		if err != nil || c.replan == nil || c.plans.GetVote().GetFromPeriod() <= from {
+		c.replan, c.plans, err = newestPlans(ctx, area, s, version.Key, func(replan *records.Replans_Replan) bool {
+			return replan.Number <= last && (replan == then || !replan.Outdated || replan.DepartsUnixMs >= opensUnixMS)
+		})
+		c.unfollowed = c.replan.GetOutdated()
+		if err != nil || c.replan == nil || c.plans == nil || c.plans.Vote.FromPeriod <= from && !(c.unfollowed && c.replan.DepartsUnixMs < opensUnixMS) {
 			return c, err
 		}
 		switch tried := c.replan.Reopening; {
@@ -164,7 +168,7 @@ func newestPlans(ctx context.Context, area publish.Area, s publish.Standing, hor
 	before := s.Newest().GetNumber() + 1
 	for {
 		replan := s.LastReplan(func(replan *records.Replans_Replan) bool {
-			return replan.Number < before && (isPlanned(replan) || replan.State == publish.Dropped) && among(replan)
+			return replan.Number < before && (replan.State == publish.Planned || replan.State == publish.Dropped) && among(replan)
 		})
 		if replan.GetState() == publish.Dropped {
 			return replan, nil, nil

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
@@ -30,33 +32,6 @@ const (
 	unmet      = "the flows cannot be met: "
 	unanswered = "no worker has answered in time"
 )
-
-// A frozenJob asks for a plan at flows that cannot change.
-type frozenJob struct {
-	*pb.Job
-	// Once it has ended, it has either a gzipped plan or a failure.
-	plan    []byte
-	failure string
-}
-
-func (j *frozenJob) isOpen() bool { return j != nil && j.plan == nil && j.failure == "" }
-
-// finish takes a plan only if the validator has accepted it, and it has the flows that were asked for.
-func (j *frozenJob) finish(result *pb.FinishJobRequest) {
-	switch {
-	case result.GetAnswer().GetStatus() != pb.Answer_STATUS_SOLVED:
-		j.failure = fmt.Sprintf("%.2000s", cmp.Or(strings.ToValidUTF8(result.Failure, ""), "no plan was found"))
-		if result.Answer.GetStatus() == pb.Answer_STATUS_NOT_CONFIRMED {
-			j.failure = unmet + j.failure
-		}
-	case !publish.Carries(j.Frozen.Brief, result.PlanJson, j.Frozen.Flows):
-		j.failure = "the plan that was found has other flows"
-	default:
-		if j.plan = compressPlan(result.PlanJson); len(j.plan) > mostOfferBytes/2 {
-			j.plan, j.failure = nil, "the plan is too large to store"
-		}
-	}
-}
 
 // tailWanted says that a vote must be taken again once a worker has answered.
 type tailWanted struct{ *pb.FrozenTask }
@@ -81,19 +56,19 @@ func (l *Leader) awaitsTail(b *branch) bool {
 	return b.tail.isOpen()
 }
 
-// offerWith returns the standing vote to go with a plan, or nil for none. It is part of an effect.
-func (l *Leader) offerWith(ctx context.Context, b ballot, plan []byte) (*records.StandingPlan, error) {
+// offerWith returns the standing vote to go with a plan, or nil for none, and any records to store with it. It is part of an effect.
+func (l *Leader) offerWith(ctx context.Context, b ballot, plan []byte) (*records.StandingPlan, []store.Entry, error) {
 	brief, order := b.brief, b.order
 	if !b.consent.standingVote || brief.WhatIf || publish.CarriesLoopFlows(brief.Ties) || len(plan) > mostOfferBytes/2 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	known, err := readConfirmed(ctx, l.Area, brief)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if known.standing.Vote.GetRevoked() { // The run may have the very files whose vote was revoked.
 		if revised, err := filesRevised(ctx, l.Area.Store, brief); err != nil || revised {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	from := brief.FromPeriod
@@ -105,56 +80,66 @@ func (l *Leader) offerWith(ctx context.Context, b ballot, plan []byte) (*records
 		Proposal: order.Key.Digest, ClockOffsetMs: b.clockOffset.Milliseconds(),
 	}
 	if brief.StartUnixMs == 0 {
-		return offer, nil
+		return offer, nil, nil
 	}
-	if offer.RolledPlanGzip, offer.Vote.Trouble, err = l.rolledPlan(ctx, b, offer, known); offer.RolledPlanGzip != nil {
-		offer.Vote = frozen.NewVote(l.Name, order.Key, from, brief.Periods, order.TailPeriods)
+	begun, byClock := begunBy(b.nowUnixMS, brief, int(order.TailPeriods))
+	if !byClock {
+		begun = 0
 	}
-	return offer, err
+	tail, err := l.tailOf(ctx, b, offer, known, begun)
+	if offer.Vote.Trouble = tail.failure; tail.plan == nil {
+		return offer, nil, err
+	}
+	offer.Vote = frozen.NewVote(l.Name, order.Key, from, brief.Periods, order.TailPeriods)
+	if tail.addTo(offer); tail.prepared == nil {
+		return offer, nil, nil
+	}
+	// The version has its agreed plan. Whenever the area is frozen, it follows the one that leads into the tail.
+	prepared, departsUnixMS := proto.CloneOf(offer), int64(0)
+	if prepared.PlanGzip = tail.prepared; byClock {
+		departsUnixMS = firstDeparture(prepared, offer)
+	}
+	return offer, publish.FirstReplan(offer, prepared, departsUnixMS), nil
 }
 
-// rolledPlan returns the plan that continues an offer's over the horizon of the next roll, or why there is none.
-func (l *Leader) rolledPlan(ctx context.Context, b ballot, offer *records.StandingPlan, known *confirmedEarlier) (plan []byte, failure string, err error) {
-	shift := int(b.order.TailPeriods)
+// tailOf returns the plan that continues an offer's over the horizon of the next roll, or why there is none.
+func (l *Leader) tailOf(ctx context.Context, b ballot, offer *records.StandingPlan, known *confirmedEarlier, begun int) (frozenOutcome, error) {
+	shift, periods := int(b.order.TailPeriods), int(b.brief.Periods)
 	lacking := slices.IndexFunc(offer.Flows, func(flow *pb.Flow) bool { return len(flow.TailMw) != shift })
 	switch {
-	case shift == 0 || shift > int(b.brief.Periods):
-		return nil, "the grid has no data for it", nil
+	case shift == 0 || shift > periods:
+		return frozenOutcome{failure: "the grid has no data for it"}, nil
 	case lacking >= 0:
-		return nil, fmt.Sprintf("%s cannot ramp from its last flow into its limits for the new periods", offer.Flows[lacking].Tie), nil
+		return frozenOutcome{failure: offer.Flows[lacking].Tie + " cannot ramp from its last flow into its limits for the new periods"}, nil
 	case b.tail != nil:
-		return b.tail.plan, b.tail.failure, nil
+		return b.tail.frozenOutcome, nil
 	}
 	hint := cmp.Or(known.plans, known.standing.Own)
 	if roll := publish.RollOf(hint); hint.GetBrief().GetStartUnixMs() != b.brief.StartUnixMs || roll != 0 && roll != shift {
 		hint = nil
 	}
-	task, err := frozenTask(offer, shift, int(b.brief.Periods)-shift, offer.PlanGzip, hint.GetRolledPlanGzip())
+	task, err := frozenTask(offer, shift, periods-shift, offer.PlanGzip, hint.GetRolledPlanGzip())
 	if err != nil {
-		return nil, "", err
+		return frozenOutcome{}, err
+	}
+	task.PeriodsToPrepare = uint32(max(periods-max(begun, int(b.brief.FromPeriod)), 0))
+	if shift == periods && periods > 1 && int64(periods)*b.brief.PeriodMs == b.brief.DayMs {
+		task.EveOfPlanJson = task.BasePlanJson
 	}
 	// A migrated vote names no run, and its tail may have been confirmed on earlier files.
 	answered := hint == known.plans && hint.GetVote().GetRun() != "" && bytes.Equal(hint.PlanGzip, offer.PlanGzip) && publish.SameMW(hint.Flows, offer.Flows)
 	objection, err := acceptance.CheckFrozen(ctx, l.Area.Store, task.Brief) // The vote tells the coordinator whether it was met.
 	switch {
 	case err != nil:
-		return nil, "", err
+		return frozenOutcome{}, err
 	case objection != nil:
-		return nil, objection.Text, nil
+		return frozenOutcome{failure: objection.Text}, nil
 	case answered && (hint.RolledPlanGzip != nil || strings.HasPrefix(hint.Vote.Trouble, unmet)):
-		return hint.RolledPlanGzip, hint.Vote.Trouble, nil
+		return frozenOutcome{plan: hint.RolledPlanGzip, eve: hint.EvePlanGzip, failure: hint.Vote.Trouble}, nil
 	case slices.Contains(b.brief.Held, l.Name):
-		return nil, unanswered, nil
+		return frozenOutcome{failure: unanswered}, nil
 	}
-	return nil, "", tailWanted{task}
-}
-
-func frozenTask(standing *records.StandingPlan, shift, from int, basePlan, hint []byte) (task *pb.FrozenTask, err error) {
-	task = publish.FrozenTask(standing, shift, from)
-	if task.BasePlanJson, err = decompress(basePlan); err == nil {
-		task.HintPlanJson, err = decompress(hint)
-	}
-	return task, err
+	return frozenOutcome{}, tailWanted{task}
 }
 
 func filesDigest(files *records.Inputs) []byte {

@@ -56,7 +56,7 @@ func plansInForce(ctx context.Context, area publish.Area, s publish.Standing) (p
 	if s.Vote == nil || s.Own == nil {
 		return nil, nil, nil
 	}
-	_, plans, err := newestPlans(ctx, area, s, s.Last.Key, isPlanned)
+	_, plans, err := newestPlans(ctx, area, s, s.Last.Key, isUsable)
 	if s.Newest().GetState() == publish.Failed { // The area knows that it cannot follow that tail.
 		return plans.GetPlanGzip(), nil, err
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,10 +41,12 @@ type replan struct {
 	files    *records.Inputs
 	// given has the vote's own plans, and followed those that the area follows, on the horizon in force.
 	given, followed *records.StandingPlan
+	// continues is the number of the replan that has the latter.
+	continues uint64
 	// urgent says that a missed version awaits its plan, and so does the next run.
 	urgent bool
-	// reopens is that version, if it opens earlier periods than the plan that the area has made for the same files. The new
-	// plan is then for that version alone, and `followed` has the other.
+	// reopens is that version, if the plan that the area has made for the same files does not fit its first open period.
+	// The new plan is then for that version alone.
 	reopens *pb.Version
 
 	// since is when the leader saw the first files that it has yet to plan for, and servedSince when the job last lacked a worker.
@@ -87,7 +90,7 @@ func (p *replan) serve(ctx context.Context, area publish.Area, number uint64) er
 		return err
 	}
 	if awaited.plans != nil {
-		p.reopens, p.followed = version, awaited.plans
+		p.reopens = version
 	}
 	if p.listed, p.urgent, p.standing.Last = awaited.replan, true, version; p.isNewest() {
 		return nil
@@ -96,30 +99,31 @@ func (p *replan) serve(ctx context.Context, area publish.Area, number uint64) er
 	return err
 }
 
-// finish stores what the attempt has confirmed, which may be nothing.
-func (p *replan) finish(ctx context.Context, area publish.Area) error {
+// finish stores what the attempt has confirmed, which may be nothing, and reports whether that has departed already.
+func (p *replan) finish(ctx context.Context, area publish.Area, m moment) (late bool, err error) {
 	if p.reopens != nil {
-		return area.FinishReopening(ctx, p.standing, p.listed.Number, p.reopens, p.confirmed)
+		return false, area.FinishReopening(ctx, p.standing, p.listed.Number, p.reopens, p.confirmed)
 	}
-	return area.FinishReplan(ctx, p.standing, p.listed.Number, p.confirmed, p.departsUnixMS())
+	departs := p.departsUnixMS()
+	late = departs != 0 && departs < m.now(p.standing.Own).UnixMilli()
+	return late, area.FinishReplan(ctx, p.standing, p.listed.Number, p.confirmed, departs, late)
 }
 
 // readPlans completes an attempt that a worker is to be given.
-func (p *replan) readPlans(ctx context.Context, area publish.Area) (err error) {
+func (p *replan) readPlans(ctx context.Context, area publish.Area) error {
 	s := p.standing
-	if p.given = publish.OnHorizon(s.Own, s.Last.Key); p.reopens != nil {
-		return nil
-	}
-	_, p.followed, err = newestPlans(ctx, area, s, s.Last.Key, func(replan *records.Replans_Replan) bool {
-		return replan.Followed && replan.Number < p.listed.Number
+	p.given = publish.OnHorizon(s.Own, s.Last.Key)
+	continued, followed, err := newestPlans(ctx, area, s, s.Last.Key, func(replan *records.Replans_Replan) bool {
+		return replan.Followed && replan.Number < p.listed.Number || replan.Number == p.listed.Number && isUsable(replan)
 	})
+	p.followed, p.continues = followed, continued.GetNumber()
 	return err
 }
 
 func (l *Leader) replaceReplan(next *replan) {
 	old, since := l.standing.replan, l.Host.Now()
 	if old != nil && next != nil && publish.ReplansKey(old.standing.Own) == publish.ReplansKey(next.standing.Own) {
-		if old.listed.Number == next.listed.Number && old.reopens.GetNumber() == next.reopens.GetNumber() {
+		if old.listed.Number == next.listed.Number && old.reopens.GetNumber() == next.reopens.GetNumber() && old.continues == next.continues {
 			next.standing.Last = old.standing.Last // The attempt keeps its horizon.
 			old.standing, old.listed, old.urgent = next.standing, next.listed, next.urgent
 			return
@@ -161,27 +165,32 @@ func (l *Leader) advanceReplan() {
 	}
 }
 
-// firstOpen is the first period that had not begun when the files changed, and reports whether the study is run by the clock.
-func (p *replan) firstOpen() (period int, byClock bool) {
+// isByClock reports whether the vote's periods were still ahead when its last version was decided.
+func (p *replan) isByClock() bool {
+	_, hasFuture := begunBy(cmp.Or(p.standing.Last.Origin.GetDecidedUnixMs(), p.listed.SinceUnixMs), p.given.Brief, publish.RollOf(p.given))
+	return hasFuture
+}
+
+// firstOpen is the first period that has not begun by a time.
+func (p *replan) firstOpen(unixMS int64) int {
+	period := int(p.standing.Last.Origin.GetFromPeriod())
 	if p.reopens != nil {
-		return int(p.reopens.Origin.GetFromPeriod()), false
+		return period
 	}
-	brief := p.given.Brief
 	// A plan that was confirmed only from a later trip on has not made the periods before that the past.
-	period = int(max(p.standing.Last.Origin.GetFromPeriod(), min(p.followed.Vote.FromPeriod, p.followed.Brief.FromPeriod)))
-	if brief.StartUnixMs == 0 {
-		return period, false
+	period = max(period, int(min(p.followed.Vote.FromPeriod, p.followed.Brief.FromPeriod)))
+	if begun, _ := begunBy(unixMS, p.given.Brief, publish.RollOf(p.given)); p.isByClock() {
+		return max(period, begun)
 	}
-	h := publish.Horizon{Start: time.UnixMilli(brief.StartUnixMs), Period: time.Duration(brief.PeriodMs) * time.Millisecond}
-	if begun := h.PeriodAt(time.UnixMilli(p.listed.SinceUnixMs)); begun < int(brief.Periods)+publish.RollOf(p.given) {
-		return max(period, begun), true
-	}
-	return period, false
+	return period
 }
 
 func (l *Leader) beginReplan(p *replan) {
-	periods := int(p.given.Brief.Periods)
-	switch from, _ := p.firstOpen(); {
+	periods, opensUnixMS := int(p.given.Brief.Periods), p.listed.SinceUnixMs
+	if !p.urgent { // A plan that is to be followed can change only what is still ahead.
+		opensUnixMS = max(opensUnixMS, l.moment().now(p.standing.Own).Add(l.standing.lead).UnixMilli())
+	}
+	switch from := p.firstOpen(opensUnixMS); {
 	case from < periods:
 		l.offerReplan(p, 0, from, p.followed.PlanGzip, p.followed.PlanGzip)
 	case p.followed.RolledPlanGzip == nil: // Only the tail is still ahead.
@@ -200,6 +209,14 @@ func (l *Leader) offerTail(p *replan, from int, base []byte) {
 func (l *Leader) offerReplan(p *replan, shift, from int, base, hint []byte) {
 	task, err := frozenTask(p.given, shift, from, base, hint)
 	task.Brief.Run, task.OpensExactly = replanRun, p.reopens != nil
+	if before := cmp.Or(p.confirmed, p.followed); shift > 0 && err == nil {
+		if p.confirmed != nil {
+			task.PeriodsToPrepare = before.Brief.Periods - before.Vote.FromPeriod
+		}
+		if p.given.EvePlanGzip != nil {
+			task.EveOfPlanJson, err = decompress(before.PlanGzip)
+		}
+	}
 	id := fmt.Sprintf("%s-%016x-%d-%d/0", InputsName(task.Brief, p.listed.Files), p.standing.Own.Proposal, p.listed.Number, p.reopens.GetNumber())
 	p.job = &frozenJob{Job: &pb.Job{Id: id, Run: replanRun, Inputs: id, Frozen: task}}
 	if l.pool.Offer(p.pooled, p.job.Job); err != nil {
@@ -224,7 +241,12 @@ func (l *Leader) finishReplan(result *pb.FinishJobRequest) {
 		if p.confirmed == nil { // All of the vote's horizon is the past.
 			p.confirmed = p.withoutTail(p.followed.Brief, uint32(shift)+from, p.followed.PlanGzip)
 		}
-		p.confirmed.RolledPlanGzip, p.confirmed.Vote.RolledStart = p.job.plan, p.given.Vote.RolledStart
+		if p.confirmed.Vote.RolledStart = p.given.Vote.RolledStart; p.job.prepared != nil {
+			p.confirmed.PlanGzip = p.job.prepared
+		}
+		if p.job.addTo(p.confirmed); p.job.eve == nil && p.given.EvePlanGzip != nil {
+			p.fail("the files have changed, and the new plan does not fit a horizon that begins with the day's last period")
+		}
 	}
 	l.endReplan(p)
 }
@@ -248,19 +270,20 @@ func (l *Leader) replanToSave() machine.Effect {
 	if p == nil || s.seen == nil || !p.ended && p.failure == "" {
 		return nil
 	}
-	now := *p
+	now, m := *p, l.moment()
 	return func(ctx context.Context) func() {
 		var err error
+		var late bool
 		if now.failure != "" {
 			err = now.revoke(ctx, l.Area, now.failure)
 		}
 		if err == nil && now.ended {
-			err = now.finish(ctx, l.Area)
+			late, err = now.finish(ctx, l.Area, m)
 		}
 		return func() {
 			s.watching.Hasten()
-			if s.seen = nil; now.ended { // The next look reads the records again, whether or not they have changed.
-				s.plannedAt = l.Host.Now()
+			if s.seen, s.lead = nil, 0; late { // The next look reads the records again, whether or not they have changed.
+				s.lead = 2 * l.Host.Now().Sub(now.servedSince)
 			}
 			if err == nil && now.failure != "" {
 				l.Log.Warn("revoked the standing vote", "version", now.given.Vote.Version, "reason", now.failure)
@@ -274,19 +297,10 @@ func (l *Leader) replanToSave() machine.Effect {
 
 // departsUnixMS is when the new plan first differs from the one that the area follows, or 0 if the clock never gets there.
 func (p *replan) departsUnixMS() int64 {
-	if p.confirmed == nil {
-		return 0
-	} else if _, byClock := p.firstOpen(); !byClock {
+	if p.confirmed == nil || !p.isByClock() {
 		return 0
 	}
-	brief := p.given.Brief
-	first, err := firstDifference(p.confirmed.PlanGzip, p.followed.PlanGzip, brief)
-	if err != nil {
-		first = int(p.confirmed.Vote.FromPeriod)
-	} else if first == int(brief.Periods) {
-		return 0
-	}
-	return brief.StartUnixMs + int64(first)*brief.PeriodMs
+	return firstDeparture(p.confirmed, p.followed)
 }
 
 // replanJob returns the job that is on offer, or nil.

@@ -12,7 +12,6 @@ import (
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/host/audit"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/publish"
@@ -38,76 +37,9 @@ type standing struct {
 	// revoked is for the receipts.
 	revoked *records.Revocation
 	replan  *replan
-	// plannedAt is when this leader last stored a replan's plans.
-	plannedAt time.Time
+	// lead is how far ahead of the clock the next replan must begin, because the last one came too late.
+	lead time.Duration
 }
-
-// A moment is what an effect knows of the time, and of the area's link.
-type moment struct {
-	timeOfDay time.Time
-	// offset is clockOffset's if `heard`. Otherwise dates are guessed, and signed with `leader`.
-	offset time.Duration
-	heard  bool
-	leader uint64
-	// sinceLook is zero in a leader's first look.
-	silence, sinceLook time.Duration
-	// plannedAlone says that no agenda has come since the area last planned again.
-	plannedAlone bool
-}
-
-func (l *Leader) moment() moment {
-	now, s := l.Host.Now(), &l.standing
-	m := moment{timeOfDay: l.TimeOfDay(), leader: uint64(l.began.UnixNano()), plannedAlone: s.plannedAt.After(l.agendaAt)}
-	m.offset, m.heard = l.clockOffset()
-	if m.silence = min(now.Sub(l.began), now.Sub(l.agendaAt)); !s.lookedAt.IsZero() {
-		m.sinceLook = now.Sub(s.lookedAt)
-	}
-	return m
-}
-
-// now is the coordinator's time. A leader that has yet to hear it goes by the offset at the vote.
-func (m moment) now(own *records.StandingPlan) time.Time {
-	if m.heard {
-		return m.timeOfDay.Add(m.offset)
-	}
-	return m.timeOfDay.Add(time.Duration(own.GetClockOffsetMs()) * time.Millisecond)
-}
-
-// follows reports whether a replan's plan has become the one that the area follows. While the area is in contact, it
-// follows the published one. If no clock says when the two differ, they may from the start.
-func (m moment) follows(replan *records.Replans_Replan, own *records.StandingPlan) bool {
-	hasDeparted := replan.DepartsUnixMs <= m.now(own).UnixMilli()
-	return !replan.Followed && m.silence >= cutOffAfter && (m.plannedAlone || hasDeparted)
-}
-
-// followsTail reports whether the area is cut off, and the horizon of its vote has run out.
-func (m moment) followsTail(own *records.StandingPlan) bool {
-	brief := own.Brief
-	passed := (m.now(own).UnixMilli()-brief.StartUnixMs)/max(brief.PeriodMs, 1) - int64(brief.Periods)
-	return m.silence >= cutOffAfter && 0 <= passed && passed < int64(publish.RollOf(own))
-}
-
-// staysCutOff reports whether the silence has lasted another cutOffAfter since the last look.
-func (m moment) staysCutOff() bool {
-	return m.silence/cutOffAfter > max(m.silence-m.sinceLook, 0)/cutOffAfter
-}
-
-// outdates reports whether the area was still in contact when a plan departed from the published one. That plan continues
-// a past which has not happened.
-func (m moment) outdates(replan *records.Replans_Replan) bool {
-	return replan.GetState() == publish.Planned && !replan.Followed && m.heard && replan.DepartsUnixMs != 0 && replan.DepartsUnixMs < m.now(nil).Add(-m.silence).UnixMilli()
-}
-
-// mayChange reports whether the passing of time alone may call for a change to a list.
-func (m moment) mayChange(list *records.Replans) bool {
-	s := publish.Standing{Replans: list}
-	planned := s.LastReplan(isPlanned)
-	return m.heard && s.LastReplan(isGuessed) != nil || m.outdates(s.Newest()) ||
-		planned != nil && (m.follows(planned, nil) || !m.heard && !planned.Followed)
-}
-
-func isPlanned(replan *records.Replans_Replan) bool { return replan.State == publish.Planned }
-func isGuessed(replan *records.Replans_Replan) bool { return replan.GuessedBy != 0 }
 
 // watchVotes reads the files and the plans only if there may be something to do.
 func (l *Leader) watchVotes() {
@@ -193,6 +125,11 @@ func reviewVote(ctx context.Context, area publish.Area, s publish.Standing, m mo
 	} else if s.Own == nil {
 		return nil, p.revoke(ctx, area, "a restore has lost its plan")
 	}
+	if m.isCutOff() && !s.Undecided {
+		if m.serves, err = area.KnowsItsFlows(ctx); err != nil {
+			return nil, err
+		}
+	}
 	list, err := m.updated(ctx, area, s, filesDigest(p.files))
 	if err == nil && proto.Size(list) > 0 && !proto.Equal(list, s.Replans) {
 		p.standing.Replans, err = list, area.ListReplans(ctx, s, list, p.files)
@@ -212,62 +149,8 @@ func reviewVote(ctx context.Context, area publish.Area, s publish.Standing, m mo
 	if err := p.revoke(ctx, area, "the area's file no longer sets standing_vote"); err != nil {
 		return nil, err
 	}
-	return nil, p.finish(ctx, area)
-}
-
-// updated returns a vote's list of replans as it must be now, with the files in force.
-func (m moment) updated(ctx context.Context, area publish.Area, s publish.Standing, files []byte) (*records.Replans, error) {
-	list, now := &records.Replans{}, m.now(s.Own)
-	proto.Merge(list, s.Replans)
-	s.Replans = list
-	for _, replan := range list.Replans {
-		if m.heard && replan.GuessedBy == m.leader {
-			replan.SinceUnixMs += m.offset.Milliseconds() - s.Own.ClockOffsetMs
-		}
-		if m.heard {
-			replan.GuessedBy = 0
-		}
-	}
-	if planned := s.LastReplan(isPlanned); planned != nil && m.follows(planned, s.Own) {
-		planned.Followed = true
-	}
-	list.FollowedTail = list.FollowedTail || m.followsTail(s.Own)
-	newest, revised := s.Newest(), !bytes.Equal(s.Files(), files)
-	if revised && s.AwaitsPlan() {
-		newest.State = publish.Overtaken
-	}
-	if !revised && !m.outdates(newest) {
-		return list, nil
-	}
-	if revised {
-		age, err := m.ageOfFiles(ctx, area.Store)
-		if err != nil {
-			return nil, err
-		}
-		now = now.Add(-age)
-	}
-	next := &records.Replans_Replan{Number: newest.GetNumber() + 1, Files: files, SinceUnixMs: now.UnixMilli()}
-	if !m.heard {
-		next.GuessedBy = m.leader
-	}
-	list.Replans = append(list.Replans, next)
-	return list, nil
-}
-
-// ageOfFiles says how long ago they changed. Another replica's clock may have dated that in the audit log, and is believed
-// only as far as this leader has not seen otherwise.
-func (m moment) ageOfFiles(ctx context.Context, s store.Store) (time.Duration, error) {
-	log, err := audit.List(ctx, s, &pb.ListAuditRequest{})
-	for _, entry := range log.GetEntries() {
-		if entry.By != "" && (entry.Subject == pb.AuditEntry_SUBJECT_FILES || entry.Subject == pb.AuditEntry_SUBJECT_OUTAGES) {
-			age := max(m.timeOfDay.Sub(entry.At.AsTime()), 0)
-			if m.sinceLook > 0 {
-				age = min(age, m.sinceLook)
-			}
-			return age, err
-		}
-	}
-	return 0, err
+	_, err = p.finish(ctx, area, m)
+	return nil, err
 }
 
 // StandingVotes returns the area's own, if it has one, for its status. One that awaits its decision takes the place of the

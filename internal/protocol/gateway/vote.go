@@ -22,10 +22,13 @@ type ballot struct {
 	// tail is nil until a worker has tried to confirm it.
 	tail        *frozenJob
 	clockOffset time.Duration
+	nowUnixMS   int64
 	// The effect reads the rest: whether the run has a record under followedKey, and the plan whose past it keeps.
 	departed bool
 	kept     *records.Prepared
 }
+
+var errAnotherPast = errors.New("the area has followed another plan since the run began")
 
 func voting(vote pb.Vote) *pb.Report { return &pb.Report{Body: &pb.Report_Vote{Vote: vote}} }
 
@@ -38,10 +41,17 @@ func (l *Leader) prepare(r *run, b *branch) {
 	l.stopSolving(b)
 	asked := ballot{brief: instruction.GetOrder().Brief, order: instruction.GetOrder().GetPrepare(), recorded: recorded, consent: r.consent, tail: b.tail}
 	asked.clockOffset, _ = l.clockOffset()
+	asked.nowUnixMS = l.TimeOfDay().Add(asked.clockOffset).UnixMilli()
 	l.effect(r, &b.busy, func(ctx context.Context) (func(), error) {
 		vote, err := l.vote(ctx, asked)
 		if unrecorded := (unrecordedError{}); errors.As(err, &unrecorded) {
 			return func() { b.unrecorded = &unrecorded.Shortages }, nil // The vote is taken again after that.
+		} else if errors.Is(err, errAnotherPast) {
+			return func() {
+				if r.leave(); err == errAnotherPast { // Otherwise the write may have failed, and the vote is taken again.
+					l.respond(b, instruction, voting(pb.Vote_VOTE_FILES_REVISED))
+				}
+			}, nil
 		} else if wanted := (tailWanted{}); errors.As(err, &wanted) {
 			return func() {
 				if b.order == instruction && b.unanswered() {
@@ -62,13 +72,23 @@ func (l *Leader) vote(ctx context.Context, b ballot) (*pb.Report, error) {
 	brief, order := b.brief, b.order
 	var result *records.Result
 	var plan []byte
+	var hasVoted bool
 	queries := []store.Query{
 		store.One(resultKey(brief.Run, order.State), &result), store.Bytes(planKey(brief.Run, order.State), &plan), store.Has(followedKey(brief), &b.departed),
+		publish.HasStandingPlans(&hasVoted),
 	}
 	if brief.FromPeriod > 0 {
 		queries = append(queries, publish.StoredPlan(publish.PastVersion(brief), &b.kept))
 	}
 	err := store.Read(ctx, l.Area.Store, queries...)
+	if err == nil && hasVoted && !brief.WhatIf && (brief.FromPeriod > 0 || brief.StartUnixMs != 0) {
+		var outdated bool
+		if outdated, err = continuesAnotherPast(ctx, l.Area, brief); outdated && err != nil {
+			return nil, errors.Join(errAnotherPast, err)
+		} else if outdated {
+			return nil, errAnotherPast
+		}
+	}
 	if err == nil && b.departed {
 		b.kept, err = l.Area.LastKnownPlan(ctx, publish.PastVersion(brief))
 	}
@@ -106,14 +126,14 @@ func (l *Leader) voteFor(ctx context.Context, b ballot, plan, planJSON []byte) (
 			return nil, err
 		}
 	}
-	offer, err := l.offerWith(ctx, b, plan)
+	offer, withOffer, err := l.offerWith(ctx, b, plan)
 	if err != nil {
 		return nil, err
 	}
 	if plan, err = asPublished(plan, brief, b.kept, b.departed); err != nil {
 		return nil, err
 	}
-	err = l.Area.Prepare(ctx, brief, order, plan, offer)
+	err = l.Area.Prepare(ctx, brief, order, plan, offer, withOffer...)
 	if !b.consent.standingVote || brief.WhatIf {
 		return voting(pb.Vote_VOTE_PREPARED), err
 	}
@@ -136,6 +156,6 @@ func reportOf(given *pb.StandingVote, brief *pb.Brief) *pb.Report {
 	if given.RolledStart != nil {
 		report = voting(pb.Vote_VOTE_STANDING_WITH_TAIL)
 	}
-	report.KeptPeriodsCovered = brief.FromPeriod - given.FromPeriod
+	report.KeptPeriodsCovered, report.CoversEve = brief.FromPeriod-given.FromPeriod, given.EveStart != nil
 	return report
 }

@@ -37,6 +37,10 @@ func planKey(run string, id uint64) string {
 	return fmt.Sprintf("%splan/%016x", publish.Scratch(run), id)
 }
 
+func allResults(run string) []store.Span {
+	return []store.Span{store.Under(resultPrefix(run)), store.Under(publish.Scratch(run) + "state/"), store.Under(publish.Scratch(run) + "plan/")}
+}
+
 // joinRun copies the area's files for a brief, unless an earlier leader has, and returns the run's
 // results so far. The run keeps these copies, whatever the operator loads later, until it is overtaken.
 func joinRun(ctx context.Context, area publish.Area, order *pb.Order) ([]*records.Result, error) {
@@ -47,7 +51,7 @@ func joinRun(ctx context.Context, area publish.Area, order *pb.Order) ([]*record
 	var followedEarlier []string
 	key, member := publish.InputsKey(brief), publish.Joined(brief.Run)
 	err := readFiles(ctx, s, brief.Scenario, &inputs, store.Count(revisionKey, &inputs.Revision), publish.HasStandingPlans(&hasVoted),
-		publish.LastFollowed(&followedEarlier), store.Has(member.Key, &joined), store.Has(key, &copied), store.All(store.Under(resultPrefix(brief.Run)), &results))
+		publish.LastKeptFollowed(&followedEarlier), store.Has(member.Key, &joined), store.Has(key, &copied), store.All(store.Under(resultPrefix(brief.Run)), &results))
 	if err != nil || copied {
 		return results, err
 	}
@@ -61,7 +65,7 @@ func joinRun(ctx context.Context, area publish.Area, order *pb.Order) ([]*record
 	}
 	change.If = append(change.If, store.Absent(key))
 	change.Put = append(change.Put, store.Record(key, &inputs))
-	if hasVoted || brief.BackToVersion != 0 && len(followedEarlier) > 0 {
+	if hasVoted || len(followedEarlier) > 0 {
 		followed, err := followedRecords(ctx, area, brief)
 		if err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -9,7 +10,8 @@ import (
 	"tieline/internal/host/store"
 )
 
-// A run that undoes a roll continues an earlier version, and so needs what the area followed under an earlier vote.
+// A run that undoes a roll continues an earlier version, and so needs what the area followed under a vote that has ended.
+// So does the first run after a restore.
 
 const (
 	// followedPrefix has the last plan that the area followed under each of the last followedKept votes with such a plan.
@@ -17,8 +19,8 @@ const (
 	followedKept   = 16
 )
 
-// LastFollowed reads the name of the last of those, if there is any.
-func LastFollowed(into *[]string) store.Query { return store.LastNames(followedPrefix, 1, into) }
+// LastKeptFollowed reads the name of the last of those, if there is any.
+func LastKeptFollowed(into *[]string) store.Query { return store.LastNames(followedPrefix, 1, into) }
 
 // keepFollowed adds that record to the change that forgets a vote's replans.
 func (a Area) keepFollowed(ctx context.Context, change *store.Change, vote string) error {
@@ -26,7 +28,7 @@ func (a Area) keepFollowed(ctx context.Context, change *store.Change, vote strin
 	var kept []string
 	var plans []byte
 	err := store.Read(ctx, a.Store, store.One(replansPrefix+vote, &s.Replans), store.Names(followedPrefix, &kept))
-	if followed := s.LastReplan((*records.Replans_Replan).GetFollowed); err == nil && followed != nil {
+	if followed := s.LastFollowed(); err == nil && followed != nil {
 		key, _ := replanKeys(vote, followed.Number)
 		err = store.Read(ctx, a.Store, store.Bytes(key, &plans))
 	}
@@ -41,15 +43,15 @@ func (a Area) keepFollowed(ctx context.Context, change *store.Change, vote strin
 
 // FollowedAfter reads the plans of its own that the area last followed under the vote which a version lists, or nil.
 func (a Area) FollowedAfter(ctx context.Context, version *pb.Version) (plans *records.StandingPlan, err error) {
-	for version.GetUnread() || wentWithout(version, a.Name) {
-		if version, err = a.AsInstalled(ctx, version.Number-1); err != nil {
+	for version.Unread || version.Repeats != 0 || wentWithout(version, a.Name) {
+		if version, err = a.AsInstalled(ctx, cmp.Or(version.Repeats, version.Number-1)); err != nil {
 			return nil, err
 		}
 	}
 	var s Standing
 	vote := voteName(version.Number, version.Key.GetDigest())
 	err = store.Read(ctx, a.Store, store.One(replansPrefix+vote, &s.Replans), store.One(followedPrefix+vote, &plans))
-	if followed := s.LastReplan((*records.Replans_Replan).GetFollowed); err == nil && followed != nil {
+	if followed := s.LastFollowed(); err == nil && followed != nil {
 		key, _ := replanKeys(vote, followed.Number)
 		return a.listedPlans(ctx, key)
 	}

@@ -56,7 +56,7 @@ func FrozenFlows(flows []*pb.Flow, shift int) (shifted []*pb.Flow) {
 			rolled := func(prices []float64) []float64 { return KeptPast(prices[min(shift, len(prices)):], len(mw)) }
 			prices := &pb.EndPrices{FromPerMwh: rolled(was.GetFromPerMwh()), ToPerMwh: rolled(was.GetToPerMwh()), Agreed: make([]bool, len(mw))}
 			copy(prices.Agreed, was.GetAgreed()[min(shift, len(was.GetAgreed())):])
-			shifted = append(shifted, &pb.Flow{Tie: flow.Tie, Mw: mw, Prices: prices})
+			shifted = append(shifted, &pb.Flow{Tie: flow.Tie, Mw: mw, TailMw: flow.TailMw[shift:], Prices: prices})
 		}
 	}
 	return shifted

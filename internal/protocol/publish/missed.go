@@ -74,12 +74,9 @@ type Settlement struct {
 // Settle makes that write. Like the others below, it returns ErrRaced if another has come first.
 func (a Area) Settle(ctx context.Context, s Settlement) error {
 	version, change := s.Version, store.Change{}
-	from := sourcesKey(s.Standing.Own.Vote.Version)
+	from := sourcesOf(s.Standing.Own, s.Standing.LastReplan(func(replan *records.Replans_Replan) bool { return replan.Number == s.Replans.GetPublished() }))
 	if s.Replans != nil {
 		change = listing(s.Standing, s.Replans)
-	}
-	if number := s.Replans.GetPublished(); number != 0 {
-		_, from = ReplanKeys(s.Standing.Own, number)
 	}
 	first := min(max(version.Origin.GetFromPeriod(), s.Plans.Vote.FromPeriod), s.Plans.Brief.Periods-1)
 	made := sources{brief: FrozenTask(s.Plans, 0, int(first)).Brief}

@@ -70,6 +70,11 @@ func (s Standing) LastReplan(matches func(*records.Replans_Replan) bool) *record
 	return nil
 }
 
+// LastFollowed returns the one whose plans the area follows, or nil for the vote's own.
+func (s Standing) LastFollowed() *records.Replans_Replan {
+	return s.LastReplan((*records.Replans_Replan).GetFollowed)
+}
+
 // Files returns the digest of the last files that the vote is known to have met.
 func (s Standing) Files() []byte {
 	if newest := s.Newest(); newest != nil {
@@ -109,10 +114,25 @@ func (a Area) ListReplans(ctx context.Context, s Standing, list *records.Replans
 	return a.write(ctx, change)
 }
 
+// FirstReplan returns the records for plans that take the place of a vote's own from the start, on the same files.
+func FirstReplan(own, plans *records.StandingPlan, departsUnixMS int64) []store.Entry {
+	key, _ := ReplanKeys(own, 1)
+	first := &records.Replans_Replan{Number: 1, State: Planned, Files: own.Files, DepartsUnixMs: departsUnixMS}
+	return []store.Entry{store.Record(ReplansKey(own), &records.Replans{Replans: []*records.Replans_Replan{first}}), store.Record(key, plans)}
+}
+
+// sourcesOf is the key of a replan's sources, or for nil of the vote's own.
+func sourcesOf(own *records.StandingPlan, replan *records.Replans_Replan) string {
+	if replan.GetSinceUnixMs() == 0 {
+		return sourcesKey(own.Vote.Version)
+	}
+	_, key := ReplanKeys(own, replan.Number)
+	return key
+}
+
 // FilesOf reads those of a replan. They are nil if they were too large to keep.
 func (a Area) FilesOf(ctx context.Context, s Standing, replan *records.Replans_Replan) (files *records.Inputs, err error) {
-	_, key := ReplanKeys(s.Own, replan.Number)
-	err = store.Read(ctx, a.Store, store.One(key, &files))
+	err = store.Read(ctx, a.Store, store.One(sourcesOf(s.Own, replan), &files))
 	return files, err
 }
 
@@ -120,11 +140,11 @@ func listing(s Standing, list *records.Replans) store.Change {
 	return store.Change{If: []store.Condition{unchanged(ReplansKey(s.Own), s.Replans)}, Put: []store.Entry{store.Record(ReplansKey(s.Own), list)}}
 }
 
-// FinishReplan ends one with the plans that were confirmed, or with nil.
-func (a Area) FinishReplan(ctx context.Context, s Standing, number uint64, plans *records.StandingPlan, departsUnixMS int64) error {
+// FinishReplan ends one with the plans that were confirmed, or with nil. They are late if they have departed already.
+func (a Area) FinishReplan(ctx context.Context, s Standing, number uint64, plans *records.StandingPlan, departsUnixMS int64, late bool) error {
 	list := proto.CloneOf(s.Replans)
 	replan := Standing{Replans: list}.LastReplan(func(replan *records.Replans_Replan) bool { return replan.Number == number })
-	if replan.State, replan.DepartsUnixMs = Planned, departsUnixMS; plans == nil {
+	if replan.State, replan.DepartsUnixMs, replan.Outdated = Planned, departsUnixMS, late; plans == nil {
 		replan.State = Failed
 	}
 	var dropped []uint64
@@ -165,7 +185,7 @@ func (a Area) ReopeningOf(ctx context.Context, s Standing, replan *records.Repla
 
 // dropOldest shortens a list that has grown too long. It spares the plan that the area last followed.
 func dropOldest(list *records.Replans) (numbers []uint64) {
-	followed := Standing{Replans: list}.LastReplan((*records.Replans_Replan).GetFollowed)
+	followed := Standing{Replans: list}.LastFollowed()
 	for _, replan := range list.Replans[:max(len(list.Replans)-mostReplans, 0)] {
 		if replan == followed {
 			continue

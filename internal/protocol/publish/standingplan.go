@@ -67,7 +67,7 @@ func (a Area) Standing(ctx context.Context, also ...store.Query) (s Standing, er
 	if s.Last = versionOf(s.Own.Brief); last.GetKey() != nil && OnHorizon(s.Own, last.Key) != nil {
 		s.Last = &pb.Version{Key: last.Key, Origin: last.Origin}
 	}
-	s.Vote = frozen.Carried(s.Vote, frozen.ShiftBetween(s.Own.Brief, s.Last.Key))
+	s.Vote = frozen.Carried(s.Vote, s.Own.Brief, s.Last.Key)
 	return s, err
 }
 
@@ -214,12 +214,17 @@ func OnHorizon(plan *records.StandingPlan, horizon frozen.Placed) *records.Stand
 	if plan == nil || plan.Brief.StartUnixMs == horizon.GetStartUnixMs() {
 		return plan
 	}
-	shift := RollOf(plan)
+	shift, first, next := RollOf(plan), plan.RolledPlanGzip, []byte(nil)
+	if frozen.IsEve(plan.Vote, horizon) {
+		shift, first, next = shift-1, plan.EvePlanGzip, plan.RolledPlanGzip
+	}
 	task := FrozenTask(plan, shift, max(int(plan.Brief.FromPeriod)-shift, 0))
 	if task.Brief.StartUnixMs != horizon.GetStartUnixMs() {
 		return nil
 	}
-	return &records.StandingPlan{Vote: frozen.Carried(plan.Vote, shift), Brief: task.Brief, Flows: task.Flows, PlanGzip: plan.RolledPlanGzip, Files: plan.Files}
+	return &records.StandingPlan{
+		Vote: frozen.Carried(plan.Vote, plan.Brief, horizon), Brief: task.Brief, Flows: task.Flows, PlanGzip: first, RolledPlanGzip: next, Files: plan.Files,
+	}
 }
 
 // installVote adds to the change that installs a version what becomes of the standing vote, if the area voted in person.

@@ -80,7 +80,7 @@ func (l Ledger) checkFrozenAreas(ctx context.Context, proposal *records.Proposal
 
 func keepsFlows(confirmed frozen.Confirmed, run frozen.Run, proposed []*pb.Flow) bool {
 	shift, now := frozen.ShiftBetween(confirmed.Horizon, run.Horizon), FlowsOn(run.Ties, proposed)
-	if shift != 0 { // The vote covers no further roll.
+	if shift != 0 && !frozen.IsEve(confirmed.Vote, run.Horizon) { // The vote covers no further roll.
 		now = WithoutTails(now)
 	}
 	return SameMW(FrozenFlows(confirmed.Flows, shift), now)

@@ -38,7 +38,9 @@ type voter struct {
 	// failedOn is the last file for which its worker found no plan. revoking has that for each of its own revocations, and
 	// revokedFor for the last that the coordinator has recorded.
 	failedOn, revokedFor string
-	revoking             map[uint64]string
+	// failures has every such file.
+	failures []string
+	revoking map[uint64]string
 }
 
 func decode[T any, M interface {
@@ -122,7 +124,7 @@ func (p *promises) standingPlans(g *group) (plans []toy.Plan) {
 			continue
 		}
 		standing := decode[records.StandingPlan](entry.Value)
-		for _, packed := range [][]byte{standing.PlanGzip, standing.RolledPlanGzip} {
+		for _, packed := range [][]byte{standing.PlanGzip, standing.RolledPlanGzip, standing.EvePlanGzip} {
 			var plan toy.Plan
 			if text := gunzip(packed); p.confirmed[g.area+text] && json.Unmarshal([]byte(text), &plan) == nil {
 				plans = append(plans, plan)

@@ -45,6 +45,10 @@ func solveWithAUnit(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequ
 		}
 		plan["output"] = output
 		result.PlanJson, _ = json.Marshal(plan)
+		if json.Unmarshal(result.EvePlanJson, &plan) == nil && json.Unmarshal(job.Frozen.EveOfPlanJson, &base) == nil {
+			plan["output"] = slices.Concat(base.Output, output)[len(output)-1:][:len(output)]
+			result.EvePlanJson, _ = json.Marshal(plan)
+		}
 	}
 	return result
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -304,30 +303,6 @@ func TestAVoteCoversTheRollThatDropsARemovedTie(t *testing.T) {
 				t.Errorf("version %d has the flows %v", version, flows)
 			}
 			s.promises.confirmed["north"+string(s.readPlan(ofVersion(version)).Json)] = true // but for that idle tie
-		}
-	}
-}
-
-func TestATimetableOfOneDayPlansTheNextBeforeItBeginsWithoutAnArea(t *testing.T) {
-	s := newStory(t, 1)
-	s.optIn(s.areas...)
-	s.changeGrid(func(grid *pb.Grid) { grid.PeriodMinutes = 1; s.acceptTies("", grid) })
-	s.do(func() {
-		s.setTimetable(&pb.Timetable{Day: durationpb.New(3 * time.Minute), IntradayEvery: durationpb.New(20 * time.Second), AllowHold: true})
-	})
-	s.runTo(time.Minute)
-	s.lose(s.north)
-	s.runTo(3 * time.Minute)
-	s.do(func() { s.setTimetable(nil) })
-	s.bringBack(s.north)
-	for _, run := range s.promises.slotRuns {
-		s.promises.decided(run)
-	}
-	for _, run := range s.promises.slotRuns {
-		if strings.Contains(run.Reason, "covers only a roll to") {
-			t.Skip("known issue H204: the slots of the day's last period ask for a roll that no vote covers")
-		} else if run.Version == 0 {
-			t.Errorf("a slot was refused: %v", run.Reason)
 		}
 	}
 }

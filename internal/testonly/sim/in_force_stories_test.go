@@ -103,3 +103,134 @@ func TestAVersionThatWasPassedOverBeforeAnUpgradeKeepsItsPlan(t *testing.T) {
 		}
 	}
 }
+
+// newByTheClock has a day of three minutes that has just begun, and north's output at 0.
+func newByTheClock(t *testing.T) *story {
+	s := newStory(t, 1)
+	s.solver = solveWithAUnit
+	s.optIn(s.areas...)
+	s.changeGrid(func(grid *pb.Grid) { grid.PeriodMinutes = 1; s.acceptTies("", grid) })
+	s.wantCommitted(s.submit(from(dawn, dayAhead(time.Minute))), 1)
+	s.runFor(time.Second)
+	return s
+}
+
+// wantInForce compares north's outputs over the horizon and its tail.
+func (s *story) wantInForce(want string) {
+	s.t.Helper()
+	var plan, tail unitPlan
+	served := s.readPlan(&pb.GetPlanRequest{InForce: true})
+	_, _ = json.Unmarshal(served.Json, &plan), json.Unmarshal(served.RolledJson, &tail)
+	if got := fmt.Sprint(plan.Output, tail.Output); got != want {
+		s.t.Errorf("%s is in force, and not %s", got, want)
+	}
+}
+
+func TestAnOutdatedPlanIsNeitherServedNorFollowed(t *testing.T) {
+	s := newByTheClock(t)
+	s.setOutput(7)
+	s.wantInForce("[0 7 7] [7 7 7]")
+	s.dismiss(s.north)
+	s.runTo(70 * time.Second)
+	s.lose(s.north)
+	s.runFor(10 * time.Second)
+	s.wantInForce("[0 0 0] [0 0 0]")
+	s.bringBack(s.north)
+	s.hire(s.north, 10*ms)
+	s.wantCommitted(s.submit(keeping(2)), 2)
+	s.wantOutputs("[0 0 7] after []")
+}
+
+func TestAPlanThatIsMadeLateLeavesThePassedPeriodsAlone(t *testing.T) {
+	for _, c := range []struct{ hiredAt, takes time.Duration }{{65 * time.Second, ms}, {50 * time.Second, 8 * time.Second}} {
+		s := newByTheClock(t)
+		s.lose(s.north)
+		s.dismiss(s.north)
+		s.setOutput(7)
+		s.runTo(c.hiredAt)
+		s.hire(s.north, c.takes)
+		s.runTo(100 * time.Second)
+		s.wantInForce("[0 0 7] [7 7 7]")
+		s.workers[len(s.workers)-1].solveTime = ms
+		s.bringBack(s.north)
+	}
+}
+
+func TestAPlanIsNotFollowedIfTheAreaReturnsBeforeItDeparts(t *testing.T) {
+	s := newByTheClock(t)
+	s.lose(s.north)
+	s.setOutput(7)
+	s.bringBack(s.north)
+	s.runTo(70 * time.Second)
+	s.wantCommitted(s.submit(keeping(2)), 2)
+	s.wantOutputs("[0 0 7] after []")
+}
+
+func TestARunThatSpansACutContinuesWhatWasFollowedMeanwhile(t *testing.T) {
+	s := newByTheClock(t)
+	request := keeping(2)
+	request.AllowHold = false
+	run := s.submit(request)
+	s.until(ordersPrepare, func(*leader) { s.lose(s.north) })
+	s.setOutput(7)
+	s.runTo(70 * time.Second)
+	s.bringBack(s.north)
+	s.wantCommitted(run, 2)
+	s.wantOutputs("[0 0 0] after [0 7]")
+}
+
+func TestANewPlanForTheTailAloneIsFollowed(t *testing.T) {
+	s := newByTheClock(t)
+	s.runTo(130 * time.Second)
+	s.setOutput(7)
+	s.lose(s.north)
+	s.runTo(190 * time.Second)
+	s.setOutput(9)
+	s.wantInForce("[0 0 0] [7 9 9]")
+	s.bringBack(s.north)
+}
+
+func TestARestoreKeepsTheFollowedPlanThatItsBackupHas(t *testing.T) {
+	s := newByTheClock(t)
+	s.lose(s.north)
+	s.setOutput(7)
+	s.runTo(70 * time.Second)
+	s.bringBack(s.north)
+	s.backUp(s.north)()
+	s.awaitOperators()
+	s.wantCommitted(s.submit(keeping(2)), 2)
+	s.wantOutputs("[0 0 7] after [0 7]")
+}
+
+func TestAPlanThatCannotBeServedIsNotFollowed(t *testing.T) {
+	s := newByTheClock(t)
+	run := s.goOn()
+	s.until(votes(s.north), func(*leader) { s.lose(s.north) })
+	s.wantCommitted(run, 2)
+	s.setOutput(7)
+	s.runTo(70 * time.Second)
+	s.bringBack(s.north)
+	s.wantCommitted(s.submit(keeping(2)), 3)
+	s.wantOutputs("[0 0 0] after []", "[0 0 7] after []")
+}
+
+func TestARunAfterAGapIsGivenWhatWasFollowed(t *testing.T) {
+	for until, start := range map[time.Duration]time.Time{70 * time.Second: dawn, 200 * time.Second: dawn.Add(3 * time.Minute)} {
+		s := newByTheClock(t)
+		s.lose(s.north)
+		s.setOutput(7)
+		s.runTo(until)
+		s.bringBack(s.north)
+		var base unitPlan
+		s.solver = func(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
+			if inputs.Area == "north" {
+				_ = json.Unmarshal(inputs.BasePlanJson, &base)
+			}
+			return solveWithAUnit(inputs, job)
+		}
+		s.wantCommitted(s.rollTo(dawn.Add(4*time.Minute)), 2)
+		if base.Output[2] != 7 || base.StartUnixMS != start.UnixMilli() {
+			t.Errorf("after a cut until %v, the run continues %v from %d", until, base, base.StartUnixMS)
+		}
+	}
+}

@@ -160,9 +160,15 @@ func (p *promises) shown(area, tie string) {
 }
 
 func (p *promises) solved(inputs *pb.GetInputsResponse, result *pb.FinishJobRequest) {
+	for _, beside := range [][]byte{result.EvePlanJson, result.PreparedPlanJson} {
+		if len(beside) > 0 {
+			p.confirmed[inputs.Area+string(beside)] = true
+		}
+	}
 	if p.confirmed[inputs.Area+string(result.PlanJson)] = true; inputs.Brief.Run == "standing" {
 		if result.PlanJson == nil {
-			p.world.area(inputs.Area).failedOn = string(inputs.AreaJson)
+			g := p.world.area(inputs.Area)
+			g.failedOn, g.failures = string(inputs.AreaJson), append(g.failures, string(inputs.AreaJson))
 		}
 		return
 	}

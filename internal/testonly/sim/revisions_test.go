@@ -143,7 +143,7 @@ func (p *promises) auditFiles() {
 		var before []string
 		for version := uint64(1); version <= p.newestSeen; version++ {
 			files := p.filesBehind(g, version)
-			if g.files.older(files, before) {
+			if g.files.older(files, before) && !p.hadNoPlanFor(g, version, before) {
 				p.broken(noOlderFiles, "version %d rests on %q in %q, after %q", version, files, g.area, before)
 			}
 			if files != nil {
@@ -151,6 +151,13 @@ func (p *promises) auditFiles() {
 			}
 		}
 	}
+}
+
+// hadNoPlanFor reports whether a version went on without an area whose worker had failed on some files. The manual gives it
+// the last plan that was confirmed before them, although a version that asked for less may have one for those files.
+func (p *promises) hadNoPlanFor(g *group, version uint64, files []string) bool {
+	base, _ := p.world.ledger().Base(ctx, version)
+	return slices.Contains(base.Version.GetKey().GetAbsent(), g.area) && slices.Contains(g.failures, strings.TrimPrefix(files[0], "area"))
 }
 
 // filesBehind returns nil if a restore has lost them, or the area had yet to join.

@@ -108,5 +108,14 @@ func solveFrozen(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest
 	for _, flow := range job.Frozen.Flows {
 		plan.FlowsMW[flow.Tie] = flow.Mw
 	}
-	return &pb.FinishJobRequest{Job: job.Id, Answer: &pb.Answer{Status: pb.Answer_STATUS_SOLVED}, PlanJson: encode(plan)}
+	result := &pb.FinishJobRequest{Job: job.Id, Answer: &pb.Answer{Status: pb.Answer_STATUS_SOLVED}, PlanJson: encode(plan)}
+	var before Plan
+	if json.Unmarshal(job.Frozen.EveOfPlanJson, &before) == nil {
+		plan.StartUnixMS -= job.Frozen.Brief.PeriodMs
+		for tie, mw := range plan.FlowsMW {
+			plan.FlowsMW[tie] = slices.Concat(before.FlowsMW[tie], mw)[len(mw)-1:][:len(mw)]
+		}
+		result.EvePlanJson = encode(plan)
+	}
+	return result
 }

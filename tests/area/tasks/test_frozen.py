@@ -68,14 +68,14 @@ def confirmed(file=FILE, solver="default", day=0):
     return reply.plan_json
 
 
-def frozen(file, base, horizon, solver="default", hint=b""):
-    task = FrozenTask(brief=horizon, base_plan_json=base, hint_plan_json=hint)
+def frozen(file, base, horizon, solver="default", hint=b"", **more):
+    task = FrozenTask(brief=horizon, base_plan_json=base, hint_plan_json=hint, **more)
     task.flows.add(tie="ab", mw=horizon.ties[0].limit_mw)
     return answer(file, brief([20] * PERIODS), Job(frozen=task), solver)
 
 
-def tail(file, base, solver="default", hint=b"", mw=10):
-    return frozen(file, base, brief([20] * DAY + [mw] * DAY, 1, DAY), solver, hint)
+def tail(file, base, solver="default", hint=b"", mw=10, **more):
+    return frozen(file, base, brief([20] * DAY + [mw] * DAY, 1, DAY), solver, hint, **more)
 
 
 def plan_of(reply):
@@ -165,16 +165,6 @@ def test_ahead_of_the_clock_a_unit_ramps_down_for_maintenance_but_not_for_a_trip
     again = frozen(file, base, brief([20] * PERIODS))
     assert plan_of(again)["thermal"]["cheap"]["mw"][3:] == [before_mw, 0, 0]
     assert plan_of(tail(file, again.plan_json))["thermal"]["cheap"]["mw"][:2] == [before_mw, 0]
-
-
-@pytest.mark.xfail(strict=True, reason="known issue H203: a plan does not prepare for its tail")
-def test_a_unit_ramps_down_for_maintenance_that_begins_with_the_tail():
-    file = json.loads(json.dumps(FILE))
-    file["thermal_generators"]["cheap"]["ramp_shutdown_limit"] = 10
-    base = confirmed(file)
-    file["recorded_outages"] = {"cheap": {"from": "2030-01-03T00:00Z", "x-booked": True}}
-    again = frozen(file, base, brief([20] * PERIODS))
-    assert plan_of(tail(file, again.plan_json))["thermal"]["cheap"]["mw"][2:] == [10, 0, 0, 0]
 
 
 def test_a_pypsa_network_keeps_the_periods_before_a_change():

@@ -12,17 +12,18 @@ from dataclasses import replace
 
 import numpy as np
 
-from tieline.area.engines.engine import Engine
+from tieline.area.engines.engine import NOISE_MW, Engine
 from tieline.area.engines.own.model import NoSolutionError
 from tieline.area.engines.patience import Attempt, until_good
 from tieline.area.engines.planner import Bids, Planner, WholePlan
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSettings
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.plan import SHED, Plan, StorePlan, UnitPlan
+from tieline.area.model.plan import SHED, Plan
 from tieline.area.model.ramp_start import TOLERATED_MW
-from tieline.area.model.rolling import Row, roll
+from tieline.area.model.rolling import roll
+from tieline.area.model.splicing import spliced
 from tieline.area.model.store_account import without_waiting_readings
-from tieline.area.tasks.frozen_prices import appraised, rolled_prices, with_prices
+from tieline.area.tasks.frozen_prices import Prices, appraised, rolled_prices, with_prices
 from tieline.area.tasks.standing import may_be_bettered, verdict_on_old_plan
 from tieline.area.validator import Violation, validate
 from tieline.area.validator.findings import TOLERANCE_MW
@@ -34,8 +35,8 @@ from tieline.solvers.relaxation import FREE
 from tieline.study import AreaFile, InputError, OwnFile, parse_area
 from tieline.study.documents import Source
 from tieline.study.meshed import meshed_ties
-from tieline.study.times import read_time, start_of, unix_ms
-from tieline.v1.border_pb2 import Answer, Brief, ConfirmTask, FixTask, Task
+from tieline.study.times import DAY_MS, read_time, start_of, unix_ms
+from tieline.v1.border_pb2 import Answer, Brief, ConfirmTask, FixTask, Flow, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, FrozenTask, GetInputsResponse
 
 # Around a period that is short, the units may at first change within so many periods.
@@ -78,41 +79,116 @@ class FrozenJob:
             reason = "does not count while loops of ties with reactances pass through the area"
             raise InputError(f"areas/{self._name}.json", "standing_vote", reason)
         try:
-            judged, plan = self._first_valid()
+            return self._with_tail() if self._is_tail else self._with_new_plan()
         except (NoSolutionError, InfeasibleAreaError) as error:
             answer = Answer(status=Answer.STATUS_NOT_CONFIRMED)
             return FinishJobRequest(answer=answer, failure=f"no plan was found: {error}")
-        if self._is_tail:
-            shift = self._brief.periods - self._brief.from_period
-            prices = rolled_prices(self._task.base_plan_json, shift)
-        else:
-            prices = appraised(judged, plan, self._task.flows, self._planner_of, self._engine_of)
-        return FinishJobRequest(
-            answer=Answer(status=Answer.STATUS_SOLVED),
-            plan_json=with_prices(plan.to_json(), prices),
-            confirmed_from_period=0 if self._is_tail else judged.brief.from_period,
-        )
 
-    def _first_valid(self) -> _Candidate:
+    def _with_new_plan(self) -> FinishJobRequest:
+        judged, plan = self._first_valid(self._replans())
+        prices = appraised(judged, plan, self._task.flows, self._planner_of, self._engine_of)
+        reply = self._reply(judged, plan, prices, self._task.eve_of_plan_json)
+        reply.confirmed_from_period = judged.brief.from_period
+        return reply
+
+    def _with_tail(self) -> FinishJobRequest:
+        prepared = b""
+        try:
+            judged, plan = self._first_valid(self._tails(self._base, self._hint))
+        except (NoSolutionError, InfeasibleAreaError):
+            if (found := self._after_preparing()) is None:
+                raise
+            prepared, (judged, plan) = found
+        before = prepared or self._task.base_plan_json
+        prices = rolled_prices(before, self._brief.periods - self._brief.from_period)
+        reply = self._reply(judged, plan, prices, self._task.eve_of_plan_json and before)
+        reply.prepared_plan_json = prepared
+        return reply
+
+    def _reply(
+        self, judged: AreaInputs, plan: Plan, prices: Prices, eve_of: bytes
+    ) -> FinishJobRequest:
+        answer = Answer(status=Answer.STATUS_SOLVED)
+        reply = FinishJobRequest(answer=answer, plan_json=with_prices(plan.to_json(), prices))
+        if eve_of and (eve := self._eve(self._read(eve_of), plan, judged.brief.from_period)):
+            earlier = {tie: [None, *row[:-1]] for tie, row in prices.items()}
+            reply.eve_plan_json = with_prices(eve.to_json(), earlier)
+        return reply
+
+    def _eve(self, before: Plan, plan: Plan, first: int) -> Plan | None:
+        """Not every file can be laid on a horizon that begins off midnight."""
+        periods = self._brief.periods
+        flows_mw = {t: np.append(before.flows_mw[t][-1], mw) for t, mw in plan.flows_mw.items()}
+        brief = _moved(self._brief, -1, flows_mw)
+        with suppress(InputError):
+            eve = spliced(self._inputs(self._file, 1, before, brief).past, plan, periods, 1, 1)
+            judged = self._inputs(self._file, min(first + 1, periods - 1), eve, brief)
+            eve = replace(eve, initial=judged.initial)
+            if (verdict := verdict_on_old_plan(judged, eve)) and verdict.valid:
+                return eve
+        return None
+
+    def _after_preparing(self) -> tuple[bytes, _Candidate] | None:
+        """A run sees nothing beyond its horizon, so its plan may end where no tail can follow.
+
+        Then its last periods are planned again together with the first of the tail.
+        """
+        day = (self._brief.day_ms or DAY_MS) // self._brief.period_ms
+        margins = (min(max(day // part, 2), self._task.periods_to_prepare) for part in (6, 2))
+        for margin in sorted({*margins} - {0}):
+            with suppress(NoSolutionError, InfeasibleAreaError, InputError):
+                judged, prepared, ahead = self._prepared(margin)
+                tail = self._first_valid(self._tails(prepared, ahead or self._hint))
+                flows = [Flow(tie=flow.tie) for flow in self._task.flows]
+                prices = appraised(judged, prepared, flows, self._planner_of, self._engine_of)
+                return with_prices(prepared.to_json(), prices), tail
+        return None
+
+    def _prepared(self, margin: int) -> tuple[AreaInputs, Plan, Plan | None]:
+        """The base plan with other last periods, and a tail if that was found on the way."""
+        base, periods = self._base, self._brief.periods
+        shift, first = periods - self._brief.from_period, max(periods - margin, 1)
+        lead = min(shift, first)
+        flows_mw = {
+            tie.name: np.append(base.flows_mw[tie.name], tie.limit_mw[-shift:])[lead:]
+            for tie in self._brief.ties
+        }
+        brief = _moved(self._brief, lead - shift, flows_mw)
+        planned = without_waiting_readings(base)
+        inputs = self._inputs(_unmeasured(self._file), first - lead, planned, brief)
+        inputs = _reaching_levels(inputs, periods - lead - 1)
+        own, opens = _moved(self._run, 0, base.flows_mw), periods - self._task.periods_to_prepare
+        judged = self._inputs(self._file, opens, base, own)
+        for ahead in self._plans(inputs, guided=False):
+            plan = replace(spliced(base, ahead, periods, first, lead), initial=judged.initial)
+            if validate(judged, plan).valid and not self._shedding(judged, plan):
+                return judged, plan, ahead if lead == shift else None
+        raise InfeasibleAreaError("its last periods cannot lead into the tail")
+
+    def _first_valid(self, candidates: Iterator[_Candidate]) -> _Candidate:
         faults: list[Violation] = []
-        for judged, found in self._tails() if self._is_tail else self._replans():
+        for judged, found in candidates:
             plan = replace(found, initial=judged.initial)
-            if not (faults := [*validate(judged, plan).violations] or self._shedding(judged, plan)):
+            faults = [*validate(judged, plan).violations]
+            if not (faults := faults or self._shedding(judged, plan, self._hint)):
                 return judged, plan
         raise InfeasibleAreaError("; ".join(map(str, faults[:2])))
 
-    def _tails(self) -> Iterator[_Candidate]:
+    def _tails(self, base: Plan, hint: Plan | None) -> Iterator[_Candidate]:
         """A run's first open period has allowances, as for a unit that trips. The roll that uses
         this plan begins earlier, so the tail must follow from the rest without any."""
         shift = self._brief.periods - self._brief.from_period
         tripped = (period for period in self._trips if period < self._brief.from_period)
-        judged = self._inputs(self._file, max(self._run.from_period - shift, 0, *tripped))
-        planned = without_waiting_readings(self._base)
+        judged = self._inputs(self._file, max(self._run.from_period - shift, 0, *tripped), base)
+        planned = without_waiting_readings(base)
         inputs = self._inputs(_unmeasured(self._file), self._brief.from_period, planned)
-        if self._hint:
-            inputs = replace(inputs, base=_spliced(inputs, self._hint))
+        if (
+            hint
+        ):  # The area cannot know when the roll comes, so its plans must agree until the tail.
+            hinted = spliced(inputs.past, hint, self._brief.periods, self._brief.from_period)
+            inputs = replace(inputs, base=hinted)
             yield from _if_checkable(judged, inputs.past)
-        for plan in self._plans(inputs, guided=self._hint is not None):
+        for plan in self._plans(inputs, guided=hint is not None):
             yield judged, plan
 
     def _replans(self) -> Iterator[_Candidate]:
@@ -138,17 +214,23 @@ class FrozenJob:
                 inputs, self._engine_of(inputs, settings), search_s, guided=guided
             )
 
-    def _shedding(self, judged: AreaInputs, plan: Plan) -> list[Violation]:
+    def _shedding(
+        self, judged: AreaInputs, plan: Plan, hint: Plan | None = None
+    ) -> list[Violation]:
         """Neighbours might have served that load, so no vote may rest on shedding more of it."""
-        known = [each.shortage(SHED) for each in (judged.base, self._hint) if each]
+        known = [each.shortage(SHED) for each in (judged.base, hint) if each]
         excess_mw = plan.shortage(SHED) - np.maximum(known[0], known[-1])
         periods = np.flatnonzero(excess_mw > TOLERANCE_MW).tolist()
         return [Violation("shortage", self._name, t, "it would shed load") for t in periods]
 
     def _inputs(
-        self, file: AreaFile | OwnFile, from_period: int, base: Plan | None = None
+        self,
+        file: AreaFile | OwnFile,
+        from_period: int,
+        base: Plan | None = None,
+        brief: Brief | None = None,
     ) -> AreaInputs:
-        brief = deepcopy(self._brief)
+        brief = deepcopy(brief or self._brief)
         brief.from_period = from_period
         inputs = AreaInputs.over_horizon(self._name, file, brief, base or self._base)
         return replace(inputs, program=self._program)
@@ -170,6 +252,30 @@ def _at_own_flows(task: FrozenTask, base: Plan) -> Brief:
             mw = np.where(is_own, own_mw, mw)
         tie.limit_mw[:], tie.reverse_limit_mw[:] = mw.tolist(), (-mw).tolist()
     return brief
+
+
+def _moved(brief: Brief, shift: int, flows_mw: Mapping[str, Floats]) -> Brief:
+    """A brief for the horizon that begins so many periods later, whose ties must carry these."""
+    brief = deepcopy(brief)
+    brief.start_unix_ms += shift * brief.period_ms
+    brief.ClearField("starting_flows")
+    for tie in brief.ties:
+        mw = flows_mw[tie.name][: brief.periods]
+        tie.limit_mw[:], tie.reverse_limit_mw[:], tie.ramp_mw[:] = mw.tolist(), (-mw).tolist(), []
+    return brief
+
+
+def _reaching_levels(inputs: AreaInputs, period: int) -> AreaInputs:
+    """The built-in stores must end a period with as much as was planned."""
+    if inputs.own:
+        return inputs
+    stores = dict(inputs.file.storage)
+    for name in stores.keys() & inputs.past.storage.keys():
+        least_mwh = stores[name].minimum_mwh.copy()
+        planned_mwh = inputs.past.storage[name].level_mwh[period] - NOISE_MW
+        least_mwh[period] = max(least_mwh[period], planned_mwh)
+        stores[name] = stores[name].model_copy(update={"minimum_mwh": least_mwh})
+    return replace(inputs, content=inputs.file.model_copy(update={"storage": stores}))
 
 
 def _periods_of_trips(area_json: bytes, brief: Brief) -> set[int]:
@@ -218,35 +324,6 @@ def _unmeasured(file: AreaFile | OwnFile) -> AreaFile | OwnFile:
         return file
     stores = {n: store.model_copy(update={"measured": None}) for n, store in file.storage.items()}
     return file.model_copy(update={"storage": stores})
-
-
-def _spliced(inputs: AreaInputs, hint: Plan) -> Plan:
-    """The base plan, and then the hint in the open periods. The area cannot know when the roll
-    comes, so both of its plans must agree until the tail."""
-    past, start = inputs.past, inputs.brief.from_period
-
-    def row(kept: Row, hinted: Row) -> Row:
-        return np.concatenate([kept[:start], hinted[start:]])
-
-    def rows(kept: Mapping[str, Floats], hinted: Mapping[str, Floats]) -> dict[str, Floats]:
-        return {name: row(each, hinted.get(name, each)) for name, each in kept.items()}
-
-    def unit(kept: UnitPlan, hinted: UnitPlan) -> UnitPlan:
-        powers_mw = row(kept.output_mw, hinted.output_mw), row(kept.reserve_mw, hinted.reserve_mw)
-        return UnitPlan(row(kept.on, hinted.on), *powers_mw)
-
-    return replace(
-        past,
-        flows_mw=rows(past.flows_mw, hint.flows_mw),
-        thermal={n: unit(each, hint.thermal.get(n, each)) for n, each in past.thermal.items()},
-        renewable_mw=rows(past.renewable_mw, hint.renewable_mw),
-        series=rows(past.series, hint.series),
-        shortage_mw=rows(past.shortage_mw, hint.shortage_mw),
-        storage={
-            name: StorePlan._make(map(row, each, hint.storage.get(name, each)))
-            for name, each in past.storage.items()
-        },
-    )
 
 
 def _exports_mw(inputs: AreaInputs) -> Floats:

@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/frozen"
+	"tieline/internal/protocol/publish"
+)
+
+// A frozenJob asks for a plan at flows that cannot change.
+type frozenJob struct {
+	*pb.Job
+	frozenOutcome
+}
+
+// A frozenOutcome has either a plan or a failure. The plans are gzipped, and FinishJobRequest says what they are.
+type frozenOutcome struct {
+	plan, prepared, eve []byte
+	failure             string
+}
+
+func (j *frozenJob) isOpen() bool { return j != nil && j.plan == nil && j.failure == "" }
+
+// finish takes a plan only if the validator has accepted it, and it has the flows that were asked for.
+func (j *frozenJob) finish(result *pb.FinishJobRequest) {
+	switch {
+	case result.GetAnswer().GetStatus() != pb.Answer_STATUS_SOLVED:
+		j.failure = fmt.Sprintf("%.2000s", cmp.Or(strings.ToValidUTF8(result.Failure, ""), "no plan was found"))
+		if result.Answer.GetStatus() == pb.Answer_STATUS_NOT_CONFIRMED {
+			j.failure = unmet + j.failure
+		}
+	case !publish.Carries(j.Frozen.Brief, result.PlanJson, j.Frozen.Flows):
+		j.failure = "the plan that was found has other flows"
+	default:
+		j.take(result)
+	}
+}
+
+func (o *frozenOutcome) take(result *pb.FinishJobRequest) {
+	room := mostOfferBytes / 2
+	if len(result.PreparedPlanJson) > 0 { // The others are then stored twice.
+		o.prepared = compressPlan(result.PreparedPlanJson)
+		room = (room - len(o.prepared)) / 2
+	}
+	if o.plan = compressPlan(result.PlanJson); len(o.plan) > room {
+		*o = frozenOutcome{failure: "the plan is too large to store"}
+	} else if eve := compressPlan(result.EvePlanJson); len(result.EvePlanJson) > 0 && len(o.plan)+len(eve) <= room {
+		o.eve = eve
+	}
+}
+
+// addTo gives a tail to the plans that it continues, whose vote already names the roll.
+func (o frozenOutcome) addTo(plans *records.StandingPlan) {
+	if plans.RolledPlanGzip, plans.EvePlanGzip = o.plan, o.eve; o.eve != nil {
+		frozen.CoverEve(plans.Vote, plans.Brief)
+	}
+}
+
+func frozenTask(standing *records.StandingPlan, shift, from int, basePlan, hint []byte) (task *pb.FrozenTask, err error) {
+	task = publish.FrozenTask(standing, shift, from)
+	if task.BasePlanJson, err = decompress(basePlan); err == nil {
+		task.HintPlanJson, err = decompress(hint)
+	}
+	return task, err
+}
+
+// begunBy returns the first period of a horizon and its tail that has not begun by a time, or else the last.
+func begunBy(unixMS int64, brief *pb.Brief, roll int) (period int, isAhead bool) {
+	if brief.StartUnixMs == 0 {
+		return 0, false
+	}
+	h := publish.Horizon{Start: time.UnixMilli(brief.StartUnixMs), Period: time.Duration(brief.PeriodMs) * time.Millisecond}
+	begun, last := max(h.PeriodAt(time.UnixMilli(unixMS)), 0), int(brief.Periods)+roll-1
+	return min(begun, last), begun <= last
+}
+
+// firstDeparture is when some plans first differ from others for their horizon and its tail, or else when they end.
+func firstDeparture(plans, from *records.StandingPlan) (unixMS int64) {
+	brief, periods := plans.Brief, int(plans.Brief.Periods)
+	first, err := firstDifference(plans.PlanGzip, from.PlanGzip, brief)
+	if err == nil && first == periods && plans.RolledPlanGzip != nil && from.RolledPlanGzip != nil {
+		first, err = firstDifference(plans.RolledPlanGzip, from.RolledPlanGzip, brief)
+		first = max(first+publish.RollOf(plans), periods)
+	}
+	if err != nil {
+		first = 0
+	}
+	return brief.StartUnixMs + int64(max(first, int(min(brief.FromPeriod, plans.Vote.FromPeriod))))*brief.PeriodMs
+}

@@ -1,0 +1,167 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/audit"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/publish"
+)
+
+// An area follows its published plan, unless it is cut off and its gateway serves another. So a new plan's fate is decided
+// when it first departs from the one before: either it is in force then and is followed, or it is outdated for good. The
+// leader records which as time passes, and whatever serves or continues a plan reads only that record.
+// See journal/frozen-plans.md.
+
+// A moment is what an effect knows of the time, and of the area's link.
+type moment struct {
+	timeOfDay time.Time
+	// offset is clockOffset's if `heard`. Otherwise dates are guessed, and signed with `leader`.
+	offset time.Duration
+	heard  bool
+	leader uint64
+	// sinceLook is zero in a leader's first look.
+	silence, sinceLook time.Duration
+	// serves says that the gateway could give its operator the vote's plan in force without the coordinator.
+	serves bool
+}
+
+func (l *Leader) moment() moment {
+	now, s := l.Host.Now(), &l.standing
+	m := moment{timeOfDay: l.TimeOfDay(), leader: uint64(l.began.UnixNano())}
+	m.offset, m.heard = l.clockOffset()
+	if m.silence = min(now.Sub(l.began), now.Sub(l.agendaAt)); !s.lookedAt.IsZero() {
+		m.sinceLook = now.Sub(s.lookedAt)
+	}
+	return m
+}
+
+// now is the coordinator's time. A leader that has yet to hear it goes by the offset at the vote.
+func (m moment) now(own *records.StandingPlan) time.Time {
+	if m.heard {
+		return m.timeOfDay.Add(m.offset)
+	}
+	return m.timeOfDay.Add(time.Duration(own.GetClockOffsetMs()) * time.Millisecond)
+}
+
+func (m moment) isCutOff() bool { return m.silence >= cutOffAfter }
+
+// staysCutOff reports whether the silence has lasted another cutOffAfter since the last look.
+func (m moment) staysCutOff() bool {
+	return m.silence/cutOffAfter > max(m.silence-m.sinceLook, 0)/cutOffAfter
+}
+
+// hadDeparted reports whether a plan departs before any time from which the area may have been following a new one.
+func (m moment) hadDeparted(replan *records.Replans_Replan, own *records.StandingPlan) bool {
+	since := m.now(own)
+	if m.serves || !m.isCutOff() {
+		since = since.Add(-m.silence)
+	}
+	return replan.DepartsUnixMs != 0 && replan.DepartsUnixMs < since.UnixMilli()
+}
+
+// returnsInTime reports whether the area is in contact again before a plan that was in force has departed.
+func (m moment) returnsInTime(s publish.Standing, replan *records.Replans_Replan) bool {
+	return m.heard && !m.isCutOff() && replan.GetNumber() > s.Replans.GetPublished() && replan.DepartsUnixMs != 0 &&
+		m.now(s.Own).UnixMilli() >= s.Replans.ClockCountsUnixMs && !m.hadDeparted(replan, s.Own)
+}
+
+// noteWhatIsFollowed changes a vote's list. If no clock says when a plan departs, it is followed as soon as it is in force.
+func (m moment) noteWhatIsFollowed(s publish.Standing) {
+	for last := s.LastFollowed(); m.returnsInTime(s, last); last = s.LastFollowed() {
+		last.Followed = false
+		for _, later := range s.Replans.Replans { // They continue it.
+			if later.Number > last.Number && (later.DepartsUnixMs == 0 || later.DepartsUnixMs > last.DepartsUnixMs) {
+				later.DepartsUnixMs = last.DepartsUnixMs
+			}
+		}
+	}
+	for _, replan := range s.Replans.Replans {
+		replan.Outdated = replan.Outdated || isUndecided(replan) && m.hadDeparted(replan, s.Own)
+	}
+	if !m.isCutOff() || !m.serves {
+		return
+	}
+	brief := s.Own.Brief
+	if inForce := s.LastReplan(isUsable); inForce != nil {
+		inForce.Followed, s.Replans.ClockCountsUnixMs = true, brief.StartUnixMs-brief.PeriodMs
+	}
+	passed := (m.now(s.Own).UnixMilli()-brief.StartUnixMs)/max(brief.PeriodMs, 1) - int64(brief.Periods)
+	s.Replans.FollowedTail = s.Replans.FollowedTail || 0 <= passed && passed < int64(publish.RollOf(s.Own))
+}
+
+// mayChange reports whether the passing of time alone may call for a change to the list of an area that is in contact.
+func (m moment) mayChange(list *records.Replans) bool {
+	s := publish.Standing{Replans: list}
+	isDue := func(replan *records.Replans_Replan) bool {
+		return isGuessed(replan) || isUndecided(replan) && m.hadDeparted(replan, nil)
+	}
+	return m.heard && !m.isCutOff() && (slices.ContainsFunc(list.Replans, isDue) || m.returnsInTime(s, s.LastFollowed()))
+}
+
+// isUsable reports whether a replan has plans that the area could follow.
+func isUsable(replan *records.Replans_Replan) bool {
+	return replan.State == publish.Planned && !replan.Outdated
+}
+
+func isUndecided(replan *records.Replans_Replan) bool { return isUsable(replan) && !replan.Followed }
+func isGuessed(replan *records.Replans_Replan) bool   { return replan.GuessedBy != 0 }
+
+// updated returns a vote's list of replans as it must be now, with the files in force.
+func (m moment) updated(ctx context.Context, area publish.Area, s publish.Standing, files []byte) (*records.Replans, error) {
+	list, now := &records.Replans{}, m.now(s.Own)
+	proto.Merge(list, s.Replans)
+	s.Replans = list
+	for _, replan := range list.Replans {
+		if m.heard && replan.GuessedBy == m.leader {
+			replan.SinceUnixMs += m.offset.Milliseconds() - s.Own.ClockOffsetMs
+		}
+		if m.heard {
+			replan.GuessedBy = 0
+		}
+	}
+	m.noteWhatIsFollowed(s)
+	newest, revised := s.Newest(), !bytes.Equal(s.Files(), files)
+	if revised && s.AwaitsPlan() {
+		newest.State = publish.Overtaken
+	}
+	if _, hasFuture := begunBy(now.UnixMilli(), s.Own.Brief, publish.RollOf(s.Own)); !revised && !(newest.GetOutdated() && hasFuture) {
+		return list, nil
+	}
+	if revised {
+		age, err := m.ageOfFiles(ctx, area.Store)
+		if err != nil {
+			return nil, err
+		}
+		now = now.Add(-age)
+	}
+	next := &records.Replans_Replan{Number: newest.GetNumber() + 1, Files: files, SinceUnixMs: now.UnixMilli()}
+	if !m.heard {
+		next.GuessedBy = m.leader
+	}
+	list.Replans = append(list.Replans, next)
+	return list, nil
+}
+
+// ageOfFiles says how long ago they changed. Another replica's clock may have dated that in the audit log, and is believed
+// only as far as this leader has not seen otherwise.
+func (m moment) ageOfFiles(ctx context.Context, s store.Store) (time.Duration, error) {
+	log, err := audit.List(ctx, s, &pb.ListAuditRequest{})
+	for _, entry := range log.GetEntries() {
+		if entry.By != "" && (entry.Subject == pb.AuditEntry_SUBJECT_FILES || entry.Subject == pb.AuditEntry_SUBJECT_OUTAGES) {
+			age := max(m.timeOfDay.Sub(entry.At.AsTime()), 0)
+			if m.sinceLook > 0 {
+				age = min(age, m.sinceLook)
+			}
+			return age, err
+		}
+	}
+	return 0, err
+}
