@@ -11,7 +11,12 @@ named the latest version while it was cut off (B201).
 inquiries are harmless. The area stops repeating its consent when it installs a version without itself. Before each later vote it asks
 a majority whether the grid, or an open run, could leave it out. Once they say no, it drops its mark.
 
-**Limits.** Consent stands if the area is put back before any version has lacked it. An area that had already returned under an earlier
-build keeps its old consent, until it has left and returned once more.
+**Earlier releases' stores** kept such a consent through the upgrade. A gateway's migration now stops repeating it, and one that has yet to be used
+stands at the coordinator. The coordinator's migration drops a consent that its audit log has twice, which happened only after a return.
 
-**Test.** `TestAnAreaThatHasReturnedMustAgreeAgainBeforeItIsLeftOut`.
+**Cost.** An area that returned under an earlier release, and then really agreed to leave again, must repeat that after the upgrade.
+
+**Limit.** Consent stands if the area is put back before any version has lacked it.
+
+**Tests.** `TestAnAreaThatHasReturnedMustAgreeAgainBeforeItIsLeftOut`. For the upgrade, `TestAnAreaThatLeftBeforeAnUpgradeMustAgreeAgainAfterItsReturn`,
+`TestAnUpgradedAreaDoesNotRepeatItsOldConsentToLeave` and `TestOnlyTheConsentOfAnAreaThatHasReturnedIsDropped` all failed first.

@@ -5,27 +5,25 @@ import (
 	"testing"
 
 	"tieline/internal/host/store"
+	"tieline/internal/platform/config"
+	"tieline/internal/platform/migration"
 )
 
 func TestAnAreaThatLeftBeforeAnUpgradeMustAgreeAgainAfterItsReturn(t *testing.T) {
-	for _, upgraded := range []bool{false, true} {
-		s := newStory(t, 1)
-		s.commit(1, 1)
-		s.leave()
-		s.commit(2, 2)
-		s.wantLatest(2, s.west)
-		if upgraded { // Earlier releases kept the consent when they installed a version without the area.
-			s.west.write(store.Change{Put: []store.Entry{store.Counter("leaving", 1)}})
-		}
-		s.grow()
-		s.commit(3, 3)
-		s.wantLatest(3, s.west)
-		switch err := s.loadGrid("north", "south"); {
-		case err == nil && upgraded:
-			t.Skip("known issue B331: the area was taken out on a consent from before the upgrade")
-		case err == nil || !strings.Contains(err.Error(), "tieline leave"):
-			t.Fatalf("no new consent was asked for: %v", err)
-		}
+	s := newStory(t, 1)
+	s.commit(1, 1)
+	s.leave()
+	s.commit(2, 2)
+	s.wantLatest(2, s.west)
+	// Earlier releases kept the consent when they installed a version without the area.
+	s.west.write(store.Change{Put: []store.Entry{store.Counter("leaving", 1), store.Counter("format", 6)}})
+	s.must(func() error {
+		return migration.Run(ctx, s.anyReplica(s.west), &config.Node{Area: "west"}, nil, withoutPanics)
+	})
+	s.grow()
+	s.commit(3, 3)
+	s.wantLatest(3, s.west)
+	if err := s.loadGrid("north", "south"); err == nil || !strings.Contains(err.Error(), "tieline leave") {
+		t.Errorf("no new consent was asked for: %v", err)
 	}
-	t.Error("known issue B331 is gone: the old consent was used up")
 }
