@@ -10,7 +10,7 @@
 A restored area declines every run until its files are confirmed.
 
 `load` and `confirm` do not reopen them. Caps and quotas are in no file, and whoever loads in a hurry has said nothing about them. Only `what-ifs` and `quota` do.
-What was used between the backup and the restore is recorded nowhere, so a new grant cannot count it.
+A new grant [counts what was used since the backup](bug-kl2-what-ifs-since-the-backup.md).
 
 **Cost.** What-ifs stop after a gateway's restore until its operator sets the caps, even if it never had any.
 

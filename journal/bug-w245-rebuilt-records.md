@@ -12,8 +12,7 @@
 | W238 | Slots that had committed were listed as missed. | A rebuilt run gives its slot its outcome, as an archived one did. |
 | KB1 | A rebuilt version had no shadow prices, as if no limit had bound. | Its run and its detail say that they are lost. So does `report`, and the export of limits fails. |
 
-**What stays of KB1.** The shadow prices and the gap bound are lost with the coordinator's disks, unless they were archived. Areas may not see them, so they have no copy.
-`GetSchedule` has none for such a version, and does not say why.
+They are [no longer lost](bug-kb1-sealed-shadow-prices.md).
 
 **Tests.** `test_every_read_is_the_same_after_a_restore_or_says_that_it_is_lost` compares schedules, details, exports and reports around the restore of the coordinator and of a gateway,
 with and without an archive. `TestARestoredCoordinatorDoesNotStartASlotAgain` had expected the missed slot.

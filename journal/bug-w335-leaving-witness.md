@@ -9,6 +9,13 @@ If the only other area was restored too, numbers that had committed on the leavi
 
 **Fix.** A leaving area says whether it still knows its votes. If so it does not count as having forgotten any, and the numbers that its standing vote allows are passed over.
 
-**Limit.** An area that has really been taken out of the grid knows nothing of later versions, so it cannot keep their numbers from being used again.
-
 **Test.** `TestAnAreaThatHasAgreedToLeaveStillKnowsItsVotes`.
+
+## What is left has no fix
+
+Let an area leave and be switched off. The others commit N more versions, and then they and the coordinator all lose their disks. The backups and the departed area's disks are the same
+for every N, so whichever number a restore goes on from, some N has used it. Time is no useful bound, since runs can take under a second and every void number is stored by every party.
+`TestAnAreaThatHasLeftKeepsLaterNumbersFromBeingUsedAgain` is expected to fail. An area that has left but still runs goes on installing versions, and those count.
+
+The people who read the schedules do know N, but had no way to say so: `--give-up N` passed over only numbers that some area had. If no area of the grid has kept its disks, it now makes
+every number up to N void. `TestAPersonCanGiveUpNumbersThatNoDiskKnows` failed first. To demand that option would stop every restore of a whole system, also where nobody knows more than the backups.

@@ -116,12 +116,8 @@ These are [open bugs](../README.md#known-issues). None of the ways out has been 
 
 | Bug | Limit | A way out |
 |---|---|---|
-| KW13 | A coordinator of three on old disks names an old version as the latest. | Ask an area after a start of the whole group, as a group of one does. |
-| KW14 | A majority of wrong clocks rolls too far. | Have the gateways compare a slot's time with their own clocks. |
 | KW15 | `check` knows no recorded outages. | Write them into the result. |
 | KS2 | Cancelled runs get round a cap on what-ifs. | Let an area cap the runs that end without a version. |
-| KS3 | A hidden vote has a number used twice. | Skip the number if any area awaits its decision. |
-| KS4 | One replica's false epoch stops an area's runs. | Have a majority confirm an epoch. |
 | KS5 | Stores and backups are not encrypted. | Encrypt them to a key of the party's. |
 | KS6 | Offers go to an area that shares none. | Give a turn only after an offer. |
 | KS7 | Other parties trust a revoked holder. | Pass signed revocations over the border. |

@@ -130,16 +130,11 @@ def test_every_read_is_the_same_after_a_restore_or_says_that_it_is_lost(rig, arc
         nodes.configure(replica(rig, party), archive={"dir": str(archive), "keep": 1})
         rig.up()
         eventually((archive / f"version/{3:012}.gz").exists)
-    want, unsaved = reads(rig), (4,) if archived else (2, 3, 4)
+    want = reads(rig)
     assert None not in want.values()
     assert want["shadow prices", None, 2]
 
     restore(rig, None)
-    for version in unsaved:
-        want["gap", version] = want["shadow prices", None, version] = None
-        want["export", version, "--format", "limits"] = None
-        del want["report", version]["shadow_prices"]
-        want["report", version]["limits_lost"] = True
     assert reads(rig) == want
 
     restore(rig, "a")
@@ -148,11 +143,34 @@ def test_every_read_is_the_same_after_a_restore_or_says_that_it_is_lost(rig, arc
     assert reads(rig) == want
 
 
-def test_a_restore_reopens_neither_a_quota_nor_what_ifs(rig):
-    def what_if(*folder):
-        done = tieline("run", "--what-if", "--deadline", 300, *folder)
-        return done.stdout + done.stderr if done.status else "evaluated"
+def what_if(*folder):
+    done = tieline("run", "--what-if", "--deadline", 300, *folder)
+    return done.stdout + done.stderr if done.status else "evaluated"
 
+
+def test_a_quota_that_is_set_again_counts_the_what_ifs_since_the_backup(rig):
+    operator = keys(rig, "b")
+    assert what_if(*operator) == "evaluated"
+    restore(rig, None)
+    for area in ("a", "b"):
+        rig("quota", area, "--most", 2, "--json").json()
+    assert what_if(*operator) == "evaluated"
+    assert "has used its quota of 2" in what_if(*operator)
+    assert [what_if(*keys(rig, "a")) for _ in range(2)] == ["evaluated"] * 2
+
+
+def test_a_cap_that_is_set_again_counts_the_what_ifs_since_the_backup(rig):
+    operator, dispatcher = keys(rig, "b"), ("--dir", rig.folder)
+    assert [what_if(*operator), what_if(*dispatcher)] == ["evaluated"] * 2
+    restore(rig, "a")
+    tieline("what-ifs", "--most", 3, "--json", *keys(rig, "a")).json()
+    tieline("what-ifs", "--most", 1, "--of-operators", "--json", *keys(rig, "a")).json()
+    assert "a answers no more of other operators' what-ifs" in what_if(*operator)
+    assert what_if(*dispatcher) == "evaluated"
+    assert "a answers no more what-ifs" in what_if(*dispatcher)
+
+
+def test_a_restore_reopens_neither_a_quota_nor_what_ifs(rig):
     operator, dispatcher = keys(rig, "b"), ("--dir", rig.folder)
     assert [what_if(*operator), what_if(*operator)] == ["evaluated"] * 2
     restore(rig, None)

@@ -18,7 +18,7 @@ import (
 	"tieline/internal/protocol/ration"
 )
 
-const whatIfStartsKey, operatorsStartsKey = "what-if-starts", "operators-what-if-starts"
+const whatIfStartsKey, operatorsStartsKey = publish.WhatIfStartsKey, publish.OperatorsStartsKey
 
 // limitsKeptFor is how long a run keeps the limits and the consent that it began with, whatever the operator withdraws
 // meanwhile. It cannot be for ever, because it is the coordinator that says when a run is over.
@@ -63,7 +63,7 @@ type admission struct {
 	accepted                *pb.Acceptance
 	starts, operatorsStarts *records.WhatIfStarts
 	hasPatch                bool
-	count                   uint64
+	count, charges          uint64
 	// stored is the run's entry as it was read, or nil, and entry is what it is to become.
 	stored, entry *pb.AnsweredRun
 	change        store.Change
@@ -74,7 +74,7 @@ func (a *admission) read(ctx context.Context) error {
 	var number uint64
 	var inputs *records.Inputs
 	err := store.Read(ctx, a.area.Store,
-		store.One(acceptanceKey, &a.accepted), store.Count(countKey, &a.count),
+		store.One(acceptanceKey, &a.accepted), store.Count(countKey, &a.count), store.Count(publish.ChargeCountKey, &a.charges),
 		store.One(whatIfStartsKey, &a.starts), store.One(operatorsStartsKey, &a.operatorsStarts),
 		store.Has(numberKey(a.brief.Run), &joined), store.Count(numberKey(a.brief.Run), &number), store.One(publish.InputsKey(a.brief), &inputs))
 	if err == nil && !joined {
@@ -196,6 +196,9 @@ func (a *admission) write(ctx context.Context) (bool, error) {
 	change.Put = append(change.Put, Entry(a.entry))
 	if a.stored == nil {
 		change.Put = append(change.Put, store.Counter(countKey, number), store.Counter(numberKey(a.brief.Run), number))
+		if a.brief.Charge != nil {
+			change.Put = append(change.Put, publish.KeepingCharge(a.charges, a.brief.Charge)...)
+		}
 		if number > RunsKept {
 			change.Delete = []store.Span{store.Key(answeredKey(number - RunsKept))}
 		}

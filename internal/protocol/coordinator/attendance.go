@@ -35,6 +35,7 @@ type attendance struct {
 	heardAfter map[string]time.Duration
 	// lagging has the last receipt of each area that lacks the latest version.
 	lagging map[string]lag
+	clocks  map[string]areaClock
 	// earlierSilences are those that the last leader stored.
 	earlierSilences, storedSilences map[string]int64
 	storingSilences                 machine.Periodic
@@ -48,6 +49,7 @@ type lag struct {
 func newAttendance(stored *records.Silences) attendance {
 	return attendance{
 		heardAfter: map[string]time.Duration{}, lagging: map[string]lag{}, earlierSilences: stored.GetMs(), storedSilences: stored.GetMs(),
+		clocks: map[string]areaClock{},
 	}
 }
 

@@ -65,7 +65,7 @@ func (l *Leader) order(r *run, area string, want *pb.Order) {
 		RolledFromVersion: r.past.Basis.GetCarried().GetVersion(), Rolled: r.past.RollsInto(r.horizon()),
 		DayMs: dayOf(r.submittedGrid).Milliseconds(), UnplannedUntilUnixMs: unplannedUntilUnixMS(r.Run, r.horizon(), r.base),
 	}
-	briefOfOperators(r.Run, area, want.Brief)
+	l.briefOfOperators(r.Run, area, want.Brief)
 	r.orders[area] = append(r.orders[area], l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Order{Order: want}}))
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -184,9 +185,34 @@ func (d Frontend) acceptWithinQuota(ctx context.Context, request *pb.SubmitRunRe
 	return run, err
 }
 
+// recountQuotas adds to a restored ledger the what-ifs that the operators have used since its backup. A repeat adds none.
+func recountQuotas(ctx context.Context, ledger publish.Ledger, replies publish.Recollections) error {
+	charged := ledger.Secret.Charged(replies)
+	for _, area := range slices.Sorted(maps.Keys(charged)) {
+		used, missing := &records.WhatIfStarts{}, charged[area]
+		if err := store.Read(ctx, ledger.Store, store.One(quotaUsedPrefix+area, &used)); err != nil {
+			return err
+		}
+		for _, counted := range used.UnixMs {
+			if i := slices.Index(missing, counted); i >= 0 {
+				missing = slices.Delete(missing, i, i+1)
+			}
+		}
+		used.UnixMs = slices.Sorted(slices.Values(append(used.UnixMs, missing...)))
+		change := store.Change{If: []store.Condition{store.Exists(store.RestoredKey)}, Put: []store.Entry{store.Record(quotaUsedPrefix+area, used)}}
+		if _, err := ledger.Store.Write(ctx, change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // briefOfOperators completes an area's brief for an operator's what-if. No other area learns the scenario's name, so
 // the operator cannot call up its neighbours' private patches.
-func briefOfOperators(run *pb.Run, area string, brief *pb.Brief) {
+func (l *Leader) briefOfOperators(run *pb.Run, area string, brief *pb.Brief) {
+	if run.OperatorOf != "" {
+		brief.Charge = l.Ledger.Secret.Charge(run)
+	}
 	if run.OperatorOf == area {
 		brief.NeedsPatch = run.PrivateScenario
 	} else if run.OperatorOf != "" {

@@ -78,7 +78,7 @@ func (r *Recovery) Tick() {
 		r.Log.Info("restored from a backup: waiting to hear from every area", "silent", silent)
 		for _, area := range silent {
 			// The sequence says which question a reply is for.
-			recall := &pb.Instruction_Recall{Recall: &pb.Recall{AfterVersion: r.latest}}
+			recall := &pb.Instruction_Recall{Recall: &pb.Recall{AfterVersion: r.latest, WantsCharges: true}}
 			r.Send(area, &pb.Instruction{Epoch: r.Epoch, Sequence: r.latest, Body: recall})
 		}
 	}
@@ -107,7 +107,7 @@ func (r *Recovery) step(ctx context.Context, replies publish.Recollections) func
 		err = r.RaiseEpoch(ctx, min(highest, r.Epoch+longestEpochJump))
 	} else if err = passSlots(ctx, r.Ledger, r.Clock); err == nil {
 		err = r.Ledger.Recover(ctx, r.latest, replies, r.founders, r.Clock, func(ctx context.Context) error {
-			return errors.Join(recoverShape(ctx, r.Ledger), takeBack(ctx, r.Ledger, replies))
+			return errors.Join(recoverShape(ctx, r.Ledger), takeBack(ctx, r.Ledger, replies), recountQuotas(ctx, r.Ledger, replies))
 		})
 	}
 	if err != nil {

@@ -28,8 +28,12 @@ type farEpoch struct {
 	agendas int
 }
 
-// believes reports whether an instruction's epoch is not too far ahead to be followed.
+// believes reports whether an instruction's epoch may be followed.
 func (l *Leader) believes(instruction *pb.Instruction) bool {
+	if l.audit.deceived && instruction.Epoch > l.audit.confirmed {
+		l.audit.heardHigher = true
+		return false
+	}
 	if max(instruction.Epoch, l.epoch)-l.epoch <= longestEpochJump {
 		l.far = farEpoch{}
 		return true
@@ -54,7 +58,7 @@ func ForgetEpoch(ctx context.Context, s store.Store, epoch uint64) error {
 	if stored != epoch || epoch == 0 {
 		return machine.InputErrorf("epoch: the area has seen epoch %d, not %d", stored, epoch)
 	}
-	change := store.Change{If: []store.Condition{store.CounterAt(epochKey, epoch)}, Delete: []store.Span{store.Key(epochKey)}}
+	change := store.Change{If: []store.Condition{store.CounterAt(epochKey, epoch)}, Delete: []store.Span{store.Key(epochKey), store.Key(trueEpochKey)}}
 	_, err := audit.Write(ctx, s, change, audit.Note{Subject: pb.AuditEntry_SUBJECT_TRUST, Text: fmt.Sprintf("forgot the coordinator's epoch %d", epoch)})
 	return err
 }
@@ -73,8 +77,14 @@ func (l *Leader) watchEpoch() {
 				return
 			}
 			l.Log.Warn("forgot the coordinator's epoch, as the operator asked", "epoch", epoch)
-			l.epoch, l.storedEpoch, l.agenda, l.lostEpoch, l.lostVersion = stored, stored, nil, nil, nil
-			l.endRuns(func(*run) bool { return true })
+			l.fallBackTo(stored)
 		}
 	})
+}
+
+// fallBackTo follows a write that has lowered the stored epoch. The true leader repeats its orders.
+func (l *Leader) fallBackTo(epoch uint64) {
+	l.epoch, l.storedEpoch, l.audit.confirmed = epoch, epoch, min(l.audit.confirmed, epoch)
+	l.agenda, l.lostEpoch, l.lostVersion = nil, nil, nil
+	l.endRuns(func(*run) bool { return true })
 }

@@ -59,6 +59,7 @@ type Leader struct {
 	firstAgendaAt, agendaAt time.Time
 
 	far       farEpoch
+	audit     epochAudit
 	errands   int
 	lastFault string
 
@@ -79,7 +80,7 @@ type Leader struct {
 func NewLeader(ctx context.Context, term Term) (*Leader, error) {
 	l := &Leader{Term: term, pool: pool.Pool{Now: term.Host.Now}}
 	l.Area.Name, l.whatIfEffects.Limit = term.Name, mostWhatIfEffects
-	err := store.Read(ctx, l.Area.Store, store.Count(epochKey, &l.epoch))
+	err := store.Read(ctx, l.Area.Store, store.Count(epochKey, &l.epoch), store.Count(trueEpochKey, &l.audit.confirmed))
 	l.storedEpoch = l.epoch
 	return l, err
 }
@@ -90,6 +91,7 @@ func (l *Leader) Tick() {
 		l.began = l.Host.Now()
 	}
 	l.raiseEpoch()
+	l.auditEpoch()
 	l.watchEpoch()
 	l.watchConfirmation()
 	l.watchVotes()
@@ -172,6 +174,7 @@ func (l *Leader) raiseEpoch() {
 		}
 		return func() {
 			l.storedEpoch = epoch
+			l.audit.asking.Hasten()
 			l.advanceAll()
 		}
 	})
@@ -210,7 +213,7 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 func (l *Leader) sendReceipt() {
 	receipt := &pb.Receipt{
 		Ahead: l.lostVersion != nil, NoWorker: l.lacksWorkers(), FilesUnconfirmed: l.confirmation.awaited, InstalledVersion: l.installed,
-		RevokedThrough: l.standing.revoked.GetThroughVersion(), RevokedRuns: l.standing.revoked.GetRuns(),
+		RevokedThrough: l.standing.revoked.GetThroughVersion(), RevokedRuns: l.standing.revoked.GetRuns(), TimeUnixS: l.TimeOfDay().Unix(),
 	}
 	for _, r := range l.runs {
 		for _, b := range r.branches {
@@ -291,6 +294,9 @@ func (l *Leader) recall(instruction *pb.Instruction) {
 	}
 	l.errand(func(ctx context.Context) func() {
 		recollection, err := recall(ctx, instruction.GetRecall().AfterVersion)
+		if err == nil && instruction.GetRecall().WantsCharges {
+			recollection.Charges, err = l.Area.Charges(ctx)
+		}
 		if err != nil {
 			return func() { l.warn("cannot recall the versions", err) }
 		}

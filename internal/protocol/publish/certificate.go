@@ -57,7 +57,8 @@ func areasIn(certificate *pb.Certificate, candidates []string) (areas []string, 
 // Certified returns the version that a run's proposal becomes. The run must have its time of decision.
 func (s Secret) Certified(run *pb.Run, proposal *records.Proposal) Base {
 	version := &pb.Version{Number: proposal.Key.BaseVersion + 1, Key: proposal.Key, Flows: proposal.Flows, Salts: proposal.Salts, Origin: originOf(run)}
-	return Base{Version: s.sign(version, proposal.Certificate), Basis: proposal.Basis}
+	version.Sealed = s.seal(s.sign(version, proposal.Certificate), proposal)
+	return Base{Version: version, Basis: proposal.Basis}
 }
 
 // sign gives a version a signed copy of a certificate.
@@ -134,6 +135,7 @@ func (b Base) partFor(area string) *pb.Version {
 	version.Unread, version.Absent = b.Version.Unread, !version.Void && !slices.Contains(b.Areas(), area)
 	version.Ties, version.StandingThrough = TiesOf(area, b.Basis.GetGrid()), b.StandingVote(area).GetLastVersion()
 	version.Flows, version.Salts = SaltedFlowsOn(version.Ties, b.Version.Flows, b.Version.Salts)
+	version.Sealed = b.Version.Sealed
 	return version
 }
 

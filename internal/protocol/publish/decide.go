@@ -131,7 +131,7 @@ func (l Ledger) RefuseOpenRuns(ctx context.Context, matches func(*pb.Run) bool, 
 // keepLatest records an outcome that adds no version, and with it the version that was kept.
 func (l Ledger) keepLatest(ctx context.Context, record *records.Run, also ...store.Entry) (*records.Run, error) {
 	run := record.Run
-	also = append(also, spent(run))
+	also = append(append(also, spent(run)), notingWhatIf(run)...)
 	for {
 		run.LatestVersion = 0
 		var saves uint64

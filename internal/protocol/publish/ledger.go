@@ -95,6 +95,7 @@ func acceptance(run *pb.Run, entries []store.Entry, provided []store.Condition) 
 func opening(work *Work) []store.Entry {
 	id := work.Run.Id
 	entries := []store.Entry{store.Record(runPrefix+id, &records.Run{Run: work.Run}), store.Record(OpenKey(id), work.Grid)}
+	entries = append(entries, notingWhatIf(work.Run)...)
 	if work.GridReadAfter > 0 {
 		entries = append(entries, store.Counter(gridReadKey(id), work.GridReadAfter))
 	}
@@ -309,6 +310,7 @@ func (l Ledger) Prune(ctx context.Context, keep int) error {
 			If: []store.Condition{store.Exists(spentPrefix + id)},
 			Delete: []store.Span{
 				store.Key(spentPrefix + id), store.Key(refusedPrefix + id), store.Key(runPrefix + id), store.Key(keyPrefix + string(key)),
+				store.Key(whatIfNotePrefix + id),
 			},
 		})
 		if err != nil {

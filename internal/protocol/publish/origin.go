@@ -24,7 +24,7 @@ const recoveredKeyPrefix = "recovered-key/"
 
 const (
 	lostInRestore    = "it was lost when the coordinator was restored from a backup"
-	rebuiltInRestore = "this run was rebuilt after a restore of the coordinator, so its rounds, some of its options and any shadow prices are not known"
+	rebuiltInRestore = "this run was rebuilt after a restore of the coordinator, so its rounds and some of its options are not known"
 )
 
 func originOf(run *pb.Run) *pb.Origin {
@@ -82,7 +82,7 @@ func standIn(version *pb.Version) *pb.Run {
 }
 
 // rebuiltRun returns the entries that stand for the run of a recovered version, and for its key.
-func rebuiltRun(base Base) []store.Entry {
+func (s Secret) rebuiltRun(base Base) []store.Entry {
 	version := base.Version
 	if version.Origin == nil || !byVote(version) {
 		return nil
@@ -91,7 +91,7 @@ func rebuiltRun(base Base) []store.Entry {
 	run.Id, run.Outcome, run.LatestVersion = version.Key.Run, pb.Run_OUTCOME_COMMITTED, version.Number
 	run.Flows, run.Start, run.PeriodMinutes = WithoutTails(version.Flows), base.Basis.Grid.Start, base.Basis.Grid.PeriodMinutes
 	run.Progress = &pb.Progress{Stage: pb.Progress_STAGE_PUBLISH}
-	run.Warnings = []string{rebuiltInRestore}
+	s.restoreFigures(run, version)
 	entries := []store.Entry{store.Record(runPrefix+run.Id, &records.Run{Run: run, Key: version.Key})}
 	entries = append(entries, slotOutcome(run)...)
 	if version.Origin.KeyDigestHigh|version.Origin.KeyDigestLow != 0 {
@@ -101,11 +101,12 @@ func rebuiltRun(base Base) []store.Entry {
 }
 
 // asCommitted corrects the record of a run that was open in the backup. It may since have followed a roll, or been overtaken.
-func asCommitted(run *pb.Run, base Base) {
+func (s Secret) asCommitted(run *pb.Run, base Base) {
 	told := standIn(base.Version)
 	run.Flows, run.Start = WithoutTails(base.Version.Flows), base.Basis.Grid.Start
 	run.Held, run.Absent, run.GapBound, run.NoGapBound = told.Held, told.Absent, told.GapBound, told.NoGapBound
-	run.GridRevision, run.Warnings = 0, append(run.Warnings, rebuiltInRestore)
+	run.GridRevision = 0
+	s.restoreFigures(run, base.Version)
 	if run.Request.GetStart() != nil {
 		run.Request.Start = run.Start
 	}

@@ -77,7 +77,7 @@ func (r *recovery) repeated(ctx context.Context, repeat *pb.Version) (_ Base, wh
 func (r *recovery) keepRun(ctx context.Context, lost Base) (err error) {
 	if lost.Version != nil {
 		lost.Version.Flows = nil
-		_, err = r.Store.Write(ctx, store.Change{If: []store.Condition{store.Absent(runPrefix + lost.Version.Key.Run)}, Put: rebuiltRun(lost)})
+		_, err = r.Store.Write(ctx, store.Change{If: []store.Condition{store.Absent(runPrefix + lost.Version.Key.Run)}, Put: r.Secret.rebuiltRun(lost)})
 	}
 	return err
 }
@@ -157,6 +157,7 @@ func (r *recovery) assemble(claim *pb.Version, known Base) (_ Base, whole bool) 
 	areas, _ := areasIn(certificate, candidates)
 	base := withPieces(claim, found, areas, certificate.Periods)
 	base.Basis.Scenario = certificate.Scenario
+	r.addSealed(base)
 	return base, len(found) == len(certificate.TieHashes)
 }
 

@@ -33,6 +33,9 @@ func (a Area) reconcile(ctx context.Context, s position) error {
 	if err != nil {
 		return err
 	}
+	if err := a.recountWhatIfs(ctx, decisions.LatestVersion); err != nil {
+		return err
+	}
 	for _, run := range decisions.OpenRuns {
 		change := Join(run)
 		change.Put = append(change.Put, blank(run))
@@ -44,6 +47,7 @@ func (a Area) reconcile(ctx context.Context, s position) error {
 	change.If = append(change.If, store.CounterAt(installedKey, decisions.LatestVersion))
 	change.Put = append(change.Put, store.Entry{Key: founderInDoubtKey})
 	change.Delete = append(change.Delete, store.Key(standingPlanKey)) // It may have been revoked since the backup.
+	change.Delete = append(change.Delete, store.Key(recountedKey))
 	return writeRefusingWhatIfs(ctx, a.Store, change)
 }
 
@@ -82,6 +86,12 @@ func (a Area) checkBackup(ctx context.Context, s position) error {
 // Recall returns the public side of what the area holds after a version.
 func (a Area) Recall(ctx context.Context, after uint64) (*pb.Recollection, error) {
 	return a.recall(ctx, after, false)
+}
+
+// Charges returns those that the area has kept.
+func (a Area) Charges(ctx context.Context) (charges []*pb.Charge, err error) {
+	err = store.Read(ctx, a.Store, store.All(store.Under(chargePrefix), &charges))
+	return charges, err
 }
 
 // RecallInFirstEpoch is Recall for an area that has heard of no later epoch. A new coordinator of one asks then. If the
@@ -129,7 +139,7 @@ func (a Area) recall(ctx context.Context, after uint64, firstEpoch bool) (*pb.Re
 	}
 	if err == nil && memory.InstalledVersion > after+uint64(len(memory.Installed)) {
 		if memory.Last, err = readUnlessArchived(ctx, a.Store, memory.InstalledVersion); memory.Last != nil {
-			memory.Last.Flows, memory.Last.Ties, memory.Last.Salts = nil, nil, nil
+			memory.Last.Flows, memory.Last.Ties, memory.Last.Salts, memory.Last.Sealed = nil, nil, nil, nil
 		}
 	} else if err == nil && memory.Restored {
 		err = a.recallArchived(ctx, after, memory)

@@ -94,11 +94,16 @@ func allowed(memory *pb.Recollection) uint64 {
 //
 // Some member votes in person for each version. If all are intact, one would still have its plan for the next. Otherwise
 // the others may have gone on for as long as the intact members' standing votes allow.
+//
+// An area that denies its vote may be hiding it, so it takes two to rule a number out, if there are two.
 func (t Recollections) ceiling(newest uint64, members []string) uint64 {
-	witnesses := slices.DeleteFunc(slices.Clone(members), func(area string) bool { return !intact(t[area]) })
+	var bounds []uint64
+	for _, area := range t.witnesses(members) {
+		bounds = append(bounds, allowed(t[area]))
+	}
 	ceiling := newest
 	forgot := slices.ContainsFunc(members, func(area string) bool { return !intact(t[area]) && !t[area].GetKnowsVotes() })
-	if forgot && len(witnesses) > 0 {
+	if forgot && len(bounds) > 0 {
 		ceiling += 1 + frozen.VoteLasts
 	} else if len(t.that(func(memory *pb.Recollection) bool {
 		return memory.InstalledVersion == newest && len(memory.Prepared) > 0
@@ -110,10 +115,15 @@ func (t Recollections) ceiling(newest uint64, members []string) uint64 {
 			ceiling = max(ceiling, min(allowed(t[area]), newest+1+frozen.VoteLasts))
 		}
 	}
-	for _, area := range witnesses {
-		ceiling = min(ceiling, allowed(t[area]))
+	if slices.Sort(bounds); len(bounds) > 0 {
+		ceiling = min(ceiling, bounds[min(1, len(bounds)-1)])
 	}
 	return max(ceiling, newest)
+}
+
+// witnesses returns the members without whose knowledge, or standing vote, no version can have committed.
+func (t Recollections) witnesses(members []string) []string {
+	return slices.DeleteFunc(slices.Clone(members), func(area string) bool { return !intact(t[area]) })
 }
 
 // heading is what names a version, whichever release committed it.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -12,6 +13,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/clock"
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/frozen"
 )
 
 // A restored coordinator hears every area, and then:
@@ -69,6 +71,11 @@ func (r *recovery) step(ctx context.Context, latest uint64, last func(context.Co
 	if err != nil {
 		return err
 	}
+	if len(r.areas.witnesses(r.membersAfter(known))) == 0 {
+		if latest, err = r.giveUpUnknown(ctx, latest, known); err != nil {
+			return err
+		}
+	}
 	// The prepared plans cannot fill a number that is in doubt, because their run may have been refused. Nor may the latest be void.
 	if ceiling := r.areas.ceiling(latest, r.membersAfter(known)); ceiling > latest || known.Version.Number < latest {
 		var voids []Base
@@ -95,6 +102,29 @@ func (r *recovery) step(ctx context.Context, latest uint64, last func(context.Co
 		change.Put = append(change.Put, store.Counter(allRevokedKey, latest))
 	}
 	return writeWithdrawingQuotas(ctx, r.Store, change)
+}
+
+// mostGivenUp is over three months of a version every quarter of an hour. A slip of the hand must not fill every store.
+const mostGivenUp = 10_000
+
+// giveUpUnknown is for a grid all of whose disks are lost. Only a person can then know how far the numbers had come.
+// It makes them void up to there, and returns the last number that is used.
+func (r *recovery) giveUpUnknown(ctx context.Context, latest uint64, known Base) (uint64, error) {
+	through := r.orders.GetGiveUpThrough()
+	if through > known.Version.Number+mostGivenUp {
+		return 0, fmt.Errorf("%w: --give-up %d is more than %d past version %d, the last that is known. Restore again with the last number that was published",
+			ErrNeedsPerson, through, mostGivenUp, known.Version.Number)
+	}
+	for latest < through {
+		var voids []Base
+		for ; latest < through && len(voids) < frozen.VoteLasts; latest++ {
+			voids = append(voids, r.void(latest+1, known))
+		}
+		if err := r.append(ctx, appending(voids...)); err != nil {
+			return 0, err
+		}
+	}
+	return latest, nil
 }
 
 // next appends the version with a number and returns it, or returns none if nobody knows of one. The archive can know
@@ -125,7 +155,7 @@ func (r *recovery) appendRebuilt(ctx context.Context, base, known Base) error {
 	if len(open) == 0 {
 		change := appending(base)
 		change.Put = append(change.Put, abandoning(known.Version, version)...)
-		if rebuilt := rebuiltRun(base); rebuilt != nil { // The backup's log may end with a refusal that never reached a majority.
+		if rebuilt := r.Secret.rebuiltRun(base); rebuilt != nil { // The backup's log may end with a refusal that never reached a majority.
 			change.Put = append(change.Put, rebuilt...)
 			change.Delete = []store.Span{store.Key(spentPrefix + version.Key.Run), store.Key(refusedPrefix + version.Key.Run)}
 		}
@@ -137,7 +167,7 @@ func (r *recovery) appendRebuilt(ctx context.Context, base, known Base) error {
 	}
 	run := open[0].Run
 	run.Decided = timestamppb.New(read.Latest)
-	asCommitted(run, base)
+	r.Secret.asCommitted(run, base)
 	version.Origin = cmp.Or(version.Origin, originOf(run))
 	_, err = r.commit(ctx, run, base)
 	return err

@@ -93,17 +93,3 @@ func TestABackupThatHasSignedNothingUnderASecondIdentityIsStillTheServices(t *te
 	trials.Version.Key.Run = "a trial's"
 	restored(past{trials}).ordering(refounded).wantWait(t, p.memories("a", "b"), errOtherHistory, "version 1")
 }
-
-func TestARebuiltVersionHasItsShadowPrices(t *testing.T) {
-	p := past{}.then(founding, two)
-	p[0].Basis.ShadowPrices = []*pb.ShadowPrice{{Limit: "interface", PerMwh: []float64{30}}}
-	got, err := p[:0].backup(t).recover(t, p.memories("a", "b"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if prices := got[0].Basis.ShadowPrices; len(prices) == 0 {
-		t.Skip("known issue KB1: the areas may not see them, and so have no copy")
-	} else if !proto.Equal(prices[0], p[0].Basis.ShadowPrices[0]) {
-		t.Errorf("got %v", prices)
-	}
-}

@@ -140,9 +140,11 @@ func (l Ledger) RunDetail(ctx context.Context, id string) (*pb.GetDetailResponse
 
 func detail(run *pb.Run, flows []*pb.Flow, basis *records.Basis) *pb.GetDetailResponse {
 	run.Flows, run.ShadowPrices = nil, basis.GetShadowPrices()
+	// A repeat may have its original's whole basis.
+	unsealed := run.NoGapBound == lostInRestore && len(basis.GetPrices())+len(basis.GetGrid().GetLimits()) == 0
 	return &pb.GetDetailResponse{
 		Run: run, Grid: basis.GetGrid(), Flows: flows, Prices: pricesOf(flows, basis), PhysicalFlows: basis.GetPhysicalFlows(),
-		LimitsLost: run.NoGapBound == lostInRestore && len(basis.GetPrices()) == 0, // A repeat may have its original's whole basis.
+		LimitsLost: basis.GetLimitsLost() || unsealed,
 	}
 }
 

@@ -122,6 +122,11 @@ func (l Ledger) Decisions(ctx context.Context, area string, inquiry *pb.Inquiry)
 			break
 		}
 	}
+	if inquiry.WantsWhatIfs {
+		if decisions.WhatIfs, err = l.whatIfsOf(ctx, area); err != nil {
+			return nil, err
+		}
+	}
 	isOpen := func(id string) bool { return slices.Contains(agenda.OpenRuns, id) }
 	decisions.Endings, err = l.endings(ctx, slices.DeleteFunc(slices.Clone(inquiry.Runs), isOpen))
 	return decisions, err

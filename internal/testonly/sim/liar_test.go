@@ -85,6 +85,9 @@ func (w *world) poller(g *group) func(context.Context, *pb.Inquiry, func(*pb.Dec
 		agreed := 0
 		for replica := range groupSize {
 			reply, err := w.askCoordinator(ctx, g, inquiry)
+			if err == nil && inquiry.WantsEpoch {
+				reply.Epoch = w.coordinator.epoch
+			}
 			if replica == 0 {
 				reply = w.liar.first(g, inquiry, reply)
 			}
