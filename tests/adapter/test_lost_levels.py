@@ -1,5 +1,6 @@
 """A model file whose stores change between the runs of a day."""
 
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -174,3 +175,25 @@ def test_a_store_that_comes_back_with_a_revised_inflow_is_not_taken_for_empty(
     without = run(tmp_path, river, 1, run(tmp_path, dammed))
     with pytest.raises(InputError):
         run(tmp_path, dammed.replace("lake_0 = 10", "lake_0 = 11"), 3, without)
+
+
+@pytest.mark.parametrize("stores", [None, ["lake_{t}"]])
+def test_a_store_that_returns_after_a_plan_without_marks_is_not_taken_for_empty(tmp_path, stores):
+    def unmarked(plan):
+        return replace(plan, series={n: x for n, x in plan.series.items() if "history/" not in n})
+
+    first = run(tmp_path, rows := lake().replace("=", "<="))
+    with pytest.raises(InputError, match="lake_2"):
+        run(tmp_path, rows, 3, unmarked(run(tmp_path, "", 1, first)), stores=stores)
+    run(tmp_path, rows, 3, unmarked(first), stores=stores)
+    dry = rows + " flood: water_0 + water_1 = 200\n"
+    run(tmp_path, dry, 3, unmarked(run(tmp_path, dry)), stores=stores)
+
+
+def test_a_store_that_has_really_spilled_everything_goes_on(tmp_path):
+    rows = lake().replace("=", "<=") + " idle: water_0 + water_1 = 0\nBounds\n lake_1 = 0\n"
+    assert (
+        not run(tmp_path, rows, 3, run(tmp_path, rows + " lake_0 = 200\n"))
+        .series["water_{t}"]
+        .any()
+    )

@@ -1,14 +1,11 @@
 """Known faults of engines, model files and stores. Each test says what ought to hold."""
 
-from dataclasses import replace
-
 import pytest
 from tieline.adapter import Charge, Request, Solver
 from tieline.area.engines.own.pglib_view import PglibView
 from tieline.area.engines.patience import Attempt
-from tieline.study import InputError
 
-from tests.adapter import test_big_m, test_lost_levels
+from tests.adapter import test_big_m
 from tests.adapter.price_taker import PERIODS, inputs
 from tests.catalogue.handmade import unit_document
 
@@ -35,17 +32,6 @@ def test_the_m_of_an_equation_is_tightened(tmp_path):
     relaxed = solver.solve(Request([Charge([("t", 0, 1)], 0, [])], [], whole=False))
     assert relaxed
     assert relaxed.plan["on_{t}"] == pytest.approx(0.5)
-
-
-@pytest.mark.xfail(
-    strict=True, reason="known issue KW8: an old plan does not mark where a store was lacking"
-)
-def test_a_store_that_returns_after_a_plan_without_marks_is_not_taken_for_empty(tmp_path):
-    run, rows = test_lost_levels.run, test_lost_levels.lake().replace("=", "<=")
-    plan = run(tmp_path, "", 1, run(tmp_path, rows))
-    unmarked = {name: row for name, row in plan.series.items() if "history/" not in name}
-    with pytest.raises(InputError, match="lake_2"):
-        run(tmp_path, rows, 3, replace(plan, series=unmarked), stores=["lake_{t}"])
 
 
 @pytest.mark.xfail(

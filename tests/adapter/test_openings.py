@@ -5,11 +5,12 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from tieline.area.model.inputs import AreaInputs
 from tieline.area.validator import validate
 from tieline.study import InputError
 from tieline.study.model_file import read_area_source
 
-from tests.adapter.price_taker import PERIODS, by_own_model, inputs
+from tests.adapter.price_taker import HOUR_MS, PERIODS, START, by_own_model, inputs
 
 
 def model(folder, first_row, bounds="", inflow=0, more=(), sense="=", **fields):
@@ -62,9 +63,10 @@ def test_a_cycle_begins_where_that_of_the_day_before_ended(tmp_path):
     assert second.series["lake_{t}"][0] == pytest.approx(80)
 
 
-def test_the_row_of_an_opening_variable_is_past_once_its_period_is(tmp_path):
-    first = by_own_model(inputs(model(tmp_path, "- lake_0 = 10", "lake_0 = 500", inflow=10)))
-    wetter = model(tmp_path, "- lake_0 = 11", "lake_0 = 500", inflow=11)
+@pytest.mark.parametrize("name", ["lake_0", "lake_init"])
+def test_the_row_of_an_opening_variable_is_past_once_its_period_is(tmp_path, name):
+    first = by_own_model(inputs(model(tmp_path, f"- {name} = 10", f"{name} = 500", inflow=10)))
+    wetter = model(tmp_path, f"- {name} = 11", f"{name} = 500", inflow=11)
     plan = by_own_model(inputs(wetter, first, 4))
     assert plan.series["hydro_{t}"].sum() == pytest.approx(500 + 4 * 10 + 4 * 11)
 
@@ -150,8 +152,69 @@ def test_a_ramp_with_a_reserve_does_not_pass_for_a_lake_that_may_spill(tmp_path)
 
 
 @pytest.mark.parametrize(("bound", "rows"), [("opening = 500", []), ("", ["init: opening = 500"])])
-def test_a_fixed_variable_without_a_period_counts_as_the_opening_constant(tmp_path, bound, rows):
+def test_a_fixed_variable_without_a_period_is_an_opening_too(tmp_path, bound, rows):
     closed = model(tmp_path, "- opening = 10", bound, 10, [*rows, "final: lake_8 >= 500"])
     assert water_on_the_second_day(closed) == pytest.approx(80)
-    with pytest.raises(InputError, match="leaves 0"):
-        water_on_the_second_day(model(tmp_path, "- opening = 10", bound, 10, rows))
+    emptied = model(tmp_path, "- opening = 10", bound, 10, rows)
+    assert water_on_the_second_day(emptied) == pytest.approx(80)
+
+
+def half_a_horizon_later(file, base, first=0):
+    """A day has four periods, so that a model of eight begins again before it has ended."""
+    brief = inputs(file, hour=0).brief
+    brief.day_ms, brief.from_period = 4 * HOUR_MS, first
+    brief.start_unix_ms += brief.day_ms
+    return by_own_model(AreaInputs.over_horizon("a", inputs(file).content, brief, base))
+
+
+DEAR_MORNING = " + ".join(f"{90 - t} gas_{t}" for t in range(1, 9))
+
+
+@pytest.mark.parametrize("mwh", [700, 1000])
+@pytest.mark.parametrize("is_old", [False, True])
+def test_levels_at_the_periods_beginnings_go_on_from_where_the_horizon_rolls_to(
+    tmp_path, mwh, is_old
+):
+    rows = hourly("gas_{t} + hydro_{t} - out_{t} = 200")
+    rows += [f"w{t}: lake_{t + 1} + hydro_{t} - lake_{t} = 0" for t in range(1, 9)]
+    file = packed(tmp_path, DEAR_MORNING, rows, f"lake_1 = {mwh}")
+    plan = by_own_model(inputs(file, hour=0))
+    series = {n: row for n, row in plan.series.items() if not (is_old and "history/" in n)}
+    later = half_a_horizon_later(file, replace(plan, series=series))
+    assert later.series["hydro_{t}"].sum() == pytest.approx(max(mwh - 4 * 200, 0))
+
+
+@pytest.mark.parametrize("opening", ["lake_0", "lake_init"])
+def test_a_running_sum_keeps_its_carried_opening_while_periods_pass(tmp_path, opening):
+    def file(start, bounds=""):
+        rows = hourly("gas_{t} + hydro_{t} - out_{t} = 200")
+        for t in range(1, 9):
+            rows += [f"w{t}: lake_{t} {''.join(f'+ hydro_{s + 1} ' for s in range(t))} {start}"]
+        return packed(tmp_path, DEAR_MORNING, rows, bounds, stores=["lake_{t}"])
+
+    carried = file(f"- {opening} = 0", f"{opening} = 1300")
+    first = by_own_model(inputs(carried, hour=0))
+    for base in first, half_a_horizon_later(carried, first):
+        assert half_a_horizon_later(carried, base, 2).series["hydro_{t}"].sum() == pytest.approx(
+            500
+        )
+    with pytest.raises(InputError, match="leaves 500"):
+        half_a_horizon_later(file("= 1300"), first, 2)
+
+
+@pytest.mark.parametrize(
+    ("first_row", "bounds", "opens_at"),
+    [
+        ("- lake_8 = 0", "", 70),
+        ("- lake_0 = 0", "lake_0 <= 900", 70),
+        ("- lake_0 = 0", "lake_0 = 9", 9),
+    ],
+    ids=["a cycle", "a free opening", "a stated one"],
+)
+def test_a_model_with_a_start_takes_over_the_level_unless_it_states_one(
+    tmp_path, first_row, bounds, opens_at
+):
+    first = by_own_model(inputs(model(tmp_path, "= 70", "lake_8 = 70", start=START), hour=0))
+    tomorrow = model(tmp_path, first_row, bounds, start="2090-01-01T08:00Z")
+    series = by_own_model(inputs(tomorrow, first, hour=PERIODS)).series
+    assert series["lake_{t}"][0] + series["hydro_{t}"][0] == pytest.approx(opens_at)

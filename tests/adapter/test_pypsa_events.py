@@ -228,8 +228,12 @@ def test_a_level_from_the_files_start_does_not_serve_a_later_horizon(after_a_res
     base = None if after_a_restore else by_built_in_solver(inputs(file, hour=0))
     stale, fresh = inputs(file, hour=9), inputs(file | {"start": "2090-01-01T09:00Z"}, hour=9)
     stale.brief.rolled = after_a_restore
-    with pytest.raises(InputError, match="must give the level of lake at that time"):
-        AreaInputs.over_horizon("a", stale.content, stale.brief, base)
+    if after_a_restore:
+        with pytest.raises(InputError, match="must give the level of lake at that time"):
+            AreaInputs.over_horizon("a", stale.content, stale.brief, base)
+    else:
+        plan = by_built_in_solver(AreaInputs.over_horizon("a", stale.content, stale.brief, base))
+        assert plan.series["stores/lake/p"].sum() == pytest.approx(0)
     plan = by_built_in_solver(AreaInputs.over_horizon("a", fresh.content, stale.brief, base))
     assert plan.series["stores/lake/p"].sum() == pytest.approx(500)
 

@@ -20,7 +20,7 @@ from tieline.area.engines.terms import least_shortfall_price
 from tieline.area.model.assemble import assemble_plan
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.validator import validate
+from tieline.area.validator import Verdict, validate
 from tieline.external.engine import NoProgramError
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.money import typical_price
@@ -64,12 +64,22 @@ def go_alone(inputs: AreaInputs, penalty: float = 0) -> Alone:
         tie.limit_mw[:] = tie.reverse_limit_mw[:] = [0.0] * brief.periods
         tie.ClearField("ramp_mw")
     solve, alone = _ask_own_solver if inputs.own else _search, replace(inputs, brief=brief)
-    if penalty:
-        found = solve(alone, 1.001 * penalty)
-        if found.cost is not None:
-            least_cost = None if found.least_cost is None else found.least_cost - penalty
-            return replace(found, cost=found.cost - penalty, least_cost=least_cost)
+    if penalty and (found := solve(alone, 1.001 * penalty)).cost is not None:
+        return found
     return solve(replace(alone, insists_on_levels=True), 0)
+
+
+def _serves(verdict: Verdict, most_penalty: float) -> bool:
+    return verdict.valid and not (verdict.misses_a_level and verdict.penalty > most_penalty)
+
+
+def _possible(verdict: Verdict, bound: float | None, most_penalty: float) -> Alone:
+    """The bound counts the penalty, of which a cheaper plan may have more than this one."""
+    is_of_use = 1.002 * verdict.penalty >= most_penalty
+    least_cost = (
+        bound - max(most_penalty, verdict.penalty) if bound is not None and is_of_use else None
+    )
+    return Alone(Finding.POSSIBLE, verdict.paid_cost, least_cost)
 
 
 def _ask_own_solver(inputs: AreaInputs, most_penalty: float) -> Alone:
@@ -82,9 +92,9 @@ def _ask_own_solver(inputs: AreaInputs, most_penalty: float) -> Alone:
     except NoProgramError:  # only the area's workers know its command
         return Alone(Finding.UNKNOWN)
     verdict = validate(inputs, answer.plan)
-    if not verdict.valid or verdict.penalty > most_penalty:
+    if not _serves(verdict, most_penalty):
         return Alone(Finding.UNKNOWN, None, answer.bound)
-    return Alone(Finding.POSSIBLE, verdict.cost, answer.bound)
+    return _possible(verdict, answer.bound, most_penalty)
 
 
 def _search(inputs: AreaInputs, most_penalty: float) -> Alone:
@@ -106,9 +116,9 @@ def _search(inputs: AreaInputs, most_penalty: float) -> Alone:
         on = recommit_exactly(diver, best, np.ones(problem.periods, bool), seed=0)
         best = diver.solve(on.astype(np.int8)).solution
     verdict = validate(inputs, assemble_plan(inputs, problem, best))
-    if not verdict.valid or verdict.cost is None or verdict.penalty > most_penalty:
+    if verdict.cost is None or not _serves(verdict, most_penalty):
         return Alone(Finding.UNKNOWN, None, least_cost, short_periods=_short_periods(inputs, best))
-    return Alone(Finding.POSSIBLE, verdict.cost, min(least_cost, verdict.cost))
+    return _possible(verdict, min(least_cost, verdict.cost), most_penalty)
 
 
 def _least_shortfall_mw(problem: AreaProblem) -> float:

@@ -52,6 +52,14 @@ class ChecksPast(Protocol):
     def check_follows_past(self) -> None: ...
 
 
+@runtime_checkable
+class ListsStores(Protocol):
+    """An own solver that knows which of its series may be levels."""
+
+    @property
+    def stores(self) -> list[str]: ...
+
+
 @dataclass(frozen=True)
 class OwnFile:
     """A file with a `solver` key. Its other keys but `start` and `twin` are that solver's."""
@@ -82,14 +90,17 @@ class OwnFile:
             raise FieldError("must be true or false", "standing_vote")
         if "outages" in self.document:
             raise FieldError("is for pglib-uc files: revise this file in its own terms", "outages")
-        periods = brief.periods - brief.from_period if self._start else brief.periods
+        periods = brief.periods - brief.from_period if self.start else brief.periods
         trial = border_pb2.Brief(periods=periods, period_ms=brief.period_ms, ties=brief.ties)
-        return self._read_whole(trial) if self._start and not brief.run else self.open(trial, {})
+        return self._read_whole(trial) if self.start and not brief.run else self.open(trial, {})
 
-    def stores_with_stated_levels(self) -> list[str]:
+    def budgets(self) -> list[str]:
+        return list(self.document.get("global_constraints") or ()) * (self.solver == "pypsa")
+
+    def stores_with_stated_levels(self, brief: border_pb2.Brief) -> list[str]:
         """Those whose level the file gives for its own start, in the formats that Tieline knows."""
-        if self.solver == "model-file":
-            return list(self.document.get("stores") or ())
+        if self.solver == "model-file" and isinstance(engine := self.open(brief, {}), ListsStores):
+            return engine.stores
         cyclic = {"storage_units": "cyclic_state_of_charge", "stores": "e_cyclic"}
         return [
             name
@@ -154,13 +165,13 @@ class OwnFile:
         period, start, first = brief.period_ms * MS, start_of(brief), self.first_period(brief)
         document = deepcopy(self.document)  # The next engine must read the same file.
         timeline = None
-        if not self._start and since_midnight_ms(brief):
+        if not self.start and since_midnight_ms(brief):
             timeline = Timeline.of(None, brief.periods, brief)
         if start:
             start += brief.from_period * period
         if start and timeline:
             document["start"] = time_text(start - first * period)
-        if self._start and lengths is None:
+        if self.start and lengths is None:
             lengthen(document, first + brief.periods - brief.from_period)
         area = Area(
             file=document,
@@ -204,12 +215,12 @@ class OwnFile:
         it, and a PyPSA budget is for the file's own periods.
         """
         ends = self.solver in ("model-file", SOLVER) or self.document.get("global_constraints")
-        if ends and not self._start and since_midnight_ms(horizon):
+        if ends and not self.start and since_midnight_ms(horizon):
             _check_within(Timeline.of(None, horizon.periods, horizon))
 
     def first_period(self, brief: border_pb2.Brief) -> int:
         """What the solver calls a run's first open period."""
-        if self._start:
+        if self.start:
             return self.first_open_period(brief) if brief.start_unix_ms else brief.from_period
         if since_midnight_ms(brief):
             return self._first_since_midnight(Timeline.of(None, brief.periods, brief))
@@ -218,9 +229,9 @@ class OwnFile:
     def first_open_period(self, horizon: border_pb2.Brief) -> int:
         """Where a dated horizon's first open period is in a dated file."""
         period, start = horizon.period_ms * MS, start_of(horizon)
-        assert start and self._start
+        assert start and self.start
         start += horizon.from_period * period
-        first, rest = divmod(start - self._start, period)
+        first, rest = divmod(start - self.start, period)
         if rest or first < 0:
             raise FieldError(f"leads to no period that begins at {time_text(start)}", "start")
         return first
@@ -233,7 +244,7 @@ class OwnFile:
         return after_ms % timeline.repeats_ms // horizon.period_ms
 
     @property
-    def _start(self) -> datetime | None:
+    def start(self) -> datetime | None:
         return Start.model_validate(self.document).start
 
 
@@ -284,10 +295,9 @@ class _MeasuringArea(Area):
         return super().series(value)
 
 
-def begins_again(area: Area) -> bool:
-    """Whether a file without a start is at its first period, although plans came before that."""
-    is_undated = area.file.get("start") is None or isinstance(area, _DailyArea)
-    return is_undated and area.from_period == 0 and bool(area.past)
+def repeats_daily(area: Area) -> bool:
+    """Whether the operator's file has no start, and so begins again at midnight."""
+    return area.file.get("start") is None or isinstance(area, _DailyArea)
 
 
 def _reading_limit_s(engine: type[Engine]) -> float:

@@ -25,6 +25,8 @@ from tieline.v1.border_pb2 import Brief, Tie
 from tieline.v1.gateway_pb2 import GetPlanResponse
 from tieline.v1.worker_pb2 import GetInputsResponse
 
+from tests.catalogue.handmade import unit_document
+
 PERIODS = 6
 PRICES = np.array([50.0, 40, 10, 5, 20, 30])
 AREA = {"time_periods": PERIODS, "demand": 0, "reserves": 0, "thermal_generators": {}}
@@ -244,3 +246,13 @@ def test_a_transit_supplies_its_own_losses():
 def test_an_engine_is_refused_what_it_would_ignore():
     with pytest.raises(InputError, match=r"storage\.s: needs the built-in solver"):
         PglibView(inputs())
+
+
+def test_going_alone_is_not_credited_with_a_penalty_that_it_does_not_have():
+    given = inputs(
+        base=planned(inputs()),
+        first=1,
+        demand=10,
+        thermal_generators={"g": unit_document(0, 99, 7)},
+    )
+    assert go_alone(given, penalty=1e6).cost == pytest.approx(7 * (5 * 10 + 20))

@@ -4,16 +4,22 @@ A model without a start begins again at each midnight. Its opening levels are th
 only, and to use them again would refill its stores.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
 
 import numpy as np
 
+from tieline.adapter import Area
+from tieline.adapter.matrix import ABSENT, Matrix
 from tieline.adapter.model_file.shape import Shape
+from tieline.adapter.model_file.stores import HISTORY, LACKED
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Bools, Floats
 from tieline.study.errors import FieldError
+from tieline.study.own_file import repeats_daily
+
+_CLOSING = f"{HISTORY}closing/"
 
 
 @dataclass(frozen=True)
@@ -44,35 +50,125 @@ class Openings:
         self._shape, self._matrix, self._numbers = shape, shape.matrix, shape.numbers
 
     def variables(self) -> Bools:
-        """Those that lead into a series, such as `lake_0` before periods 1 to 24."""
-        is_opening = np.zeros(len(self._matrix.costs), bool)
+        """Those that lead into a series, such as `lake_0` before periods 1 to 24, and constants."""
+        is_opening = self._bounds.lower == self._bounds.upper
+        is_opening[[*self._shape.number_of]] = False
         for variables in self._shape.series.values():
             is_opening[[v for number, v in variables.items() if number < self._numbers[0]]] = True
-        return is_opening
+        return np.asarray(is_opening)
+
+    def closings(self) -> dict[str, list[int]]:
+        """For each series that is numbered by the periods' beginnings, the variables at their ends.
+
+        Plans carry these too, since a run is given only the periods that are over.
+        """
+        shape = self._shape
+        return {
+            _CLOSING + name: [variables.get(number + 1, ABSENT) for number in self._numbers]
+            for name, variables in shape.series.items()
+            if shape.opens_periods(name)
+        }
 
     def carried(
-        self,
-        past: Mapping[str, Floats],
-        levels: Collection[str],
-        first_inflows: Mapping[str, float],
+        self, area: Area, levels: Collection[str], first_inflows: Mapping[str, float]
     ) -> Carried:
-        carried, first, last = Carried(), self._numbers[0], self._numbers[-1]
-        for name in (name for name in self._shape.series if name in past):
-            variables, left = self._shape.series[name], float(past[name][-1])
-            if first - 1 in variables:
-                carried.values[variables[first - 1]] = left
-            elif name not in levels and name not in first_inflows:
+        """Take over how the area stood as the model's first period began, if plans came before it.
+
+        A model with a start has the last word on whatever it states for that time.
+        """
+        carried, repeats = Carried(), repeats_daily(area)
+        for name, variables in self._shape.series.items():
+            if (left := self._left(name, area)) is None:
                 continue
-            elif last + 1 in variables:  # Its levels are those at which the periods begin.
-                closing = past.get(self._shape.named.variables[variables[last + 1]], past[name])
-                carried.values[variables[first]] = float(closing[-1])
-            elif self._is_cyclic(variables):
-                carried.values[variables[last]] = left
+            is_level = name in levels or name in first_inflows
+            if (opening := self._opening(name, is_level=is_level)) is not None:
+                # Once periods are past, they say where the first level or a cycle began.
+                is_known = area.from_period and self._shape.number_of.get(opening) in self._numbers
+                if not is_known and (repeats or not self._is_stated(opening)):
+                    carried.values[opening] = left
+            elif not (repeats and is_level) or (area.from_period and not self._is_sum(variables)):
+                continue
             elif name in first_inflows:
                 carried.shifts.update(self._shifts(name, left, first_inflows[name]))
             elif not self._opens_at(variables, left):
                 carried.refilled[name] = left
         return carried
+
+    def _left(self, name: str, area: Area) -> float | None:
+        """A series' published value as the model's first period began."""
+        past, then = area.past, -area.from_period - 1
+
+        def value(series: str) -> float | None:
+            return float(past[series][then]) if len(past.get(series, ())) >= -then else None
+
+        if value(name) is None or value(LACKED + name):
+            return None
+        if closing := value(_CLOSING + name):
+            return closing
+        if not self._shape.opens_periods(name):
+            return value(name)
+        return self._closing_by_balance(name, area, value)
+
+    def _closing_by_balance(
+        self, name: str, area: Area, value: Callable[[str], float | None]
+    ) -> float | None:
+        """For a plan that was stored without `closings`, where zeros may stand in for them."""
+        shape, closing = self._shape, self._shape.closing(name)
+        number = self._numbers[: max(round(24 / area.period_hours), 1)][-1]
+        if area.past.get(_CLOSING + name, np.zeros(0))[: -area.from_period or None].any():
+            return 0
+        for row in shape.balances(closing.get(number - 1), closing.get(number)):
+            terms = shape.terms(row)
+            weight = terms.pop(closing[number])
+            rest = sum(x * (value(shape.names[v]) or 0) for v, x in terms.items())
+            return (shape.constant(row) - rest) / weight
+        return value(shape.named.variables[closing[self._numbers[-1]]])
+
+    def _opening(self, name: str, *, is_level: bool) -> int | None:
+        """The variable that has a series' value before the first period, if there is one."""
+        shape, variables, first = self._shape, self._shape.series[name], self._numbers[0]
+        if first - 1 in variables or not is_level:
+            return variables.get(first - 1)
+        if shape.opens_periods(name):
+            return variables[first]
+        if self._is_cyclic(variables):
+            return variables[self._numbers[-1]]
+        return self._named_opening(variables)
+
+    def _named_opening(self, variables: Mapping[int, int]) -> int | None:
+        """One without a period, as `lake_init`, that stands where later rows have the level before.
+
+        Beside a larger constant it may as well be a part of the inflow.
+        """
+        shape = self._shape
+        first, second = (variables.get(self._numbers[0] + period) for period in range(2))
+        later = {v for row in shape.balances(first, second) for v in shape.terms(row)}
+        for row, weight in shape.rows(first).items():
+            terms, is_sum = shape.terms(row), shape.is_equation(row) and self._is_sum(variables)
+            named = [v for v in terms.keys() - later if v not in shape.number_of]
+            if (
+                (is_sum or row in self.rows(shape.names[variables[self._numbers[0]]]))
+                and len(named) == 1
+                and (is_sum or len(terms) == len(later))
+                and terms[named[0]] * weight < 0
+                and abs(terms[named[0]] * self._bounds.upper[named[0]]) >= abs(shape.constant(row))
+            ):
+                return named[0]
+        return None
+
+    def _is_stated(self, variable: int) -> bool:
+        """Whether the model leaves it no choice."""
+        shape, is_fixed = self._shape, self._bounds.lower == self._bounds.upper
+        return bool(is_fixed[variable]) or any(
+            shape.is_equation(row) and is_fixed[[*shape.terms(row).keys() - {variable}]].all()
+            for row in shape.rows(variable)
+        )
+
+    def _is_sum(self, variables: Mapping[int, int]) -> bool:
+        """Whether each level follows from the opening and all flows since, and not the last one."""
+        shape, last = self._shape, variables.get(self._numbers[-1])
+        numbers = ({*map(shape.number_of.get, shape.terms(row))} for row in shape.rows(last))
+        return len(self._numbers) > 2 and any(each >= {*self._numbers} for each in numbers)
 
     def setting(self, carried: Collection[int]) -> Bools:
         """The rows that only state what these variables were on the first day."""
@@ -147,9 +243,13 @@ class Openings:
         return list(inflows.values())
 
     @cached_property
+    def _bounds(self) -> Matrix:
+        return self._matrix.with_fewer_rows()
+
+    @cached_property
     def _fixed_terms(self) -> Floats:
         """By row, the sum over fixed variables of no series, such as `initial_level`."""
-        bounds = self._matrix.with_fewer_rows()
+        bounds = self._bounds
         values = np.where(bounds.lower == bounds.upper, bounds.lower, 0)
         values[[v for each in self._shape.series.values() for v in each.values()]] = 0
         return np.asarray(self._matrix.rows @ values)

@@ -23,12 +23,15 @@ class Shape:
         """Unless the operator has listed them, whatever could be one."""
         return [*filter(self._could_be_level, self.series)] if declared is None else [*declared]
 
-    def closing(self, name: str) -> Mapping[int, int]:
-        """A level's variable as each period ends. Some models number them as the next begins."""
+    def opens_periods(self, name: str) -> bool:
+        """Whether its values are those at the periods' beginnings, with one more at the end."""
         variables = self.named.numbered[name]
-        first, last = self.numbers[0], self.numbers[-1]
-        is_opening = last + 1 in variables and first - 1 not in variables
-        return {number - is_opening: variable for number, variable in variables.items()}
+        return self.numbers[-1] + 1 in variables and self.numbers[0] - 1 not in variables
+
+    def closing(self, name: str) -> Mapping[int, int]:
+        """A level's variable as each period ends."""
+        shift = self.opens_periods(name)
+        return {number - shift: variable for number, variable in self.named.numbered[name].items()}
 
     def balances(self, before: int | None, level: int | None) -> list[int]:
         """The rows that lead from one level to the next, by way of some flows."""

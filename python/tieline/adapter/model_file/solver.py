@@ -19,7 +19,7 @@ from tieline.adapter.model_file.openings import Carried, Openings
 from tieline.adapter.model_file.reading import PERIOD, read_model
 from tieline.adapter.model_file.row_prices import row_duals
 from tieline.adapter.model_file.shape import Shape
-from tieline.adapter.model_file.stores import Unfollowed
+from tieline.adapter.model_file.stores import HISTORY, LACKED, Unfollowed, vanished
 from tieline.area.engines.own.model import INTEGER_TOLERANCE
 from tieline.area.explain.rows import PricedRow
 from tieline.area.model.assemble import DECIMALS
@@ -30,11 +30,7 @@ from tieline.common.engine_error import EngineError
 from tieline.common.known_fields import suggestion
 from tieline.study.errors import FieldError
 from tieline.study.fields import Amount, Model, Number, Positive, Time
-from tieline.study.own_file import begins_again
 from tieline.study.times import time_text
-
-_HISTORY = "history/"  # begins the name of a series that carries a past variable
-_LACKED = f"{_HISTORY}lacked/"  # and of one that is 1 where the model lacked the series so named
 
 log = logging.getLogger(__name__)
 
@@ -93,8 +89,8 @@ class ModelFileSolver(Solver):
         self._shape = Shape(self._named, numbers, [*file.exports.values()])
         self._openings, self._carried = Openings(self._shape), Carried()
         self._check_stores()
-        if begins_again(area):
-            self._carried = self._openings.carried(area.past, self._stores, file.first_inflows)
+        if any(len(row) > area.from_period for row in area.past.values()):
+            self._carried = self._openings.carried(area, self.stores, file.first_inflows)
         self._typical_per_mwh: float | None = None  # set if final levels give way
 
         matrix = self._named.matrix
@@ -118,7 +114,7 @@ class ModelFileSolver(Solver):
         now_placed = {*named.variables} - self._open.keys()
         for name, series in dispatch.plan.items():  # It may have been made for an earlier model.
             absent = (self._open.get(name, ABSENT) == ABSENT) & (name not in now_placed)
-            if not name.startswith(_HISTORY) and np.any(absent & (abs(series) > TOLERANCE_MW)):
+            if not name.startswith(HISTORY) and np.any(absent & (abs(series) > TOLERANCE_MW)):
                 yield f"{name} is not zero where the model has no such variable"
         off_bounds = np.maximum(matrix.lower - values, values - matrix.upper)
         for variable in np.flatnonzero(off_bounds > TOLERANCE_MW).tolist():
@@ -294,7 +290,7 @@ class ModelFileSolver(Solver):
             )
 
     @cached_property
-    def _stores(self) -> list[str]:
+    def stores(self) -> list[str]:
         return self._shape.levels(self._file.stores)
 
     @cached_property
@@ -308,7 +304,7 @@ class ModelFileSolver(Solver):
         missing = typical and price_of_a_mwh(shape, direct_costs(self._named), typical, hours)
         lost = write_off_price(self.typical_price / hours)
         passed = shape.numbers[area.from_period :][: area.passed_periods]
-        for store in self._stores:
+        for store in self.stores:
             if mwh := shape.worth_mw(store) * hours:
                 if missing:
                     levels.let_give_way(store, missing * mwh)
@@ -327,8 +323,12 @@ class ModelFileSolver(Solver):
         unplanned, lacked = np.zeros((2, count), bool)
         for number, (name, row) in enumerate(self._whole.items()):
             series[row], unplanned[row] = number, name not in past
-            marks = past.get(_LACKED + name, np.empty(0))[-self._known :]
+            marks = past.get(LACKED + name, np.empty(0))[-self._known :]
             lacked[row[start - len(marks) : start]] = marks > 0
+        for name in self._spilling:
+            if name in past and LACKED + name not in past:
+                known = self._whole[name][start - self._known : start]
+                lacked[known] = vanished(self._shape, known, self._published)
         series, unplanned = series[:-1], unplanned[:-1]
         is_known = unplanned | (self._periods >= start - self._known)
         values = np.where(is_known, self._published, np.nan)
@@ -338,14 +338,29 @@ class ModelFileSolver(Solver):
         return Unfollowed(before, lacked[:-1])
 
     @cached_property
+    def _spilling(self) -> list[str]:
+        """The stores that an inequality carries on."""
+        shape, first = self._shape, self._shape.numbers[0]
+        return [
+            name
+            for name in self.stores
+            if (each := shape.series.get(name))
+            and not all(map(shape.is_equation, shape.balances(each[first], each.get(first + 1))))
+        ]
+
+    @cached_property
     def _lacking(self) -> dict[str, Floats]:
-        """Marks the zeros that a plan has for a series which has ended, or has been left out."""
-        marks, none = {}, np.full(self._area.periods, ABSENT)
+        """Marks the zeros that a plan has for a series which has ended, or has been left out.
+
+        A store that may spill always has its marks, which then tell a true zero from an old plan's.
+        """
+        none = np.full(self._area.periods, ABSENT)
+        marks = {LACKED + name: np.zeros(self._area.periods) for name in self._spilling}
         for name in dict.fromkeys([*self._open, *self._area.past]):
             absent = self._open.get(name, none) == ABSENT
             ended = absent & ((name in self._area.past) | np.logical_or.accumulate(~absent))
-            if PERIOD in name and not name.startswith(_HISTORY) and ended.any():
-                marks[_LACKED + name] = ended.astype(float)
+            if PERIOD in name and not name.startswith(HISTORY) and ended.any():
+                marks[LACKED + name] = ended.astype(float)
         return marks
 
     @cached_property
@@ -384,7 +399,7 @@ class ModelFileSolver(Solver):
         is_past = self._periods < start
         binding = is_past & (rows.T @ (rows @ ~is_past > 0) > 0)
         # The same name in a model that starts at another time is another variable.
-        folder = f"{_HISTORY}{time_text(self._file.start) if self._file.start else ''}"
+        folder = f"{HISTORY}{time_text(self._file.start) if self._file.start else ''}"
         return {f"{folder}/{self._named.variables[v]}": v for v in np.flatnonzero(binding).tolist()}
 
     @cached_property
@@ -403,12 +418,13 @@ class ModelFileSolver(Solver):
         for tie in self._file.exports.keys() - {*area.ties}:  # the grid has lost this tie
             fixed[self._open[self._file.exports[tie]]] = True
         fixed, is_opening = fixed[:-1], self._openings.variables()
-        for variable, value in (self._carried.values | self._chosen_openings(is_opening)).items():
+        for variable, value in (self._chosen_openings(is_opening) | self._carried.values).items():
             fixed[variable], values[variable] = True, value
         # Later periods cost nothing and trade freely, so they only show that their rows can be met.
         costs = np.where(fixed, 0, direct_costs(self._named))
         for variables in self._named.numbered.values():
             costs[[variables[n] for n in self._later_numbers if n in variables]] = 0
+        is_opening[[v for v in self._carried.values if v not in self._shape.number_of]] = True
         is_open = (self._periods >= start) & ~is_opening
         setting = self._openings.setting(self._carried.values)
         binds = abs(matrix.rows) @ is_open > 0 if start else ~setting
@@ -436,6 +452,8 @@ class ModelFileSolver(Solver):
             name = self._named.variables[level]
             log.warning("%s looks like a store's level, but counts as zero: check `stores`", name)
         carried = {name: np.full(self._area.periods, v) for name, v in self._binding_past.items()}
+        now = slice(self._area.from_period, self._area.from_period + self._area.periods)
+        carried |= {name: np.array(row[now]) for name, row in self._openings.closings().items()}
         series = self._open | carried
         matrix = self._levels.priced() if self._levels else self._matrix
         area = MatrixArea(matrix, self._exports, series, self.typical_price, self._file.mip_gap)

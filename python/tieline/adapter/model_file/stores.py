@@ -10,7 +10,12 @@ from dataclasses import dataclass
 import numpy as np
 
 from tieline.adapter.model_file.lost_level import Past
-from tieline.common.arrays import Bools
+from tieline.adapter.model_file.shape import Shape
+from tieline.area.validator.findings import TOLERANCE_MW
+from tieline.common.arrays import Bools, Floats, Ints
+
+HISTORY = "history/"  # begins the name of a series that carries a past variable
+LACKED = f"{HISTORY}lacked/"  # and of one that is 1 where the model lacked the series so named
 
 
 @dataclass(frozen=True)
@@ -49,6 +54,18 @@ class Unfollowed:
     def _in(self, rows: Bools) -> Bools:
         """The past variables of these rows."""
         return np.asarray(self.past.is_past & (self.past.sizes.T @ rows > 0))
+
+
+def vanished(shape: Shape, levels: Ints, values: Floats) -> Bools:
+    """In a plan that was stored without marks, the levels from one on at which all of a store's
+    energy was gone, although its flows had not taken it."""
+    filled = np.flatnonzero(abs(values[levels]) > TOLERANCE_MW)
+    if filled.size and (since := filled[-1] + 1) < len(levels):
+        for row in shape.balances(levels[since - 1], levels[since]):
+            left = sum(x * values[v] for v, x in shape.terms(row).items())
+            if left / shape.terms(row)[levels[since]] < -TOLERANCE_MW:
+                return np.asarray(np.arange(len(levels)) >= since)
+    return np.zeros(len(levels), bool)
 
 
 def _first(variables: Bools) -> int | None:

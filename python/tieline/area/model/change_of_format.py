@@ -25,7 +25,7 @@ def check_format_of_past(
         if series and not past.storage and past.series and (file.start or since_midnight_ms(brief)):
             check_levels_known(past.area, file, brief, record)
     elif file.solver == "pypsa" and (series or past.storage) and not _ends_in_pypsa(series):
-        for store in file.stores_with_stated_levels() if file.first_period(brief) else ():
+        for store in file.stores_with_stated_levels(brief) if file.first_period(brief) else ():
             reason = (
                 f"must be the beginning of the run's first open period, and the file must give the "
                 f"level of {store} at that time, since the latest plan is in another format"

@@ -6,6 +6,7 @@ from functools import cached_property, lru_cache
 from typing import Self
 
 from tieline.area.model.change_of_format import check_format_of_past
+from tieline.area.model.gap import after_a_gap, is_gap_after
 from tieline.area.model.level_price import HasLevels
 from tieline.area.model.mesh import Mesh
 from tieline.area.model.overhead import overhead
@@ -19,7 +20,7 @@ from tieline.area.model.rolling import (
     roll,
     series_before,
 )
-from tieline.area.model.store_account import after_a_gap, with_accounts, with_readings
+from tieline.area.model.store_account import with_accounts, with_readings
 from tieline.area.model.store_levels import (
     carry_stores,
     check_levels_known,
@@ -36,7 +37,7 @@ from tieline.study.network import Network
 from tieline.study.own_file import ChecksPast
 from tieline.study.own_network import own_network
 from tieline.study.placing import place
-from tieline.study.times import DAY_MS, passed_periods, unix_ms
+from tieline.study.times import DAY_MS, passed_periods
 from tieline.v1 import border_pb2, worker_pb2
 
 # Every run that follows a version reads the same two plans, of a hundred thousand numbers each.
@@ -80,13 +81,11 @@ class AreaInputs:
         """Bring a file and a base plan to the run's horizon, or raise InputError."""
         if isinstance(file, AreaFile) and base and bool(base.start) == bool(brief.start_unix_ms):
             base = with_accounts(base, file, brief)
-        is_later = base and 0 < unix_ms(base.start) < brief.start_unix_ms
-        stated, earlier, base = (
-            file,
-            base if is_later else None,
-            roll(base, brief) if base else None,
-        )
+        stated, earlier = file, base if base and is_gap_after(base, file, brief) else None
+        base = roll(base, brief) if base else None
         initial = base.initial if base else None
+        if earlier:
+            initial = after_a_gap(earlier, file, brief)
         # An area that has lost its plan in a restore learns of a roll from the brief.
         rolled = brief.rolled or bool(initial and initial.carried)
         if isinstance(file, AreaFile):
@@ -98,8 +97,6 @@ class AreaInputs:
         if isinstance(file, AreaFile) and (rolled or brief.from_period > 0):
             file = carry_units(file, record, brief.from_period)
         if isinstance(file, AreaFile) and isinstance(stated, AreaFile) and record.storage:
-            if earlier and not base and not brief.rolled:
-                record = record.model_copy(update={"accounts": after_a_gap(earlier, stated, brief)})
             record = with_readings(name, stated, brief, record, base)
             file, record = through_unplanned_periods(name, stated, file, brief, record, base)
             if brief.rolled and not base:
@@ -108,7 +105,7 @@ class AreaInputs:
             known = initial.storage if initial and follows_on else {}
             file = carry_stores(file, brief, record, base, known, follows_on=follows_on)
         if isinstance(file, OwnFile) and not (base or stored) and (brief.rolled or earlier):
-            check_own_levels_known(name, file, brief)
+            check_own_levels_known(name, file, brief, has_past=bool(earlier))
         return cls(name, file, carry_ties(brief, record), base, record, stored=stored)
 
     @classmethod
@@ -119,8 +116,9 @@ class AreaInputs:
         only_solver: str | None = None,
         *,
         stored: bool = False,
+        plan: Plan | None = None,
     ) -> Self:
-        """Read what a worker gets from its gateway, or what a `stored` plan was made from.
+        """Read what a worker gets from its gateway, or what a `stored` `plan` was made from.
 
         Raise InputError if it is unusable.
         """
@@ -138,9 +136,12 @@ class AreaInputs:
         if base and (held := inputs.rolled_from_plan_json):
             base = corrected(base, _read_base_plan(name, brief.periods, held), brief)
         program = ExternalProgram.from_solver(only_solver or "")
+        if base and plan and plan.initial and is_gap_after(base, file, brief):
+            base = base if plan.initial.carried else None  # Earlier builds began afresh.
         read = cls.over_horizon(name, file, brief, base, stored=stored)
-        if read.base and read.initial and not stored:
-            check_format_of_past(file, brief, read.base, read.initial)
+        if base and read.initial and (read.base or read.rolled) and not stored:
+            past = read.base or replace(base, initial=read.initial)
+            check_format_of_past(file, brief, past, read.initial)
         return replace(read, program=program)
 
     @classmethod
@@ -205,7 +206,8 @@ class AreaInputs:
 
     def own_past(self) -> dict[str, Floats]:
         """What was committed of each of the own solver's series, up to the first open period."""
-        return series_before(self.past, self.brief.from_period)
+        past = self.base or replace(self.past, initial=self.initial)
+        return series_before(past, self.brief.from_period)
 
     @cached_property
     def mesh(self) -> Mesh | None:

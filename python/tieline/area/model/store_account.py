@@ -132,17 +132,12 @@ def without_waiting_readings(plan: Plan) -> Plan:
     return replace(plan, initial=plan.initial.model_copy(update={"accounts": accounts}))
 
 
-def after_a_gap(plan: Plan, file: AreaFile, brief: Brief) -> dict[str, StoreAccount]:
-    """The accounts for a horizon that begins after this plan has ended.
-
-    Nothing was committed since, so each store has kept its last level. That counts as a reading,
-    which a later one overrules. So does a file that begins later.
-    """
+def accounts_after_a_gap(
+    plan: Plan, file: AreaFile, brief: Brief, gap: int
+) -> dict[str, StoreAccount]:
+    """Each store's last level counts as a reading, which a later one overrules."""
+    assert plan.initial
     horizon = _horizon_of(plan, brief)
-    ended_ms = horizon.start_unix_ms + brief.periods * brief.period_ms
-    if not plan.initial or brief.start_unix_ms <= ended_ms or unix_ms(file.start) > ended_ms:
-        return {}
-    gap = min((brief.start_unix_ms - ended_ms) // brief.period_ms, brief.periods)
     record = with_readings(plan.area, file, horizon, plan.initial, plan)
     return {
         name: StoreAccount(

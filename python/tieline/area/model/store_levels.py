@@ -12,7 +12,7 @@ from tieline.area.model.level_reach import SLACK_MWH, Powers, within_reach
 from tieline.area.model.plan import Initial, Plan
 from tieline.area.model.store_account import Ledger
 from tieline.study import AreaFile, InputError, OwnFile
-from tieline.study.own_file import Start
+from tieline.study.documents import validated
 from tieline.study.store import Store
 from tieline.study.times import hours, passed_periods, unix_ms
 from tieline.v1.border_pb2 import Brief
@@ -31,15 +31,27 @@ def check_levels_known(name: str, file: AreaFile, brief: Brief, record: Initial)
         raise InputError(f"areas/{name}.json", f"storage.{store}.measured", reason)
 
 
-def check_own_levels_known(name: str, file: OwnFile, brief: Brief) -> None:
-    """The same for the formats that have no measurements, and so need a file that begins then."""
-    is_stated = unix_ms(Start.model_validate(file.document).start) == brief.start_unix_ms
-    if not (is_stated or brief.from_period) and (stores := file.stores_with_stated_levels()):
+def check_own_levels_known(name: str, file: OwnFile, brief: Brief, *, has_past: bool) -> None:
+    """The same for the formats that have no measurements, and so need a file that begins then.
+
+    Across a gap an area `has_past` levels, but not the periods from its file's start on.
+    """
+    if unix_ms(file.start) == brief.start_unix_ms or brief.from_period:
+        return
+    source = f"areas/{name}.json"
+    is_begun = validated(lambda _: file.first_period(brief), {}, source) > 0
+    unknown = [f"what is left of {budget}" for budget in file.budgets() if is_begun]
+    if file.solver == "model-file" and is_begun:
+        unknown += ["the state of the model"]
+    elif not has_past:
+        stores = validated(lambda _: file.stores_with_stated_levels(brief), {}, source)
+        unknown = [*(f"the level of {store}" for store in stores), *unknown]
+    for what in unknown:
         reason = (
-            f"must be the start of the run's horizon, and the file must give the level of "
-            f"{stores[0]} at that time, since the area has no plan that leads there"
+            f"must be the start of the run's horizon, and the file must give {what} at that time, "
+            "since the area has no plan that leads there"
         )
-        raise InputError(f"areas/{name}.json", "start", reason)
+        raise InputError(source, "start", reason)
 
 
 def carry_stores(

@@ -1,0 +1,53 @@
+"""Through a gap between two horizons, everything stays as the earlier one left it."""
+
+import pytest
+from tieline.study import InputError
+
+from tests.adapter.price_taker import PERIODS, START, by_built_in_solver, by_own_model, inputs
+from tests.adapter.test_openings import model
+from tests.adapter.test_passed_periods import network, storage_unit
+from tests.catalogue.handmade import unit_document
+
+pytestmark = pytest.mark.xdist_group("pypsa")
+
+
+@pytest.mark.parametrize("stores", [None, ["lake_{t}"]])
+def test_a_model_files_lake_is_not_refilled(tmp_path, stores):
+    file = model(tmp_path, "- lake_0 = 0", "lake_0 = 2000", stores=stores)
+    plan = by_own_model(inputs(file, hour=0))
+    for first in 0, 0, 3:
+        plan = by_own_model(inputs(file, plan, first, hour=3 * PERIODS))
+        assert plan.series["hydro_{t}"].sum() == pytest.approx(2000 - 8 * 200)
+
+
+def test_any_own_solver_is_given_the_levels_that_were_left():
+    file = storage_unit(None, 0, 40)
+    plan = by_built_in_solver(inputs(file, hour=0, limit_mw=3), 50)
+    later = inputs(file, plan, hour=PERIODS + 1, limit_mw=3)
+    assert later.own_past()["storage_units/s/state_of_charge"][-1] == pytest.approx(40 - 8 * 3)
+    assert by_built_in_solver(later, 50).flows_mw["t"].sum() == pytest.approx(40 - 8 * 3)
+
+
+@pytest.mark.parametrize("as_network", [False, True])
+@pytest.mark.parametrize(("gap", "resting"), [(1, 3), (30, 0)])
+def test_a_unit_rests_out_its_time_of_which_the_gap_is_a_part(as_network, gap, resting):
+    unit = unit_document(5, 10, 20) | {"time_down_minimum": 6}
+    unit |= {"unit_on_t0": 1, "time_up_t0": 1, "time_down_t0": 0, "power_output_t0": 10}
+    file = {"start": START, "time_periods": 48, "demand": 0, "reserves": 0}
+    file["thermal_generators"] = {"g": unit}
+    if as_network:
+        unit = {"bus": "b", "p_nom": 10, "p_min_pu": 0.5, "marginal_cost": 20, "min_down_time": 6}
+        file = network(0, generators={"g": unit | {"committable": True}})
+    plan = by_built_in_solver(inputs(file, hour=0, limit_mw=10), [50] * 6 + [1] * 2)
+    later = by_built_in_solver(inputs(file, plan, hour=PERIODS + gap, limit_mw=10), 50)
+    assert later.flows_mw["t"] == pytest.approx([0] * resting + [10] * (PERIODS - resting))
+
+
+def test_a_budget_is_not_renewed_unless_its_file_begins_after_the_last_plan():
+    budget = {"type": "operational_limit", "carrier_attribute": "", "sense": "<=", "constant": 30}
+    file = network(0, global_constraints={"stock": budget})
+    plan = by_built_in_solver(inputs(file, hour=0, limit_mw=10), 2000)
+    with pytest.raises(InputError, match=r"start: .*stock"):
+        inputs(file, plan, hour=PERIODS + 1)
+    renewed = inputs(file | {"start": "2090-01-01T09:00Z"}, plan, hour=PERIODS + 1, limit_mw=10)
+    assert by_built_in_solver(renewed, 2000).flows_mw["t"].sum() == pytest.approx(30)
