@@ -10,7 +10,7 @@ from tieline.operations.cluster import Cluster
 from tests.cluster.rig import tieline, write_json
 from tests.page.browser import IN_BROWSER, alarm, region
 from tests.page.pair import OWN, PERIODS, TIE, area, running_pair
-from tests.page.room import Room, ask
+from tests.page.room import TimedRoom, ask
 
 pytestmark = IN_BROWSER
 PERIOD = timedelta(hours=6)
@@ -31,7 +31,7 @@ def row_grid(start, **ties):
 @pytest.fixture
 def row(tmp_path):
     """Its first period has begun."""
-    room = Room(tmp_path, 1, "--replicas", 1)
+    room = TimedRoom(tmp_path, 1, "--replicas", 1)
     room.study = room.study.with_name("row")
     now = datetime.now(UTC)
     room.start = now.replace(hour=now.hour // 6 * 6, minute=0, second=0, microsecond=0)

@@ -21,7 +21,7 @@ const (
 
 // question is a call. Two callers who ask the same question may be given the same answer.
 type question struct {
-	// area is the asker's. Each is shown something different: see Redacted.
+	// area is the asker's. Each is shown something different: see Redact.
 	area, procedure, body string
 	gzip                  bool
 }

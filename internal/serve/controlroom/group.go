@@ -4,8 +4,6 @@ import (
 	"context"
 	"net/http"
 
-	"connectrpc.com/connect"
-
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/host/clock"
@@ -63,6 +61,6 @@ func (g *Group) GetChanges(ctx context.Context, _ *pb.GetChangesRequest) (*pb.Ge
 }
 
 // API returns the path of a service, and a handler for callers whose certificate has been admitted.
-func API(service api.ControlRoomServiceHandler, more ...connect.HandlerOption) (string, http.Handler) {
-	return api.NewControlRoomServiceHandler(service, rpc.Options(maxRequestBytes), connect.WithHandlerOptions(more...), Redacted())
+func API(service api.ControlRoomServiceHandler, gate rpc.Gate) (string, http.Handler) {
+	return api.NewControlRoomServiceHandler(service, gate.Options(maxRequestBytes))
 }

@@ -28,17 +28,17 @@ type Site struct {
 	// Front names the page's HTML file.
 	Front          string
 	Reads, Actions []string
-	// Policy is that of the replica's API, so a login can do nothing that its certificate cannot.
-	Policy rpc.Policy
+	// Gate is that of the replica's API, so a login can do nothing that its certificate cannot.
+	Gate rpc.Gate
 	// Calls serves the reads and the actions, with PageOptions.
 	Calls http.Handler
 }
 
 // PageOptions are those of a service that browsers call.
-func PageOptions() connect.HandlerOption {
+func PageOptions(gate rpc.Gate) connect.HandlerOption {
 	// A page that is open during an upgrade may be of a later release than this replica.
 	lenient := rpc.WithJSON(protojson.UnmarshalOptions{DiscardUnknown: true})
-	return connect.WithHandlerOptions(rpc.Options(maxRequestBytes), lenient, Redacted(), connect.WithCompressMinBytes(1<<10))
+	return connect.WithHandlerOptions(gate.Options(maxRequestBytes), lenient, connect.WithCompressMinBytes(1<<10))
 }
 
 // page serves browsers.
@@ -123,7 +123,7 @@ func (p *page) logOut(_ http.ResponseWriter, r *http.Request, _ session) error {
 
 // questionOf returns what a request asks, if the login's holder may ask it.
 func (p *page) questionOf(w http.ResponseWriter, r *http.Request, s session) (question, error) {
-	if !s.holder.Is(p.Policy[r.URL.Path]...) {
+	if !p.Gate.Admits(s.holder, r.URL.Path) {
 		return question{}, fmt.Errorf("%w: %s may not make this call", errDenied, s.holder)
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestBytes))

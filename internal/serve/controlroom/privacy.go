@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -16,28 +15,12 @@ import (
 	"tieline/internal/protocol/publish"
 )
 
-// Redacted takes out of every response what the caller's area may not know. The coordinator holds
-// nothing private to an area, but it has been told more than the area's neighbours have. Dispatchers
-// and readers belong to no area, and see it all.
-//
-// It changes the response in place, so a handler must not return a message that it shares.
-func Redacted() connect.HandlerOption {
-	return connect.WithInterceptors(connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
-		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-			response, err := next(ctx, request)
-			if area := identity.FromContext(ctx).Area; err == nil && area != "" {
-				redact(area, response.Any().(proto.Message))
-			}
-			return response, err
-		}
-	}))
-}
-
-// redact has one rule for each type of message, which holds wherever in a response the message is.
-// A new message that says something of single areas needs a rule here, and nothing else.
-func redact(area string, response proto.Message) {
+// Redact takes out of a response what an area may not know. The coordinator holds nothing private to an area, but it has been
+// told more than the area's neighbours have. Each type of message has one rule, which holds wherever in a response the message is.
+func Redact(area string, response proto.Message) {
 	isOther := func(name string) bool { return name != area }
 	walk(response.ProtoReflect(), func(message proto.Message) {
+		keepReviewed(message.ProtoReflect())
 		switch m := message.(type) {
 		case *pb.Progress:
 			// The area that answers first and least, or last, is the one with no schedule or a hard one.
@@ -48,9 +31,6 @@ func redact(area string, response proto.Message) {
 			if isOther(m.WaitedFor) {
 				m.WaitedFor = ""
 			}
-			// These are sums or medians over the areas. An operator that took out its own area's share would
-			// have the others' optimality residuals and prices: with two areas, exactly its neighbour's.
-			m.PrimalResidual, m.DualResidual, m.GapBound, m.NetWeight, m.TieWeight = 0, 0, nil, 0, 0
 		case *pb.GetTraceResponse:
 			m.Redacted = true
 		case *pb.Run:
@@ -73,6 +53,8 @@ func redact(area string, response proto.Message) {
 			}
 		case *pb.ListTieOutagesResponse:
 			maps.DeleteFunc(m.UnfitVotes, func(name, _ string) bool { return isOther(name) })
+		case *pb.ListQuotasResponse:
+			m.Quotas = slices.DeleteFunc(m.Quotas, func(quota *pb.Quota) bool { return isOther(quota.Area) })
 		case *pb.Slot:
 			if m.State == pb.Slot_STATE_REFUSED {
 				m.Reason = "" // Its run has what the area may know.
@@ -95,6 +77,7 @@ func redact(area string, response proto.Message) {
 			m.StoreFilling = m.StoreFilling && !isOther(m.Name)
 			if isOther(m.Name) {
 				m.StandingVote = nil // A revocation betrays a trip.
+				m.Gateways, m.Replica = nil, ""
 			}
 			// That an area is down is public. While it is up, this would show when it answers.
 			if isOther(m.Name) && m.State == pb.GetHealthResponse_Area_STATE_ATTENDING {

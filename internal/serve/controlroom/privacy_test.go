@@ -25,7 +25,7 @@ func TestAnAreaSeesOnlyItsOwnEntries(t *testing.T) {
 		OpenRuns: []*pb.Run{run(0, "")}, Refusals: []*pb.Run{late},
 		WhatIfs: []*pb.Run{run(pb.Run_REFUSAL_NO_AGREEMENT, "south has no schedule", "south")},
 	}
-	redact("north", overview)
+	Redact("north", overview)
 	if text := prototext.Format(overview); strings.Contains(text, "south") {
 		t.Errorf("the north is told of the south: %s", text)
 	}
@@ -38,7 +38,7 @@ func TestOnlyAnAreaItselfIsToldWhyItCannotBeHeld(t *testing.T) {
 	for _, area := range []string{"north", "south"} {
 		reason := "south has no worker" + coordinator.CannotHoldClause + ": other files"
 		run := &pb.Run{Refusal: pb.Run_REFUSAL_AREA_FAILED, Reason: reason, AreasAtFault: []string{"south"}}
-		if redact(area, run); (run.Reason == reason) != (area == "south") {
+		if Redact(area, run); (run.Reason == reason) != (area == "south") {
 			t.Errorf("the %s is told: %s", area, run.Reason)
 		}
 	}
@@ -52,7 +52,7 @@ func TestOnlyAnAreaItselfIsToldWhyItWasNotHeldBeforeADeadline(t *testing.T) {
 				Refusal: pb.Run_REFUSAL_DEADLINE, Reason: "the deadline passed" + coordinator.WaitingForClause + "east, far south" + why,
 				Progress: &pb.Progress{WaitingFor: []string{"east", "far south"}},
 			}
-			if redact(area, run); strings.HasSuffix(run.Reason, why) != (area == "far south") || strings.Contains(run.Reason, "east") {
+			if Redact(area, run); strings.HasSuffix(run.Reason, why) != (area == "far south") || strings.Contains(run.Reason, "east") {
 				t.Errorf("the %s is told: %s", area, run.Reason)
 			}
 		}
@@ -69,7 +69,7 @@ func TestNoTextOfARunSaysWhoElseIsShortOrSlowOrWhatFlowsElsewhere(t *testing.T) 
 			Refusal: pb.Run_REFUSAL_DEADLINE, Reason: "the deadline passed" + coordinator.WaitingForClause + "east; " + stuck,
 			Progress: &pb.Progress{Stuck: stuck}, Warnings: []string{coordinator.TakenForTripped + ": south-east would have to move by 46 MW"},
 		}
-		if redact("north", run); strings.Contains(prototext.Format(run), "east") || !strings.Contains(run.Progress.Stuck, kept) {
+		if Redact("north", run); strings.Contains(prototext.Format(run), "east") || !strings.Contains(run.Progress.Stuck, kept) {
 			t.Errorf("the north is told: %v", run)
 		}
 	}
@@ -79,7 +79,7 @@ func TestAnAreaSeesNoSumOverTheAreasInATrace(t *testing.T) {
 	gap := float32(3)
 	line := &pb.Progress_Sample{Round: 7, MismatchMw: 1, PrimalResidual: 3, DualResidual: 3, GapBound: &gap, NetWeight: 3, TieWeight: 3, WaitedFor: "north"}
 	trace := &pb.GetTraceResponse{Samples: []*pb.Progress_Sample{line}}
-	redact("north", trace)
+	Redact("north", trace)
 	if text := prototext.Format(line); strings.Contains(text, "3") || !trace.Redacted || line.WaitedFor != "north" || line.MismatchMw != 1 {
 		t.Errorf("the north is shown %s", text)
 	}
@@ -90,7 +90,7 @@ func TestEveryTextInProgressIsRedactedOrKnownToNameNoArea(t *testing.T) {
 	public := []protoreflect.Name{"task"}
 	progress := &pb.Progress{}
 	fillTexts(progress.ProtoReflect(), "south", public)
-	redact("north", progress)
+	Redact("north", progress)
 	if text := prototext.Format(progress); strings.Contains(text, "south") || len(progress.History) != 1 {
 		t.Errorf("the north is told of the south: %s", text)
 	}
@@ -122,8 +122,8 @@ func TestThatAnAreaIsDownStaysPublic(t *testing.T) {
 	down := &pb.GetHealthResponse_Area{Name: "west", State: pb.GetHealthResponse_Area_STATE_ABSENT, LastHeard: timestamppb.Now()}
 	down.CertificateExpiring, down.StoreFilling = true, true
 	failed := &pb.Run{Refusal: pb.Run_REFUSAL_AREA_FAILED, Reason: "the solver of west keeps failing"}
-	redact("north", &pb.GetHealthResponse{Areas: []*pb.GetHealthResponse_Area{up, down}})
-	redact("north", failed)
+	Redact("north", &pb.GetHealthResponse{Areas: []*pb.GetHealthResponse_Area{up, down}})
+	Redact("north", failed)
 	if up.LastHeard != nil || down.LastHeard == nil || down.CertificateExpiring || down.StoreFilling || !strings.Contains(failed.Reason, "west") {
 		t.Errorf("got %v, %v and %v", up, down, failed)
 	}

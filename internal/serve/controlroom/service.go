@@ -84,7 +84,7 @@ func (s *Service) GetDetail(ctx context.Context, request *pb.GetDetailRequest) (
 	detail, err := s.readDetail(ctx, request)
 	if err == nil && request.ReachedBy != "" {
 		if area := identity.FromContext(ctx).Area; area != "" {
-			redact(area, detail) // first, since a limit that is reached betrays the flows on which it weighs
+			Redact(area, detail) // first, since a limit that is reached betrays the flows on which it weighs
 		}
 		detail.ReachedLimits = publish.ReachedLimits(request.ReachedBy, detail)
 	}

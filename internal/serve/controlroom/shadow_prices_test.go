@@ -16,8 +16,8 @@ func TestAnAreaSeesOnlyTheShadowPricesThatItsOwnEndPricesImply(t *testing.T) {
 	// With the third price, d would know the second, and so the difference between b and c.
 	for area, want := range map[string]string{"a": "1", "b": "", "c": "23", "d": ""} {
 		detail, cancelled, got := &pb.GetDetailResponse{Grid: grid, Run: run()}, &pb.CancelRunResponse{Run: run()}, ""
-		redact(area, detail)
-		redact(area, cancelled)
+		Redact(area, detail)
+		Redact(area, cancelled)
 		for _, price := range append(detail.Run.ShadowPrices, cancelled.Run.ShadowPrices...) {
 			got += price.Limit
 		}

@@ -10,10 +10,10 @@ import (
 // Page serves the control room to browsers.
 func (s *Service) Page() http.Handler {
 	calls := http.NewServeMux()
-	calls.Handle(api.NewControlRoomServiceHandler(s.room, controlroom.PageOptions(), s.withholding()))
-	calls.Handle(api.NewCoordinatorServiceHandler(s, controlroom.PageOptions(), s.withholding()))
+	calls.Handle(api.NewControlRoomServiceHandler(s.room, controlroom.PageOptions(s.gate)))
+	calls.Handle(api.NewCoordinatorServiceHandler(s, controlroom.PageOptions(s.gate)))
 	return s.room.Page(controlroom.Site{
-		Front: "room.html", Policy: policy, Calls: calls,
+		Front: "room.html", Gate: s.gate, Calls: calls,
 		Reads: []string{
 			api.ControlRoomServiceGetOverviewProcedure,
 			api.ControlRoomServiceListVersionsProcedure,

@@ -40,51 +40,6 @@ const (
 	submissionsWaiting   = 256
 )
 
-var (
-	dispatchers = []identity.Role{identity.Dispatcher}
-	submitters  = []identity.Role{identity.Dispatcher, identity.Operator}
-	readers     = []identity.Role{identity.Dispatcher, identity.Reader}
-	viewers     = []identity.Role{identity.Dispatcher, identity.Reader, identity.Operator}
-	gateways    = []identity.Role{identity.Gateway}
-
-	policy = rpc.Policy{
-		api.CoordinatorServiceLoadGridProcedure:           dispatchers,
-		api.CoordinatorServiceCheckInputProcedure:         dispatchers,
-		api.FolderServiceLoadFolderProcedure:              dispatchers,
-		api.CoordinatorServiceLoadScenarioProcedure:       dispatchers,
-		api.CoordinatorServiceDeleteScenarioProcedure:     dispatchers,
-		api.CoordinatorServiceListScenariosProcedure:      viewers,
-		api.CoordinatorServiceChangeTieOutagesProcedure:   dispatchers,
-		api.CoordinatorServiceListTieOutagesProcedure:     viewers,
-		api.CoordinatorServiceConfirmFilesProcedure:       dispatchers,
-		api.CoordinatorServiceSubmitRunProcedure:          submitters,
-		api.CoordinatorServiceCancelRunProcedure:          submitters,
-		api.CoordinatorServiceSetQuotaProcedure:           dispatchers,
-		api.CoordinatorServiceListQuotasProcedure:         viewers,
-		api.CoordinatorServiceSetTimetableProcedure:       dispatchers,
-		api.CoordinatorServiceRevokeStandingVoteProcedure: dispatchers,
-		api.CoordinatorServiceGetTimetableProcedure:       viewers,
-		api.CoordinatorServiceGetRunProcedure:             viewers,
-		api.CoordinatorServiceGetTraceProcedure:           viewers,
-		api.CoordinatorServiceListRunsProcedure:           viewers,
-		api.CoordinatorServiceGetScheduleProcedure:        readers,
-		api.CoordinatorServiceListAuditProcedure:          readers,
-		api.CoordinatorServiceGetStatusProcedure:          readers,
-		api.ControlRoomServiceGetOverviewProcedure:        viewers,
-		api.ControlRoomServiceListVersionsProcedure:       viewers,
-		api.ControlRoomServiceGetDetailProcedure:          viewers,
-		api.ControlRoomServiceCreateLoginProcedure:        viewers,
-		api.ControlRoomServiceGetChangesProcedure:         viewers,
-		api.ControlRoomServiceGetHealthProcedure:          append(viewers, identity.Coordinator),
-		api.BorderServiceAttendProcedure:                  gateways,
-		api.BorderServiceRelayProcedure:                   append(gateways, identity.Coordinator),
-		api.BorderServiceLocateProcedure:                  gateways,
-		api.BorderServiceReviewProcedure:                  gateways,
-		api.BorderServiceListReachedProcedure:             gateways,
-		api.BorderServiceInquireProcedure:                 gateways,
-	}
-)
-
 // Service is one replica of the coordinator. Its methods serve the clients' API, all from the
 // store, so that it does not matter which replica leads.
 type Service struct {
@@ -94,6 +49,7 @@ type Service struct {
 	clock    *clock.Watch
 	border   *border
 	room     *controlroom.Service
+	gate     rpc.Gate
 	// operatorsVerdicts keeps one area's people from flooding the others' gateways with questions.
 	operatorsVerdicts *sharedRead[verdicts]
 	// heard is a version that an area is known to have.
@@ -105,7 +61,7 @@ type Service struct {
 // NewService returns a service that does nothing until its Handler is served and it is Run.
 func NewService(node *config.Node, r *replica.Replica, method coordinator.Method, log *slog.Logger) *Service {
 	startCounting()
-	ledger, limits := publish.Ledger{Store: archive.Behind(store.Reconciled(migration.Awaited(r, node)), node), Decided: observe}, coordinator.Limits(node.Limits)
+	ledger, limits := publish.Ledger{Store: archive.Behind(store.Reconciled(migration.Awaited(rpc.Witnessed(r), node)), node), Decided: observe}, coordinator.Limits(node.Limits)
 	s := &Service{
 		node: node, replica: r, clock: clock.NewWatch(r.Clocks(), log),
 		frontend:       coordinator.Frontend{Ledger: ledger, Limits: limits, Clock: r.Clocks().Now, Random: rand.Uint64, TrustedAreas: node.Credentials.Areas},
@@ -116,6 +72,7 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 			began: make(chan struct{}), doubt: newDoubt(len(node.Group())),
 		},
 	}
+	s.gate = rpc.Gate{Policy: Policy, Mismatches: &s.border.mismatches, Store: r, Withhold: s.withhold, Redact: controlroom.Redact}
 	r.RequireToLead(s.clock.Unconfirmed)
 	s.room = &controlroom.Service{Ledger: ledger, Frontend: s.frontend}
 	s.room.Group = controlroom.NewGroup(controlroom.Replica{
@@ -131,21 +88,23 @@ func newSubmissionLane() *rpc.Lane { return rpc.NewLane(1, submissionsPerSecond,
 
 // Handler serves the clients and the gateways, over gRPC and plain JSON.
 func (s *Service) Handler() http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle(api.NewCoordinatorServiceHandler(s, rpc.Options(maxRequestBytes), s.withholding(), controlroom.Redacted()))
+	mux, options := http.NewServeMux(), s.gate.Options(maxRequestBytes)
+	mux.Handle(api.NewCoordinatorServiceHandler(s, options))
+	mux.Handle(api.NewFolderServiceHandler(s, options))
 	// Most of an order repeats itself. On a lossy line TCP's window shrinks to a few packets, and an
 	// order that overflows it costs another round trip: see journal/many-machines.md.
-	mux.Handle(api.NewFolderServiceHandler(s, rpc.Options(maxRequestBytes)))
-	mux.Handle(api.NewBorderServiceHandler(s.border, rpc.Options(maxRequestBytes),
-		connect.WithCodec(rpc.BoundedCodec{}), connect.WithCompressMinBytes(1<<10)))
-	_, inquiries := api.NewBorderServiceHandler(s.border, rpc.Options(maxInquiryBytes))
+	mux.Handle(api.NewBorderServiceHandler(s.border, options, connect.WithCodec(rpc.BoundedCodec{}), connect.WithCompressMinBytes(1<<10)))
+	_, inquiries := api.NewBorderServiceHandler(s.border, s.gate.Options(maxInquiryBytes))
 	mux.Handle(api.BorderServiceInquireProcedure, inquiries)
 	mux.Handle(api.BorderServiceLocateProcedure, inquiries)
 	mux.Handle(api.BorderServiceReviewProcedure, inquiries)
 	mux.Handle(api.BorderServiceListReachedProcedure, inquiries)
-	mux.Handle(controlroom.API(s.room, s.withholding()))
-	return policy.Guard("", &s.border.mismatches, mux)
+	mux.Handle(controlroom.API(s.room, s.gate))
+	return s.gate.Guard(mux)
 }
+
+// Gate is that of the replica, for the calls that others serve.
+func (s *Service) Gate() rpc.Gate { return s.gate }
 
 // Run leads whenever this replica is elected, until the context ends or its leader is stuck.
 func (s *Service) Run(ctx context.Context) error {
@@ -251,7 +210,7 @@ func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 		s.border.askPeers(ctx, peerPatience)
 	}
 	var votes publish.LatestVotes
-	if err == nil && !s.border.doubt.stands() {
+	if err == nil {
 		votes, err = s.frontend.Ledger.LatestVotes(ctx)
 	}
 	return &pb.GetStatusResponse{

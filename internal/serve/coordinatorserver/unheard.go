@@ -6,11 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"connectrpc.com/connect"
-
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/serve/rpc"
 )
 
 // longestWithholding outlasts a failover, and leaves time to say that the replica is unavailable.
@@ -19,51 +18,42 @@ const longestWithholding = 2500 * time.Millisecond
 // longestStatusWait outlasts the usual round trip to an area.
 const longestStatusWait = 500 * time.Millisecond
 
-// withholding holds back any response that shows a version which no area has yet: see publish.UnheardKey. So it does
+// withhold holds back any response that shows a version which no area has yet: see publish.UnheardKey. So it does
 // with one that an older copy of the disk would make false: see doubt.
-func (s *Service) withholding() connect.HandlerOption {
-	return connect.WithInterceptors(connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
-		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-			response, err := next(ctx, request)
-			if s.border.doubt.needsLatestDisk(request.Any(), err) {
-				err = cmp.Or(s.border.doubt.await(ctx), err)
-			}
-			if err == nil {
-				s.border.doubt.qualify(ctx, response.Any())
-				err = s.withholdUnheard(ctx, response.Any())
-			}
-			if err != nil {
-				return nil, err
-			}
-			return response, nil
+func (s *Service) withhold(ctx context.Context, names rpc.Versions, request, response any, err error) error {
+	if names == rpc.NoVersion || names == rpc.AreasVersions {
+		return err
+	}
+	doubt, newest := s.border.doubt, newestVersionIn(response)
+	if names == rpc.LatestIfSure {
+		if newest > 0 && (doubt.stands() || s.awaitHeard(ctx, newest, longestStatusWait) != nil) {
+			leaveOutVersion(response, newest)
 		}
-	}))
+		return err
+	}
+	if doubt.needsLatestDisk(names, request, err) {
+		err = cmp.Or(doubt.await(ctx), err)
+	}
+	if err != nil {
+		return err
+	}
+	doubt.qualify(ctx, response)
+	return s.awaitHeard(ctx, newest, longestWithholding)
 }
 
-// withholdUnheard lets a status through without its version, since it is needed most while the areas are away.
-func (s *Service) withholdUnheard(ctx context.Context, response any) error {
-	newest := newestVersionIn(response)
+func leaveOutVersion(response any, version uint64) {
 	switch r := response.(type) {
 	case *pb.GetStatusResponse:
-		if s.awaitHeard(ctx, newest, longestStatusWait) != nil {
-			r.LatestVersion, r.StandingVotes, r.AbsentAreas = 0, nil, nil
-		}
+		r.LatestVersion, r.StandingVotes, r.AbsentAreas = 0, nil, nil
 	case *pb.GetHealthResponse:
-		if s.awaitHeard(ctx, newest, longestStatusWait) != nil {
-			for _, area := range r.Areas {
-				if area.StandingVote.GetVersion() == newest {
-					area.StandingVote = nil
-				}
+		for _, area := range r.Areas {
+			if area.StandingVote.GetVersion() == version {
+				area.StandingVote = nil
 			}
 		}
 	case *pb.ListTieOutagesResponse:
-		if s.awaitHeard(ctx, newest, longestStatusWait) != nil {
-			r.NextGrid.KeptVersion, r.UnfitVotes = 0, nil
-		}
-	default:
-		return s.awaitHeard(ctx, newest, longestWithholding)
+		r.NextGrid.KeptVersion, r.UnfitVotes = 0, nil
 	}
-	return nil
 }
 
 // newestVersionIn overlooks the version that a refused run has kept, so that a refusal can always be read.

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/serve/rpc"
 )
 
 // nameVersion sets every field of a message that is a version's number, at any depth, and reports whether it has one.
@@ -39,8 +40,13 @@ func TestEveryResponseThatCanNameAVersionIsCheckedForAnUnheardOne(t *testing.T) 
 			if err != nil {
 				t.Fatal(err)
 			}
-			if response := kind.New(); nameVersion(response, 7) && newestVersionIn(response.Interface()) != 7 {
+			response := kind.New()
+			if nameVersion(response, 7) && newestVersionIn(response.Interface()) != 7 {
 				t.Errorf("%s could name a version that no area has", methods.Get(i).Name())
+			}
+			rule := Policy["/"+string(file.Services().Get(0).FullName())+"/"+string(methods.Get(i).Name())]
+			if leaveOutVersion(response.Interface(), 7); rule.Versions == rpc.LatestIfSure && newestVersionIn(response.Interface()) != 0 {
+				t.Errorf("%s cannot do without its version", methods.Get(i).Name())
 			}
 		}
 	}

@@ -36,6 +36,7 @@ var withoutTicket = map[string]string{
 	"Attend":         "orders and answers are fenced by epochs",
 	"Relay":          "as Attend",
 	"Locate":         "it stores nothing",
+	"Review":         "it stores nothing",
 	"Inquire":        "it repeats what the gateway has stored for good",
 	"TakeJob":        "a job is given out again until it is finished",
 	"KeepJob":        "it stores nothing",

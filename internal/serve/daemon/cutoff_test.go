@@ -7,9 +7,6 @@ import (
 	"sync"
 	"testing"
 
-	"google.golang.org/protobuf/reflect/protoreflect"
-	"google.golang.org/protobuf/reflect/protoregistry"
-
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/platform/identity"
@@ -38,19 +35,13 @@ func TestAReplicaWithoutAMajorityServesNoReadButItsHealth(t *testing.T) {
 	}
 }
 
-func reads() (procedures []string) {
-	protoregistry.GlobalFiles.RangeFilesByPackage("tieline.v1", func(file protoreflect.FileDescriptor) bool {
-		for i := range file.Services().Len() {
-			service := file.Services().Get(i)
-			for j := range service.Methods().Len() {
-				if name := string(service.Methods().Get(j).Name()); strings.HasPrefix(name, "Get") || strings.HasPrefix(name, "List") {
-					procedures = append(procedures, "/"+string(service.FullName())+"/"+name)
-				}
-			}
+func reads() (paths []string) {
+	for path, method := range procedures() {
+		if name := string(method.Name()); strings.HasPrefix(name, "Get") || strings.HasPrefix(name, "List") {
+			paths = append(paths, path)
 		}
-		return true
-	})
-	return procedures
+	}
+	return paths
 }
 
 // answered returns the procedures that the last replica of a caller's group answers, with any of a few requests.

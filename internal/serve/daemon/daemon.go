@@ -22,6 +22,7 @@ import (
 type service interface {
 	Handler() http.Handler
 	Page() http.Handler
+	Gate() rpc.Gate
 	Run(context.Context) error
 	monitor.Subject
 }
@@ -65,7 +66,7 @@ func Serve(ctx context.Context, node *config.Node, method coordinator.Method, lo
 
 // serveAPI runs the service, and takes its calls, until the context ends or the listener fails.
 func serveAPI(ctx context.Context, listener net.Listener, node *config.Node, r *replica.Replica, s service, log *slog.Logger) error {
-	server := rpc.NewServer(node.Credentials.Self, trustService{node, r}.before(s.Handler()), log)
+	server := rpc.NewServer(node.Credentials.Self, trustService{node, r}.before(s.Gate(), s.Handler()), log)
 	ctx, stop := context.WithCancelCause(ctx)
 	served := make(chan error, 1)
 	go func() {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
@@ -26,18 +27,12 @@ type trustService struct {
 }
 
 // before serves the exchange, and passes every other call on.
-func (t trustService) before(next http.Handler) http.Handler {
-	policy := rpc.Policy{api.TrustServiceExchangeTrustProcedure: {identity.Operator, identity.Worker}}
-	if t.node.Role == identity.Coordinator {
-		policy = rpc.Policy{
-			api.TrustServiceExchangeTrustProcedure: {identity.Dispatcher, identity.Reader},
-			api.TrustServiceGetCardProcedure:       {identity.Gateway},
-		}
-	}
-	_, exchange := api.NewTrustServiceHandler(t, rpc.Options(maxTrustRequestBytes))
-	exchange = policy.Guard(t.node.Area, nil, exchange)
+func (t trustService) before(gate rpc.Gate, next http.Handler) http.Handler {
+	gate.Mismatches = nil
+	path, exchange := api.NewTrustServiceHandler(t, gate.Options(maxTrustRequestBytes))
+	exchange = gate.Guard(exchange)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if policy[r.URL.Path] != nil {
+		if strings.HasPrefix(r.URL.Path, path) {
 			exchange.ServeHTTP(w, r)
 		} else {
 			next.ServeHTTP(w, r)

@@ -37,11 +37,11 @@ func (s *Service) newRoom(log *slog.Logger) *controlroom.Group {
 // Page shows the area's operator its own plan and replicas. Nothing of the area's passes through the coordinator.
 func (s *Service) Page() http.Handler {
 	calls := http.NewServeMux()
-	calls.Handle(api.NewControlRoomServiceHandler(s.room, controlroom.PageOptions()))
-	calls.Handle(api.NewGatewayServiceHandler(s, controlroom.PageOptions()))
-	calls.Handle(api.NewExplanationServiceHandler(&s.leadership.questions, controlroom.PageOptions()))
+	calls.Handle(api.NewControlRoomServiceHandler(s.room, controlroom.PageOptions(s.gate)))
+	calls.Handle(api.NewGatewayServiceHandler(s, controlroom.PageOptions(s.gate)))
+	calls.Handle(api.NewExplanationServiceHandler(&s.leadership.questions, controlroom.PageOptions(s.gate)))
 	return s.room.Page(controlroom.Site{
-		Front: "area.html", Policy: policy, Calls: calls,
+		Front: "area.html", Gate: s.gate, Calls: calls,
 		Reads: []string{
 			api.ControlRoomServiceGetChangesProcedure,
 			api.ControlRoomServiceGetHealthProcedure,

@@ -15,7 +15,6 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
-	"tieline/internal/platform/identity"
 	"tieline/internal/platform/migration"
 	"tieline/internal/platform/probe"
 	"tieline/internal/platform/replica"
@@ -29,43 +28,6 @@ import (
 
 const maxRequestBytes = 64 << 20
 
-var (
-	operators = []identity.Role{identity.Operator}
-	workers   = []identity.Role{identity.Worker}
-
-	policy = rpc.Policy{
-		api.GatewayServiceLoadAreaProcedure:           operators,
-		api.FolderServiceLoadFolderProcedure:          operators,
-		api.GatewayServiceGetAreaProcedure:            operators,
-		api.GatewayServiceConfirmFilesProcedure:       operators,
-		api.GatewayServiceListScenariosProcedure:      operators,
-		api.GatewayServiceGetScheduleProcedure:        operators,
-		api.GatewayServiceGetPlanProcedure:            operators,
-		api.GatewayServiceGetBulletinProcedure:        operators,
-		api.GatewayServiceGetReachedLimitsProcedure:   operators,
-		api.GatewayServiceGetFailureProcedure:         operators,
-		api.GatewayServiceAcceptTiesProcedure:         operators,
-		api.GatewayServiceCapWhatIfsProcedure:         operators,
-		api.GatewayServiceGetAcceptanceProcedure:      operators,
-		api.GatewayServiceListAnsweredProcedure:       operators,
-		api.GatewayServiceLeaveProcedure:              operators,
-		api.GatewayServiceForgetEpochProcedure:        operators,
-		api.GatewayServiceListAuditProcedure:          operators,
-		api.GatewayServiceGetStatusProcedure:          operators,
-		api.ControlRoomServiceCreateLoginProcedure:    operators,
-		api.ControlRoomServiceGetChangesProcedure:     operators,
-		api.ControlRoomServiceGetHealthProcedure:      {identity.Operator, identity.Gateway},
-		api.ExplanationServiceGetExplanationProcedure: operators,
-		api.ExplanationServiceTakeQuestionProcedure:   workers,
-		api.ExplanationServiceAnswerQuestionProcedure: workers,
-		api.WorkerServiceTakeJobProcedure:             workers,
-		api.WorkerServiceGetInputsProcedure:           workers,
-		api.WorkerServiceKeepJobProcedure:             workers,
-		api.WorkerServiceProbeProcedure:               workers,
-		api.WorkerServiceFinishJobProcedure:           workers,
-	}
-)
-
 // Service is one replica of an area's gateway. Its methods serve the operator's API, all from the
 // store, so that it does not matter which replica leads.
 type Service struct {
@@ -74,6 +36,7 @@ type Service struct {
 	area       publish.Area
 	leadership *leadership
 	room       *controlroom.Group
+	gate       rpc.Gate
 	// inForce spares the store a read of the plan whenever metrics are collected.
 	inForce atomic.Pointer[versionShortages]
 }
@@ -89,7 +52,7 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 	})
 	s := &Service{
 		node: node, replica: r,
-		area:       publish.Area{Name: node.Area, Store: archive.Behind(store.Reconciled(migration.Awaited(r, node)), node), Inquire: coordinator.inquire, Poll: coordinator.poll},
+		area:       publish.Area{Name: node.Area, Store: archive.Behind(store.Reconciled(migration.Awaited(rpc.Witnessed(r), node)), node), Inquire: coordinator.inquire, Poll: coordinator.poll},
 		leadership: &leadership{node: node, coordinator: coordinator, workerLinks: workerLinks, keeper: archive.NewKeeper(r, node, log), log: log},
 	}
 	s.area.MayBeExpelled = coordinator.reception.mayBeExpelled(s.area)
@@ -97,6 +60,7 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 		s.area.Doubt = &publish.Doubt{}
 		s.leadership.doubt = s.area.Doubt
 	}
+	s.gate = rpc.Gate{Policy: Policy, Area: node.Area, Mismatches: &s.leadership.mismatches, Store: r}
 	s.leadership.clocks = r.Clocks
 	s.room, s.leadership.questions.Versions = s.newRoom(log), s
 	r.LocateBy(func(own *placement.Position) {
@@ -108,14 +72,17 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 
 // Handler serves the area's operator and workers, over gRPC and plain JSON.
 func (s *Service) Handler() http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle(api.NewGatewayServiceHandler(s, rpc.Options(maxRequestBytes)))
-	mux.Handle(api.NewFolderServiceHandler(s, rpc.Options(maxRequestBytes)))
-	mux.Handle(api.NewWorkerServiceHandler(s.leadership, rpc.Options(maxRequestBytes)))
-	mux.Handle(api.NewExplanationServiceHandler(&s.leadership.questions, rpc.Options(maxRequestBytes)))
-	mux.Handle(controlroom.API(s.room))
-	return policy.Guard(s.node.Area, &s.leadership.mismatches, mux)
+	mux, options := http.NewServeMux(), s.gate.Options(maxRequestBytes)
+	mux.Handle(api.NewGatewayServiceHandler(s, options))
+	mux.Handle(api.NewFolderServiceHandler(s, options))
+	mux.Handle(api.NewWorkerServiceHandler(s.leadership, options))
+	mux.Handle(api.NewExplanationServiceHandler(&s.leadership.questions, options))
+	mux.Handle(controlroom.API(s.room, s.gate))
+	return s.gate.Guard(mux)
 }
+
+// Gate is that of the replica, for the calls that others serve.
+func (s *Service) Gate() rpc.Gate { return s.gate }
 
 // Run leads whenever this replica is elected, until the context ends or its leader is stuck.
 func (s *Service) Run(ctx context.Context) error {

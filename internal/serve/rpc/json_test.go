@@ -17,7 +17,7 @@ func TestAMisspeltFieldOfAJSONRequestIsBadInput(t *testing.T) {
 	handler := connect.NewUnaryHandlerSimple("/Submit", func(context.Context, *pb.SubmitRunRequest) (*pb.Run, error) {
 		submitted++
 		return &pb.Run{Id: "accepted"}, nil
-	}, Options(1<<10))
+	}, Gate{Store: &fading{reads: 100}}.Options(1<<10))
 	for _, kind := range []string{"application/json", "application/json; charset=utf-8"} {
 		for field, want := range map[string]string{"what_if": "accepted", "whatIf": "accepted", "whatif": `unknown field \"whatif\"`} {
 			request, reply := httptest.NewRequest(http.MethodPost, "/Submit", strings.NewReader(`{"`+field+`": true}`)), httptest.NewRecorder()
