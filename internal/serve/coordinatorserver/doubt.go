@@ -164,7 +164,7 @@ func (b *border) settleDoubt(s *session, ledger publish.Ledger) {
 		var replies publish.Recollections
 		var attending int
 		s.loop.Do(func() { replies, attending = maps.Clone(s.recollections), len(s.streams) }) // first, or they could know of a version since the read
-		if len(replies) == 0 && !b.doubt.alone { // The areas may all come back at once, and the first need not know the most.
+		if len(replies) == 0 && !b.doubt.alone {                                               // The areas may all come back at once, and the first need not know the most.
 			began = time.Now()
 		}
 		// A disagreement or an absence can last. But an area that has just come is asked at once, since it may soon be cut off.

@@ -47,11 +47,11 @@ var Policy = rpc.Policy{
 	api.ControlRoomServiceGetHealthProcedure:      rpc.Allow(append(viewers, identity.Coordinator), rpc.EvenAlone, rpc.LatestIfSure, rpc.Redacted),
 	api.TrustServiceExchangeTrustProcedure:        rpc.Allow(readers, rpc.EvenAlone, rpc.NoVersion, rpc.OwnParty),
 
-	api.BorderServiceInquireProcedure:     rpc.Allow(gateways, rpc.WithMajority, rpc.AreasVersions, rpc.AcrossBorder),
-	api.BorderServiceReviewProcedure:      rpc.Allow(gateways, rpc.WithMajority, rpc.AreasVersions, rpc.AcrossBorder),
-	api.BorderServiceListReachedProcedure: rpc.Allow(gateways, rpc.WithMajority, rpc.AskedVersion, rpc.AcrossBorder),
-	api.BorderServiceAttendProcedure:      rpc.Allow(gateways, rpc.EvenAlone, rpc.AreasVersions, rpc.AcrossBorder),
-	api.BorderServiceRelayProcedure:       rpc.Allow(append(gateways, identity.Coordinator), rpc.EvenAlone, rpc.AreasVersions, rpc.AcrossBorder),
-	api.BorderServiceLocateProcedure:      rpc.Allow(gateways, rpc.EvenAlone, rpc.NoVersion, rpc.AcrossBorder),
-	api.TrustServiceGetCardProcedure:      rpc.Allow(gateways, rpc.EvenAlone, rpc.NoVersion, rpc.AcrossBorder),
+	api.BorderServiceInquireProcedure:      rpc.Allow(gateways, rpc.WithMajority, rpc.AreasVersions, rpc.AcrossBorder),
+	api.BorderServiceReviewProcedure:       rpc.Allow(gateways, rpc.WithMajority, rpc.AreasVersions, rpc.AcrossBorder),
+	api.BorderServiceListReachedProcedure:  rpc.Allow(gateways, rpc.WithMajority, rpc.AskedVersion, rpc.AcrossBorder),
+	api.BorderServiceAttendProcedure:       rpc.Allow(gateways, rpc.EvenAlone, rpc.AreasVersions, rpc.AcrossBorder),
+	api.BorderServiceRelayProcedure:        rpc.Allow(append(gateways, identity.Coordinator), rpc.EvenAlone, rpc.AreasVersions, rpc.AcrossBorder),
+	api.BorderServiceLocateProcedure:       rpc.Allow(gateways, rpc.EvenAlone, rpc.NoVersion, rpc.AcrossBorder),
+	api.TrustServiceExchangeCardsProcedure: rpc.Allow(gateways, rpc.EvenAlone, rpc.NoVersion, rpc.AcrossBorder),
 }

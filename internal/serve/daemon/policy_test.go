@@ -78,7 +78,7 @@ func judgeRule(faults map[string]bool, method protoreflect.MethodDescriptor, rul
 	fault(atCoordinator && forPeople && rule.Versions == rpc.AreasVersions, "tells people what only an area may hear")
 	fault(atCoordinator && isOpenTo(identity.Operator) != (rule.Privacy == rpc.Redacted), "must be redacted exactly if operators may call it")
 	fault(atCoordinator && isOpenTo(identity.Gateway) != (rule.Privacy == rpc.AcrossBorder), "crosses the border exactly if gateways may call it")
-	fault(rule.Privacy == rpc.AcrossBorder && method.Parent().Name() != "BorderService" && method.Name() != "GetCard", "crosses the border outside border.proto")
+	fault(rule.Privacy == rpc.AcrossBorder && method.Parent().Name() != "BorderService" && method.Name() != "ExchangeCards", "crosses the border outside border.proto")
 	fault(!atCoordinator && (isWithheld || rule.Privacy != rpc.OwnParty), "needs what only the coordinator's gate has")
 	for _, field := range fieldsWithin(method.Output(), nil) {
 		name := string(field.FullName())
