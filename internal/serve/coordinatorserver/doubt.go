@@ -15,6 +15,7 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/serve/rpc"
 )
 
 // longestDoubt is how long a read waits for the areas. It leaves time to say why the replica is unavailable.
@@ -98,21 +99,21 @@ func (d doubt) await(ctx context.Context) error {
 
 // needsLatestDisk reports whether an answer says what the newest version or run is, or that one does not exist.
 // What is found by its number or name is true on any disk.
-func (d doubt) needsLatestDisk(request any, err error) bool {
-	absent := errors.Is(err, publish.ErrNotFound)
-	switch r := request.(type) {
-	case *pb.GetScheduleRequest:
-		return absent || err == nil && r.Version == 0
-	case *pb.GetDetailRequest:
-		return absent || err == nil && r.GetVersion() == 0 && r.GetRun() == ""
-	case *pb.GetRunRequest, *pb.GetTraceRequest, *pb.CancelRunRequest:
-		return absent
-	case *pb.GetOverviewRequest, *pb.GetChangesRequest, *pb.ListVersionsRequest:
-		return err == nil
-	case *pb.ListRunsRequest: // An area may stay away for long, and these runs name no version: see qualify.
-		return err == nil && !d.unopposed.Load()
+func (d doubt) needsLatestDisk(names rpc.Versions, request any, err error) bool {
+	if err != nil {
+		return errors.Is(err, publish.ErrNotFound)
 	}
-	return false
+	switch names {
+	case rpc.AskedVersion:
+		return false
+	case rpc.AskedOrLatest:
+		byNumber, _ := request.(interface{ GetVersion() uint64 })
+		byRun, _ := request.(interface{ GetRun() string })
+		return (byNumber == nil || byNumber.GetVersion() == 0) && (byRun == nil || byRun.GetRun() == "")
+	case rpc.LatestRuns: // An area may stay away for long, and these runs name no version: see qualify.
+		return !d.unopposed.Load()
+	}
+	return true
 }
 
 // qualify marks the version that a run without one of its own has kept, unless the disk is confirmed in time. To withhold
