@@ -76,7 +76,9 @@ class Published:
     def inputs(self) -> AreaInputs:
         if not self.has_inputs:
             raise InputError("", f"version {self.version}", "its files are no longer kept")
-        return AreaInputs.from_message(self._message.plan.inputs, self._only_solver, stored=True)
+        return AreaInputs.from_message(
+            self._message.plan.inputs, self._only_solver, stored=True, plan=self.plan
+        )
 
     @cached_property
     def periods(self) -> int:
