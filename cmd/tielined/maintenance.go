@@ -196,7 +196,7 @@ func restore(command *cobra.Command, node *config.Node, args []string, orders *r
 		return replica.ViewBackup(node, io.NewSectionReader(state, 0, state.Size()), use)
 	})
 	if err == nil && discarded {
-		command.Println("Discarded the files that an earlier restore had left waiting in the archive. This backup does not know them.")
+		command.Println("This backup does not know the files that an earlier restore had left waiting in the archive. They are now in its folder set-aside-*.")
 	}
 	if err == nil && includesArchive(command) {
 		err = archive.Unpack(archived, node)

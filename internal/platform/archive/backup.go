@@ -3,6 +3,7 @@ package archive
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/gob"
@@ -26,6 +27,8 @@ import (
 type packed struct {
 	Key, Owner string
 	Value      []byte
+	// LostThrough is in the first, if the archive had given up versions.
+	LostThrough uint64
 }
 
 // Pack adds to a backup all that has left the store of which it is a copy.
@@ -33,11 +36,12 @@ func Pack(ctx context.Context, copied store.Store, node *config.Node, backup io.
 	var stream *gzip.Writer
 	var files *gob.Encoder
 	err := Behind(copied, node).Walk(ctx, func(key string, file publish.File) error {
+		next := packed{Key: key, Owner: file.Owner, Value: file.Value}
 		if stream == nil {
 			stream = gzip.NewWriter(backup)
-			files = gob.NewEncoder(stream)
+			files, next.LostThrough = gob.NewEncoder(stream), Folder(node.Archive.Dir).lostThrough()
 		}
-		return files.Encode(packed{key, file.Owner, file.Value})
+		return files.Encode(next)
 	})
 	if err != nil || stream == nil {
 		return err
@@ -116,7 +120,7 @@ func HasFiles(archived *io.SectionReader) bool {
 	return n > 0
 }
 
-// Discard removes the files of an earlier restore whose group was never reconciled, and reports whether it did.
+// Discard sets aside the files of an earlier restore whose group was never reconciled, and reports whether it did.
 // They stay if they are of the backup that `view` shows, which may lack them. If it has none to replace them,
 // they also stay if nothing shows whose they are.
 func Discard(ctx context.Context, node *config.Node, replaced bool, view func(func(store.Store) error) error) (bool, error) {
@@ -136,7 +140,7 @@ func Discard(ctx context.Context, node *config.Node, replaced bool, view func(fu
 	if err != nil || ours {
 		return false, err
 	}
-	return true, Folder(node.Archive.Dir).discardRestored()
+	return true, Folder(node.Archive.Dir).setAsideRestored()
 }
 
 // Unpack gives the node's archive those of a backup's files that it lacks. A damaged one is moved aside.
@@ -151,6 +155,9 @@ func Unpack(archived *io.SectionReader, node *config.Node) error {
 			if target = folder; len(keys) == 0 {
 				target = folder.restoring()
 			}
+			if err := cmp.Or(durable.MakeFolder(string(target)), target.markLost(file.LostThrough)); err != nil {
+				return err
+			}
 		}
 		folder = target
 		switch _, err := folder.Get(file.Key); {
@@ -159,9 +166,6 @@ func Unpack(archived *io.SectionReader, node *config.Node) error {
 				return err
 			}
 		case !errors.Is(err, fs.ErrNotExist):
-			return err
-		}
-		if err := durable.MakeFolder(string(folder)); err != nil {
 			return err
 		}
 		return folder.Put(file.Key, file.Owner, file.Value)

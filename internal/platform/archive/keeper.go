@@ -157,7 +157,7 @@ func (k *Keeper) moveOne(ctx context.Context, term store.Store, keep uint64) (bo
 	if _, err := os.Stat(string(folder.restoring())); err == nil {
 		// They may be those of a wrong backup, if the right one was restored while the folder was out of reach.
 		if err := checkWaiting(ctx, term, k.node); err != nil {
-			return false, fmt.Errorf("%s is left from a restore: %w. If that was of the wrong backup, remove the folder", folder.restoring(), err)
+			return false, fmt.Errorf("%s is left from a restore: %w. If that was of the wrong backup, move the folder away", folder.restoring(), err)
 		}
 		if err := folder.admitRestored(); err != nil {
 			return false, err
@@ -166,7 +166,7 @@ func (k *Keeper) moveOne(ctx context.Context, term store.Store, keep uint64) (bo
 	moved, err := archive.MoveOne(ctx, keep, k.readBack)
 	// The next move may be days away. Only the group's own files may replace a spare.
 	if !moved && err == nil && k.alone && !k.spared.Load() && sparesOf(k.node).needed() &&
-		archive.CheckOldest(ctx) == nil && archive.Check(ctx) == nil {
+		archive.CheckOldest(ctx, folder.oldest()) == nil && archive.Check(ctx) == nil {
 		err = k.spare(nil)
 	}
 	return moved, err

@@ -1,13 +1,17 @@
 package archive
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"tieline/internal/host/store/storetest"
 	"tieline/internal/platform/config"
 	"tieline/internal/protocol/publish"
 )
@@ -47,5 +51,52 @@ func TestAnArchiveThatHasLostItsNewestVersionGoesOnAtAPersonsWord(t *testing.T) 
 	}
 	if _ = os.Remove(folder.path("version/000000000003")); walk() == nil {
 		t.Error("a later loss goes unnoticed")
+	}
+}
+
+// withoutItsFirst has archived four versions, and given the first up.
+func withoutItsFirst(t *testing.T) (storetest.Memory, *config.Node) {
+	node := keeperOfOne(t, "north").node
+	folder := Folder(node.Archive.Dir)
+	a := archiveTwo(t, gateway(t, "live", "north", folder), byService)
+	err := errors.Join(moveAll(t, a, 1), os.Remove(folder.path("version/000000000001")), os.Remove(folder.path("plan/000000000001")))
+	if err := errors.Join(err, os.WriteFile(filepath.Join(string(folder), "lost-through-1"), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	return a.Store.(storetest.Memory), node
+}
+
+func TestAnArchiveWithoutItsFirstVersionSurvivesTwoRestores(t *testing.T) {
+	live, source := withoutItsFirst(t)
+	k := keeperOfOne(t, "north")
+	var backup bytes.Buffer
+	err := Pack(t.Context(), live, source, &backup)
+	files := io.NewSectionReader(bytes.NewReader(backup.Bytes()), 0, int64(backup.Len()))
+	err = errors.Join(err, CheckPacked(files, k.node), Unpack(files, k.node), k.discard(t, live), k.moveAll(t, live))
+	_, admitted := Folder(k.node.Archive.Dir).getAdmitted("plan/000000000003")
+	if err := errors.Join(err, admitted, Pack(t.Context(), live, k.node, io.Discard)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestARestoreDeletesNoFileThatAnotherHasLeftWaiting(t *testing.T) {
+	k := keeperOfOne(t, "north")
+	for _, system := range []string{"live", "trial", "live", "trial"} {
+		k.restore(t, system)
+	}
+	if kept, _ := filepath.Glob(k.node.Archive.Dir + "/set-aside-*/plan/000000000002.gz"); len(kept) != 3 {
+		t.Errorf("it has kept %v", kept)
+	}
+}
+
+func TestAFollowerPassesOverAVersionThatWasGivenUp(t *testing.T) {
+	live, node := withoutItsFirst(t)
+	area := publish.Area{Store: withoutSpares(live, node)}
+	if next, err := publish.Next(t.Context(), area, 0); next.GetVersion() != 2 {
+		t.Errorf("it gets %v: %v", next, err)
+	}
+	_ = os.Remove(Folder(node.Archive.Dir).path("version/000000000002"))
+	if next, err := publish.Next(t.Context(), area, 0); err == nil {
+		t.Errorf("it passes over a loss that nobody has accepted, to %v", next)
 	}
 }

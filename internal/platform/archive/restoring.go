@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"tieline/internal/host/store"
 	"tieline/internal/platform/config"
@@ -14,7 +15,7 @@ import (
 
 // An empty archive cannot contradict a backup, and only the comparison with the other groups shows whether that
 // is of an earlier founding. So its files wait in a folder of their own, where they can be read, until the group
-// has been reconciled. A restore of another group's backup discards them.
+// has been reconciled. A restore of another group's backup sets them aside.
 
 func (f Folder) restoring() Folder { return Folder(filepath.Join(string(f), "restoring")) }
 
@@ -25,7 +26,8 @@ func (f Folder) getAdmitted(key string) (publish.File, error) {
 
 // checkWaiting says why those files are not of the group that has this store.
 func checkWaiting(ctx context.Context, s store.Store, node *config.Node) error {
-	return publish.Archive{Store: s, Shelf: Folder(node.Archive.Dir).restoring(), Area: node.Area}.CheckOldest(ctx)
+	waiting := Folder(node.Archive.Dir).restoring()
+	return publish.Archive{Store: s, Shelf: waiting, Area: node.Area}.CheckOldest(ctx, waiting.oldest())
 }
 
 // admitRestored moves those files to their places.
@@ -50,10 +52,15 @@ func (f Folder) admitRestored() error {
 			}
 		}
 	}
-	if err := syncFolders(folders); err != nil {
+	if err := errors.Join(f.markLost(waiting.ownMark()), syncFolders(folders)); err != nil {
 		return err
 	}
 	return f.discardRestored()
+}
+
+// setAsideRestored deletes nothing, since those files may be the last of their backup.
+func (f Folder) setAsideRestored() error {
+	return os.Rename(string(f.restoring()), filepath.Join(string(f), "set-aside-"+time.Now().UTC().Format("20060102T150405.000000Z")))
 }
 
 // discardRestored takes them all away at once, since a part would pass for another group's.

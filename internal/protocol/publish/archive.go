@@ -110,6 +110,9 @@ func (a Archive) fetch(ctx context.Context, key string, gone extent) ([]store.En
 		}
 		return nil, a.checkHistory(ctx, gone) // A run may have been pruned, and a plan lost in a restore.
 	}
+	if errors.Is(err, fs.ErrNotExist) && a.LostThrough != nil && (&extent{versions: a.LostThrough()}).covers(key) {
+		return nil, fmt.Errorf("%w: %w", errGivenUp, err)
+	}
 	if err == nil && !a.owns(file, gone) {
 		err = a.checkHistory(ctx, gone)
 	}

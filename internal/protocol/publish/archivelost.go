@@ -14,6 +14,8 @@ import (
 // LostMark begins the name of the file by which a person says so. A version's number follows.
 const LostMark = "lost-through-"
 
+var errGivenUp = errors.New("it is lost for good")
+
 // unlessLost returns the error of reading an archived version, or nil if that is missing and has been given up.
 func (a Archive) unlessLost(number uint64, err error) error {
 	if !errors.Is(err, fs.ErrNotExist) || a.LostThrough == nil {

@@ -154,19 +154,19 @@ func (a Archive) Check(ctx context.Context) error {
 	return err
 }
 
-// CheckOldest returns nil only if the shelf begins with the group's history. It may lack the newest versions.
-func (a Archive) CheckOldest(ctx context.Context) error {
+// CheckOldest returns nil only if the oldest version on the shelf is of the group's history. It may lack the newest.
+func (a Archive) CheckOldest(ctx context.Context, oldest uint64) error {
 	var gone extent
 	var first *pb.Version
-	if err := store.Read(ctx, a.Store, append(gone.queries(), store.One(versionKey(1), &first))...); err != nil {
+	if err := store.Read(ctx, a.Store, append(gone.queries(), store.One(versionKey(oldest), &first))...); err != nil {
 		return err
 	}
-	file, err := a.get(versionKey(1), gone)
+	file, err := a.get(versionKey(oldest), gone)
 	switch {
 	case err != nil || a.owns(file, gone):
 		return err
-	case gone.versions > 0:
-		return cmp.Or(a.checkParty(1, gone), a.checkHistory(ctx, gone))
+	case gone.versions >= oldest:
+		return cmp.Or(a.checkParty(oldest, gone), a.checkHistory(ctx, gone))
 	case first == nil:
 		return errors.New("it has none of this group's versions")
 	}

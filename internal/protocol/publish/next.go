@@ -21,12 +21,12 @@ type Versions interface {
 func (Ledger) CountKey() string { return latestKey }
 func (Area) CountKey() string   { return installedKey }
 
-// Next reads the first version after a number, passing over those that a restore gave up. It returns nil if
+// Next reads the first version after a number, passing over those that were given up. It returns nil if
 // there is none yet. The latest version is asked for last, so that an area which is cut off still gives what it has.
 func Next(ctx context.Context, versions Versions, after uint64) (*pb.Schedule, error) {
 	for latest := uint64(0); ; {
 		schedule, err := versions.Schedule(ctx, max(after, after+1)) // It must not wrap round to 0, the latest.
-		if errors.Is(err, errVoid) {
+		if errors.Is(err, errVoid) || errors.Is(err, errGivenUp) {
 			after++
 			continue
 		}
