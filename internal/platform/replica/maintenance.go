@@ -119,6 +119,11 @@ func accept(node *config.Node, image disk.Image, orders *records.RestoreOrders) 
 	if puts, err = settleTrust(node, image, orders.Refounded); err != nil {
 		return nil, err
 	}
+	if len(puts) == 0 { // The backup's trust file stands.
+		if err := checkNotShutOut(node, image); err != nil {
+			return nil, err
+		}
+	}
 	noted := notedIdentity(node)
 	if image.Log.Identity(stored) == rejoin.Unnamed && isOfParty(node, noted) { // The backup is older than identities.
 		puts = append(puts, store.Entry{Key: store.IdentityKey, Value: noted})
@@ -128,7 +133,7 @@ func accept(node *config.Node, image disk.Image, orders *records.RestoreOrders) 
 }
 
 // settleTrust is for a backup whose trust file has forked from the node's, as a drill's may. Once stored, it would replace
-// the node's: see config.Node.OfferStored. So the node's takes its place, unless that lets in somebody whom the backup's shuts out.
+// the node's: see config.Node.OfferStored. So the node's takes its place, unless that undoes a change of who is trusted.
 func settleTrust(node *config.Node, image disk.Image, vouchedFor bool) ([]store.Entry, error) {
 	document, _ := image.Latest(trustKey) // The inspection has read every record.
 	stored, err := identity.ParseTrust(document)
@@ -136,18 +141,14 @@ func settleTrust(node *config.Node, image disk.Image, vouchedFor bool) ([]store.
 	if err != nil || !errors.Is(own.Allows(stored), identity.ErrForked) {
 		return nil, nil
 	}
-	isUnrevoked := func(serial string) bool { return !slices.Contains(own.Own.Revoked, serial) }
-	isStranger := func(partner *identity.Card) bool {
-		return !slices.ContainsFunc(stored.Partners, func(known *identity.Card) bool { return known.Area == partner.Area })
-	}
 	switch {
-	case !slices.ContainsFunc(stored.Own.Revoked, isUnrevoked) && !slices.ContainsFunc(own.Partners, isStranger):
+	case own.Covers(stored):
 		return []store.Entry{{Key: trustKey, Value: own.Document}}, nil
 	case vouchedFor:
 		return nil, nil
 	}
 	return nil, errors.New("its trust file and this replica's each have changes that the other lacks, so it may be a drill's. " +
-		"If it is the right backup, add --refounded, and its trust file will replace the replica's")
+		"If it is the right backup, add --refounded, and its trust file will replace the replica's until `tieline party status` has merged the two")
 }
 
 // ViewBackup shows a backup's state, from a temporary file in the node's data directory.
