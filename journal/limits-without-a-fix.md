@@ -71,7 +71,7 @@ of "version 7, unless I have been expelled" no longer tells the latest version, 
 
 ## The other recorded limits
 
-A later review went through the recorded limits of security, and those that the manual only stated. No second reader has checked these arguments. Where a part of a limit could be fixed,
+A later review went through the recorded limits of security, and those that the manual only stated. A second reader has checked, by reasoning, those on lost disks and the first four on schedules. One case had no argument, and could be partly fixed: [W413](bug-w413-a-witness-that-went-back-too.md). Where a part of a limit could be fixed,
 that part is [an open bug](#limits-that-could-be-fixed).
 
 ### Privacy and trust
@@ -130,7 +130,6 @@ These are [open bugs](../README.md#known-issues). None of the ways out has been 
 | KH25 | One dispatcher fills the queue. | Keep a share for the others. |
 | KH26 | An endless calculation pauses other runs. | Calculate in a process that can be killed. |
 | KH27 | One replica reaches the coordinator, and only another the workers. | Relay, as the coordinator's replicas do. |
-| KH28 | A restore waits for an area that can know no later version. | Go on once the others prove the latest version and have every tie. |
 | H33 | Many archived files that hang block the others. | Read in a process that can be killed. |
 | KB6 | `enrol join` reports calls for its replica as failures. | Say nothing of a TLS handshake. |
 | KB8 | No tie can be a contingency. | Limit the flows after its loss, from the reactances that areas already share. |

@@ -56,13 +56,8 @@ func wantPromisesKept(t *testing.T, f folder) (*record.Record, check.Validate) {
 	validate := check.Validator(f.study(), f.results())
 	report := check.All(history, validate)
 	delete(report.Broken, check.Prompt)
-	t.Run(check.WhatIfsResume, func(t *testing.T) { // Not every run has a what-if under way at a failover.
-		if evidence := report.Broken[check.WhatIfsResume]; evidence != nil {
-			t.Skip(evidence[0])
-		}
-	})
 	t.Log(report)
-	if delete(report.Broken, check.WhatIfsResume); !report.Kept() {
+	if !report.Kept() {
 		t.Fatal("a promise was broken")
 	}
 	return history, validate

@@ -44,29 +44,6 @@ func WithAnswer(before *pb.AnsweredRun, answer *pb.Answer) *pb.AnsweredRun {
 	return run
 }
 
-// AddsNews reports whether an answer changes more of a run's entry than its count of calls.
-func AddsNews(before *pb.AnsweredRun, answer *pb.Answer) bool {
-	after := WithAnswer(before, answer)
-	return after.NoSchedule != before.NoSchedule || !slices.Equal(after.ShortPeriods, before.ShortPeriods)
-}
-
-// Settle gives back the calls that were counted in advance, other than those that a run's final entry still has.
-func Settle(ctx context.Context, s store.Store, final *pb.AnsweredRun) error {
-	key := answeredKey(final.Number)
-	found, err := s.Read(ctx, []store.Span{store.Key(key)})
-	if err != nil || len(found[0]) == 0 {
-		return err
-	}
-	stored, run := found[0][0].Value, &pb.AnsweredRun{}
-	if err := proto.Unmarshal(stored, run); err != nil || run.CallsInAdvance <= final.CallsInAdvance {
-		return err
-	}
-	answered := max(run.Calls-run.CallsInAdvance, final.Calls-final.CallsInAdvance)
-	run.Calls, run.CallsInAdvance = answered+final.CallsInAdvance, final.CallsInAdvance
-	_, err = s.Write(ctx, store.Change{If: []store.Condition{{Key: key, Exists: true, Value: stored}}, Put: []store.Entry{Entry(run)}})
-	return err
-}
-
 // List returns the newest entries, newest first.
 func List(ctx context.Context, s store.Store, limit uint32) (runs []*pb.AnsweredRun, err error) {
 	newest := store.Span{Key: answeredPrefix, Prefix: true, Last: int(cmp.Or(limit, runsListed))}

@@ -18,6 +18,8 @@ const (
 	// longestEpochJump keeps an area that names the last epoch there is from using them all up. A
 	// true epoch that is further ahead only takes another term to reach.
 	longestEpochJump = 1 << 32
+	// unheardEpochs is more terms than a silent area can have had the lost coordinator to itself: twelve days of one a second.
+	unheardEpochs = 1 << 20
 )
 
 // Machine is what runs during a term: a Leader or a Recovery.
@@ -33,8 +35,11 @@ func Start(ctx context.Context, term Term) (Machine, error) {
 	var restored bool
 	var shape *pb.Grid
 	var silences *records.Silences
+	var nextVoid uint64
 	var err error
-	if term.Ledger, err = term.Ledger.Identified(ctx, store.Has(store.RestoredKey, &restored), store.One(shapeKey, &shape), store.One(silencesKey, &silences)); err != nil {
+	term.Ledger, err = term.Ledger.Identified(ctx,
+		store.Has(store.RestoredKey, &restored), store.One(shapeKey, &shape), store.One(silencesKey, &silences), store.Count(publish.NextVoidKey, &nextVoid))
+	if err != nil {
 		return nil, err
 	}
 	if !restored {
@@ -43,6 +48,7 @@ func Start(ctx context.Context, term Term) (Machine, error) {
 	base, err := term.Ledger.LatestBase(ctx)
 	return &Recovery{
 		Term: term, founders: shape.GetAreas(), members: base.Areas(), latest: base.Version.GetNumber(), replies: map[string]*pb.Recollection{},
+		nextVoid: nextVoid,
 	}, err
 }
 
@@ -53,15 +59,18 @@ type Recovery struct {
 	Term
 	// founders and members are the areas of the backup's first run and of its latest version.
 	founders, members []string
-	latest            uint64
+	latest, nextVoid  uint64
 	replies           map[string]*pb.Recollection
 
-	nextRecall time.Time
-	recovering machine.Periodic
+	began, nextRecall time.Time
+	recovering        machine.Periodic
 }
 
 // Tick asks the areas that have not replied yet.
 func (r *Recovery) Tick() {
+	if r.began.IsZero() {
+		r.began = r.Host.Now()
+	}
 	replies := publish.Recollections{}
 	var silent []string
 	for _, area := range r.awaited() {
@@ -71,14 +80,15 @@ func (r *Recovery) Tick() {
 			silent = append(silent, area)
 		}
 	}
-	if len(silent) == 0 {
-		r.recovering.Start(r.Host, recallInterval, func(ctx context.Context) func() { return r.step(ctx, replies) })
+	othersSuffice := r.Host.Now().Sub(r.began) >= absentAfter && len(replies) > len(silent) && replies.RuleOutLater(r.members)
+	if len(silent) == 0 || othersSuffice {
+		r.recovering.Start(r.Host, recallInterval, func(ctx context.Context) func() { return r.step(ctx, replies, silent) })
 	} else if now := r.Host.Now(); !now.Before(r.nextRecall) {
 		r.nextRecall = now.Add(recallInterval)
 		r.Log.Info("restored from a backup: waiting to hear from every area", "silent", silent)
 		for _, area := range silent {
 			// The sequence says which question a reply is for.
-			recall := &pb.Instruction_Recall{Recall: &pb.Recall{AfterVersion: r.latest, WantsCharges: true}}
+			recall := &pb.Instruction_Recall{Recall: &pb.Recall{AfterVersion: r.latest, WantsCharges: true, NextVoid: r.nextVoid}}
 			r.Send(area, &pb.Instruction{Epoch: r.Epoch, Sequence: r.latest, Body: recall})
 		}
 	}
@@ -97,17 +107,20 @@ func (r *Recovery) awaited() []string {
 }
 
 // step is an effect. The epoch comes first: once the ledger is reconciled, nothing would raise it.
-func (r *Recovery) step(ctx context.Context, replies publish.Recollections) func() {
+func (r *Recovery) step(ctx context.Context, replies publish.Recollections, silent []string) func() {
 	var highest uint64
 	for _, reply := range replies {
 		highest = max(highest, reply.HighestEpoch)
+	}
+	if len(silent) > 0 {
+		highest = max(highest, highest+unheardEpochs)
 	}
 	var err error
 	if highest >= r.Epoch {
 		err = r.RaiseEpoch(ctx, min(highest, r.Epoch+longestEpochJump))
 	} else if err = passSlots(ctx, r.Ledger, r.Clock); err == nil {
-		err = r.Ledger.Recover(ctx, r.latest, replies, r.founders, r.Clock, func(ctx context.Context) error {
-			return errors.Join(recoverShape(ctx, r.Ledger), takeBack(ctx, r.Ledger, replies), recountQuotas(ctx, r.Ledger, replies))
+		err = r.Ledger.RecoverWithout(ctx, silent, r.latest, replies, r.founders, r.Clock, func(ctx context.Context) error {
+			return errors.Join(recoverShape(ctx, r.Ledger), takeBack(ctx, r.Ledger, replies, silent), recountQuotas(ctx, r.Ledger, replies))
 		})
 	}
 	if err != nil {

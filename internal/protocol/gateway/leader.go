@@ -71,9 +71,8 @@ type Leader struct {
 	standing      standing
 	serviceTime   serviceTime
 	whatIfEffects machine.Semaphore[*run]
-	unsettled     []finalCount
 
-	raising, rereading, following, settling machine.Periodic
+	raising, rereading, following machine.Periodic
 }
 
 // NewLeader reads what a leader must know before it hears from the coordinator.
@@ -96,7 +95,6 @@ func (l *Leader) Tick() {
 	l.watchConfirmation()
 	l.watchVotes()
 	l.follow(l.agenda)
-	l.settleCalls()
 	l.advanceAll()
 	l.pool.Dispatch()
 }
@@ -239,13 +237,9 @@ func (l *Leader) endRuns(isOver func(*run) bool) {
 	l.runs = slices.DeleteFunc(l.runs, func(r *run) bool {
 		if r.over = isOver(r); r.over {
 			l.pool.Close(r.pooled)
-			if !r.unstored.until.IsZero() && r.answered != nil {
-				l.unsettled = append(l.unsettled, r.finalCount())
-			}
 		}
 		return r.over
 	})
-	l.settleCalls()
 }
 
 // follow installs the versions and drops the runs that the agenda shows to have been decided.
@@ -294,6 +288,9 @@ func (l *Leader) recall(instruction *pb.Instruction) {
 	}
 	l.errand(func(ctx context.Context) func() {
 		recollection, err := recall(ctx, instruction.GetRecall().AfterVersion)
+		if err == nil {
+			err = l.Area.AwaitVoid(ctx, instruction.GetRecall().NextVoid)
+		}
 		if err == nil && instruction.GetRecall().WantsCharges {
 			recollection.Charges, err = l.Area.Charges(ctx)
 		}

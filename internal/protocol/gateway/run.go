@@ -46,8 +46,7 @@ type run struct {
 	consent consent
 	files   []byte
 	// results has those that are kept, least recently used first.
-	results  []*records.Result
-	unstored unstored
+	results []*records.Result
 
 	// writing is set while an effect is out that changes any of those. A run has one at a time.
 	writing bool
@@ -93,7 +92,7 @@ func (l *Leader) advance(r *run) {
 // error it waits for the next tick.
 func (l *Leader) effect(r *run, busy *bool, work func(context.Context) (then func(), err error)) {
 	whatIf := r.brief().GetWhatIf()
-	if *busy || l.isSettling(r.id) || whatIf && !l.whatIfEffects.Enter(r) {
+	if *busy || whatIf && !l.whatIfEffects.Enter(r) {
 		return
 	}
 	*busy = true
@@ -175,10 +174,6 @@ func (l *Leader) join(r *run, b *branch) {
 			return decline(pb.Decline_CAUSE_STORE_FULL), nil
 		}
 		return func() {
-			// One that an earlier leader has worked on is stored in full, so that it starts over only once.
-			if brief.WhatIf && r.inputsKey == "" && len(results) == 0 {
-				r.unstored = unstored{until: l.Host.Now().Add(unstoredFor), states: map[uint64][]byte{}}
-			}
 			r.joined, r.inputsKey, r.results = true, publish.InputsKey(brief), results
 		}, err
 	})
@@ -226,12 +221,11 @@ func (l *Leader) solve(r *run, b *branch) {
 	}
 	from := order.GetTask().FromState
 	holder := slices.IndexFunc(r.branches, func(other *branch) bool { return other.lastState.id == from })
-	state, held := r.unstored.states[from]
 	switch {
 	case b.solving.GetJob() == wanted.Job:
 		b.solving = wanted
-	case from == 0 || held:
-		l.offer(r, b, wanted, state)
+	case from == 0:
+		l.offer(r, b, wanted, nil)
 	case holder >= 0:
 		l.offer(r, b, wanted, r.branches[holder].lastState.state)
 	default:
@@ -305,35 +299,19 @@ func knownFields(answer *pb.Answer) *pb.Answer {
 	return known
 }
 
-// keep stores a result. The answer crosses afterwards, so any later leader can honour its state. But see unstored.
+// keep stores a result. The answer crosses afterwards, so any later leader can honour its state.
 func (l *Leader) keep(r *run, b *branch) {
 	if r.writing {
 		return
 	}
 	finished, expired := b.finished, expiredResults(r.results, b.number(), r.statesInUse())
-	kept := func() {
-		r.results = slices.DeleteFunc(r.results, func(result *records.Result) bool { return slices.Contains(expired, result) })
-		r.results = append(r.results, finished.result)
-		b.finished, b.lastState = nil, namedState{finished.result.Answer.State, finished.state}
-	}
-	var inAdvance uint32
-	if r.brief().WhatIf && len(expired) == 0 && r.unstored.mayHold(finished, l.Host.Now()) {
-		if r.unstored.calls > 0 && !acceptance.AddsNews(r.answered, finished.result.Answer) {
-			r.unstored.hold(finished)
-			kept()
-			l.advance(r)
-			return
-		}
-		inAdvance = callsInAdvance
-	}
-	answered := acceptance.WithAnswer(r.giveBackCalls(), finished.result.Answer)
-	answered.Calls += inAdvance
-	answered.CallsInAdvance += inAdvance
+	answered := acceptance.WithAnswer(r.answered, finished.result.Answer)
 	l.effect(r, &r.writing, func(ctx context.Context) (func(), error) {
 		err := finished.save(ctx, l.Area.Store, r.id, expired, acceptance.Entry(answered))
 		return func() {
-			kept()
-			r.answered, r.unstored.calls = answered, inAdvance
+			r.results = slices.DeleteFunc(r.results, func(result *records.Result) bool { return slices.Contains(expired, result) })
+			r.results, r.answered = append(r.results, finished.result), answered
+			b.finished, b.lastState = nil, namedState{finished.result.Answer.State, finished.state}
 		}, err
 	})
 }

@@ -142,6 +142,8 @@ type position struct {
 	joined    []string
 	restored  bool
 	member    bool
+	// nextVoid is the value of NextVoidKey, or 0.
+	nextVoid uint64
 	// consent is the value of leavingKey, or 0.
 	consent uint64
 	// standing is the vote that the installed version lists, or nil.
@@ -164,7 +166,7 @@ func (a Area) position(ctx context.Context) (s position, err error) {
 		store.Count(installedKey, &s.installed), store.Has(store.RestoredKey, &s.restored),
 		store.Has(memberKey, &s.member), store.Has(founderKey, &founder), store.Has(founderInDoubtKey, &founderInDoubt), store.Count(leavingKey, &s.consent),
 		store.Names(preparedPrefix, &s.prepared), store.Names(joinedPrefix, &s.joined), store.One(standingVoteKey, &s.standing),
-		store.Bytes(store.HeardServiceKey, &heard), store.Bytes(store.ServiceKey, &service))
+		store.Bytes(store.HeardServiceKey, &heard), store.Bytes(store.ServiceKey, &service), store.Count(NextVoidKey, &s.nextVoid))
 	s.service, s.bound = cmp.Or(string(service), string(heard)), service != nil
 	s.member = (s.member || s.installed == 0 && founder && !founderInDoubt) && !s.leaving()
 	return s, err

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
+
+	pb "tieline/internal/gen/tieline/v1"
 )
 
 // A group of one cannot tell that it has been started on an older copy of its disk, since it has no other member to
@@ -62,6 +64,14 @@ func (areas Recollections) Blank() bool {
 		}
 	}
 	return true
+}
+
+// SignedLater reports whether some area can prove a version after `latest`. Any area that confirms that one has then gone back too.
+func (s Secret) SignedLater(latest uint64, areas Recollections) bool {
+	proves := func(version *pb.Version) bool {
+		return version.Number > latest && slices.Equal(version.Certificate.GetSigner(), s.signer()) && isSigned(version)
+	}
+	return len(areas.that(func(memory *pb.Recollection) bool { return slices.ContainsFunc(shown(memory), proves) })) > 0
 }
 
 // KnowNoLater reports whether some of these areas have replied, and none has installed a version after `latest`.

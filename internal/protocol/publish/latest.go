@@ -42,6 +42,7 @@ func (a Area) Latest(ctx context.Context) (uint64, error) {
 
 func (a Area) answersAlone(ctx context.Context) (s position, alone bool, err error) {
 	s, alone, err = a.knowsItsFlows(ctx)
+	alone = alone && s.nextVoid <= s.installed
 	return s, alone && s.standing.GetLastVersion() <= s.installed, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -26,6 +27,8 @@ import (
 type recovery struct {
 	Ledger
 	areas Recollections
+	// Nothing is given up while any area is silent.
+	silent []string
 	// founders are the areas of the first run, if the backup knows them.
 	founders []string
 	orders   *records.RestoreOrders
@@ -37,8 +40,13 @@ type recovery struct {
 // Recover rebuilds the versions after `latest` in a ledger that was restored from a backup, from its archive and every
 // area's reply to a Recall. It removes the RestoredKey, unless the areas must be asked again. `last` is called just before.
 func (l Ledger) Recover(ctx context.Context, latest uint64, areas Recollections, founders []string, now clock.Source, last func(context.Context) error) error {
+	return l.RecoverWithout(ctx, nil, latest, areas, founders, now, last)
+}
+
+// RecoverWithout is Recover while some areas are silent. The others' replies must RuleOutLater versions.
+func (l Ledger) RecoverWithout(ctx context.Context, silent []string, latest uint64, areas Recollections, founders []string, now clock.Source, last func(context.Context) error) error {
 	l.Store = untilItHangs(l.Store)
-	r := &recovery{Ledger: l, areas: areas, founders: founders, now: now}
+	r := &recovery{Ledger: l, areas: areas, silent: silent, founders: founders, now: now}
 	if err := store.Read(ctx, l.Store, store.One(store.RestoreOrdersKey, &r.orders)); err != nil {
 		return err
 	}
@@ -78,6 +86,12 @@ func (r *recovery) step(ctx context.Context, latest uint64, last func(context.Co
 	}
 	// The prepared plans cannot fill a number that is in doubt, because their run may have been refused. Nor may the latest be void.
 	if ceiling := r.areas.ceiling(latest, r.membersAfter(known)); ceiling > latest || known.Version.Number < latest {
+		if len(r.silent) > 0 {
+			return fmt.Errorf("number %d cannot be passed over without a reply from %s", latest+1, strings.Join(r.silent, " and "))
+		}
+		if err := r.warnAreas(ctx, latest+1); err != nil {
+			return err
+		}
 		var voids []Base
 		for latest++; len(voids) == 0 || latest <= ceiling; latest++ {
 			voids = append(voids, r.void(latest, known))
@@ -98,7 +112,7 @@ func (r *recovery) step(ctx context.Context, latest uint64, last func(context.Co
 	}
 	change := reconciled()
 	change.Put = append(change.Put, store.Entry{Key: store.ServiceKey, Value: []byte(r.serviceAfter(known))})
-	if change.Delete = append(change.Delete, store.Key(latestVotesKey)); latest > 0 {
+	if change.Delete = append(change.Delete, store.Key(latestVotesKey), store.Key(NextVoidKey)); latest > 0 {
 		change.Put = append(change.Put, store.Counter(allRevokedKey, latest))
 	}
 	return writeWithdrawingQuotas(ctx, r.Store, change)

@@ -22,6 +22,8 @@ const (
 	sealedFigureBytes = 512
 	// sealedPartBytes bounds the limits, and the room that is set aside for their prices.
 	sealedPartBytes = 64 << 10
+	// sealedTieBytes is a carried flow without its names.
+	sealedTieBytes = 20
 	// mostSealedBytes fits in what a version's write has to spare. It holds about 25,000 prices that are not zero.
 	mostSealedBytes = 256 << 10
 )
@@ -35,16 +37,22 @@ func (s Secret) seal(version *pb.Version, proposal *records.Proposal) []uint64 {
 		content.Limits, content.Partial, room = nil, true, 0
 	}
 	room += sealedFigureBytes + min(8*len(grid.GetLimits())*int(grid.GetPeriods()), sealedPartBytes)
+	if version.Key.GetBackToVersion() != 0 {
+		content.Carried = proposal.Basis.GetCarried()
+		for _, tie := range content.Carried.GetTies() {
+			room += len(tie.Name+tie.FromArea+tie.ToArea) + sealedTieBytes
+		}
+	}
 	content.Figures = &pb.Run{
 		GapBound: proposal.GapBound, NoGapBound: proposal.NoGapBound, WideGap: proposal.WideGap, FrozenGapBound: proposal.FrozenGapBound,
 		ShadowPrices: proposal.Basis.GetShadowPrices(),
 	}
 	packed := deflated(content)
 	if len(packed) > mostSealedBytes {
-		content.Limits, content.Figures.ShadowPrices, content.Partial = nil, nil, true
+		content.Limits, content.Figures.ShadowPrices, content.Carried, content.Partial = nil, nil, nil, true
 		packed = deflated(content)
 	}
-	if len(packed) > room {
+	if len(packed) > room || room > mostSealedBytes {
 		room = mostSealedBytes
 	}
 	padded := make([]byte, (room+7)/8*8)
@@ -90,7 +98,7 @@ func (r *recovery) addSealed(base Base) {
 		sealed := installed(r.areas[area], base.Version.Number).GetSealed()
 		if content := r.Secret.unseal(base.Version, sealed); content != nil {
 			base.Version.Sealed, base.Basis.ShadowPrices = sealed, content.Figures.GetShadowPrices()
-			base.Basis.Grid.Limits, base.Basis.LimitsLost = content.Limits, content.Partial
+			base.Basis.Grid.Limits, base.Basis.LimitsLost, base.Basis.Carried = content.Limits, content.Partial, content.Carried
 			return
 		}
 	}

@@ -149,7 +149,8 @@ func (b *border) admitted(areas []string) []string {
 
 // settleDoubt asks the areas what they hold, until that confirms the ledger or the term ends.
 func (b *border) settleDoubt(s *session, ledger publish.Ledger) {
-	if _, reconciled := s.machine.(*coordinator.Leader); !reconciled {
+	leader, reconciled := s.machine.(*coordinator.Leader)
+	if !reconciled {
 		return
 	}
 	if !b.doubt.alone && s.epoch == 1 { // The group has only just drawn its identity, so it has no past.
@@ -165,7 +166,7 @@ func (b *border) settleDoubt(s *session, ledger publish.Ledger) {
 		var replies publish.Recollections
 		var attending int
 		s.loop.Do(func() { replies, attending = maps.Clone(s.recollections), len(s.streams) }) // first, or they could know of a version since the read
-		if len(replies) == 0 && !b.doubt.alone {                                               // The areas may all come back at once, and the first need not know the most.
+		if len(replies) == 0 {                                                                 // The areas may all come back at once, and the first need not know the most.
 			began = time.Now()
 		}
 		// A disagreement or an absence can last. But an area that has just come is asked at once, since it may soon be cut off.
@@ -184,7 +185,9 @@ func (b *border) settleDoubt(s *session, ledger publish.Ledger) {
 		}
 		witnesses := b.admitted(members)
 		uncontested := len(witnesses) == 0 || now.heardOut && replies.KnowNoLater(latest, witnesses)
-		if replies.Confirm(latest, members) || uncontested && !b.doubt.alone {
+		allHeard := now.heardOut || !slices.ContainsFunc(witnesses, func(area string) bool { return replies[area] == nil })
+		confirmed := allHeard && replies.Confirm(latest, members) && !leader.Ledger.Secret.SignedLater(latest, replies)
+		if confirmed || uncontested && !b.doubt.alone {
 			b.doubt.settle()
 			return
 		}

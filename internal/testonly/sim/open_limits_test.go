@@ -130,20 +130,3 @@ func TestRunsGoOnWithoutAnAreaThatCarriesLoopFlows(t *testing.T) {
 	}
 	t.Errorf("known issue KH20 is gone, if this run committed: %v", run)
 }
-
-// No version can commit without the south, which awaits no decision and has the north's only tie.
-func TestARestoreGoesOnWithoutAnAreaThatCanKnowNoLaterVersion(t *testing.T) {
-	s := newStory(t, 1)
-	s.wantCommitted(s.submit(dayAhead(time.Minute)), 1)
-	s.runFor(time.Second)
-	s.lose(s.north)
-	s.backUp(s.coordinator)()
-	s.runFor(restoreTakes + 5*time.Minute)
-	_, err := s.latest(s.coordinator)
-	s.bringBack(s.north)
-	s.runFor(time.Minute)
-	if s.wantLatest(1, s.coordinator); err != nil {
-		t.Skipf("known issue KH28: a restore waits for every area: %v", err)
-	}
-	t.Error("known issue KH28 is gone: the coordinator answered without the north")
-}

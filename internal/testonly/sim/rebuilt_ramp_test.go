@@ -1,31 +1,29 @@
 package sim
 
 import (
-	"strings"
 	"testing"
+	"time"
 
-	"tieline/internal/host/store"
+	pb "tieline/internal/gen/tieline/v1"
 )
 
 func TestARunFromPeriodZeroOfARebuiltVersionNeedsNoArchive(t *testing.T) {
 	s := newStory(t, 1)
 	s.coordinator.shelf = shelf{}
 	s.elect(s.coordinator, 0)
+	s.changeGrid(func(grid *pb.Grid) { grid.Ties[0].RampMw = grid.Ties[0].LimitMw })
 	s.wantCommitted(s.submit(startingAt(dawn)), 1)
 	s.wantCommitted(s.submitRolled(0), 2)
+	s.wantCommitted(s.submitRolled(0), 3)
 	s.archiveAllButTheLatest()
-	rebuilt := s.latestBase().Basis
-	rebuilt.Carried, rebuilt.Grid.Ties[0].RampMw = nil, rebuilt.Grid.Ties[0].LimitMw
-	s.must(func() error {
-		_, err := s.ledger().Store.Write(ctx, store.Change{Put: []store.Entry{store.Record("basis/000000000002", rebuilt), store.Record("grid/", rebuilt.Grid)}})
-		return err
-	})
+	restore := s.backUp(s.coordinator)
+	s.wantCommitted(s.submit(backTo(2)), 4)
+	s.wantLatest(4, s.groups()...)
 	defer s.unmountArchive()()
-	run := s.await(s.submitRolled(0))
-	if strings.Contains(run.Reason, "archive") {
-		t.Skip("known issue KH14: only the coordinator's archive is asked where the ramp starts")
-	}
-	if run.Version != 3 {
-		t.Error(run)
+	restore()
+	s.runFor(restoreTakes + time.Minute)
+	s.wantCommitted(s.submitRolled(0), 5)
+	if carried := s.latestBase().Basis.GetCarried(); carried.GetVersion() != 1 {
+		t.Errorf("version 5 started from %v", carried)
 	}
 }

@@ -36,9 +36,6 @@ type complain func(format string, args ...any)
 // Prompt is the one promise that is about speed, which a test on a busy machine should not hold to.
 const Prompt = "prompt"
 
-// WhatIfsResume is a promise that a gateway's failover is known to break: KB4.
-const WhatIfsResume = "what-ifs resume"
-
 var promises = []promise{
 	always("atomic", atomic),
 	always("durable", durable),
@@ -54,7 +51,6 @@ var promises = []promise{
 	always("no quorum, no word", noQuorumNoWord),
 	always("survives", survives),
 	always("resumes", resumes),
-	always(WhatIfsResume, whatIfsResume),
 	always("bounded", audited("bounded")),
 	always("proofs", audited("proofs")),
 	always("steady", audited("steady")),

@@ -164,19 +164,13 @@ func survives(h *history, complain complain) {
 }
 
 // resumes: a run never falls back from progress that it has reported.
-func resumes(h *history, complain complain) { h.findSetbacks(complain, func(string, ...any) {}) }
-
-// whatIfsResume is the part of that promise which KB4 breaks. It has its own name, so that it hides no other setback.
-func whatIfsResume(h *history, complain complain) { h.findSetbacks(func(string, ...any) {}, complain) }
-
-func (h *history) findSetbacks(complain, knownIssue complain) {
+func resumes(h *history, complain complain) {
 	for _, r := range h.runs {
 		// A run with a past has another problem to solve once its base has moved, but it counts on.
 		// In a study with times every run has one: the units' state before period 0.
 		// So has one whose files have been revised. A what-if stays with its base.
 		hasPast := r.request.FromPeriod > 0 || !r.Start.IsZero()
 		var furthest record.Call
-		freshStarts := 0
 		for _, call := range r.calls {
 			if call.Run.ID == "" || call.Op == record.Command {
 				continue
@@ -185,13 +179,6 @@ func (h *history) findSetbacks(complain, knownIssue complain) {
 			countsBack := after.Round < before.Round || after.Solves < before.Solves
 			lostWork := startedOver(before, after) && !h.mayHaveHeld(r, call.End) &&
 				(r.request.WhatIf || !(h.overtaken(r, call.End) && (hasPast || h.revised(record.Span{Start: r.known.Start, End: call.End}))))
-			if lostWork && r.request.WhatIf && before.Warm == after.Warm && after.Round > before.Round {
-				freshStarts++
-				lostWork = freshStarts > h.gatewaysStruck(record.Span{Start: r.known.Start, End: call.End})
-				if !lostWork {
-					knownIssue("known issue KB4: %s shows %+v, after %s showed %+v", describe(call), after, describe(furthest), before)
-				}
-			}
 			if call.Start.After(furthest.End) && (countsBack || lostWork) {
 				complain("%s shows %+v, after %s showed %+v", describe(call), after, describe(furthest), before)
 				break
@@ -210,18 +197,6 @@ func startedOver(before, after record.Progress) bool {
 		return after.Warm && before.Round > 0
 	}
 	return before.PastPricing() && !after.PastPricing()
-}
-
-// gatewaysStruck counts the areas whose gateways may have changed their leaders in the span. By KB4, each can make a what-if
-// start over once, since only its first leader keeps results in memory alone.
-func (h *history) gatewaysStruck(span record.Span) (count int) {
-	for _, area := range h.areas {
-		ofArea := func(node string) bool { return h.Setup.Groups[node] == area }
-		if h.faulty(span, func(f record.Fault) bool { return slices.ContainsFunc(f.Nodes, ofArea) }) {
-			count++
-		}
-	}
-	return count
 }
 
 // overtaken reports whether another run may have committed while this one was open, by some time. A run

@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tieline/internal/host/store"
+)
+
+// restoreWithoutTheNorth loses version 2 at the coordinator.
+func (s *story) restoreWithoutTheNorth() (latest uint64, err error) {
+	s.commit(1, 1)
+	restore := s.backUp(s.coordinator)
+	s.commit(2, 2)
+	s.runFor(time.Second)
+	s.lose(s.north)
+	s.north.write(store.Change{Put: []store.Entry{store.Counter("coordinator-epoch", 500)}}) // It alone heard the last leaders.
+	s.kill(s.north.leader())
+	restore()
+	s.runFor(restoreTakes + 5*time.Minute)
+	seen, err := s.latest(s.coordinator)
+	s.bringBack(s.north)
+	s.runFor(time.Minute)
+	s.wantLatest(2, s.groups()...)
+	s.commit(3, 3)
+	return seen.GetVersion(), err
+}
+
+// No version can commit without the south, which awaits no decision and has the north's only tie.
+func TestARestoreGoesOnWithoutAnAreaThatCanKnowNoLaterVersion(t *testing.T) {
+	if latest, err := newStory(t, 1).restoreWithoutTheNorth(); latest != 2 {
+		t.Errorf("the latest is %d: %v", latest, err)
+	}
+}
+
+func TestARestoreWaitsForAnAreaThatMayHaveGoneOnAlone(t *testing.T) {
+	s := newStory(t, 1)
+	s.optIn(s.areas...)
+	if latest, err := s.restoreWithoutTheNorth(); err == nil {
+		t.Errorf("it gave version %d", latest)
+	}
+}
