@@ -115,9 +115,9 @@ func toFormat6(ctx context.Context, a publish.Archive, now clock.Source, log *sl
 
 func toFormat7(ctx context.Context, a publish.Archive, now clock.Source) (err error) {
 	if a.Area == "" {
-		err = errors.Join(refuseOpenRuns(ctx, a.Store, now), completeVotes(ctx, a))
+		err = errors.Join(refuseOpenRuns(ctx, a.Store, now), completeVotes(ctx, a), dropRepeatedConsents(ctx, a.Store))
 	} else {
-		err = errors.Join(completeOffers(ctx, a.Store), listReplans(ctx, a.Store))
+		err = errors.Join(completeOffers(ctx, a.Store), listReplans(ctx, a.Store), stopRepeatingConsent(ctx, a.Store))
 	}
 	if err != nil {
 		return err

@@ -288,6 +288,7 @@ func (l *Leader) advance(r *run) {
 	if r.phase != refusing && !l.timeOfDay().Before(r.Deadline.AsTime()) {
 		r.refuse(pb.Run_REFUSAL_DEADLINE, missedDeadline(r.progress, withheld(r.negotiation), r.stuck))
 	}
+	l.refuseIfUntimely(r)
 	switch r.phase {
 	case refusing:
 		l.refuse(r)

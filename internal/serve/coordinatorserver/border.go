@@ -31,6 +31,9 @@ import (
 
 var errTermOver = connect.NewError(connect.CodeUnavailable, errors.New("this replica no longer leads"))
 
+// whatIfsPerCall of their small notes cost about as much to read as one version.
+const whatIfsPerCall = 100
+
 // border serves the gateways, and connects their streams to the machine of each term.
 type border struct {
 	node       *config.Node
@@ -257,11 +260,16 @@ func (b *border) Inquire(ctx context.Context, inquiry *pb.Inquiry) (*pb.Decision
 		return nil, err
 	}
 	decisions, err := coordinator.Frontend{Ledger: b.ledger}.Inquire(ctx, identity.FromContext(ctx).Area, inquiry)
+	if err == nil && inquiry.WantsEpoch {
+		var claim replica.Claim
+		claim, err = b.replica.LatestClaim(ctx)
+		decisions.Epoch = claim.Epoch
+	}
 	if err == nil {
 		b.askPeers(ctx, peerPatience)
 		decisions.Unconfirmed = b.doubt.stands()
 	}
 	// These have been read already, so the caller must not escape the charge by hanging up.
-	_ = rpc.Charge(context.WithoutCancel(ctx), len(decisions.GetVersions()))
+	_ = rpc.Charge(context.WithoutCancel(ctx), len(decisions.GetVersions())+len(decisions.GetWhatIfs())/whatIfsPerCall)
 	return decisions, err
 }

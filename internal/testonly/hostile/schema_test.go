@@ -17,7 +17,7 @@ const reviewedFields = "testdata/border_fields.txt"
 // identifiers are the only strings that may cross. The coordinator or the public grid chose each.
 var identifiers = []string{
 	"Agenda.OpenOrder.run", "Agenda.open_runs", "Brief.held", "Brief.run", "Brief.scenario", "Certificate.scenario",
-	"Decisions.Ending.run", "Decisions.open_runs", "Flow.tie", "Inquiry.runs", "PlanKey.absent", "PlanKey.held", "PlanKey.run", "Receipt.revoked_runs",
+	"Decisions.Ending.run", "Decisions.WhatIf.run", "Decisions.open_runs", "Flow.tie", "Inquiry.runs", "PlanKey.absent", "PlanKey.held", "PlanKey.run", "Receipt.revoked_runs",
 	"Bulletin.RefusedRun.run", "ReachedLimits.Reached.limit", "Tie.from_area", "Tie.name", "Tie.to_area",
 }
 

@@ -256,6 +256,7 @@ class Brief(_message.Message):
     FOR_ANOTHER_OPERATOR_FIELD_NUMBER: _builtins.int
     NEEDS_PATCH_FIELD_NUMBER: _builtins.int
     UNPLANNED_UNTIL_UNIX_MS_FIELD_NUMBER: _builtins.int
+    CHARGE_FIELD_NUMBER: _builtins.int
     run: _builtins.str
     scenario: _builtins.str
     """The scenario's name, or empty. Each area applies its own private patch, if it has one."""
@@ -297,6 +298,10 @@ class Brief(_message.Message):
         There are none if no version covered that period.
         """
 
+    @_builtins.property
+    def charge(self) -> Global___Charge:
+        """Set in an operator's what-if."""
+
     def __init__(
         self,
         *,
@@ -319,10 +324,11 @@ class Brief(_message.Message):
         for_another_operator: _builtins.bool = ...,
         needs_patch: _builtins.bool = ...,
         unplanned_until_unix_ms: _builtins.int = ...,
+        charge: Global___Charge | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["charge", b"charge"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "back_to_version", b"back_to_version", "base_version", b"base_version", "day_ms", b"day_ms", "for_another_operator", b"for_another_operator", "from_period", b"from_period", "held", b"held", "needs_patch", b"needs_patch", "period_ms", b"period_ms", "periods", b"periods", "rolled", b"rolled", "rolled_from_version", b"rolled_from_version", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "starting_flows", b"starting_flows", "ties", b"ties", "unplanned_until_unix_ms", b"unplanned_until_unix_ms", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "back_to_version", b"back_to_version", "base_version", b"base_version", "charge", b"charge", "day_ms", b"day_ms", "for_another_operator", b"for_another_operator", "from_period", b"from_period", "held", b"held", "needs_patch", b"needs_patch", "period_ms", b"period_ms", "periods", b"periods", "rolled", b"rolled", "rolled_from_version", b"rolled_from_version", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "starting_flows", b"starting_flows", "ties", b"ties", "unplanned_until_unix_ms", b"unplanned_until_unix_ms", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1756,6 +1762,7 @@ class Receipt(_message.Message):
     INSTALLED_VERSION_FIELD_NUMBER: _builtins.int
     REVOKED_THROUGH_FIELD_NUMBER: _builtins.int
     REVOKED_RUNS_FIELD_NUMBER: _builtins.int
+    TIME_UNIX_S_FIELD_NUMBER: _builtins.int
     ahead: _builtins.bool
     """The area has seen a later epoch than the agenda's, or has a version that the ledger lacks. It
     learnt both from a coordinator, so this says nothing of its own.
@@ -1774,6 +1781,8 @@ class Receipt(_message.Message):
     """The area revokes the standing votes that it gave with the versions up to this one, which it has installed, and any
     that it gives in these runs. It never says why.
     """
+    time_unix_s: _builtins.int
+    """The time by the gateway's own clocks, or 0."""
     @_builtins.property
     def orders_in_hand(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
     @_builtins.property
@@ -1789,10 +1798,11 @@ class Receipt(_message.Message):
         installed_version: _builtins.int = ...,
         revoked_through: _builtins.int = ...,
         revoked_runs: _abc.Iterable[_builtins.str] | None = ...,
+        time_unix_s: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["ahead", b"ahead", "files_unconfirmed", b"files_unconfirmed", "installed_version", b"installed_version", "no_worker", b"no_worker", "orders_in_hand", b"orders_in_hand", "revoked_runs", b"revoked_runs", "revoked_through", b"revoked_through", "upgrade", b"upgrade"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ahead", b"ahead", "files_unconfirmed", b"files_unconfirmed", "installed_version", b"installed_version", "no_worker", b"no_worker", "orders_in_hand", b"orders_in_hand", "revoked_runs", b"revoked_runs", "revoked_through", b"revoked_through", "time_unix_s", b"time_unix_s", "upgrade", b"upgrade"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1902,6 +1912,8 @@ class Inquiry(_message.Message):
     ARCHIVED_FIELD_NUMBER: _builtins.int
     FORGETFUL_FIELD_NUMBER: _builtins.int
     NEWCOMER_FIELD_NUMBER: _builtins.int
+    WANTS_EPOCH_FIELD_NUMBER: _builtins.int
+    WANTS_WHAT_IFS_FIELD_NUMBER: _builtins.int
     installed_version: _builtins.int
     leaving: _builtins.bool
     """The area no longer answers reads alone, so it may be taken out of the grid."""
@@ -1910,6 +1922,9 @@ class Inquiry(_message.Message):
     """The area's store has been restored, is new, or may be an older copy. It asks whether it has agreed to leave."""
     newcomer: _builtins.bool
     """The store had no part in its last version, so it may be that of an area which has left and is about to return."""
+    wants_epoch: _builtins.bool
+    """Each asks for that field of the Decisions."""
+    wants_what_ifs: _builtins.bool
     @_builtins.property
     def runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     def __init__(
@@ -1921,10 +1936,12 @@ class Inquiry(_message.Message):
         archived: Global___Inquiry.Archived.ValueType = ...,
         forgetful: _builtins.bool = ...,
         newcomer: _builtins.bool = ...,
+        wants_epoch: _builtins.bool = ...,
+        wants_what_ifs: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["archived", b"archived", "forgetful", b"forgetful", "installed_version", b"installed_version", "leaving", b"leaving", "newcomer", b"newcomer", "runs", b"runs"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["archived", b"archived", "forgetful", b"forgetful", "installed_version", b"installed_version", "leaving", b"leaving", "newcomer", b"newcomer", "runs", b"runs", "wants_epoch", b"wants_epoch", "wants_what_ifs", b"wants_what_ifs"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1961,6 +1978,32 @@ class Decisions(_message.Message):
         def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 
+    @_typing.final
+    class WhatIf(_message.Message):
+        """WhatIf is one that the area may have answered. A restored area counts it against its caps again."""
+
+        DESCRIPTOR: _descriptor.Descriptor
+
+        RUN_FIELD_NUMBER: _builtins.int
+        UNIX_MS_FIELD_NUMBER: _builtins.int
+        FOR_ANOTHER_OPERATOR_FIELD_NUMBER: _builtins.int
+        run: _builtins.str
+        unix_ms: _builtins.int
+        """When it was decided, or else submitted."""
+        for_another_operator: _builtins.bool
+        def __init__(
+            self,
+            *,
+            run: _builtins.str = ...,
+            unix_ms: _builtins.int = ...,
+            for_another_operator: _builtins.bool = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["for_another_operator", b"for_another_operator", "run", b"run", "unix_ms", b"unix_ms"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
     LATEST_VERSION_FIELD_NUMBER: _builtins.int
     VERSIONS_FIELD_NUMBER: _builtins.int
     ENDINGS_FIELD_NUMBER: _builtins.int
@@ -1968,6 +2011,8 @@ class Decisions(_message.Message):
     LEAVING_FIELD_NUMBER: _builtins.int
     UNCONFIRMED_FIELD_NUMBER: _builtins.int
     SERVICE_FIELD_NUMBER: _builtins.int
+    EPOCH_FIELD_NUMBER: _builtins.int
+    WHAT_IFS_FIELD_NUMBER: _builtins.int
     latest_version: _builtins.int
     leaving: _builtins.bool
     """For a forgetful Inquiry: the area's consent to leave still stands."""
@@ -1975,6 +2020,8 @@ class Decisions(_message.Message):
     """The areas have not confirmed the coordinator's disk since the whole group was last down. If that is an older
     copy, there are later versions, and a run that seems to be over may have committed.
     """
+    epoch: _builtins.int
+    """The latest that any leader has claimed."""
     @_builtins.property
     def versions(self) -> _containers.RepeatedCompositeFieldContainer[Global___Version]:
         """Consecutive versions, with the area's own ties only. A long gap takes several inquiries."""
@@ -1989,6 +2036,8 @@ class Decisions(_message.Message):
     def service(self) -> Global___Token:
         """As in a Certificate."""
 
+    @_builtins.property
+    def what_ifs(self) -> _containers.RepeatedCompositeFieldContainer[Global___Decisions.WhatIf]: ...
     def __init__(
         self,
         *,
@@ -1999,10 +2048,12 @@ class Decisions(_message.Message):
         leaving: _builtins.bool = ...,
         unconfirmed: _builtins.bool = ...,
         service: Global___Token | None = ...,
+        epoch: _builtins.int = ...,
+        what_ifs: _abc.Iterable[Global___Decisions.WhatIf] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["service", b"service"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["endings", b"endings", "latest_version", b"latest_version", "leaving", b"leaving", "open_runs", b"open_runs", "service", b"service", "unconfirmed", b"unconfirmed", "versions", b"versions"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["endings", b"endings", "epoch", b"epoch", "latest_version", b"latest_version", "leaving", b"leaving", "open_runs", b"open_runs", "service", b"service", "unconfirmed", b"unconfirmed", "versions", b"versions", "what_ifs", b"what_ifs"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -2195,6 +2246,7 @@ class Version(_message.Message):
     SALTS_FIELD_NUMBER: _builtins.int
     CERTIFICATE_FIELD_NUMBER: _builtins.int
     STANDING_THROUGH_FIELD_NUMBER: _builtins.int
+    SEALED_FIELD_NUMBER: _builtins.int
     number: _builtins.int
     void: _builtins.bool
     """The number may have been used before the coordinator was restored. It has no content."""
@@ -2228,6 +2280,10 @@ class Version(_message.Message):
     def certificate(self) -> Global___Certificate:
         """Unset in a version from before protocol 5."""
 
+    @_builtins.property
+    def sealed(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """The gap bound and the shadow prices, encrypted by the coordinator for itself. An area only keeps them for its restore."""
+
     def __init__(
         self,
         *,
@@ -2243,10 +2299,11 @@ class Version(_message.Message):
         salts: _abc.Iterable[Global___Token] | None = ...,
         certificate: Global___Certificate | None = ...,
         standing_through: _builtins.int = ...,
+        sealed: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["certificate", b"certificate", "key", b"key", "origin", b"origin"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "certificate", b"certificate", "flows", b"flows", "key", b"key", "number", b"number", "origin", b"origin", "repeats", b"repeats", "salts", b"salts", "standing_through", b"standing_through", "ties", b"ties", "unread", b"unread", "void", b"void"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "certificate", b"certificate", "flows", b"flows", "key", b"key", "number", b"number", "origin", b"origin", "repeats", b"repeats", "salts", b"salts", "sealed", b"sealed", "standing_through", b"standing_through", "ties", b"ties", "unread", b"unread", "void", b"void"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -2378,15 +2435,19 @@ class Recall(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     AFTER_VERSION_FIELD_NUMBER: _builtins.int
+    WANTS_CHARGES_FIELD_NUMBER: _builtins.int
     after_version: _builtins.int
+    wants_charges: _builtins.bool
+    """A restored coordinator also asks what the operators have used of their quotas."""
     def __init__(
         self,
         *,
         after_version: _builtins.int = ...,
+        wants_charges: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["after_version", b"after_version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["after_version", b"after_version", "wants_charges", b"wants_charges"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -2410,6 +2471,7 @@ class Recollection(_message.Message):
     SERVICE_FIELD_NUMBER: _builtins.int
     LAST_FIELD_NUMBER: _builtins.int
     STANDING_THROUGH_FIELD_NUMBER: _builtins.int
+    CHARGES_FIELD_NUMBER: _builtins.int
     highest_epoch: _builtins.int
     installed_version: _builtins.int
     restored: _builtins.bool
@@ -2444,6 +2506,10 @@ class Recollection(_message.Message):
     def last(self) -> Global___Version:
         """Its last version, without ties, if that is not among the others."""
 
+    @_builtins.property
+    def charges(self) -> _containers.RepeatedCompositeFieldContainer[Global___Charge]:
+        """If wanted, those of the latest Briefs that had one."""
+
     def __init__(
         self,
         *,
@@ -2459,10 +2525,11 @@ class Recollection(_message.Message):
         service: Global___Token | None = ...,
         last: Global___Version | None = ...,
         standing_through: _builtins.int = ...,
+        charges: _abc.Iterable[Global___Charge] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["last", b"last", "service", b"service"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["archive_unreadable", b"archive_unreadable", "earlier", b"earlier", "highest_epoch", b"highest_epoch", "installed", b"installed", "installed_version", b"installed_version", "knows_votes", b"knows_votes", "last", b"last", "leaving", b"leaving", "prepared", b"prepared", "restored", b"restored", "service", b"service", "standing_through", b"standing_through"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["archive_unreadable", b"archive_unreadable", "charges", b"charges", "earlier", b"earlier", "highest_epoch", b"highest_epoch", "installed", b"installed", "installed_version", b"installed_version", "knows_votes", b"knows_votes", "last", b"last", "leaving", b"leaving", "prepared", b"prepared", "restored", b"restored", "service", b"service", "standing_through", b"standing_through"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -2493,3 +2560,30 @@ class Holding(_message.Message):
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Holding: _TypeAlias = Holding  # noqa: Y015
+
+@_typing.final
+class Charge(_message.Message):
+    """Charge says that a what-if was counted against a quota. Only the coordinator can make one, or tell whose quota it was."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    UNIX_MS_FIELD_NUMBER: _builtins.int
+    NONCE_FIELD_NUMBER: _builtins.int
+    TAG_FIELD_NUMBER: _builtins.int
+    unix_ms: _builtins.int
+    nonce: _builtins.int
+    tag: _builtins.int
+    def __init__(
+        self,
+        *,
+        unix_ms: _builtins.int = ...,
+        nonce: _builtins.int = ...,
+        tag: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["nonce", b"nonce", "tag", b"tag", "unix_ms", b"unix_ms"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Charge: _TypeAlias = Charge  # noqa: Y015

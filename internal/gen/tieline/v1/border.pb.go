@@ -826,8 +826,10 @@ type Brief struct {
 	NeedsPatch bool `protobuf:"varint,111,opt,name=needs_patch,json=needsPatch,proto3" json:"needs_patch,omitempty"`
 	// Unless 0, the periods from `from_period` until this time have begun with no schedule. Nobody can act on a plan for them.
 	UnplannedUntilUnixMs int64 `protobuf:"varint,132,opt,name=unplanned_until_unix_ms,json=unplannedUntilUnixMs,proto3" json:"unplanned_until_unix_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Set in an operator's what-if.
+	Charge        *Charge `protobuf:"bytes,590,opt,name=charge,proto3" json:"charge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Brief) Reset() {
@@ -991,6 +993,13 @@ func (x *Brief) GetUnplannedUntilUnixMs() int64 {
 		return x.UnplannedUntilUnixMs
 	}
 	return 0
+}
+
+func (x *Brief) GetCharge() *Charge {
+	if x != nil {
+		return x.Charge
+	}
+	return nil
 }
 
 // Task asks an area for one solver call at most.
@@ -3616,8 +3625,10 @@ type Receipt struct {
 	// that it gives in these runs. It never says why.
 	RevokedThrough uint64   `protobuf:"varint,22,opt,name=revoked_through,json=revokedThrough,proto3" json:"revoked_through,omitempty"`
 	RevokedRuns    []string `protobuf:"bytes,23,rep,name=revoked_runs,json=revokedRuns,proto3" json:"revoked_runs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The time by the gateway's own clocks, or 0.
+	TimeUnixS     int64 `protobuf:"varint,590,opt,name=time_unix_s,json=timeUnixS,proto3" json:"time_unix_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -3704,6 +3715,13 @@ func (x *Receipt) GetRevokedRuns() []string {
 		return x.RevokedRuns
 	}
 	return nil
+}
+
+func (x *Receipt) GetTimeUnixS() int64 {
+	if x != nil {
+		return x.TimeUnixS
+	}
+	return 0
 }
 
 type LocateRequest struct {
@@ -3879,7 +3897,10 @@ type Inquiry struct {
 	// The area's store has been restored, is new, or may be an older copy. It asks whether it has agreed to leave.
 	Forgetful bool `protobuf:"varint,22,opt,name=forgetful,proto3" json:"forgetful,omitempty"`
 	// The store had no part in its last version, so it may be that of an area which has left and is about to return.
-	Newcomer      bool `protobuf:"varint,23,opt,name=newcomer,proto3" json:"newcomer,omitempty"`
+	Newcomer bool `protobuf:"varint,23,opt,name=newcomer,proto3" json:"newcomer,omitempty"`
+	// Each asks for that field of the Decisions.
+	WantsEpoch    bool `protobuf:"varint,590,opt,name=wants_epoch,json=wantsEpoch,proto3" json:"wants_epoch,omitempty"`
+	WantsWhatIfs  bool `protobuf:"varint,591,opt,name=wants_what_ifs,json=wantsWhatIfs,proto3" json:"wants_what_ifs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3956,6 +3977,20 @@ func (x *Inquiry) GetNewcomer() bool {
 	return false
 }
 
+func (x *Inquiry) GetWantsEpoch() bool {
+	if x != nil {
+		return x.WantsEpoch
+	}
+	return false
+}
+
+func (x *Inquiry) GetWantsWhatIfs() bool {
+	if x != nil {
+		return x.WantsWhatIfs
+	}
+	return false
+}
+
 // Decisions are facts: once true they stay true, whoever sent them and whenever they arrive.
 type Decisions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3971,7 +4006,10 @@ type Decisions struct {
 	// copy, there are later versions, and a run that seems to be over may have committed.
 	Unconfirmed bool `protobuf:"varint,22,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// As in a Certificate.
-	Service       *Token `protobuf:"bytes,23,opt,name=service,proto3" json:"service,omitempty"`
+	Service *Token `protobuf:"bytes,23,opt,name=service,proto3" json:"service,omitempty"`
+	// The latest that any leader has claimed.
+	Epoch         uint64              `protobuf:"varint,590,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	WhatIfs       []*Decisions_WhatIf `protobuf:"bytes,591,rep,name=what_ifs,json=whatIfs,proto3" json:"what_ifs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4051,6 +4089,20 @@ func (x *Decisions) GetUnconfirmed() bool {
 func (x *Decisions) GetService() *Token {
 	if x != nil {
 		return x.Service
+	}
+	return nil
+}
+
+func (x *Decisions) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Decisions) GetWhatIfs() []*Decisions_WhatIf {
+	if x != nil {
+		return x.WhatIfs
 	}
 	return nil
 }
@@ -4261,8 +4313,10 @@ type Version struct {
 	Certificate *Certificate `protobuf:"bytes,28,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// Only in an area's part, if the version lists a standing vote of that area: the last that may commit without it.
 	StandingThrough uint64 `protobuf:"varint,29,opt,name=standing_through,json=standingThrough,proto3" json:"standing_through,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The gap bound and the shadow prices, encrypted by the coordinator for itself. An area only keeps them for its restore.
+	Sealed        []uint64 `protobuf:"fixed64,590,rep,packed,name=sealed,proto3" json:"sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -4377,6 +4431,13 @@ func (x *Version) GetStandingThrough() uint64 {
 		return x.StandingThrough
 	}
 	return 0
+}
+
+func (x *Version) GetSealed() []uint64 {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
 }
 
 // Certificate is the coordinator's proof of a version. It is the same in every area, and with the ties that match
@@ -4612,8 +4673,10 @@ func (x *Origin) GetAllowHold() bool {
 // Recall asks, for a coordinator restored from a backup, what the area has after a version.
 // It can do no harm, so it is answered in any epoch.
 type Recall struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AfterVersion  uint64                 `protobuf:"varint,1,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	AfterVersion uint64                 `protobuf:"varint,1,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
+	// A restored coordinator also asks what the operators have used of their quotas.
+	WantsCharges  bool `protobuf:"varint,590,opt,name=wants_charges,json=wantsCharges,proto3" json:"wants_charges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4655,6 +4718,13 @@ func (x *Recall) GetAfterVersion() uint64 {
 	return 0
 }
 
+func (x *Recall) GetWantsCharges() bool {
+	if x != nil {
+		return x.WantsCharges
+	}
+	return false
+}
+
 // Recollection replies to a Recall, with values that crossed the border before.
 type Recollection struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -4681,8 +4751,10 @@ type Recollection struct {
 	Last *Version `protobuf:"bytes,23,opt,name=last,proto3" json:"last,omitempty"`
 	// As in its last version.
 	StandingThrough uint64 `protobuf:"varint,24,opt,name=standing_through,json=standingThrough,proto3" json:"standing_through,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If wanted, those of the latest Briefs that had one.
+	Charges       []*Charge `protobuf:"bytes,590,rep,name=charges,proto3" json:"charges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recollection) Reset() {
@@ -4799,6 +4871,13 @@ func (x *Recollection) GetStandingThrough() uint64 {
 	return 0
 }
 
+func (x *Recollection) GetCharges() []*Charge {
+	if x != nil {
+		return x.Charges
+	}
+	return nil
+}
+
 // Holding is the public side of a plan that an area has stored.
 type Holding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4852,6 +4931,67 @@ func (x *Holding) GetTies() []*Tie {
 	return nil
 }
 
+// Charge says that a what-if was counted against a quota. Only the coordinator can make one, or tell whose quota it was.
+type Charge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UnixMs        int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Tag           uint64                 `protobuf:"fixed64,3,opt,name=tag,proto3" json:"tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Charge) Reset() {
+	*x = Charge{}
+	mi := &file_tieline_v1_border_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Charge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Charge) ProtoMessage() {}
+
+func (x *Charge) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Charge.ProtoReflect.Descriptor instead.
+func (*Charge) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *Charge) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Charge) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Charge) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
 // OpenOrder says that the leader awaits this area's reply in one branch of a run.
 type Agenda_OpenOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4863,7 +5003,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[47]
+	mi := &file_tieline_v1_border_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4875,7 +5015,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[47]
+	mi := &file_tieline_v1_border_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4917,7 +5057,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[48]
+	mi := &file_tieline_v1_border_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4929,7 +5069,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[48]
+	mi := &file_tieline_v1_border_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4959,6 +5099,68 @@ func (x *Decisions_Ending) GetEvaluated() *PlanKey {
 	return nil
 }
 
+// WhatIf is one that the area may have answered. A restored area counts it against its caps again.
+type Decisions_WhatIf struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// When it was decided, or else submitted.
+	UnixMs             int64 `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	ForAnotherOperator bool  `protobuf:"varint,3,opt,name=for_another_operator,json=forAnotherOperator,proto3" json:"for_another_operator,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Decisions_WhatIf) Reset() {
+	*x = Decisions_WhatIf{}
+	mi := &file_tieline_v1_border_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decisions_WhatIf) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decisions_WhatIf) ProtoMessage() {}
+
+func (x *Decisions_WhatIf) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decisions_WhatIf.ProtoReflect.Descriptor instead.
+func (*Decisions_WhatIf) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37, 1}
+}
+
+func (x *Decisions_WhatIf) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *Decisions_WhatIf) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Decisions_WhatIf) GetForAnotherOperator() bool {
+	if x != nil {
+		return x.ForAnotherOperator
+	}
+	return false
+}
+
 // RefusedRun was meant to publish, whether or not it reached the area.
 type Bulletin_RefusedRun struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -4974,7 +5176,7 @@ type Bulletin_RefusedRun struct {
 
 func (x *Bulletin_RefusedRun) Reset() {
 	*x = Bulletin_RefusedRun{}
-	mi := &file_tieline_v1_border_proto_msgTypes[49]
+	mi := &file_tieline_v1_border_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4986,7 +5188,7 @@ func (x *Bulletin_RefusedRun) String() string {
 func (*Bulletin_RefusedRun) ProtoMessage() {}
 
 func (x *Bulletin_RefusedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[49]
+	mi := &file_tieline_v1_border_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5042,7 +5244,7 @@ type ReachedLimits_Reached struct {
 
 func (x *ReachedLimits_Reached) Reset() {
 	*x = ReachedLimits_Reached{}
-	mi := &file_tieline_v1_border_proto_msgTypes[50]
+	mi := &file_tieline_v1_border_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5054,7 +5256,7 @@ func (x *ReachedLimits_Reached) String() string {
 func (*ReachedLimits_Reached) ProtoMessage() {}
 
 func (x *ReachedLimits_Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[50]
+	mi := &file_tieline_v1_border_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5103,7 +5305,7 @@ type ReachedLimits_Period struct {
 
 func (x *ReachedLimits_Period) Reset() {
 	*x = ReachedLimits_Period{}
-	mi := &file_tieline_v1_border_proto_msgTypes[51]
+	mi := &file_tieline_v1_border_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5115,7 +5317,7 @@ func (x *ReachedLimits_Period) String() string {
 func (*ReachedLimits_Period) ProtoMessage() {}
 
 func (x *ReachedLimits_Period) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[51]
+	mi := &file_tieline_v1_border_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5182,7 +5384,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"fromPerMwh\x12\x1c\n" +
 	"\n" +
 	"to_per_mwh\x18\x02 \x03(\x01R\btoPerMwh\x12\x16\n" +
-	"\x06agreed\x18\x03 \x03(\bR\x06agreed\"\x97\x05\n" +
+	"\x06agreed\x18\x03 \x03(\bR\x06agreed\"\xc4\x05\n" +
 	"\x05Brief\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1a\n" +
 	"\bscenario\x18\x02 \x01(\tR\bscenario\x12\x18\n" +
@@ -5204,7 +5406,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x14for_another_operator\x18n \x01(\bR\x12forAnotherOperator\x12\x1f\n" +
 	"\vneeds_patch\x18o \x01(\bR\n" +
 	"needsPatch\x126\n" +
-	"\x17unplanned_until_unix_ms\x18\x84\x01 \x01(\x03R\x14unplannedUntilUnixMs\"\xfe\x06\n" +
+	"\x17unplanned_until_unix_ms\x18\x84\x01 \x01(\x03R\x14unplannedUntilUnixMs\x12+\n" +
+	"\x06charge\x18\xce\x04 \x01(\v2\x12.tieline.v1.ChargeR\x06charge\"\xfe\x06\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +
@@ -5440,7 +5643,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x10CAUSE_NO_CONSENT\x10\x1e\x12\x17\n" +
 	"\x13CAUSE_OPERATORS_CAP\x10n\x12\x12\n" +
 	"\x0eCAUSE_NO_PATCH\x10o\x12\x12\n" +
-	"\rCAUSE_NO_PAST\x10\x82\x01\"\x8d\x03\n" +
+	"\rCAUSE_NO_PAST\x10\x82\x01\"\xae\x03\n" +
 	"\aReceipt\x12$\n" +
 	"\x0eorders_in_hand\x18\x01 \x03(\x04R\fordersInHand\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\x1b\n" +
@@ -5450,7 +5653,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	" \x01(\x0e2\x1b.tieline.v1.Receipt.UpgradeR\aupgrade\x12+\n" +
 	"\x11installed_version\x18\x15 \x01(\x04R\x10installedVersion\x12'\n" +
 	"\x0frevoked_through\x18\x16 \x01(\x04R\x0erevokedThrough\x12!\n" +
-	"\frevoked_runs\x18\x17 \x03(\tR\vrevokedRuns\"L\n" +
+	"\frevoked_runs\x18\x17 \x03(\tR\vrevokedRuns\x12\x1f\n" +
+	"\vtime_unix_s\x18\xce\x04 \x01(\x03R\ttimeUnixS\"L\n" +
 	"\aUpgrade\x12\x17\n" +
 	"\x13UPGRADE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fUPGRADE_WORKERS\x10\x01\x12\x13\n" +
@@ -5468,18 +5672,21 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\vcard_serial\x18\x04 \x01(\x04R\n" +
 	"cardSerial\x12+\n" +
 	"\x11files_unconfirmed\x18\x05 \x01(\bR\x10filesUnconfirmed\x12(\n" +
-	"\x10area_card_serial\x18\x14 \x01(\x04R\x0eareaCardSerial\"\xb3\x02\n" +
+	"\x10area_card_serial\x18\x14 \x01(\x04R\x0eareaCardSerial\"\xfc\x02\n" +
 	"\aInquiry\x12+\n" +
 	"\x11installed_version\x18\x01 \x01(\x04R\x10installedVersion\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\tR\x04runs\x12\x18\n" +
 	"\aleaving\x18\x03 \x01(\bR\aleaving\x128\n" +
 	"\barchived\x18\x15 \x01(\x0e2\x1c.tieline.v1.Inquiry.ArchivedR\barchived\x12\x1c\n" +
 	"\tforgetful\x18\x16 \x01(\bR\tforgetful\x12\x1a\n" +
-	"\bnewcomer\x18\x17 \x01(\bR\bnewcomer\"Y\n" +
+	"\bnewcomer\x18\x17 \x01(\bR\bnewcomer\x12 \n" +
+	"\vwants_epoch\x18\xce\x04 \x01(\bR\n" +
+	"wantsEpoch\x12%\n" +
+	"\x0ewants_what_ifs\x18\xcf\x04 \x01(\bR\fwantsWhatIfs\"Y\n" +
 	"\bArchived\x12\x18\n" +
 	"\x14ARCHIVED_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ARCHIVED_SKIP_UNREADABLE\x10\x01\x12\x15\n" +
-	"\x11ARCHIVED_SKIP_ALL\x10\x02\"\xf0\x02\n" +
+	"\x11ARCHIVED_SKIP_ALL\x10\x02\"\xa8\x04\n" +
 	"\tDecisions\x12%\n" +
 	"\x0elatest_version\x18\x01 \x01(\x04R\rlatestVersion\x12/\n" +
 	"\bversions\x18\x02 \x03(\v2\x13.tieline.v1.VersionR\bversions\x126\n" +
@@ -5487,10 +5694,16 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\topen_runs\x18\x04 \x03(\tR\bopenRuns\x12\x18\n" +
 	"\aleaving\x18\x15 \x01(\bR\aleaving\x12 \n" +
 	"\vunconfirmed\x18\x16 \x01(\bR\vunconfirmed\x12+\n" +
-	"\aservice\x18\x17 \x01(\v2\x11.tieline.v1.TokenR\aservice\x1aM\n" +
+	"\aservice\x18\x17 \x01(\v2\x11.tieline.v1.TokenR\aservice\x12\x15\n" +
+	"\x05epoch\x18\xce\x04 \x01(\x04R\x05epoch\x128\n" +
+	"\bwhat_ifs\x18\xcf\x04 \x03(\v2\x1c.tieline.v1.Decisions.WhatIfR\awhatIfs\x1aM\n" +
 	"\x06Ending\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x121\n" +
-	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"(\n" +
+	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\x1ae\n" +
+	"\x06WhatIf\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x17\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x120\n" +
+	"\x14for_another_operator\x18\x03 \x01(\bR\x12forAnotherOperator\"(\n" +
 	"\fVersionQuery\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\xad\x03\n" +
 	"\bBulletin\x12\x1e\n" +
@@ -5516,7 +5729,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x0eshadow_per_mwh\x18\x03 \x01(\x01R\fshadowPerMwh\x1a]\n" +
 	"\x06Period\x12;\n" +
 	"\areached\x18\x01 \x03(\v2!.tieline.v1.ReachedLimits.ReachedR\areached\x12\x16\n" +
-	"\x06hidden\x18\x02 \x01(\rR\x06hidden\"\xb4\x03\n" +
+	"\x06hidden\x18\x02 \x01(\rR\x06hidden\"\xcd\x03\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12%\n" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
@@ -5529,7 +5742,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04ties\x18\x1a \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12'\n" +
 	"\x05salts\x18\x1b \x03(\v2\x11.tieline.v1.TokenR\x05salts\x129\n" +
 	"\vcertificate\x18\x1c \x01(\v2\x17.tieline.v1.CertificateR\vcertificate\x12)\n" +
-	"\x10standing_through\x18\x1d \x01(\x04R\x0fstandingThroughJ\x04\b\x17\x10\x1a\"\xd1\x02\n" +
+	"\x10standing_through\x18\x1d \x01(\x04R\x0fstandingThrough\x12\x17\n" +
+	"\x06sealed\x18\xce\x04 \x03(\x06R\x06sealedJ\x04\b\x17\x10\x1a\"\xd1\x02\n" +
 	"\vCertificate\x12+\n" +
 	"\aservice\x18\x01 \x01(\v2\x11.tieline.v1.TokenR\aservice\x12-\n" +
 	"\bprevious\x18\x02 \x01(\v2\x11.tieline.v1.TokenR\bprevious\x12\x1f\n" +
@@ -5554,9 +5768,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"slotUnixMs\x12$\n" +
 	"\x0eday_ahead_slot\x18\b \x01(\bR\fdayAheadSlot\x12\x1d\n" +
 	"\n" +
-	"allow_hold\x18\t \x01(\bR\tallowHold\"-\n" +
+	"allow_hold\x18\t \x01(\bR\tallowHold\"S\n" +
 	"\x06Recall\x12#\n" +
-	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"\xfa\x03\n" +
+	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\x12$\n" +
+	"\rwants_charges\x18\xce\x04 \x01(\bR\fwantsCharges\"\xa9\x04\n" +
 	"\fRecollection\x12#\n" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12+\n" +
 	"\x11installed_version\x18\x02 \x01(\x04R\x10installedVersion\x121\n" +
@@ -5570,10 +5785,15 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aearlier\x18\x15 \x03(\v2\x13.tieline.v1.VersionR\aearlier\x12+\n" +
 	"\aservice\x18\x16 \x01(\v2\x11.tieline.v1.TokenR\aservice\x12'\n" +
 	"\x04last\x18\x17 \x01(\v2\x13.tieline.v1.VersionR\x04last\x12)\n" +
-	"\x10standing_through\x18\x18 \x01(\x04R\x0fstandingThrough\"i\n" +
+	"\x10standing_through\x18\x18 \x01(\x04R\x0fstandingThrough\x12-\n" +
+	"\acharges\x18\xce\x04 \x03(\v2\x12.tieline.v1.ChargeR\acharges\"i\n" +
 	"\aHolding\x12-\n" +
 	"\aversion\x18\x01 \x01(\v2\x13.tieline.v1.VersionR\aversion\x12#\n" +
-	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04tiesJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17*\xff\x01\n" +
+	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04tiesJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17\"I\n" +
+	"\x06Charge\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x10\n" +
+	"\x03tag\x18\x03 \x01(\x06R\x03tag*\xff\x01\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x10VOTE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rVOTE_PREPARED\x10\x01\x12\x11\n" +
@@ -5610,7 +5830,7 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                     // 0: tieline.v1.Vote
 	(Tie_Kind)(0),                 // 1: tieline.v1.Tie.Kind
@@ -5667,108 +5887,113 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(*Recall)(nil),                // 52: tieline.v1.Recall
 	(*Recollection)(nil),          // 53: tieline.v1.Recollection
 	(*Holding)(nil),               // 54: tieline.v1.Holding
-	(*Agenda_OpenOrder)(nil),      // 55: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil),      // 56: tieline.v1.Decisions.Ending
-	(*Bulletin_RefusedRun)(nil),   // 57: tieline.v1.Bulletin.RefusedRun
-	(*ReachedLimits_Reached)(nil), // 58: tieline.v1.ReachedLimits.Reached
-	(*ReachedLimits_Period)(nil),  // 59: tieline.v1.ReachedLimits.Period
+	(*Charge)(nil),                // 55: tieline.v1.Charge
+	(*Agenda_OpenOrder)(nil),      // 56: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil),      // 57: tieline.v1.Decisions.Ending
+	(*Decisions_WhatIf)(nil),      // 58: tieline.v1.Decisions.WhatIf
+	(*Bulletin_RefusedRun)(nil),   // 59: tieline.v1.Bulletin.RefusedRun
+	(*ReachedLimits_Reached)(nil), // 60: tieline.v1.ReachedLimits.Reached
+	(*ReachedLimits_Period)(nil),  // 61: tieline.v1.ReachedLimits.Period
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
 	10, // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
 	8,  // 2: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
 	9,  // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
-	14, // 4: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
-	15, // 5: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
-	16, // 6: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
-	17, // 7: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
-	18, // 8: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
-	21, // 9: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
-	22, // 10: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
-	23, // 11: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
-	24, // 12: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
-	25, // 13: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
-	27, // 14: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
-	28, // 15: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
-	19, // 16: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
-	26, // 17: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
-	13, // 18: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	13, // 19: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
-	2,  // 20: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	20, // 21: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
-	13, // 22: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	13, // 23: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
-	13, // 24: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
-	3,  // 25: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	4,  // 26: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
-	34, // 27: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	35, // 28: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	45, // 29: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	52, // 30: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	32, // 31: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
-	8,  // 32: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
-	40, // 33: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
-	55, // 34: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	38, // 35: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
-	11, // 36: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	12, // 37: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	37, // 38: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	36, // 39: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	30, // 40: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	9,  // 41: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	38, // 42: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
-	41, // 43: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	29, // 44: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 45: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	53, // 46: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	40, // 47: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	33, // 48: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
-	5,  // 49: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	6,  // 50: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	7,  // 51: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	49, // 52: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	56, // 53: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	38, // 54: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
-	8,  // 55: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
-	57, // 56: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
-	32, // 57: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
-	59, // 58: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
-	30, // 59: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	9,  // 60: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	51, // 61: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	8,  // 62: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
-	38, // 63: tieline.v1.Version.salts:type_name -> tieline.v1.Token
-	50, // 64: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
-	38, // 65: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
-	38, // 66: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
-	38, // 67: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
-	38, // 68: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
-	54, // 69: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	54, // 70: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	49, // 71: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	38, // 72: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
-	49, // 73: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
-	49, // 74: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	8,  // 75: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	30, // 76: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	58, // 77: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
-	39, // 78: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	39, // 79: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	42, // 80: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	44, // 81: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	46, // 82: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
-	46, // 83: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
-	31, // 84: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	31, // 85: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	43, // 86: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	45, // 87: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	47, // 88: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
-	48, // 89: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
-	84, // [84:90] is the sub-list for method output_type
-	78, // [78:84] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	55, // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
+	14, // 5: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
+	15, // 6: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
+	16, // 7: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
+	17, // 8: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
+	18, // 9: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
+	21, // 10: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
+	22, // 11: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
+	23, // 12: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
+	24, // 13: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
+	25, // 14: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
+	27, // 15: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
+	28, // 16: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
+	19, // 17: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
+	26, // 18: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
+	13, // 19: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	13, // 20: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	2,  // 21: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
+	20, // 22: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
+	13, // 23: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	13, // 24: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	13, // 25: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	3,  // 26: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	4,  // 27: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
+	34, // 28: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	35, // 29: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	45, // 30: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	52, // 31: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	32, // 32: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
+	8,  // 33: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
+	40, // 34: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
+	56, // 35: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	38, // 36: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
+	11, // 37: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	12, // 38: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	37, // 39: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	36, // 40: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	30, // 41: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	9,  // 42: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	38, // 43: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
+	41, // 44: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	29, // 45: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 46: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	53, // 47: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	40, // 48: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	33, // 49: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
+	5,  // 50: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	6,  // 51: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	7,  // 52: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	49, // 53: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	57, // 54: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	38, // 55: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
+	58, // 56: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
+	8,  // 57: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
+	59, // 58: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
+	32, // 59: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
+	61, // 60: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
+	30, // 61: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	9,  // 62: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	51, // 63: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	8,  // 64: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
+	38, // 65: tieline.v1.Version.salts:type_name -> tieline.v1.Token
+	50, // 66: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
+	38, // 67: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
+	38, // 68: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
+	38, // 69: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
+	38, // 70: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
+	54, // 71: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	54, // 72: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	49, // 73: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	38, // 74: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
+	49, // 75: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
+	55, // 76: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
+	49, // 77: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	8,  // 78: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	30, // 79: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	60, // 80: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
+	39, // 81: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	39, // 82: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	42, // 83: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	44, // 84: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	46, // 85: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
+	46, // 86: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
+	31, // 87: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	31, // 88: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	43, // 89: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	45, // 90: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	47, // 91: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
+	48, // 92: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
+	87, // [87:93] is the sub-list for method output_type
+	81, // [81:87] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -5820,7 +6045,7 @@ func file_tieline_v1_border_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   52,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

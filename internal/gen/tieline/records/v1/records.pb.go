@@ -348,6 +348,8 @@ type Basis struct {
 	ShadowPrices []*v1.ShadowPrice `protobuf:"bytes,90,rep,name=shadow_prices,json=shadowPrices,proto3" json:"shadow_prices,omitempty"`
 	// Those that were given with this version, and those of its absent areas. A revocation is stored apart.
 	StandingVotes []*v1.StandingVote `protobuf:"bytes,43,rep,name=standing_votes,json=standingVotes,proto3" json:"standing_votes,omitempty"`
+	// A restore has rebuilt the version without its shared limits.
+	LimitsLost    bool `protobuf:"varint,590,opt,name=limits_lost,json=limitsLost,proto3" json:"limits_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,6 +438,13 @@ func (x *Basis) GetStandingVotes() []*v1.StandingVote {
 		return x.StandingVotes
 	}
 	return nil
+}
+
+func (x *Basis) GetLimitsLost() bool {
+	if x != nil {
+		return x.LimitsLost
+	}
+	return false
 }
 
 // Carried is what had been committed for the one period before a version's horizon.
@@ -1470,6 +1479,139 @@ func (x *Answer) GetState() []byte {
 	return nil
 }
 
+// Sealed is the content of a Version's `sealed`.
+type Sealed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has only the gap bounds and the shadow prices.
+	Figures *v1.Run     `protobuf:"bytes,1,opt,name=figures,proto3" json:"figures,omitempty"`
+	Limits  []*v1.Limit `protobuf:"bytes,2,rep,name=limits,proto3" json:"limits,omitempty"`
+	// The limits were too large to be included, and perhaps the shadow prices too.
+	Partial       bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sealed) Reset() {
+	*x = Sealed{}
+	mi := &file_tieline_records_v1_records_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sealed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sealed) ProtoMessage() {}
+
+func (x *Sealed) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_records_v1_records_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
+func (*Sealed) Descriptor() ([]byte, []int) {
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Sealed) GetFigures() *v1.Run {
+	if x != nil {
+		return x.Figures
+	}
+	return nil
+}
+
+func (x *Sealed) GetLimits() []*v1.Limit {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *Sealed) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+// WhatIfNote is what the coordinator keeps of a what-if for restored areas, since the run's own record is large.
+type WhatIfNote struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Run        string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	UnixMs     int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	OperatorOf string                 `protobuf:"bytes,3,opt,name=operator_of,json=operatorOf,proto3" json:"operator_of,omitempty"`
+	// The areas that declined it, or for want of which it had no round.
+	UnansweredBy  []string `protobuf:"bytes,4,rep,name=unanswered_by,json=unansweredBy,proto3" json:"unanswered_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WhatIfNote) Reset() {
+	*x = WhatIfNote{}
+	mi := &file_tieline_records_v1_records_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WhatIfNote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WhatIfNote) ProtoMessage() {}
+
+func (x *WhatIfNote) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_records_v1_records_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WhatIfNote.ProtoReflect.Descriptor instead.
+func (*WhatIfNote) Descriptor() ([]byte, []int) {
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *WhatIfNote) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *WhatIfNote) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *WhatIfNote) GetOperatorOf() string {
+	if x != nil {
+		return x.OperatorOf
+	}
+	return ""
+}
+
+func (x *WhatIfNote) GetUnansweredBy() []string {
+	if x != nil {
+		return x.UnansweredBy
+	}
+	return nil
+}
+
 // Tie is a flow, which is positive from `from_area` to `to_area`.
 type Carried_Tie struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1483,7 +1625,7 @@ type Carried_Tie struct {
 
 func (x *Carried_Tie) Reset() {
 	*x = Carried_Tie{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[21]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1637,7 @@ func (x *Carried_Tie) String() string {
 func (*Carried_Tie) ProtoMessage() {}
 
 func (x *Carried_Tie) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[21]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1702,7 @@ type Replans_Replan struct {
 
 func (x *Replans_Replan) Reset() {
 	*x = Replans_Replan{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[22]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1714,7 @@ func (x *Replans_Replan) String() string {
 func (*Replans_Replan) ProtoMessage() {}
 
 func (x *Replans_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[22]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1799,7 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03keyJ\x04\b\x15\x10\x18\"x\n" +
 	"\tTimetable\x123\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x126\n" +
-	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\x88\x03\n" +
+	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\xaa\x03\n" +
 	"\x05Basis\x12$\n" +
 	"\x04grid\x18\x01 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12\x1d\n" +
 	"\n" +
@@ -1668,7 +1810,9 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x0ephysical_flows\x18( \x03(\v2\x10.tieline.v1.FlowR\rphysicalFlows\x125\n" +
 	"\acarried\x18* \x01(\v2\x1b.tieline.records.v1.CarriedR\acarried\x12<\n" +
 	"\rshadow_prices\x18Z \x03(\v2\x17.tieline.v1.ShadowPriceR\fshadowPrices\x12?\n" +
-	"\x0estanding_votes\x18+ \x03(\v2\x18.tieline.v1.StandingVoteR\rstandingVotesJ\x04\b)\x10*\"\xd1\x01\n" +
+	"\x0estanding_votes\x18+ \x03(\v2\x18.tieline.v1.StandingVoteR\rstandingVotes\x12 \n" +
+	"\vlimits_lost\x18\xce\x04 \x01(\bR\n" +
+	"limitsLostJ\x04\b)\x10*\"\xd1\x01\n" +
 	"\aCarried\x12\x16\n" +
 	"\x06rolled\x18\x01 \x01(\bR\x06rolled\x123\n" +
 	"\x04ties\x18\x02 \x03(\v2\x1f.tieline.records.v1.Carried.TieR\x04ties\x12\x18\n" +
@@ -1772,7 +1916,18 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\trejection\x18\x03 \x01(\tR\trejection\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x19\n" +
 	"\x05state\x18\a \x01(\fH\x00R\x05state\x88\x01\x01B\b\n" +
-	"\x06_stateB\xc3\x01\n" +
+	"\x06_state\"x\n" +
+	"\x06Sealed\x12)\n" +
+	"\afigures\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\afigures\x12)\n" +
+	"\x06limits\x18\x02 \x03(\v2\x11.tieline.v1.LimitR\x06limits\x12\x18\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\"}\n" +
+	"\n" +
+	"WhatIfNote\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x17\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x1f\n" +
+	"\voperator_of\x18\x03 \x01(\tR\n" +
+	"operatorOf\x12#\n" +
+	"\runanswered_by\x18\x04 \x03(\tR\funansweredByB\xc3\x01\n" +
 	"\x16com.tieline.records.v1B\fRecordsProtoP\x01Z1tieline/internal/gen/tieline/records/v1;recordsv1\xa2\x02\x03TRX\xaa\x02\x12Tieline.Records.V1\xca\x02\x12Tieline\\Records\\V1\xe2\x02\x1eTieline\\Records\\V1\\GPBMetadata\xea\x02\x14Tieline::Records::V1b\x06proto3"
 
 var (
@@ -1788,7 +1943,7 @@ func file_tieline_records_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_records_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_tieline_records_v1_records_proto_goTypes = []any{
 	(Replans_Replan_State)(0),     // 0: tieline.records.v1.Replans.Replan.State
 	(*Counter)(nil),               // 1: tieline.records.v1.Counter
@@ -1811,61 +1966,66 @@ var file_tieline_records_v1_records_proto_goTypes = []any{
 	(*Replans)(nil),               // 18: tieline.records.v1.Replans
 	(*Revocation)(nil),            // 19: tieline.records.v1.Revocation
 	(*Answer)(nil),                // 20: tieline.records.v1.Answer
-	nil,                           // 21: tieline.records.v1.Silences.MsEntry
-	(*Carried_Tie)(nil),           // 22: tieline.records.v1.Carried.Tie
-	(*Replans_Replan)(nil),        // 23: tieline.records.v1.Replans.Replan
-	(*v1.Run)(nil),                // 24: tieline.v1.Run
-	(*v1.PlanKey)(nil),            // 25: tieline.v1.PlanKey
-	(*v1.Timetable)(nil),          // 26: tieline.v1.Timetable
-	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
-	(*v1.Grid)(nil),               // 28: tieline.v1.Grid
-	(*v1.Price)(nil),              // 29: tieline.v1.Price
-	(*v1.Flow)(nil),               // 30: tieline.v1.Flow
-	(*v1.ShadowPrice)(nil),        // 31: tieline.v1.ShadowPrice
-	(*v1.StandingVote)(nil),       // 32: tieline.v1.StandingVote
-	(*v1.Progress)(nil),           // 33: tieline.v1.Progress
-	(*v1.Certificate)(nil),        // 34: tieline.v1.Certificate
-	(*v1.Token)(nil),              // 35: tieline.v1.Token
-	(*v1.Progress_Sample)(nil),    // 36: tieline.v1.Progress.Sample
-	(*v1.Brief)(nil),              // 37: tieline.v1.Brief
-	(*v1.Answer)(nil),             // 38: tieline.v1.Answer
-	(*v1.Holding)(nil),            // 39: tieline.v1.Holding
+	(*Sealed)(nil),                // 21: tieline.records.v1.Sealed
+	(*WhatIfNote)(nil),            // 22: tieline.records.v1.WhatIfNote
+	nil,                           // 23: tieline.records.v1.Silences.MsEntry
+	(*Carried_Tie)(nil),           // 24: tieline.records.v1.Carried.Tie
+	(*Replans_Replan)(nil),        // 25: tieline.records.v1.Replans.Replan
+	(*v1.Run)(nil),                // 26: tieline.v1.Run
+	(*v1.PlanKey)(nil),            // 27: tieline.v1.PlanKey
+	(*v1.Timetable)(nil),          // 28: tieline.v1.Timetable
+	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
+	(*v1.Grid)(nil),               // 30: tieline.v1.Grid
+	(*v1.Price)(nil),              // 31: tieline.v1.Price
+	(*v1.Flow)(nil),               // 32: tieline.v1.Flow
+	(*v1.ShadowPrice)(nil),        // 33: tieline.v1.ShadowPrice
+	(*v1.StandingVote)(nil),       // 34: tieline.v1.StandingVote
+	(*v1.Progress)(nil),           // 35: tieline.v1.Progress
+	(*v1.Certificate)(nil),        // 36: tieline.v1.Certificate
+	(*v1.Token)(nil),              // 37: tieline.v1.Token
+	(*v1.Progress_Sample)(nil),    // 38: tieline.v1.Progress.Sample
+	(*v1.Brief)(nil),              // 39: tieline.v1.Brief
+	(*v1.Answer)(nil),             // 40: tieline.v1.Answer
+	(*v1.Holding)(nil),            // 41: tieline.v1.Holding
+	(*v1.Limit)(nil),              // 42: tieline.v1.Limit
 }
 var file_tieline_records_v1_records_proto_depIdxs = []int32{
-	21, // 0: tieline.records.v1.Silences.ms:type_name -> tieline.records.v1.Silences.MsEntry
-	24, // 1: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
-	25, // 2: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
-	26, // 3: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
-	27, // 4: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
-	28, // 5: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
-	29, // 6: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
-	30, // 7: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
+	23, // 0: tieline.records.v1.Silences.ms:type_name -> tieline.records.v1.Silences.MsEntry
+	26, // 1: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
+	27, // 2: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
+	28, // 3: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
+	29, // 4: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
+	30, // 5: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
+	31, // 6: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
+	32, // 7: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
 	7,  // 8: tieline.records.v1.Basis.carried:type_name -> tieline.records.v1.Carried
-	31, // 9: tieline.records.v1.Basis.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	32, // 10: tieline.records.v1.Basis.standing_votes:type_name -> tieline.v1.StandingVote
-	22, // 11: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
-	25, // 12: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	30, // 13: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	33, // 9: tieline.records.v1.Basis.shadow_prices:type_name -> tieline.v1.ShadowPrice
+	34, // 10: tieline.records.v1.Basis.standing_votes:type_name -> tieline.v1.StandingVote
+	24, // 11: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
+	27, // 12: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	32, // 13: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
 	6,  // 14: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	33, // 15: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	34, // 16: tieline.records.v1.Proposal.certificate:type_name -> tieline.v1.Certificate
-	35, // 17: tieline.records.v1.Proposal.salts:type_name -> tieline.v1.Token
-	33, // 18: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	36, // 19: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
-	27, // 20: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	37, // 21: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
-	38, // 22: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	39, // 23: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	32, // 24: tieline.records.v1.StandingPlan.vote:type_name -> tieline.v1.StandingVote
-	37, // 25: tieline.records.v1.StandingPlan.brief:type_name -> tieline.v1.Brief
-	30, // 26: tieline.records.v1.StandingPlan.flows:type_name -> tieline.v1.Flow
-	23, // 27: tieline.records.v1.Replans.replans:type_name -> tieline.records.v1.Replans.Replan
-	0,  // 28: tieline.records.v1.Replans.Replan.state:type_name -> tieline.records.v1.Replans.Replan.State
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	35, // 15: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	36, // 16: tieline.records.v1.Proposal.certificate:type_name -> tieline.v1.Certificate
+	37, // 17: tieline.records.v1.Proposal.salts:type_name -> tieline.v1.Token
+	35, // 18: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	38, // 19: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
+	29, // 20: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	39, // 21: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	40, // 22: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	41, // 23: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	34, // 24: tieline.records.v1.StandingPlan.vote:type_name -> tieline.v1.StandingVote
+	39, // 25: tieline.records.v1.StandingPlan.brief:type_name -> tieline.v1.Brief
+	32, // 26: tieline.records.v1.StandingPlan.flows:type_name -> tieline.v1.Flow
+	25, // 27: tieline.records.v1.Replans.replans:type_name -> tieline.records.v1.Replans.Replan
+	26, // 28: tieline.records.v1.Sealed.figures:type_name -> tieline.v1.Run
+	42, // 29: tieline.records.v1.Sealed.limits:type_name -> tieline.v1.Limit
+	0,  // 30: tieline.records.v1.Replans.Replan.state:type_name -> tieline.records.v1.Replans.Replan.State
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }
@@ -1881,7 +2041,7 @@ func file_tieline_records_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_records_v1_records_proto_rawDesc), len(file_tieline_records_v1_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
