@@ -41,6 +41,16 @@ func (t *Trust) Includes(earlier *Trust) bool {
 	return !slices.ContainsFunc(earlier.Own.Revoked, func(serial string) bool { return !slices.Contains(t.Own.Revoked, serial) })
 }
 
+// Covers reports whether this file can take a rival's place without undoing a revocation, a rotation, an admission or an expulsion.
+func (t *Trust) Covers(rival *Trust) bool {
+	return len(t.Partners) == len(rival.Partners) && !slices.ContainsFunc(rival.cards(), func(theirs *Card) bool {
+		ours := t.Card(theirs.Area)
+		isUnrevoked := func(serial string) bool { return !slices.Contains(ours.Revoked, serial) }
+		return ours == nil || ours != t.Own && ours.Serial < theirs.Serial ||
+			!slices.Equal(ours.Authorities, theirs.Authorities) || slices.ContainsFunc(theirs.Revoked, isUnrevoked)
+	})
+}
+
 // Digest names this file among the ancestors of later ones.
 func (t *Trust) Digest() string {
 	sum := sha256.Sum256(t.signed)

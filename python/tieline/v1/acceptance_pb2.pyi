@@ -199,9 +199,7 @@ class AnsweredRun(_message.Message):
     calls: _builtins.int
     """The answers that were ready to leave the area, including any that took no solver call."""
     calls_in_advance: _builtins.int
-    """How many of those a what-if has counted in advance, and may not have made. It is 0 once the what-if has
-    ended, unless the gateway's leader failed during it.
-    """
+    """How many of those may not have been made. It is 0, except in some what-ifs from before protocol 6."""
     no_schedule: _builtins.bool
     """Whether one said that the area has no schedule at any flows."""
     declined: _builtins.str

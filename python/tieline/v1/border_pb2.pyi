@@ -2436,18 +2436,22 @@ class Recall(_message.Message):
 
     AFTER_VERSION_FIELD_NUMBER: _builtins.int
     WANTS_CHARGES_FIELD_NUMBER: _builtins.int
+    NEXT_VOID_FIELD_NUMBER: _builtins.int
     after_version: _builtins.int
     wants_charges: _builtins.bool
     """A restored coordinator also asks what the operators have used of their quotas."""
+    next_void: _builtins.int
+    """Unless 0, this number is about to become void. The area must not answer alone until it has it."""
     def __init__(
         self,
         *,
         after_version: _builtins.int = ...,
         wants_charges: _builtins.bool = ...,
+        next_void: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["after_version", b"after_version", "wants_charges", b"wants_charges"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["after_version", b"after_version", "next_void", b"next_void", "wants_charges", b"wants_charges"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -234,8 +234,7 @@ type AnsweredRun struct {
 	Limits *TieLimits `protobuf:"bytes,7,opt,name=limits,proto3" json:"limits,omitempty"`
 	// The answers that were ready to leave the area, including any that took no solver call.
 	Calls uint32 `protobuf:"varint,8,opt,name=calls,proto3" json:"calls,omitempty"`
-	// How many of those a what-if has counted in advance, and may not have made. It is 0 once the what-if has
-	// ended, unless the gateway's leader failed during it.
+	// How many of those may not have been made. It is 0, except in some what-ifs from before protocol 6.
 	CallsInAdvance uint32 `protobuf:"varint,15,opt,name=calls_in_advance,json=callsInAdvance,proto3" json:"calls_in_advance,omitempty"`
 	// The periods in which any of those answers said that the area was short, in order.
 	ShortPeriods []uint32 `protobuf:"varint,9,rep,packed,name=short_periods,json=shortPeriods,proto3" json:"short_periods,omitempty"`

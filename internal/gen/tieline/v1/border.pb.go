@@ -4676,7 +4676,9 @@ type Recall struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	AfterVersion uint64                 `protobuf:"varint,1,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
 	// A restored coordinator also asks what the operators have used of their quotas.
-	WantsCharges  bool `protobuf:"varint,590,opt,name=wants_charges,json=wantsCharges,proto3" json:"wants_charges,omitempty"`
+	WantsCharges bool `protobuf:"varint,590,opt,name=wants_charges,json=wantsCharges,proto3" json:"wants_charges,omitempty"`
+	// Unless 0, this number is about to become void. The area must not answer alone until it has it.
+	NextVoid      uint64 `protobuf:"varint,591,opt,name=next_void,json=nextVoid,proto3" json:"next_void,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4723,6 +4725,13 @@ func (x *Recall) GetWantsCharges() bool {
 		return x.WantsCharges
 	}
 	return false
+}
+
+func (x *Recall) GetNextVoid() uint64 {
+	if x != nil {
+		return x.NextVoid
+	}
+	return 0
 }
 
 // Recollection replies to a Recall, with values that crossed the border before.
@@ -5768,10 +5777,11 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"slotUnixMs\x12$\n" +
 	"\x0eday_ahead_slot\x18\b \x01(\bR\fdayAheadSlot\x12\x1d\n" +
 	"\n" +
-	"allow_hold\x18\t \x01(\bR\tallowHold\"S\n" +
+	"allow_hold\x18\t \x01(\bR\tallowHold\"q\n" +
 	"\x06Recall\x12#\n" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\x12$\n" +
-	"\rwants_charges\x18\xce\x04 \x01(\bR\fwantsCharges\"\xa9\x04\n" +
+	"\rwants_charges\x18\xce\x04 \x01(\bR\fwantsCharges\x12\x1c\n" +
+	"\tnext_void\x18\xcf\x04 \x01(\x04R\bnextVoid\"\xa9\x04\n" +
 	"\fRecollection\x12#\n" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12+\n" +
 	"\x11installed_version\x18\x02 \x01(\x04R\x10installedVersion\x121\n" +

@@ -1486,7 +1486,9 @@ type Sealed struct {
 	Figures *v1.Run     `protobuf:"bytes,1,opt,name=figures,proto3" json:"figures,omitempty"`
 	Limits  []*v1.Limit `protobuf:"bytes,2,rep,name=limits,proto3" json:"limits,omitempty"`
 	// The limits were too large to be included, and perhaps the shadow prices too.
-	Partial       bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Only if the run went back, since the version that it continued may be in an archive.
+	Carried       *Carried `protobuf:"bytes,4,opt,name=carried,proto3" json:"carried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1540,6 +1542,13 @@ func (x *Sealed) GetPartial() bool {
 		return x.Partial
 	}
 	return false
+}
+
+func (x *Sealed) GetCarried() *Carried {
+	if x != nil {
+		return x.Carried
+	}
+	return nil
 }
 
 // WhatIfNote is what the coordinator keeps of a what-if for restored areas, since the run's own record is large.
@@ -1916,11 +1925,12 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\trejection\x18\x03 \x01(\tR\trejection\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x19\n" +
 	"\x05state\x18\a \x01(\fH\x00R\x05state\x88\x01\x01B\b\n" +
-	"\x06_state\"x\n" +
+	"\x06_state\"\xaf\x01\n" +
 	"\x06Sealed\x12)\n" +
 	"\afigures\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\afigures\x12)\n" +
 	"\x06limits\x18\x02 \x03(\v2\x11.tieline.v1.LimitR\x06limits\x12\x18\n" +
-	"\apartial\x18\x03 \x01(\bR\apartial\"}\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\x125\n" +
+	"\acarried\x18\x04 \x01(\v2\x1b.tieline.records.v1.CarriedR\acarried\"}\n" +
 	"\n" +
 	"WhatIfNote\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x17\n" +
@@ -2020,12 +2030,13 @@ var file_tieline_records_v1_records_proto_depIdxs = []int32{
 	25, // 27: tieline.records.v1.Replans.replans:type_name -> tieline.records.v1.Replans.Replan
 	26, // 28: tieline.records.v1.Sealed.figures:type_name -> tieline.v1.Run
 	42, // 29: tieline.records.v1.Sealed.limits:type_name -> tieline.v1.Limit
-	0,  // 30: tieline.records.v1.Replans.Replan.state:type_name -> tieline.records.v1.Replans.Replan.State
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	7,  // 30: tieline.records.v1.Sealed.carried:type_name -> tieline.records.v1.Carried
+	0,  // 31: tieline.records.v1.Replans.Replan.state:type_name -> tieline.records.v1.Replans.Replan.State
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }
