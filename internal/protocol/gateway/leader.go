@@ -59,6 +59,7 @@ type Leader struct {
 	firstAgendaAt, agendaAt time.Time
 
 	far       farEpoch
+	audit     epochAudit
 	errands   int
 	lastFault string
 
@@ -70,16 +71,15 @@ type Leader struct {
 	standing      standing
 	serviceTime   serviceTime
 	whatIfEffects machine.Semaphore[*run]
-	unsettled     []finalCount
 
-	raising, rereading, following, settling machine.Periodic
+	raising, rereading, following machine.Periodic
 }
 
 // NewLeader reads what a leader must know before it hears from the coordinator.
 func NewLeader(ctx context.Context, term Term) (*Leader, error) {
 	l := &Leader{Term: term, pool: pool.Pool{Now: term.Host.Now}}
 	l.Area.Name, l.whatIfEffects.Limit = term.Name, mostWhatIfEffects
-	err := store.Read(ctx, l.Area.Store, store.Count(epochKey, &l.epoch))
+	err := store.Read(ctx, l.Area.Store, store.Count(epochKey, &l.epoch), store.Count(trueEpochKey, &l.audit.confirmed))
 	l.storedEpoch = l.epoch
 	return l, err
 }
@@ -90,11 +90,11 @@ func (l *Leader) Tick() {
 		l.began = l.Host.Now()
 	}
 	l.raiseEpoch()
+	l.auditEpoch()
 	l.watchEpoch()
 	l.watchConfirmation()
 	l.watchVotes()
 	l.follow(l.agenda)
-	l.settleCalls()
 	l.advanceAll()
 	l.pool.Dispatch()
 }
@@ -172,6 +172,7 @@ func (l *Leader) raiseEpoch() {
 		}
 		return func() {
 			l.storedEpoch = epoch
+			l.audit.asking.Hasten()
 			l.advanceAll()
 		}
 	})
@@ -210,7 +211,7 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 func (l *Leader) sendReceipt() {
 	receipt := &pb.Receipt{
 		Ahead: l.lostVersion != nil, NoWorker: l.lacksWorkers(), FilesUnconfirmed: l.confirmation.awaited, InstalledVersion: l.installed,
-		RevokedThrough: l.standing.revoked.GetThroughVersion(), RevokedRuns: l.standing.revoked.GetRuns(),
+		RevokedThrough: l.standing.revoked.GetThroughVersion(), RevokedRuns: l.standing.revoked.GetRuns(), TimeUnixS: l.TimeOfDay().Unix(),
 	}
 	for _, r := range l.runs {
 		for _, b := range r.branches {
@@ -236,13 +237,9 @@ func (l *Leader) endRuns(isOver func(*run) bool) {
 	l.runs = slices.DeleteFunc(l.runs, func(r *run) bool {
 		if r.over = isOver(r); r.over {
 			l.pool.Close(r.pooled)
-			if !r.unstored.until.IsZero() && r.answered != nil {
-				l.unsettled = append(l.unsettled, r.finalCount())
-			}
 		}
 		return r.over
 	})
-	l.settleCalls()
 }
 
 // follow installs the versions and drops the runs that the agenda shows to have been decided.
@@ -291,6 +288,12 @@ func (l *Leader) recall(instruction *pb.Instruction) {
 	}
 	l.errand(func(ctx context.Context) func() {
 		recollection, err := recall(ctx, instruction.GetRecall().AfterVersion)
+		if err == nil {
+			err = l.Area.AwaitVoid(ctx, instruction.GetRecall().NextVoid)
+		}
+		if err == nil && instruction.GetRecall().WantsCharges {
+			recollection.Charges, err = l.Area.Charges(ctx)
+		}
 		if err != nil {
 			return func() { l.warn("cannot recall the versions", err) }
 		}

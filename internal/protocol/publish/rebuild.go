@@ -46,7 +46,10 @@ func (r *recovery) rebuild(ctx context.Context, number uint64, known Base) (Base
 	}); len(blind) > 0 {
 		wait = fmt.Errorf("version %d may be in the archive of %s, which cannot be read. Mount it", number, strings.Join(blind, " or "))
 	}
+	_, unnamed := areasIn(claim.GetCertificate(), base.Areas())
 	switch {
+	case err == nil && len(r.silent) > 0 && (!whole || claim.Certificate == nil || unnamed > 0):
+		return Base{}, fmt.Errorf("version %d cannot be rebuilt without a reply from %s", number, strings.Join(r.silent, " and "))
 	case err != nil || whole:
 		return base, err
 	case void != nil: // An earlier restore has given it up.
@@ -77,7 +80,7 @@ func (r *recovery) repeated(ctx context.Context, repeat *pb.Version) (_ Base, wh
 func (r *recovery) keepRun(ctx context.Context, lost Base) (err error) {
 	if lost.Version != nil {
 		lost.Version.Flows = nil
-		_, err = r.Store.Write(ctx, store.Change{If: []store.Condition{store.Absent(runPrefix + lost.Version.Key.Run)}, Put: rebuiltRun(lost)})
+		_, err = r.Store.Write(ctx, store.Change{If: []store.Condition{store.Absent(runPrefix + lost.Version.Key.Run)}, Put: r.Secret.rebuiltRun(lost)})
 	}
 	return err
 }
@@ -157,6 +160,7 @@ func (r *recovery) assemble(claim *pb.Version, known Base) (_ Base, whole bool) 
 	areas, _ := areasIn(certificate, candidates)
 	base := withPieces(claim, found, areas, certificate.Periods)
 	base.Basis.Scenario = certificate.Scenario
+	r.addSealed(base)
 	return base, len(found) == len(certificate.TieHashes)
 }
 
