@@ -38,6 +38,7 @@ ABLATIONS: dict[str, dict[str, Any]] = {
     "cutoff": {"Improve.Cutoff": NEVER},
     "kept-stiffness": {"Improve.KeptStiffness": 1},
     "side-attempts": {"Improve.SideAttempts": 0},
+    "scouting": {"Scout.InARow": 0},
     "breaching": {"Consult.MostBreaching": 0},
     "remembered-walls": {"Consult.WalledShare": 0},
     "forced-jumps": {"Consult.ReverseShare": 0},

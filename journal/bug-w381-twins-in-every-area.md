@@ -1,7 +1,6 @@
 # W381: with a twin in every area, load was shed needlessly
 
-**State:** open. Its first case is solved in a rehearsal at 1 s a call, but **on a cluster with quicker calls it is still 178% too dear,** after 7 s.
-The likely cause, not traced: `improvedLongEnough` ends such a quick run after 24 fruitless attempts, so `timeIsUp` holds and the step below is never taken.
+**State:** fixed.
 
 **Found by** an independent test of the stopping rule, on a cluster.
 
@@ -9,19 +8,11 @@ The likely cause, not traced: `improvedLongEnough` ends such a quick run after 2
 
 **Cause.** [Consulting](when-to-stop.md) had replaced the step in which the engines go on without their relaxations. With a twin in every area, sketches only meet other sketches, and the search soon ran out.
 
-**Partial fix.** If it runs out with time left and a doubtful agreement, the engines take the rounds themselves: `consultingWasInVain`.
+**What failed.** The engines took the rounds themselves once consulting had run out. That solved the study in a rehearsal at 1 s a call, but not on a cluster, and left 3 of 21 other studies over 5% too dear.
+We had blamed `improvedLongEnough` for the difference, but that cannot hold before two minutes. The step is deleted, and why it failed there was not traced.
 
-These are rehearsals of 21 unseen studies with two areas, three hours and one to three large units each, at 1 s a call, judged by enumeration. They were used only to choose between the last two rows.
+**Fix.** [Scouting](scouting.md). On a cluster the study is now 0.03% too dear, and two others from the same report are at their optima.
 
-| | Over 5% too dear | Worst, times the optimum | Time |
-|---|---|---|---|
-| Consulting alone | 8 | 18.0 | 10 to 70 s |
-| Drop the twins at once if the gap is gross | 4 | 9.3 | 29 to 76 s |
-| Consult first, then drop them (chosen) | 3 | 13.8 | 18 to 100 s |
+**Tests.** `test_twins_in_every_area_come_near_the_optimum`, which was an expected failure.
 
-Dropping them at once made one study 17% dearer than consulting alone. The chosen order made none dearer. a60cfe41 ran seven of the studies, and was cheaper on none.
-Slow engines were not measured: consulting may use up the time that this step needs.
-
-**Tests.** `test_the_engines_go_on_where_consulting_leaves_load_shed`. `test_twins_in_every_area_come_near_the_optimum` is expected to fail.
-
-**On a real cluster the case that found this still shows,** at 178% too dear against a60cfe41's 16%. Its quick run probably ends after 24 fruitless attempts, before the engines go on alone. That was not traced.
+**Cost.** Those three runs take 16 to 33 s, where the first took 9.

@@ -2,7 +2,7 @@ package method
 
 // An attempt is one passage through the fix, settle and confirm stages. This is what outlives each.
 type attempt struct {
-	// Number counts the run's earlier attempts.
+	// Number counts the run's earlier attempts, apart from scouting.
 	Number int
 	// Called says that it has waited for some area's answer.
 	Called bool
@@ -18,8 +18,8 @@ type attempt struct {
 	FirstPremium float64
 	// Move is set if it starts from the best agreement.
 	Move *move
-	// Traded says that its unit commitments were chosen against offers.
-	Traded bool
+	// Traded says that its unit commitments were chosen against offers, and Scouted by scouting.
+	Traded, Scouted bool
 	// Fixed has the areas as settling found them.
 	Fixed        []*area
 	SettledAgain bool
@@ -57,8 +57,11 @@ func startAttempt(b *branch) stage {
 	// Sketches alone may end one attempt after another. A run without an agreement cannot stop, so it turns to the areas themselves.
 	idle := last != nil && !b.Attempt.Called && r.Best == nil
 	b.begin(attempt{Number: r.Attempts, Improving: r.Best != nil})
-	r.Attempts++
-	if b.returnToEquilibrium(); b.consults() && !idle {
+	if b.returnToEquilibrium(); r.scouts() {
+		return startScouting(b)
+	}
+	r.Attempts, r.Search.ScoutsInARow = r.Attempts+1, 0
+	if b.consults() && !idle {
 		return startConsulting(b, last)
 	}
 	if pinPlans(b); nobodyFixes(b) {

@@ -20,7 +20,7 @@ import (
 const checkpointFormat = "tieline method 9\n"
 
 func init() {
-	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &trading{}, &settling{}, &confirming{}, &probing{}, &closing{}, &appraising{}} {
+	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &trading{}, &settling{}, &confirming{}, &probing{}, &closing{}, &scouting{}, &appraising{}} {
 		gob.Register(s)
 	}
 }
@@ -117,7 +117,7 @@ func (s *storedTask) GobDecode(encoded []byte) error {
 // essentials is what such a checkpoint holds. It has at most the main branch, which has no stage if that cannot be resumed.
 func (r *Run) essentials() *Run {
 	run := new(*r)
-	run.Branches, run.Thinned = nil, true
+	run.Branches, run.Chart, run.Thinned = nil, nil, true
 	if r.Equilibrium != nil {
 		run.Equilibrium = new(*r.Equilibrium)
 		run.Equilibrium.Market = r.Equilibrium.Market.thinned(false)

@@ -187,7 +187,7 @@ func (c *closing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 		})
 		return
 	}
-	b.Market.recordPlan(a, answer)
+	b.Market.recordPlan(a, task, answer)
 	if b.run.consulted(a) {
 		b.run.noteStops(a, a.Latest.ExportsMW, true)
 	}

@@ -186,7 +186,7 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 }
 
 func (c *confirming) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
-	if b.Market.recordPlan(a, answer); b.run.consulted(a) && !a.Sketched {
+	if b.Market.recordPlan(a, task, answer); b.run.consulted(a) && !a.Sketched {
 		if b.run.noteStops(a, a.Latest.ExportsMW, true); b.Attempt.Consulting != nil {
 			b.Attempt.Consulting.learn(b.run, a)
 		}
@@ -198,8 +198,25 @@ func (c *confirming) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer)
 }
 
 // recordPlan leaves the area's prices as they were, since a solve under an exact penalty shows no true ones.
-func (m *market) recordPlan(a *area, answer *pb.Answer) {
+func (m *market) recordPlan(a *area, task *pb.Task, answer *pb.Answer) {
 	multipliers := a.Latest.Multipliers
 	m.record(a, answer)
 	a.MarginalCosts, a.Latest.Multipliers, a.Confirmed = a.Latest.Multipliers, multipliers, answer.GetStatus() == pb.Answer_STATUS_SOLVED
+	a.DearestCost = dearestOwnCost(a.MarginalCosts, task.GetConfirm(), m.coupling.Periods)
+}
+
+// dearestOwnCost leaves out the periods in which an area is at a step in its costs, where its marginal costs only repeat the premium.
+func dearestOwnCost(marginalCosts table.Table, task *pb.ConfirmTask, periods int) (dearest float64) {
+	const likeShare = 0.01
+	for t := 0; task != nil && t < periods; t++ {
+		largest, atStep := 0.0, false
+		for i, row := range marginalCosts {
+			offered, premium := task.GetMultipliers()[i*periods+t], task.GetPremiums()[i*periods+t]
+			largest, atStep = max(largest, math.Abs(row[t])), atStep || math.Abs(math.Abs(row[t]-offered)-premium) <= likeShare*premium
+		}
+		if !atStep {
+			dearest = max(dearest, largest)
+		}
+	}
+	return dearest
 }

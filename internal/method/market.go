@@ -73,6 +73,8 @@ type area struct {
 	Confirmed bool
 	// MarginalCosts are the multipliers of the last plan that it was asked to confirm: see relief.go.
 	MarginalCosts table.Table
+	// DearestCost is the largest of them that is the area's own. At a step in its costs they only repeat the premium.
+	DearestCost float64
 
 	// Known says that its curve comes from an answer of its own, in this run or an earlier one.
 	Known bool

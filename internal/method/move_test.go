@@ -60,7 +60,7 @@ func TestPenaltiesAreStifferWhereAMoveKeepsTheUnits(t *testing.T) {
 
 func TestAMoveThatIsAlreadyTooDearIsNotFinished(t *testing.T) {
 	m := wasteful(t, 0)
-	m.traders["west"].lumpLoss = 1e4
+	m.traders["west"].lumpLoss, m.run.Settings.Scout.InARow = 1e4, 0
 	m.version()
 	if east := m.traders["east"]; len(east.openings()) < 10 || east.calls("confirm") > 10 {
 		t.Errorf("east confirmed %d times in %d moves", east.calls("confirm"), len(east.openings()))

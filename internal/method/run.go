@@ -36,6 +36,8 @@ type Run struct {
 	Search   search
 	// Stops are by area: see consult.go.
 	Stops []stops
+	// Chart has, by area and period, the reach that all scouting has shown.
+	Chart [][]reach
 	// NoOffer marks the areas that have declined to make an offer.
 	NoOffer  []bool
 	Surveyed bool
@@ -182,7 +184,7 @@ func (r *Run) startOver() {
 	m.forgetStates()
 	main := &branch{Market: m, Round: r.Round}
 	r.Branches, r.Equilibrium, r.Best, r.Attempts, r.SlowCalls, r.Repricing = []*branch{main}, nil, nil, 0, slowCalls{}, false
-	r.Search = search{}
+	r.Search, r.Chart = search{}, nil
 	r.link()
 	main.follow(started)
 }

@@ -24,6 +24,10 @@ type search struct {
 	Fruitless int
 	// Asked has a hash of each consultation's targets since then.
 	Asked []uint64
+	// Scouts counts the attempts of that kind: in all, since the last of another kind, and since the last gain.
+	Scouts, ScoutsInARow, VainScouts int
+	// LargestPlanMW is the largest net export to which an area has gone past a target in those.
+	LargestPlanMW float64
 }
 
 // goodEnoughGap is the gap at which the run has no reason to go on, in money.
@@ -62,7 +66,7 @@ func (r *Run) doubtful() bool {
 		return slices.ContainsFunc(prices, func(row []float64) bool { return slices.ContainsFunc(row, r.isSpike) })
 	}
 	return r.gapIsGross() || !r.goodEnough() && (slices.ContainsFunc(r.Best.EndPrices, spikes) ||
-		slices.ContainsFunc(r.Best.Areas, func(a *area) bool { return !a.meshed() && spikes(a.MarginalCosts) }))
+		slices.ContainsFunc(r.Best.Areas, func(a *area) bool { return !a.meshed() && r.isSpike(a.DearestCost) }))
 }
 
 func (r *Run) isSpike(price float64) bool {
@@ -150,6 +154,7 @@ func worthAnotherAttempt(b *branch) bool {
 
 func (r *Run) noteGain(b *branch) {
 	r.Search.LastGainAt, r.Search.Fruitless, r.Search.Asked, b.Attempt.Gained = r.Attempts, 0, nil, true
+	r.Search.VainScouts = 0
 }
 
 // noteEnd counts an attempt that has ended by itself.
@@ -160,7 +165,7 @@ func (r *Run) noteEnd(b *branch, e event) {
 	b.Attempt.Improving = false
 	if r.Search.Ended++; b.Attempt.Gained {
 		r.Search.Gained = true
-	} else if b.Attempt.Consulting != nil && !b.Market.some(sketched) || !r.Equilibrium.Market.some(r.consulted) {
+	} else if b.Attempt.Scouted || b.Attempt.Consulting != nil && !b.Market.some(sketched) || !r.Equilibrium.Market.some(r.consulted) {
 		r.Search.Fruitless++
 	}
 }

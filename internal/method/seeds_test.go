@@ -38,7 +38,9 @@ func TestSchedulesOfManyDaysAgreeHaveTrueBoundsAndAreCheap(t *testing.T) {
 					}
 				}
 				quick.call, quick.slowCall, quick.engines, quick.moves = brisk, 0, 0, 6
-				reference := quick.play(t, seed, *DefaultSettings()).cost
+				byMoves := DefaultSettings()
+				byMoves.Scout.InARow = 0
+				reference := quick.play(t, seed, *byMoves).cost
 				if agreement.NoGapBound == "" && got.cost-agreement.GapBound > 1.0002*reference {
 					t.Errorf("seed %d: the cost is %g with a gap of %g, but another schedule costs %g", seed, got.cost, agreement.GapBound, reference)
 				}

@@ -131,6 +131,24 @@ type Settings struct {
 		RetryShare     float64 `is:"0.3"` // of the attempts, which may turn a wall that has withstood that before
 	}
 
+	// Scout is for the attempts that go round the holes in the areas' reach. See journal/scouting.md.
+	Scout struct {
+		InARow         int     `is:"3"`   // between two moves, while the best agreement is in doubt
+		LeastPremium   float64 `is:"0.1"` // usual prices, for a MW off target
+		MostPremium    float64 `is:"8"`
+		PremiumGrowth  float64 `is:"4"`   // where no flows suit all areas
+		MostMisses     int     `is:"6"`   // rounds in a row that count as showing that
+		LeastSpread    float64 `is:"0.2"` // typical prices, by which the areas' are drawn apart
+		MostSpread     float64 `is:"3"`
+		ChartedPremium float64 `is:"2"`    // from which a hole is more than a dear choice of units, and later attempts may begin with it
+		Farthest       float64 `is:"3"`    // largest net exports, beyond which no area is sought
+		LeastHole      float64 `is:"0.01"` // of the largest net export
+		MostHole       float64 `is:"0.4"`
+		Steps          int     `is:"5"`  // flows that all areas have met, after which a period rests
+		MostSays       int     `is:"18"` // calls to each area
+		MostSlowSays   int     `is:"7"`  // or to a slow one
+	}
+
 	// Offers is for trading in turns. See journal/offers.md.
 	Offers struct {
 		Levels         int     `is:"16"`   // of price on each side of an area's own

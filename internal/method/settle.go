@@ -22,6 +22,9 @@ func startSettling(b *branch) stage {
 // flows to where they fit, not to where they are cheapest. A first attempt has settled long enough.
 func worthSettlingAgain(b *branch) bool {
 	r := b.run
+	if is[*scouting](b.Stage) {
+		return !r.goodEnough() && scoutedNearTheBest(b)
+	}
 	// Offers know nothing of an area's network, so their flows are settled too, if they come near to being the best.
 	if b.Attempt.Traded && b.Market.refinedGap() > r.cutoff()+r.goodEnoughGap() {
 		return false

@@ -23,8 +23,8 @@ func is[T stage](s stage) bool {
 
 func anyStage(stage) bool { return true }
 
-// confirms holds for the two stages that end in an agreement.
-func confirms(s stage) bool { return is[*confirming](s) || is[*closing](s) }
+// confirms holds for the stages that end in an agreement.
+func confirms(s stage) bool { return is[*confirming](s) || is[*closing](s) || is[*scouting](s) }
 
 type event int
 
@@ -86,7 +86,6 @@ var transitions = []transition{
 	{confirms, finished, worthSettlingAgain, startSettlingAgain},
 	{confirms, finished, goodEnough, endRun},
 	{confirms, finished, worthAnotherAttempt, startMoreAttempts},
-	{confirms, finished, consultingWasInVain, priceWithoutTwins},
 	{confirms, finished, always, endBranch},
 	{confirms, strained, always, startRelieving},
 	{confirms, stuck, holding, negotiate},
@@ -94,7 +93,6 @@ var transitions = []transition{
 	{confirms, stuck, mayRepairBase, startRepairing},
 
 	{anyStage, stuck, worthAnotherAttempt, startMoreAttempts},
-	{anyStage, stuck, consultingWasInVain, priceWithoutTwins},
 	{anyStage, stuck, always, endBranch},
 
 	{is[*appraising], finished, always, endRun},
@@ -132,7 +130,7 @@ func public(s stage) pb.Progress_Stage {
 		return pb.Progress_STAGE_FIX
 	case *settling:
 		return pb.Progress_STAGE_SETTLE
-	case *confirming, *closing, *appraising:
+	case *confirming, *closing, *scouting, *appraising:
 		return pb.Progress_STAGE_CONFIRM
 	}
 	return pb.Progress_STAGE_PRICE

@@ -129,13 +129,6 @@ func firmTargetsWereDear(b *branch) bool {
 	return b.isMain() && slices.ContainsFunc(r.Twins, twin.approximate) && dear && r.affordsDroppingTwins()
 }
 
-// consultingWasInVain reports whether a search has run out with time left and its agreement still in doubt, in which sketches have
-// only met other sketches. Their flows then follow no area's real units, so the engines may do far better by themselves.
-func consultingWasInVain(b *branch) bool {
-	r := b.run
-	return b.isMain() && onlyTwins(b) && r.doubtful() && !r.timeIsUp() && r.affordsDroppingTwins()
-}
-
 func (r *Run) timeWithoutTwins() time.Duration {
 	return callsWithoutTwins * slices.MaxFunc(r.Twins, func(s, t twin) int { return cmp.Compare(s.Call, t.Call) }).Call
 }
@@ -150,7 +143,15 @@ func onlyTwins(b *branch) bool {
 	return b.run.usesTwins() && b.Market.every(func(a *area) bool { return b.run.twinned(a) || b.run.isHeld(a.Index) })
 }
 
-func twinsHaveFailed(b *branch) bool { return b.run.usesTwins() && b.isMain() && b.run.Best == nil }
+// twinsHaveFailed lets scouting try first beside relaxations, whose prices are right. Slow engines have time for only one such attempt.
+func twinsHaveFailed(b *branch) bool {
+	r := b.run
+	if !r.usesTwins() || !b.isMain() || r.Best != nil {
+		return false
+	}
+	scouted := r.Search.Scouts >= r.Settings.Improve.DoubtfulAttempts || r.Search.Scouts > 0 && b.Market.some(r.slowToDecide)
+	return scouted || !r.canScout() || slices.ContainsFunc(r.Twins, twin.approximate)
+}
 
 func (r *Run) dropTwins() {
 	for i, t := range r.Twins {

@@ -24,11 +24,6 @@ def test_a_run_without_an_agreement_searches_until_its_deadline(tmp_path, settin
     assert run.seconds > 150
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=False,
-    reason="known issue H383: two engines with twins do not find a narrow range of feasible flows",
-)
 def test_an_hour_with_few_feasible_flows_is_agreed(tmp_path, setting):
     """At a flow of 5 to 25 MW, a's two smaller units and b's second meet the demand."""
     a = area([325], unit(150, 75, 149), unit(200, 55, 180), unit(300, 40, 299))
@@ -37,7 +32,7 @@ def test_an_hour_with_few_feasible_flows_is_agreed(tmp_path, setting):
     assert rehearse(hour, replace(setting, deadline_s=120, improve_for_s=0)).result
 
 
-def test_the_engines_go_on_where_consulting_leaves_load_shed(tmp_path, setting):
+def test_twins_in_every_area_shed_little_load_that_they_can_serve(tmp_path, setting):
     """By enumeration, the cheapest flows are 60, -80 and -100 MW."""
     lumpy = study_of(
         tmp_path,
@@ -48,11 +43,6 @@ def test_the_engines_go_on_where_consulting_leaves_load_shed(tmp_path, setting):
     assert cost_and_shed_mw(lumpy, rehearse(lumpy, setting))[0] < 1.05 * 81_150
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=False,
-    reason="known issue W381: the engines alone can miss the cheapest unit commitment too",
-)
 def test_twins_in_every_area_come_near_the_optimum(tmp_path, setting):
     """By enumeration, the cheapest flows are -90, -95 and 40 MW."""
     lumpy = study_of(

@@ -9,9 +9,8 @@ from tieline.study.documents import write_json
 
 from bench.rehearsal import Setting, rehearse
 from tests.differential.costs import linear_trial
-from tests.differential.lumpy import LumpyDraw
 from tests.negotiation.test_mismatched_past import day_ahead
-from tests.negotiation.test_when_to_stop import cost_and_shed_mw, study_of, tie, unit
+from tests.negotiation.test_when_to_stop import study_of, tie, unit
 
 
 def known_issue(reason):
@@ -57,18 +56,6 @@ def test_a_slow_engine_behind_a_ramp_is_priced_in_time(tmp_path, negotiator):
 )
 def test_a_wider_limit_makes_no_run_dearer_beside_a_slow_area(tmp_path, negotiator):
     assert dict(linear_trial(4061, tmp_path, negotiator)).keys() == {"published"}
-
-
-@known_issue(
-    "known issue W17: among small quick areas, two minutes of moves can leave load shed needlessly"
-)
-def test_three_small_quick_areas_shed_no_load_that_they_can_serve(tmp_path, negotiator):
-    LumpyDraw(5068).write(tmp_path)
-    study, setting = (
-        load_study(tmp_path),
-        Setting(negotiator, floor=lambda *_: 0.5, floors_only=True),
-    )
-    assert cost_and_shed_mw(study, rehearse(study, setting))[1] < 0.5
 
 
 @known_issue(

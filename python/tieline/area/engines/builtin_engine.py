@@ -285,8 +285,10 @@ def _search(diver: Diver, node: Node, missed: Bools, task: ConfirmTask) -> Node:
         if not (missed.any() and ((task.thorough and task.exact) or node.has_shortfall)):
             return node
     released, thorough = to_release(missed, task.margin_periods), task.thorough or not diver.large
-    node = recommit(diver, node, released, thorough=thorough)
-    if diver.left_s and (node.has_shortfall or (task.exact and not diver.large)):
+    by_highs_alone = task.afresh and diver.problem.size <= diver.settings.tiny_size
+    if not by_highs_alone:
+        node = recommit(diver, node, released, thorough=thorough)
+    if diver.left_s and (by_highs_alone or node.has_shortfall or (task.exact and not diver.large)):
         on = recommit_exactly(diver, node.solution, released, task.seed)
         node = diver.solve(on.astype(np.int8))
     return node

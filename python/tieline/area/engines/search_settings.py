@@ -98,6 +98,8 @@ class SearchSettings:
     exact_units: int = 150
     # It gets no large area in which those units and the buses, times the periods, exceed this.
     exact_size: int = 10_000
+    # Up to so many units times periods, it decides an area afresh sooner than a dive does.
+    tiny_size: int = 100
 
     # An area with so many units or buses makes no offers. An exact search would take too long, and
     # its supply curve is smooth enough for a penalty.

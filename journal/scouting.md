@@ -1,0 +1,26 @@
+# Scouting: going round the holes in an area's reach
+
+## The problem
+
+Tiny studies shed load needlessly ([W17](bug-w17-engines-stop-too-soon.md)), and with a twin in every area they were far too dear ([W381](bug-w381-twins-in-every-area.md)) or refused ([H383](bug-h383-twins-refuse-a-feasible-hour.md)).
+An area of two large units can give only a few narrow ranges of net export. A relaxation does not show those, and the pump forgets each miss and raises its premium until somebody sheds load.
+
+## The design
+
+An area that decides all its units afresh under a premium returns the nearest plan that is worth that premium. So each miss shows a hole on both sides of the target, in all periods at once.
+The coordinator keeps the holes, and looks for flows outside them. No new message is needed, and it works alike for quick areas, slow ones, engines and twins.
+
+Traces of seeds 5000 to 5277 of `tests/differential/lumpy.py` led to these rules. They were not measured one by one.
+
+| What a trace showed | Rule |
+|---|---|
+| With losses, the same edge appeared at another net export in each round. | A reach includes the area's share of the losses. |
+| An area missed by 0.1 MW, then 0.2 MW, and took ten rounds to start a unit. | A hole has a least width, which each attempt draws. |
+| An area preferred a surplus of 0.15 MW to shedding load, and was sent there again and again. | A plan with a shortfall is in a hole. |
+| High premiums found schedules without shedding, but with dear units. | Premiums are drawn from 0.1 to 8 usual prices, so that a dear unit can be a hole too. |
+| Each attempt spent a slow area's calls on the same holes. | Two attempts in three begin with the run's chart. |
+| Beside a tie without a limit, the targets doubled up to 8,000 MW. | No area is sought beyond three times the largest trade. |
+| Where load must be shed, a higher premium began again at the relaxation's flows. | It begins at the flows that were least out of reach. |
+| HiGHS made the calls of areas with twenty units several times as long. | It decides afresh only up to 100 units times periods, and then without a dive before it. |
+
+Scouting has its own count of attempts, so moves and trades keep the patience and the seeds that they had.
