@@ -39,6 +39,8 @@ AT_COORDINATOR = {
     "BorderService/Relay": GATEWAYS | {"coordination/coordinator"},
     "BorderService/Locate": GATEWAYS,
     "BorderService/Inquire": GATEWAYS,
+    "BorderService/Review": GATEWAYS,
+    "BorderService/ListReached": GATEWAYS,
     "CoordinatorService/LoadGrid": DISPATCHERS,
     "CoordinatorService/CheckInput": DISPATCHERS,
     "CoordinatorService/LoadScenario": DISPATCHERS,
@@ -68,7 +70,7 @@ AT_COORDINATOR = {
     "ControlRoomService/GetHealth": VIEWERS | {"coordination/coordinator"},
     "FolderService/LoadFolder": DISPATCHERS,
     "TrustService/ExchangeTrust": READERS,
-    "TrustService/GetCard": GATEWAYS,
+    "TrustService/ExchangeCards": GATEWAYS,
 }
 AT_GATEWAY = {
     f"GatewayService/{method}": {"area/north/operator"}
@@ -80,6 +82,8 @@ AT_GATEWAY = {
         "GetSchedule",
         "GetPlan",
         "GetFailure",
+        "GetBulletin",
+        "GetReachedLimits",
         "AcceptTies",
         "CapWhatIfs",
         "GetAcceptance",

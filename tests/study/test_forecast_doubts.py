@@ -65,14 +65,42 @@ def test_no_row_of_a_header_is_dropped(header, words):
         hours_set(f"{header}\n{ROW}")
 
 
-@pytest.mark.xfail(strict=True, reason="known issue W390: a title's or footer's prose is not read")
-@pytest.mark.parametrize("form", ["All times are in UTC\n{}", "{}\nAll times are in UTC,"])
-def test_a_zone_in_a_sentence_is_not_dropped(form):
-    try:
-        hours = hours_set(form.format(f"time,demand\n{ROW}"))
-    except InputError:
-        return
-    assert hours == {14: 1}
+AROUND = pytest.mark.parametrize("form", ["{note}\n{table}", "{table}\n{note},"])
+
+
+@AROUND
+@pytest.mark.parametrize(
+    ("note", "words"),
+    [
+        ("All times are in UTC", "UTC.*Berlin"),
+        ("Time zone: America/New_York", "New_York.*Berlin"),
+        ("Load forecast (EET)", "EET.*Berlin"),
+        ("load_forecast_utc", "utc.*Berlin"),
+        ("Issued 08:00 CET. Times in GMT+2", "GMT.2.*Berlin"),
+        ("All values in MWh", "MWh"),
+        ("Load forecast (GW)", "GW"),
+        ("Hours are hour-ending", "each row begins"),
+        ("A time marks the end of the interval", "each row begins"),
+    ],
+)
+def test_a_sentence_that_changes_the_tables_meaning_is_not_dropped(form, note, words):
+    with pytest.raises(InputError, match=rf"line \d.*{words}"):
+        hours_set(form.format(note=note, table=f"time,demand\n{ROW}"))
+
+
+@AROUND
+@pytest.mark.parametrize(
+    ("note", "header"),
+    [
+        ("Times in CET/CEST and values in MW", "time,demand"),
+        ("Issued 2030-01-30 08:00 UTC", "time,demand"),
+        ("BEST COST for WEST and North/South", "time,demand"),
+        ("With a battery of 20 MWh at 80 EUR/MWh", "time,demand"),
+        ("Converted from UTC and kW", "time (Europe/Berlin),demand [MW]"),
+    ],
+)
+def test_other_sentences_are_skipped(form, note, header):
+    assert hours_set(form.format(note=note, table=f"{header}\n{ROW}")) == {13: 1}
 
 
 @pytest.mark.parametrize(
@@ -117,3 +145,12 @@ def test_two_forecasts_keep_each_others_constants(as_scenario):
     lengthen(file, 6)
     assert file["generators"]["gas"]["marginal_cost"] == [50, 80, 50, 50, 50, 50]
     assert file["generators"]["wind"]["p_max_pu"] == [0.5, 1, 0.5, 0.5, 0.5, 0.5]
+
+
+def test_a_forecast_that_adds_a_period_to_a_pypsa_network_must_fill_each_list():
+    wind = {"p_max_pu": [0.5, 0.6, 0.5, 0.6], "p_set": [None, 0.5, None, None]}
+    network = merge_patch(NETWORK, {"generators": {"wind": wind}})
+    with pytest.raises(InputError, match=r"wind\.p_max_pu.*no number for 2030-01-13T15"):
+        patch("time,town\n2030-01-13T15:00Z,5", network)
+    whole = patch("time,town,wind.p_max_pu\n2030-01-13T15:00Z,5,0.7", network)
+    assert [series[4:] for series in whole["generators"]["wind"].values()] == [[0.7], [None]]

@@ -24,11 +24,15 @@ import (
 	"tieline/internal/platform/replica"
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/serve/controlroom"
 	"tieline/internal/serve/presence"
 	"tieline/internal/serve/rpc"
 )
 
 var errTermOver = connect.NewError(connect.CodeUnavailable, errors.New("this replica no longer leads"))
+
+// whatIfsPerCall of their small notes cost about as much to read as one version.
+const whatIfsPerCall = 100
 
 // border serves the gateways, and connects their streams to the machine of each term.
 type border struct {
@@ -45,6 +49,9 @@ type border struct {
 	gatewayReplicas  gatewayReplicas
 	doubt            doubt
 	filesUnconfirmed atomic.Bool
+	// These serve the areas' own pages.
+	news *sharedRead[coordinator.News]
+	room *controlroom.Service
 
 	mu      sync.Mutex
 	current *session
@@ -91,7 +98,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 		Epoch: term.Epoch, Host: s.loop, Clock: b.replica.Clocks().Now, Ledger: publish.Ledger{Store: archive.Behind(term, b.node)},
 		Method: b.method, Limits: b.limits, Send: s.send, Watch: s.loop.Watch, Random: rand.Uint64, Secret: cryptorand.Text(),
 		Log: b.log.With("epoch", term.Epoch), Decided: observeUnlessCancelled, Missed: missedSlots.Inc, Mismatch: s.mismatch,
-		TrustedAreas: b.node.Credentials.Areas, RaiseEpoch: term.RaiseEpoch, Resign: resign, Unconfirmed: b.doubt.stands,
+		TrustedAreas: b.node.Credentials.Areas, RaiseEpoch: term.RaiseEpoch, Resign: resign, Unconfirmed: b.doubt.needsEveryArea,
 	})
 	if err != nil {
 		return err
@@ -253,10 +260,16 @@ func (b *border) Inquire(ctx context.Context, inquiry *pb.Inquiry) (*pb.Decision
 		return nil, err
 	}
 	decisions, err := coordinator.Frontend{Ledger: b.ledger}.Inquire(ctx, identity.FromContext(ctx).Area, inquiry)
+	if err == nil && inquiry.WantsEpoch {
+		var claim replica.Claim
+		claim, err = b.replica.LatestClaim(ctx)
+		decisions.Epoch = claim.Epoch
+	}
 	if err == nil {
+		b.askPeers(ctx, peerPatience)
 		decisions.Unconfirmed = b.doubt.stands()
 	}
 	// These have been read already, so the caller must not escape the charge by hanging up.
-	_ = rpc.Charge(context.WithoutCancel(ctx), len(decisions.GetVersions()))
+	_ = rpc.Charge(context.WithoutCancel(ctx), len(decisions.GetVersions())+len(decisions.GetWhatIfs())/whatIfsPerCall)
 	return decisions, err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
@@ -17,7 +18,11 @@ import (
 	"tieline/internal/serve/rpc"
 )
 
-const maxTrustRequestBytes = 4 << 20
+const (
+	maxTrustRequestBytes = 4 << 20
+	// This has room for the largest card that can be admitted, with its signatures and layout.
+	maxAreaCardBytes = 32 << 10
+)
 
 // trustService exchanges trust files with the party's own people and workers.
 type trustService struct {
@@ -26,18 +31,12 @@ type trustService struct {
 }
 
 // before serves the exchange, and passes every other call on.
-func (t trustService) before(next http.Handler) http.Handler {
-	policy := rpc.Policy{api.TrustServiceExchangeTrustProcedure: {identity.Operator, identity.Worker}}
-	if t.node.Role == identity.Coordinator {
-		policy = rpc.Policy{
-			api.TrustServiceExchangeTrustProcedure: {identity.Dispatcher, identity.Reader},
-			api.TrustServiceGetCardProcedure:       {identity.Gateway},
-		}
-	}
-	_, exchange := api.NewTrustServiceHandler(t, rpc.Options(maxTrustRequestBytes))
-	exchange = policy.Guard(t.node.Area, nil, exchange)
+func (t trustService) before(gate rpc.Gate, next http.Handler) http.Handler {
+	gate.Mismatches = nil
+	path, exchange := api.NewTrustServiceHandler(t, gate.Options(maxTrustRequestBytes))
+	exchange = gate.Guard(exchange)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if policy[r.URL.Path] != nil {
+		if strings.HasPrefix(r.URL.Path, path) {
 			exchange.ServeHTTP(w, r)
 		} else {
 			next.ServeHTTP(w, r)
@@ -45,11 +44,14 @@ func (t trustService) before(next http.Handler) http.Handler {
 	})
 }
 
-func (t trustService) GetCard(context.Context, *pb.GetCardRequest) (*pb.GetCardResponse, error) {
-	if card := t.node.Credentials.Trust().PublicCard; card != nil {
-		return &pb.GetCardResponse{CardJson: card.Document}, nil
+func (t trustService) ExchangeCards(ctx context.Context, request *pb.ExchangeCardsRequest) (*pb.ExchangeCardsResponse, error) {
+	if len(request.CardJson) <= maxAreaCardBytes {
+		t.replica.FollowCard(ctx, identity.FromContext(ctx).Area, request.CardJson)
 	}
-	return &pb.GetCardResponse{}, nil
+	if card := t.node.Credentials.Trust().PublicCard; card != nil {
+		return &pb.ExchangeCardsResponse{CardJson: card.Document}, nil
+	}
+	return &pb.ExchangeCardsResponse{}, nil
 }
 
 func (t trustService) ExchangeTrust(ctx context.Context, request *pb.ExchangeTrustRequest) (*pb.ExchangeTrustResponse, error) {

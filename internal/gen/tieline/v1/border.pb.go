@@ -826,8 +826,10 @@ type Brief struct {
 	NeedsPatch bool `protobuf:"varint,111,opt,name=needs_patch,json=needsPatch,proto3" json:"needs_patch,omitempty"`
 	// Unless 0, the periods from `from_period` until this time have begun with no schedule. Nobody can act on a plan for them.
 	UnplannedUntilUnixMs int64 `protobuf:"varint,132,opt,name=unplanned_until_unix_ms,json=unplannedUntilUnixMs,proto3" json:"unplanned_until_unix_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Set in an operator's what-if.
+	Charge        *Charge `protobuf:"bytes,590,opt,name=charge,proto3" json:"charge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Brief) Reset() {
@@ -991,6 +993,13 @@ func (x *Brief) GetUnplannedUntilUnixMs() int64 {
 		return x.UnplannedUntilUnixMs
 	}
 	return 0
+}
+
+func (x *Brief) GetCharge() *Charge {
+	if x != nil {
+		return x.Charge
+	}
+	return nil
 }
 
 // Task asks an area for one solver call at most.
@@ -3616,8 +3625,10 @@ type Receipt struct {
 	// that it gives in these runs. It never says why.
 	RevokedThrough uint64   `protobuf:"varint,22,opt,name=revoked_through,json=revokedThrough,proto3" json:"revoked_through,omitempty"`
 	RevokedRuns    []string `protobuf:"bytes,23,rep,name=revoked_runs,json=revokedRuns,proto3" json:"revoked_runs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The time by the gateway's own clocks, or 0.
+	TimeUnixS     int64 `protobuf:"varint,590,opt,name=time_unix_s,json=timeUnixS,proto3" json:"time_unix_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -3706,6 +3717,13 @@ func (x *Receipt) GetRevokedRuns() []string {
 	return nil
 }
 
+func (x *Receipt) GetTimeUnixS() int64 {
+	if x != nil {
+		return x.TimeUnixS
+	}
+	return 0
+}
+
 type LocateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The certificate of this replica or of one of its workers, or the area's authority, expires within
@@ -3786,12 +3804,14 @@ type LeaderDistance struct {
 	// Its recent round trips to the leader. They are 10,000 if it reaches none.
 	UsualMs uint32 `protobuf:"varint,2,opt,name=usual_ms,json=usualMs,proto3" json:"usual_ms,omitempty"`
 	WorstMs uint32 `protobuf:"varint,3,opt,name=worst_ms,json=worstMs,proto3" json:"worst_ms,omitempty"`
-	// The serial of the coordination service's card. A gateway that has an older one calls GetCard in trust.proto.
+	// The serial of the coordination service's card. A gateway that has an older one calls ExchangeCards in trust.proto.
 	CardSerial uint64 `protobuf:"varint,4,opt,name=card_serial,json=cardSerial,proto3" json:"card_serial,omitempty"`
 	// The coordinator was restored from a backup, and refuses every publishing run until its files are confirmed.
 	FilesUnconfirmed bool `protobuf:"varint,5,opt,name=files_unconfirmed,json=filesUnconfirmed,proto3" json:"files_unconfirmed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The serial of the latest card of the asker's area that this replica has. A gateway with a later one sends it.
+	AreaCardSerial uint64 `protobuf:"varint,20,opt,name=area_card_serial,json=areaCardSerial,proto3" json:"area_card_serial,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LeaderDistance) Reset() {
@@ -3859,6 +3879,13 @@ func (x *LeaderDistance) GetFilesUnconfirmed() bool {
 	return false
 }
 
+func (x *LeaderDistance) GetAreaCardSerial() uint64 {
+	if x != nil {
+		return x.AreaCardSerial
+	}
+	return 0
+}
+
 // Inquiry asks for the versions after the area's own latest, and for the fate of some runs.
 type Inquiry struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -3870,7 +3897,10 @@ type Inquiry struct {
 	// The area's store has been restored, is new, or may be an older copy. It asks whether it has agreed to leave.
 	Forgetful bool `protobuf:"varint,22,opt,name=forgetful,proto3" json:"forgetful,omitempty"`
 	// The store had no part in its last version, so it may be that of an area which has left and is about to return.
-	Newcomer      bool `protobuf:"varint,23,opt,name=newcomer,proto3" json:"newcomer,omitempty"`
+	Newcomer bool `protobuf:"varint,23,opt,name=newcomer,proto3" json:"newcomer,omitempty"`
+	// Each asks for that field of the Decisions.
+	WantsEpoch    bool `protobuf:"varint,590,opt,name=wants_epoch,json=wantsEpoch,proto3" json:"wants_epoch,omitempty"`
+	WantsWhatIfs  bool `protobuf:"varint,591,opt,name=wants_what_ifs,json=wantsWhatIfs,proto3" json:"wants_what_ifs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3947,6 +3977,20 @@ func (x *Inquiry) GetNewcomer() bool {
 	return false
 }
 
+func (x *Inquiry) GetWantsEpoch() bool {
+	if x != nil {
+		return x.WantsEpoch
+	}
+	return false
+}
+
+func (x *Inquiry) GetWantsWhatIfs() bool {
+	if x != nil {
+		return x.WantsWhatIfs
+	}
+	return false
+}
+
 // Decisions are facts: once true they stay true, whoever sent them and whenever they arrive.
 type Decisions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3958,11 +4002,14 @@ type Decisions struct {
 	OpenRuns []string `protobuf:"bytes,4,rep,name=open_runs,json=openRuns,proto3" json:"open_runs,omitempty"`
 	// For a forgetful Inquiry: the area's consent to leave still stands.
 	Leaving bool `protobuf:"varint,21,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	// The coordinator has one replica, and the areas have not confirmed its disk since it started. If that is an older
+	// The areas have not confirmed the coordinator's disk since the whole group was last down. If that is an older
 	// copy, there are later versions, and a run that seems to be over may have committed.
 	Unconfirmed bool `protobuf:"varint,22,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// As in a Certificate.
-	Service       *Token `protobuf:"bytes,23,opt,name=service,proto3" json:"service,omitempty"`
+	Service *Token `protobuf:"bytes,23,opt,name=service,proto3" json:"service,omitempty"`
+	// The latest that any leader has claimed.
+	Epoch         uint64              `protobuf:"varint,590,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	WhatIfs       []*Decisions_WhatIf `protobuf:"bytes,591,rep,name=what_ifs,json=whatIfs,proto3" json:"what_ifs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4046,6 +4093,201 @@ func (x *Decisions) GetService() *Token {
 	return nil
 }
 
+func (x *Decisions) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Decisions) GetWhatIfs() []*Decisions_WhatIf {
+	if x != nil {
+		return x.WhatIfs
+	}
+	return nil
+}
+
+// VersionQuery names the version that an area's page shows, or 0 before the first.
+type VersionQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionQuery) Reset() {
+	*x = VersionQuery{}
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionQuery) ProtoMessage() {}
+
+func (x *VersionQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionQuery.ProtoReflect.Descriptor instead.
+func (*VersionQuery) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *VersionQuery) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// Bulletin is what has happened at the coordinator since a version, as far as it concerns one area.
+type Bulletin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// There is a later version, so nothing else is set.
+	Superseded bool `protobuf:"varint,1,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	// The area's own among the `ties` of a GetChangesResponse.
+	ChangedTies []*Tie `protobuf:"bytes,2,rep,name=changed_ties,json=changedTies,proto3" json:"changed_ties,omitempty"`
+	// Today's public files cannot be compared with the version's.
+	Incomparable bool `protobuf:"varint,3,opt,name=incomparable,proto3" json:"incomparable,omitempty"`
+	// The last few, newest first.
+	RefusedRuns []*Bulletin_RefusedRun `protobuf:"bytes,4,rep,name=refused_runs,json=refusedRuns,proto3" json:"refused_runs,omitempty"`
+	// A run without options would be rejected as it was submitted.
+	NextRunRejected bool `protobuf:"varint,5,opt,name=next_run_rejected,json=nextRunRejected,proto3" json:"next_run_rejected,omitempty"`
+	// Unset if the area would have no part in that run.
+	NextGrid      *GridQuestion `protobuf:"bytes,6,opt,name=next_grid,json=nextGrid,proto3" json:"next_grid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bulletin) Reset() {
+	*x = Bulletin{}
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bulletin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bulletin) ProtoMessage() {}
+
+func (x *Bulletin) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
+func (*Bulletin) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *Bulletin) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
+}
+
+func (x *Bulletin) GetChangedTies() []*Tie {
+	if x != nil {
+		return x.ChangedTies
+	}
+	return nil
+}
+
+func (x *Bulletin) GetIncomparable() bool {
+	if x != nil {
+		return x.Incomparable
+	}
+	return false
+}
+
+func (x *Bulletin) GetRefusedRuns() []*Bulletin_RefusedRun {
+	if x != nil {
+		return x.RefusedRuns
+	}
+	return nil
+}
+
+func (x *Bulletin) GetNextRunRejected() bool {
+	if x != nil {
+		return x.NextRunRejected
+	}
+	return false
+}
+
+func (x *Bulletin) GetNextGrid() *GridQuestion {
+	if x != nil {
+		return x.NextGrid
+	}
+	return nil
+}
+
+// ReachedLimits are the shared limits that hold an area's ties in a schedule.
+type ReachedLimits struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Periods       []*ReachedLimits_Period `protobuf:"bytes,1,rep,name=periods,proto3" json:"periods,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReachedLimits) Reset() {
+	*x = ReachedLimits{}
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReachedLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReachedLimits) ProtoMessage() {}
+
+func (x *ReachedLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReachedLimits.ProtoReflect.Descriptor instead.
+func (*ReachedLimits) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *ReachedLimits) GetPeriods() []*ReachedLimits_Period {
+	if x != nil {
+		return x.Periods
+	}
+	return nil
+}
+
 // Version is a committed schedule.
 type Version struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -4071,13 +4313,15 @@ type Version struct {
 	Certificate *Certificate `protobuf:"bytes,28,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// Only in an area's part, if the version lists a standing vote of that area: the last that may commit without it.
 	StandingThrough uint64 `protobuf:"varint,29,opt,name=standing_through,json=standingThrough,proto3" json:"standing_through,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The gap bound and the shadow prices, encrypted by the coordinator for itself. An area only keeps them for its restore.
+	Sealed        []uint64 `protobuf:"fixed64,590,rep,packed,name=sealed,proto3" json:"sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4089,7 +4333,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4102,7 +4346,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -4189,6 +4433,13 @@ func (x *Version) GetStandingThrough() uint64 {
 	return 0
 }
 
+func (x *Version) GetSealed() []uint64 {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
 // Certificate is the coordinator's proof of a version. It is the same in every area, and with the ties that match
 // its hashes it is all that a restored coordinator needs.
 type Certificate struct {
@@ -4216,7 +4467,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4479,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4492,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Certificate) GetService() *Token {
@@ -4328,7 +4579,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4340,7 +4591,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4353,7 +4604,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Origin) GetKeyDigestHigh() uint64 {
@@ -4422,15 +4673,19 @@ func (x *Origin) GetAllowHold() bool {
 // Recall asks, for a coordinator restored from a backup, what the area has after a version.
 // It can do no harm, so it is answered in any epoch.
 type Recall struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AfterVersion  uint64                 `protobuf:"varint,1,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	AfterVersion uint64                 `protobuf:"varint,1,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
+	// A restored coordinator also asks what the operators have used of their quotas.
+	WantsCharges bool `protobuf:"varint,590,opt,name=wants_charges,json=wantsCharges,proto3" json:"wants_charges,omitempty"`
+	// Unless 0, this number is about to become void. The area must not answer alone until it has it.
+	NextVoid      uint64 `protobuf:"varint,591,opt,name=next_void,json=nextVoid,proto3" json:"next_void,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4442,7 +4697,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4455,12 +4710,26 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
 	if x != nil {
 		return x.AfterVersion
+	}
+	return 0
+}
+
+func (x *Recall) GetWantsCharges() bool {
+	if x != nil {
+		return x.WantsCharges
+	}
+	return false
+}
+
+func (x *Recall) GetNextVoid() uint64 {
+	if x != nil {
+		return x.NextVoid
 	}
 	return 0
 }
@@ -4491,13 +4760,15 @@ type Recollection struct {
 	Last *Version `protobuf:"bytes,23,opt,name=last,proto3" json:"last,omitempty"`
 	// As in its last version.
 	StandingThrough uint64 `protobuf:"varint,24,opt,name=standing_through,json=standingThrough,proto3" json:"standing_through,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If wanted, those of the latest Briefs that had one.
+	Charges       []*Charge `protobuf:"bytes,590,rep,name=charges,proto3" json:"charges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4509,7 +4780,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4522,7 +4793,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -4609,6 +4880,13 @@ func (x *Recollection) GetStandingThrough() uint64 {
 	return 0
 }
 
+func (x *Recollection) GetCharges() []*Charge {
+	if x != nil {
+		return x.Charges
+	}
+	return nil
+}
+
 // Holding is the public side of a plan that an area has stored.
 type Holding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4620,7 +4898,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4632,7 +4910,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4645,7 +4923,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -4662,6 +4940,67 @@ func (x *Holding) GetTies() []*Tie {
 	return nil
 }
 
+// Charge says that a what-if was counted against a quota. Only the coordinator can make one, or tell whose quota it was.
+type Charge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UnixMs        int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Tag           uint64                 `protobuf:"fixed64,3,opt,name=tag,proto3" json:"tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Charge) Reset() {
+	*x = Charge{}
+	mi := &file_tieline_v1_border_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Charge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Charge) ProtoMessage() {}
+
+func (x *Charge) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Charge.ProtoReflect.Descriptor instead.
+func (*Charge) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *Charge) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Charge) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Charge) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
 // OpenOrder says that the leader awaits this area's reply in one branch of a run.
 type Agenda_OpenOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4673,7 +5012,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[44]
+	mi := &file_tieline_v1_border_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4685,7 +5024,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[44]
+	mi := &file_tieline_v1_border_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4727,7 +5066,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[45]
+	mi := &file_tieline_v1_border_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4739,7 +5078,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[45]
+	mi := &file_tieline_v1_border_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4767,6 +5106,254 @@ func (x *Decisions_Ending) GetEvaluated() *PlanKey {
 		return x.Evaluated
 	}
 	return nil
+}
+
+// WhatIf is one that the area may have answered. A restored area counts it against its caps again.
+type Decisions_WhatIf struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// When it was decided, or else submitted.
+	UnixMs             int64 `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	ForAnotherOperator bool  `protobuf:"varint,3,opt,name=for_another_operator,json=forAnotherOperator,proto3" json:"for_another_operator,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Decisions_WhatIf) Reset() {
+	*x = Decisions_WhatIf{}
+	mi := &file_tieline_v1_border_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decisions_WhatIf) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decisions_WhatIf) ProtoMessage() {}
+
+func (x *Decisions_WhatIf) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decisions_WhatIf.ProtoReflect.Descriptor instead.
+func (*Decisions_WhatIf) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37, 1}
+}
+
+func (x *Decisions_WhatIf) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *Decisions_WhatIf) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Decisions_WhatIf) GetForAnotherOperator() bool {
+	if x != nil {
+		return x.ForAnotherOperator
+	}
+	return false
+}
+
+// RefusedRun was meant to publish, whether or not it reached the area.
+type Bulletin_RefusedRun struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Run             string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	SubmittedUnixMs int64                  `protobuf:"varint,2,opt,name=submitted_unix_ms,json=submittedUnixMs,proto3" json:"submitted_unix_ms,omitempty"`
+	// A Run.Refusal of coordinator.proto.
+	Refusal uint32 `protobuf:"varint,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The area was at fault, or the deadline passed while the run waited for it.
+	OwnCause      bool `protobuf:"varint,4,opt,name=own_cause,json=ownCause,proto3" json:"own_cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bulletin_RefusedRun) Reset() {
+	*x = Bulletin_RefusedRun{}
+	mi := &file_tieline_v1_border_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bulletin_RefusedRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bulletin_RefusedRun) ProtoMessage() {}
+
+func (x *Bulletin_RefusedRun) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bulletin_RefusedRun.ProtoReflect.Descriptor instead.
+func (*Bulletin_RefusedRun) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39, 0}
+}
+
+func (x *Bulletin_RefusedRun) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *Bulletin_RefusedRun) GetSubmittedUnixMs() int64 {
+	if x != nil {
+		return x.SubmittedUnixMs
+	}
+	return 0
+}
+
+func (x *Bulletin_RefusedRun) GetRefusal() uint32 {
+	if x != nil {
+		return x.Refusal
+	}
+	return 0
+}
+
+func (x *Bulletin_RefusedRun) GetOwnCause() bool {
+	if x != nil {
+		return x.OwnCause
+	}
+	return false
+}
+
+type ReachedLimits_Reached struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Limit   string                 `protobuf:"bytes,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	LimitMw float64                `protobuf:"fixed64,2,opt,name=limit_mw,json=limitMw,proto3" json:"limit_mw,omitempty"`
+	// NaN if it is not known.
+	ShadowPerMwh  float64 `protobuf:"fixed64,3,opt,name=shadow_per_mwh,json=shadowPerMwh,proto3" json:"shadow_per_mwh,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReachedLimits_Reached) Reset() {
+	*x = ReachedLimits_Reached{}
+	mi := &file_tieline_v1_border_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReachedLimits_Reached) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReachedLimits_Reached) ProtoMessage() {}
+
+func (x *ReachedLimits_Reached) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReachedLimits_Reached.ProtoReflect.Descriptor instead.
+func (*ReachedLimits_Reached) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 0}
+}
+
+func (x *ReachedLimits_Reached) GetLimit() string {
+	if x != nil {
+		return x.Limit
+	}
+	return ""
+}
+
+func (x *ReachedLimits_Reached) GetLimitMw() float64 {
+	if x != nil {
+		return x.LimitMw
+	}
+	return 0
+}
+
+func (x *ReachedLimits_Reached) GetShadowPerMwh() float64 {
+	if x != nil {
+		return x.ShadowPerMwh
+	}
+	return 0
+}
+
+type ReachedLimits_Period struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The dearest first.
+	Reached []*ReachedLimits_Reached `protobuf:"bytes,1,rep,name=reached,proto3" json:"reached,omitempty"`
+	// So many more may hold them, but also weigh on ties whose flows the reader is not shown.
+	Hidden        uint32 `protobuf:"varint,2,opt,name=hidden,proto3" json:"hidden,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReachedLimits_Period) Reset() {
+	*x = ReachedLimits_Period{}
+	mi := &file_tieline_v1_border_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReachedLimits_Period) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReachedLimits_Period) ProtoMessage() {}
+
+func (x *ReachedLimits_Period) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReachedLimits_Period.ProtoReflect.Descriptor instead.
+func (*ReachedLimits_Period) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 1}
+}
+
+func (x *ReachedLimits_Period) GetReached() []*ReachedLimits_Reached {
+	if x != nil {
+		return x.Reached
+	}
+	return nil
+}
+
+func (x *ReachedLimits_Period) GetHidden() uint32 {
+	if x != nil {
+		return x.Hidden
+	}
+	return 0
 }
 
 var File_tieline_v1_border_proto protoreflect.FileDescriptor
@@ -4806,7 +5393,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"fromPerMwh\x12\x1c\n" +
 	"\n" +
 	"to_per_mwh\x18\x02 \x03(\x01R\btoPerMwh\x12\x16\n" +
-	"\x06agreed\x18\x03 \x03(\bR\x06agreed\"\x97\x05\n" +
+	"\x06agreed\x18\x03 \x03(\bR\x06agreed\"\xc4\x05\n" +
 	"\x05Brief\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1a\n" +
 	"\bscenario\x18\x02 \x01(\tR\bscenario\x12\x18\n" +
@@ -4828,7 +5415,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x14for_another_operator\x18n \x01(\bR\x12forAnotherOperator\x12\x1f\n" +
 	"\vneeds_patch\x18o \x01(\bR\n" +
 	"needsPatch\x126\n" +
-	"\x17unplanned_until_unix_ms\x18\x84\x01 \x01(\x03R\x14unplannedUntilUnixMs\"\xfe\x06\n" +
+	"\x17unplanned_until_unix_ms\x18\x84\x01 \x01(\x03R\x14unplannedUntilUnixMs\x12+\n" +
+	"\x06charge\x18\xce\x04 \x01(\v2\x12.tieline.v1.ChargeR\x06charge\"\xfe\x06\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +
@@ -5064,7 +5652,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x10CAUSE_NO_CONSENT\x10\x1e\x12\x17\n" +
 	"\x13CAUSE_OPERATORS_CAP\x10n\x12\x12\n" +
 	"\x0eCAUSE_NO_PATCH\x10o\x12\x12\n" +
-	"\rCAUSE_NO_PAST\x10\x82\x01\"\x8d\x03\n" +
+	"\rCAUSE_NO_PAST\x10\x82\x01\"\xae\x03\n" +
 	"\aReceipt\x12$\n" +
 	"\x0eorders_in_hand\x18\x01 \x03(\x04R\fordersInHand\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\x1b\n" +
@@ -5074,7 +5662,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	" \x01(\x0e2\x1b.tieline.v1.Receipt.UpgradeR\aupgrade\x12+\n" +
 	"\x11installed_version\x18\x15 \x01(\x04R\x10installedVersion\x12'\n" +
 	"\x0frevoked_through\x18\x16 \x01(\x04R\x0erevokedThrough\x12!\n" +
-	"\frevoked_runs\x18\x17 \x03(\tR\vrevokedRuns\"L\n" +
+	"\frevoked_runs\x18\x17 \x03(\tR\vrevokedRuns\x12\x1f\n" +
+	"\vtime_unix_s\x18\xce\x04 \x01(\x03R\ttimeUnixS\"L\n" +
 	"\aUpgrade\x12\x17\n" +
 	"\x13UPGRADE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fUPGRADE_WORKERS\x10\x01\x12\x13\n" +
@@ -5084,25 +5673,29 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\rstore_filling\x18\x02 \x01(\bR\fstoreFilling\x12\x1d\n" +
 	"\n" +
 	"store_full\x18\x03 \x01(\bR\tstoreFull\x12\x1a\n" +
-	"\breplicas\x18\x04 \x01(\rR\breplicas\"\xaa\x01\n" +
+	"\breplicas\x18\x04 \x01(\rR\breplicas\"\xd4\x01\n" +
 	"\x0eLeaderDistance\x12\x14\n" +
 	"\x05leads\x18\x01 \x01(\bR\x05leads\x12\x19\n" +
 	"\busual_ms\x18\x02 \x01(\rR\ausualMs\x12\x19\n" +
 	"\bworst_ms\x18\x03 \x01(\rR\aworstMs\x12\x1f\n" +
 	"\vcard_serial\x18\x04 \x01(\x04R\n" +
 	"cardSerial\x12+\n" +
-	"\x11files_unconfirmed\x18\x05 \x01(\bR\x10filesUnconfirmed\"\xb3\x02\n" +
+	"\x11files_unconfirmed\x18\x05 \x01(\bR\x10filesUnconfirmed\x12(\n" +
+	"\x10area_card_serial\x18\x14 \x01(\x04R\x0eareaCardSerial\"\xfc\x02\n" +
 	"\aInquiry\x12+\n" +
 	"\x11installed_version\x18\x01 \x01(\x04R\x10installedVersion\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\tR\x04runs\x12\x18\n" +
 	"\aleaving\x18\x03 \x01(\bR\aleaving\x128\n" +
 	"\barchived\x18\x15 \x01(\x0e2\x1c.tieline.v1.Inquiry.ArchivedR\barchived\x12\x1c\n" +
 	"\tforgetful\x18\x16 \x01(\bR\tforgetful\x12\x1a\n" +
-	"\bnewcomer\x18\x17 \x01(\bR\bnewcomer\"Y\n" +
+	"\bnewcomer\x18\x17 \x01(\bR\bnewcomer\x12 \n" +
+	"\vwants_epoch\x18\xce\x04 \x01(\bR\n" +
+	"wantsEpoch\x12%\n" +
+	"\x0ewants_what_ifs\x18\xcf\x04 \x01(\bR\fwantsWhatIfs\"Y\n" +
 	"\bArchived\x12\x18\n" +
 	"\x14ARCHIVED_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ARCHIVED_SKIP_UNREADABLE\x10\x01\x12\x15\n" +
-	"\x11ARCHIVED_SKIP_ALL\x10\x02\"\xf0\x02\n" +
+	"\x11ARCHIVED_SKIP_ALL\x10\x02\"\xa8\x04\n" +
 	"\tDecisions\x12%\n" +
 	"\x0elatest_version\x18\x01 \x01(\x04R\rlatestVersion\x12/\n" +
 	"\bversions\x18\x02 \x03(\v2\x13.tieline.v1.VersionR\bversions\x126\n" +
@@ -5110,10 +5703,42 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\topen_runs\x18\x04 \x03(\tR\bopenRuns\x12\x18\n" +
 	"\aleaving\x18\x15 \x01(\bR\aleaving\x12 \n" +
 	"\vunconfirmed\x18\x16 \x01(\bR\vunconfirmed\x12+\n" +
-	"\aservice\x18\x17 \x01(\v2\x11.tieline.v1.TokenR\aservice\x1aM\n" +
+	"\aservice\x18\x17 \x01(\v2\x11.tieline.v1.TokenR\aservice\x12\x15\n" +
+	"\x05epoch\x18\xce\x04 \x01(\x04R\x05epoch\x128\n" +
+	"\bwhat_ifs\x18\xcf\x04 \x03(\v2\x1c.tieline.v1.Decisions.WhatIfR\awhatIfs\x1aM\n" +
 	"\x06Ending\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x121\n" +
-	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\xb4\x03\n" +
+	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\x1ae\n" +
+	"\x06WhatIf\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x17\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x120\n" +
+	"\x14for_another_operator\x18\x03 \x01(\bR\x12forAnotherOperator\"(\n" +
+	"\fVersionQuery\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xad\x03\n" +
+	"\bBulletin\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\x01 \x01(\bR\n" +
+	"superseded\x122\n" +
+	"\fchanged_ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\vchangedTies\x12\"\n" +
+	"\fincomparable\x18\x03 \x01(\bR\fincomparable\x12B\n" +
+	"\frefused_runs\x18\x04 \x03(\v2\x1f.tieline.v1.Bulletin.RefusedRunR\vrefusedRuns\x12*\n" +
+	"\x11next_run_rejected\x18\x05 \x01(\bR\x0fnextRunRejected\x125\n" +
+	"\tnext_grid\x18\x06 \x01(\v2\x18.tieline.v1.GridQuestionR\bnextGrid\x1a\x81\x01\n" +
+	"\n" +
+	"RefusedRun\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12*\n" +
+	"\x11submitted_unix_ms\x18\x02 \x01(\x03R\x0fsubmittedUnixMs\x12\x18\n" +
+	"\arefusal\x18\x03 \x01(\rR\arefusal\x12\x1b\n" +
+	"\town_cause\x18\x04 \x01(\bR\bownCause\"\x8c\x02\n" +
+	"\rReachedLimits\x12:\n" +
+	"\aperiods\x18\x01 \x03(\v2 .tieline.v1.ReachedLimits.PeriodR\aperiods\x1a`\n" +
+	"\aReached\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\tR\x05limit\x12\x19\n" +
+	"\blimit_mw\x18\x02 \x01(\x01R\alimitMw\x12$\n" +
+	"\x0eshadow_per_mwh\x18\x03 \x01(\x01R\fshadowPerMwh\x1a]\n" +
+	"\x06Period\x12;\n" +
+	"\areached\x18\x01 \x03(\v2!.tieline.v1.ReachedLimits.ReachedR\areached\x12\x16\n" +
+	"\x06hidden\x18\x02 \x01(\rR\x06hidden\"\xcd\x03\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12%\n" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
@@ -5126,7 +5751,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04ties\x18\x1a \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12'\n" +
 	"\x05salts\x18\x1b \x03(\v2\x11.tieline.v1.TokenR\x05salts\x129\n" +
 	"\vcertificate\x18\x1c \x01(\v2\x17.tieline.v1.CertificateR\vcertificate\x12)\n" +
-	"\x10standing_through\x18\x1d \x01(\x04R\x0fstandingThroughJ\x04\b\x17\x10\x1a\"\xd1\x02\n" +
+	"\x10standing_through\x18\x1d \x01(\x04R\x0fstandingThrough\x12\x17\n" +
+	"\x06sealed\x18\xce\x04 \x03(\x06R\x06sealedJ\x04\b\x17\x10\x1a\"\xd1\x02\n" +
 	"\vCertificate\x12+\n" +
 	"\aservice\x18\x01 \x01(\v2\x11.tieline.v1.TokenR\aservice\x12-\n" +
 	"\bprevious\x18\x02 \x01(\v2\x11.tieline.v1.TokenR\bprevious\x12\x1f\n" +
@@ -5151,9 +5777,11 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"slotUnixMs\x12$\n" +
 	"\x0eday_ahead_slot\x18\b \x01(\bR\fdayAheadSlot\x12\x1d\n" +
 	"\n" +
-	"allow_hold\x18\t \x01(\bR\tallowHold\"-\n" +
+	"allow_hold\x18\t \x01(\bR\tallowHold\"q\n" +
 	"\x06Recall\x12#\n" +
-	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"\xfa\x03\n" +
+	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\x12$\n" +
+	"\rwants_charges\x18\xce\x04 \x01(\bR\fwantsCharges\x12\x1c\n" +
+	"\tnext_void\x18\xcf\x04 \x01(\x04R\bnextVoid\"\xa9\x04\n" +
 	"\fRecollection\x12#\n" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12+\n" +
 	"\x11installed_version\x18\x02 \x01(\x04R\x10installedVersion\x121\n" +
@@ -5167,10 +5795,15 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aearlier\x18\x15 \x03(\v2\x13.tieline.v1.VersionR\aearlier\x12+\n" +
 	"\aservice\x18\x16 \x01(\v2\x11.tieline.v1.TokenR\aservice\x12'\n" +
 	"\x04last\x18\x17 \x01(\v2\x13.tieline.v1.VersionR\x04last\x12)\n" +
-	"\x10standing_through\x18\x18 \x01(\x04R\x0fstandingThrough\"i\n" +
+	"\x10standing_through\x18\x18 \x01(\x04R\x0fstandingThrough\x12-\n" +
+	"\acharges\x18\xce\x04 \x03(\v2\x12.tieline.v1.ChargeR\acharges\"i\n" +
 	"\aHolding\x12-\n" +
 	"\aversion\x18\x01 \x01(\v2\x13.tieline.v1.VersionR\aversion\x12#\n" +
-	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04tiesJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17*\xff\x01\n" +
+	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04tiesJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17\"I\n" +
+	"\x06Charge\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x10\n" +
+	"\x03tag\x18\x03 \x01(\x06R\x03tag*\xff\x01\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x10VOTE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rVOTE_PREPARED\x10\x01\x12\x11\n" +
@@ -5182,12 +5815,14 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x10VOTE_PLAN_STANDS\x10\x14\x12\x16\n" +
 	"\x12VOTE_OTHER_PERIODS\x10\x15\x12\x13\n" +
 	"\x0fVOTE_OTHER_TIES\x10\x16\x12\x18\n" +
-	"\x14VOTE_NEW_PLAN_STANDS\x10\x172\x80\x02\n" +
+	"\x14VOTE_NEW_PLAN_STANDS\x10\x172\xfe\x02\n" +
 	"\rBorderService\x129\n" +
 	"\x06Attend\x12\x12.tieline.v1.Report\x1a\x17.tieline.v1.Instruction(\x010\x01\x128\n" +
 	"\x05Relay\x12\x12.tieline.v1.Report\x1a\x17.tieline.v1.Instruction(\x010\x01\x12C\n" +
 	"\x06Locate\x12\x19.tieline.v1.LocateRequest\x1a\x1a.tieline.v1.LeaderDistance(\x010\x01\x125\n" +
-	"\aInquire\x12\x13.tieline.v1.Inquiry\x1a\x15.tieline.v1.DecisionsB\x91\x01\n" +
+	"\aInquire\x12\x13.tieline.v1.Inquiry\x1a\x15.tieline.v1.Decisions\x128\n" +
+	"\x06Review\x12\x18.tieline.v1.VersionQuery\x1a\x14.tieline.v1.Bulletin\x12B\n" +
+	"\vListReached\x12\x18.tieline.v1.VersionQuery\x1a\x19.tieline.v1.ReachedLimitsB\x91\x01\n" +
 	"\x0ecom.tieline.v1B\vBorderProtoP\x01Z)tieline/internal/gen/tieline/v1;tielinev1\xa2\x02\x03TXX\xaa\x02\n" +
 	"Tieline.V1\xca\x02\n" +
 	"Tieline\\V1\xe2\x02\x16Tieline\\V1\\GPBMetadata\xea\x02\vTieline::V1b\x06proto3"
@@ -5205,150 +5840,170 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_tieline_v1_border_proto_goTypes = []any{
-	(Vote)(0),                // 0: tieline.v1.Vote
-	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
-	(FixTask_Rounding)(0),    // 2: tieline.v1.FixTask.Rounding
-	(Answer_Status)(0),       // 3: tieline.v1.Answer.Status
-	(Answer_Source)(0),       // 4: tieline.v1.Answer.Source
-	(Decline_Cause)(0),       // 5: tieline.v1.Decline.Cause
-	(Receipt_Upgrade)(0),     // 6: tieline.v1.Receipt.Upgrade
-	(Inquiry_Archived)(0),    // 7: tieline.v1.Inquiry.Archived
-	(*Tie)(nil),              // 8: tieline.v1.Tie
-	(*Flow)(nil),             // 9: tieline.v1.Flow
-	(*EndPrices)(nil),        // 10: tieline.v1.EndPrices
-	(*Brief)(nil),            // 11: tieline.v1.Brief
-	(*Task)(nil),             // 12: tieline.v1.Task
-	(*Terms)(nil),            // 13: tieline.v1.Terms
-	(*QuoteTask)(nil),        // 14: tieline.v1.QuoteTask
-	(*PriceTask)(nil),        // 15: tieline.v1.PriceTask
-	(*BoundTask)(nil),        // 16: tieline.v1.BoundTask
-	(*CertifyTask)(nil),      // 17: tieline.v1.CertifyTask
-	(*FixTask)(nil),          // 18: tieline.v1.FixTask
-	(*OfferTask)(nil),        // 19: tieline.v1.OfferTask
-	(*NetBids)(nil),          // 20: tieline.v1.NetBids
-	(*SettleTask)(nil),       // 21: tieline.v1.SettleTask
-	(*ConfirmTask)(nil),      // 22: tieline.v1.ConfirmTask
-	(*KeepTask)(nil),         // 23: tieline.v1.KeepTask
-	(*PlanTask)(nil),         // 24: tieline.v1.PlanTask
-	(*TransitTask)(nil),      // 25: tieline.v1.TransitTask
-	(*AppraiseTask)(nil),     // 26: tieline.v1.AppraiseTask
-	(*SurveyTask)(nil),       // 27: tieline.v1.SurveyTask
-	(*CheckTask)(nil),        // 28: tieline.v1.CheckTask
-	(*Answer)(nil),           // 29: tieline.v1.Answer
-	(*PlanKey)(nil),          // 30: tieline.v1.PlanKey
-	(*Instruction)(nil),      // 31: tieline.v1.Instruction
-	(*GridQuestion)(nil),     // 32: tieline.v1.GridQuestion
-	(*GridVerdict)(nil),      // 33: tieline.v1.GridVerdict
-	(*Agenda)(nil),           // 34: tieline.v1.Agenda
-	(*Order)(nil),            // 35: tieline.v1.Order
-	(*HoldQuestion)(nil),     // 36: tieline.v1.HoldQuestion
-	(*Prepare)(nil),          // 37: tieline.v1.Prepare
-	(*Token)(nil),            // 38: tieline.v1.Token
-	(*Report)(nil),           // 39: tieline.v1.Report
-	(*Decline)(nil),          // 40: tieline.v1.Decline
-	(*Receipt)(nil),          // 41: tieline.v1.Receipt
-	(*LocateRequest)(nil),    // 42: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),   // 43: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),          // 44: tieline.v1.Inquiry
-	(*Decisions)(nil),        // 45: tieline.v1.Decisions
-	(*Version)(nil),          // 46: tieline.v1.Version
-	(*Certificate)(nil),      // 47: tieline.v1.Certificate
-	(*Origin)(nil),           // 48: tieline.v1.Origin
-	(*Recall)(nil),           // 49: tieline.v1.Recall
-	(*Recollection)(nil),     // 50: tieline.v1.Recollection
-	(*Holding)(nil),          // 51: tieline.v1.Holding
-	(*Agenda_OpenOrder)(nil), // 52: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil), // 53: tieline.v1.Decisions.Ending
+	(Vote)(0),                     // 0: tieline.v1.Vote
+	(Tie_Kind)(0),                 // 1: tieline.v1.Tie.Kind
+	(FixTask_Rounding)(0),         // 2: tieline.v1.FixTask.Rounding
+	(Answer_Status)(0),            // 3: tieline.v1.Answer.Status
+	(Answer_Source)(0),            // 4: tieline.v1.Answer.Source
+	(Decline_Cause)(0),            // 5: tieline.v1.Decline.Cause
+	(Receipt_Upgrade)(0),          // 6: tieline.v1.Receipt.Upgrade
+	(Inquiry_Archived)(0),         // 7: tieline.v1.Inquiry.Archived
+	(*Tie)(nil),                   // 8: tieline.v1.Tie
+	(*Flow)(nil),                  // 9: tieline.v1.Flow
+	(*EndPrices)(nil),             // 10: tieline.v1.EndPrices
+	(*Brief)(nil),                 // 11: tieline.v1.Brief
+	(*Task)(nil),                  // 12: tieline.v1.Task
+	(*Terms)(nil),                 // 13: tieline.v1.Terms
+	(*QuoteTask)(nil),             // 14: tieline.v1.QuoteTask
+	(*PriceTask)(nil),             // 15: tieline.v1.PriceTask
+	(*BoundTask)(nil),             // 16: tieline.v1.BoundTask
+	(*CertifyTask)(nil),           // 17: tieline.v1.CertifyTask
+	(*FixTask)(nil),               // 18: tieline.v1.FixTask
+	(*OfferTask)(nil),             // 19: tieline.v1.OfferTask
+	(*NetBids)(nil),               // 20: tieline.v1.NetBids
+	(*SettleTask)(nil),            // 21: tieline.v1.SettleTask
+	(*ConfirmTask)(nil),           // 22: tieline.v1.ConfirmTask
+	(*KeepTask)(nil),              // 23: tieline.v1.KeepTask
+	(*PlanTask)(nil),              // 24: tieline.v1.PlanTask
+	(*TransitTask)(nil),           // 25: tieline.v1.TransitTask
+	(*AppraiseTask)(nil),          // 26: tieline.v1.AppraiseTask
+	(*SurveyTask)(nil),            // 27: tieline.v1.SurveyTask
+	(*CheckTask)(nil),             // 28: tieline.v1.CheckTask
+	(*Answer)(nil),                // 29: tieline.v1.Answer
+	(*PlanKey)(nil),               // 30: tieline.v1.PlanKey
+	(*Instruction)(nil),           // 31: tieline.v1.Instruction
+	(*GridQuestion)(nil),          // 32: tieline.v1.GridQuestion
+	(*GridVerdict)(nil),           // 33: tieline.v1.GridVerdict
+	(*Agenda)(nil),                // 34: tieline.v1.Agenda
+	(*Order)(nil),                 // 35: tieline.v1.Order
+	(*HoldQuestion)(nil),          // 36: tieline.v1.HoldQuestion
+	(*Prepare)(nil),               // 37: tieline.v1.Prepare
+	(*Token)(nil),                 // 38: tieline.v1.Token
+	(*Report)(nil),                // 39: tieline.v1.Report
+	(*Decline)(nil),               // 40: tieline.v1.Decline
+	(*Receipt)(nil),               // 41: tieline.v1.Receipt
+	(*LocateRequest)(nil),         // 42: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),        // 43: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),               // 44: tieline.v1.Inquiry
+	(*Decisions)(nil),             // 45: tieline.v1.Decisions
+	(*VersionQuery)(nil),          // 46: tieline.v1.VersionQuery
+	(*Bulletin)(nil),              // 47: tieline.v1.Bulletin
+	(*ReachedLimits)(nil),         // 48: tieline.v1.ReachedLimits
+	(*Version)(nil),               // 49: tieline.v1.Version
+	(*Certificate)(nil),           // 50: tieline.v1.Certificate
+	(*Origin)(nil),                // 51: tieline.v1.Origin
+	(*Recall)(nil),                // 52: tieline.v1.Recall
+	(*Recollection)(nil),          // 53: tieline.v1.Recollection
+	(*Holding)(nil),               // 54: tieline.v1.Holding
+	(*Charge)(nil),                // 55: tieline.v1.Charge
+	(*Agenda_OpenOrder)(nil),      // 56: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil),      // 57: tieline.v1.Decisions.Ending
+	(*Decisions_WhatIf)(nil),      // 58: tieline.v1.Decisions.WhatIf
+	(*Bulletin_RefusedRun)(nil),   // 59: tieline.v1.Bulletin.RefusedRun
+	(*ReachedLimits_Reached)(nil), // 60: tieline.v1.ReachedLimits.Reached
+	(*ReachedLimits_Period)(nil),  // 61: tieline.v1.ReachedLimits.Period
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
 	10, // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
 	8,  // 2: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
 	9,  // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
-	14, // 4: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
-	15, // 5: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
-	16, // 6: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
-	17, // 7: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
-	18, // 8: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
-	21, // 9: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
-	22, // 10: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
-	23, // 11: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
-	24, // 12: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
-	25, // 13: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
-	27, // 14: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
-	28, // 15: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
-	19, // 16: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
-	26, // 17: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
-	13, // 18: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	13, // 19: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
-	2,  // 20: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	20, // 21: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
-	13, // 22: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	13, // 23: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
-	13, // 24: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
-	3,  // 25: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	4,  // 26: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
-	34, // 27: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	35, // 28: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	45, // 29: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	49, // 30: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	32, // 31: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
-	8,  // 32: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
-	40, // 33: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
-	52, // 34: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	38, // 35: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
-	11, // 36: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	12, // 37: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	37, // 38: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	36, // 39: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	30, // 40: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	9,  // 41: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	38, // 42: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
-	41, // 43: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	29, // 44: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 45: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	50, // 46: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	40, // 47: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	33, // 48: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
-	5,  // 49: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	6,  // 50: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	7,  // 51: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	46, // 52: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	53, // 53: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	38, // 54: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
-	30, // 55: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	9,  // 56: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	48, // 57: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	8,  // 58: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
-	38, // 59: tieline.v1.Version.salts:type_name -> tieline.v1.Token
-	47, // 60: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
-	38, // 61: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
-	38, // 62: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
-	38, // 63: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
-	38, // 64: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
-	51, // 65: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	51, // 66: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	46, // 67: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	38, // 68: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
-	46, // 69: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
-	46, // 70: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	8,  // 71: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	30, // 72: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	39, // 73: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	39, // 74: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	42, // 75: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	44, // 76: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	31, // 77: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	31, // 78: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	43, // 79: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	45, // 80: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	77, // [77:81] is the sub-list for method output_type
-	73, // [73:77] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	55, // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
+	14, // 5: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
+	15, // 6: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
+	16, // 7: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
+	17, // 8: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
+	18, // 9: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
+	21, // 10: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
+	22, // 11: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
+	23, // 12: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
+	24, // 13: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
+	25, // 14: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
+	27, // 15: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
+	28, // 16: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
+	19, // 17: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
+	26, // 18: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
+	13, // 19: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	13, // 20: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	2,  // 21: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
+	20, // 22: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
+	13, // 23: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	13, // 24: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	13, // 25: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	3,  // 26: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	4,  // 27: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
+	34, // 28: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	35, // 29: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	45, // 30: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	52, // 31: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	32, // 32: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
+	8,  // 33: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
+	40, // 34: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
+	56, // 35: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	38, // 36: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
+	11, // 37: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	12, // 38: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	37, // 39: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	36, // 40: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	30, // 41: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	9,  // 42: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	38, // 43: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
+	41, // 44: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	29, // 45: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 46: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	53, // 47: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	40, // 48: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	33, // 49: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
+	5,  // 50: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	6,  // 51: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	7,  // 52: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	49, // 53: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	57, // 54: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	38, // 55: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
+	58, // 56: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
+	8,  // 57: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
+	59, // 58: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
+	32, // 59: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
+	61, // 60: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
+	30, // 61: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	9,  // 62: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	51, // 63: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	8,  // 64: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
+	38, // 65: tieline.v1.Version.salts:type_name -> tieline.v1.Token
+	50, // 66: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
+	38, // 67: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
+	38, // 68: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
+	38, // 69: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
+	38, // 70: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
+	54, // 71: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	54, // 72: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	49, // 73: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	38, // 74: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
+	49, // 75: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
+	55, // 76: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
+	49, // 77: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	8,  // 78: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	30, // 79: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	60, // 80: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
+	39, // 81: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	39, // 82: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	42, // 83: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	44, // 84: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	46, // 85: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
+	46, // 86: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
+	31, // 87: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	31, // 88: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	43, // 89: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	45, // 90: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	47, // 91: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
+	48, // 92: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
+	87, // [87:93] is the sub-list for method output_type
+	81, // [81:87] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -5400,7 +6055,7 @@ func file_tieline_v1_border_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   46,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,15 +8,14 @@ import math
 from collections.abc import Collection
 
 from tieline.area.model.level_price import level_price
+from tieline.area.model.level_reach import SLACK_MWH, Powers, within_reach
 from tieline.area.model.plan import Initial, Plan
 from tieline.area.model.store_account import Ledger
 from tieline.study import AreaFile, InputError, OwnFile
-from tieline.study.own_file import Start
+from tieline.study.documents import validated
 from tieline.study.store import Store
-from tieline.study.times import hours, unix_ms
+from tieline.study.times import hours, passed_periods, unix_ms
 from tieline.v1.border_pb2 import Brief
-
-_SLACK_MWH = 1e-6  # so that a level that can only just be reached survives rounding
 
 
 def check_levels_known(name: str, file: AreaFile, brief: Brief, record: Initial) -> None:
@@ -27,20 +26,32 @@ def check_levels_known(name: str, file: AreaFile, brief: Brief, record: Initial)
     for store in sorted(store for store in file.storage if not record.accounts[store].readings):
         reason = (
             "must give the level at the start of the run's horizon, since the area has no plan "
-            "that leads there, as after a restore or when it joins"
+            "that leads there, as after a restore or a change of format, or when it joins"
         )
         raise InputError(f"areas/{name}.json", f"storage.{store}.measured", reason)
 
 
-def check_own_levels_known(name: str, file: OwnFile, brief: Brief) -> None:
-    """The same for the formats that have no measurements, and so need a file that begins then."""
-    is_stated = unix_ms(Start.model_validate(file.document).start) == brief.start_unix_ms
-    if not (is_stated or brief.from_period) and (stores := file.stores_with_stated_levels()):
+def check_own_levels_known(name: str, file: OwnFile, brief: Brief, *, has_past: bool) -> None:
+    """The same for the formats that have no measurements, and so need a file that begins then.
+
+    Across a gap an area `has_past` levels, but not the periods from its file's start on.
+    """
+    if unix_ms(file.start) == brief.start_unix_ms or brief.from_period:
+        return
+    source = f"areas/{name}.json"
+    is_begun = validated(lambda _: file.first_period(brief), {}, source) > 0
+    unknown = [f"what is left of {budget}" for budget in file.budgets() if is_begun]
+    if file.solver == "model-file" and is_begun:
+        unknown += ["the state of the model"]
+    elif not has_past:
+        stores = validated(lambda _: file.stores_with_stated_levels(brief), {}, source)
+        unknown = [*(f"the level of {store}" for store in stores), *unknown]
+    for what in unknown:
         reason = (
-            f"must be the start of the run's horizon, and the file must give the level of "
-            f"{stores[0]} at that time, since the area has no plan that leads there"
+            f"must be the start of the run's horizon, and the file must give {what} at that time, "
+            "since the area has no plan that leads there"
         )
-        raise InputError(f"areas/{name}.json", "start", reason)
+        raise InputError(source, "start", reason)
 
 
 def carry_stores(
@@ -64,7 +75,7 @@ def carry_stores(
         levels = {"initial_mwh": level_mwh, "final_mwh": store.least_final_mwh}
         stores[name] = store.model_copy(update=levels)
         is_credible = name in known or store.could_hold(level_mwh)
-        has_events = follows_on or store.measured or file.out(name).any()
+        has_events = follows_on or passed_periods(brief) or store.measured or file.out(name).any()
         if ledger.account.readings or (is_credible and has_events):
             stores[name] = _within_reach(stores[name], brief)
     return file.model_copy(update={"storage": stores})
@@ -86,16 +97,13 @@ def final_level_prices(
 
 
 def _within_reach(store: Store, brief: Brief) -> Store:
-    """Where events have put a level's limit out of reach, the store comes as near as it can."""
-    rises_mwh = hours(brief) * (store.charge_efficiency * store.charge_mw + store.inflow_mw)
-    falls_mwh = hours(brief) * store.discharge_mw / store.discharge_efficiency
+    h, now = hours(brief), slice(brief.from_period, None)
+    powers = Powers(
+        rises_mwh=h * (store.charge_efficiency * store.charge_mw + store.inflow_mw)[now],
+        falls_mwh=h * store.discharge_mw[now] / store.discharge_efficiency,
+    )
     least, most = store.minimum_mwh.copy(), store.capacity_mwh.copy()
-    low = high = store.initial_mwh
-    for period in range(brief.from_period, brief.periods):
-        low, high = low - falls_mwh[period], high + rises_mwh[period]
-        least[period] = min(least[period], max(high - _SLACK_MWH, 0))
-        most[period] = max(most[period], low + _SLACK_MWH)
-        low, high = max(low, least[period]), min(high, most[period])
-    final_mwh = min(store.least_final_mwh, high - _SLACK_MWH)
+    least[now], most[now], high = within_reach(store.initial_mwh, least[now], most[now], powers)
+    final_mwh = min(store.least_final_mwh, high - SLACK_MWH)
     limits = {"minimum_mwh": least, "capacity_mwh": most, "final_mwh": final_mwh}
     return store.model_copy(update=limits)
