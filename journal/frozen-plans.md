@@ -25,8 +25,19 @@ An area that is cut off may do otherwise than published, in periods that later v
 `check` compares the published pasts, and judges the open periods from the followed one. An absence in which no version commits leaves no trace in a schedule.
 So it allows a statement in any area that gives standing votes, and cannot tell whether that area really was cut off.
 
-A private plan counts as followed only if the area was cut off while it was in force, or a missed version has it. To count every private plan would have
-let any forecast rewrite the starting state of the next intraday run.
+## What is followed
+
+Seven bugs, W414 to W420, came from working this out afterwards. Now a new plan's fate is recorded as time passes, in `gateway/inforce.go`, and is final once it *departs*
+from the plan before. If the area is then cut off and its gateway can serve that plan, it is followed. Otherwise it is outdated. Serving, holding and continuing read only that record.
+
+| Option | Verdict |
+|---|---|
+| Every private plan | Any forecast would rewrite the starting state of the next intraday run. |
+| Whatever a client has been served | A read would be a write, and a monitor's poll would change the next schedule. A plan fetched before the cut would need the same rule about time anyway. |
+| **What was in force when it departed** | Chosen. |
+
+Without times, or before the horizon has begun, no clock says when a plan departs. It is then followed as soon as it is in force. If the whole gateway is down while the area is cut off,
+the record stays as it was.
 
 ## Which plan a missed version gets
 

@@ -47,6 +47,13 @@ def notes(votes: Iterable[StandingVote], latest_version: int) -> Iterator[str]:
         yield f"Standing votes that {state}: {', '.join(names)}."
 
 
+def warnings(recorded: Iterable[StandingVote], latest_version: int) -> Iterator[str]:
+    """The votes that still stand, but that the coordinator would not use for the next run."""
+    for vote in recorded:
+        if vote.trouble and not vote.revoked and vote.last_version > latest_version:
+            yield f"the standing vote of {vote.area} does not cover the next run: {vote.trouble}"
+
+
 def own_warnings(vote: StandingVote, recorded: StandingVote | None) -> Iterator[str]:
     """What only the area's gateway knows. `recorded` is the coordinator's copy, if it replied."""
     area, why = vote.area, f": {vote.trouble}" if vote.trouble else ""

@@ -1,0 +1,13 @@
+# W447: units do not continue a followed tail (open)
+
+**Found by** fixing [W363](bug-w363-followed-tail-forgotten.md).
+
+**How it showed.** The tail left a unit at 30 MW, with a ramp limit of 40. The next run, with another forecast for the passed hours, had it far higher in the first real one.
+
+**Cause.** A run plans afresh the periods that passed with no version, and its units ramp from that plan.
+
+**Fix.** None is built. Three were examined. To keep those periods, every neighbour would need a plan for them. To pin the area's units in them pins its flows, and a
+neighbour that cannot meet those would stop every run, as in H348. To bound only the later periods needs a least output by period, which the built-in solver lacks.
+A roll with `--allow-hold` during the absence avoids it, and so does a horizon that starts at the next period.
+
+**Test.** `test_a_unit_ramps_from_where_the_tail_has_left_it` is expected to fail.

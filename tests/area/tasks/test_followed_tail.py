@@ -1,0 +1,82 @@
+"""A run after the horizon has run out, in an area that has followed its tail meanwhile.
+
+The lake gets 160 MWh as the tail begins, and the tail spends them at once. Two periods later, a
+new forecast makes them worth far more.
+"""
+
+import json
+
+import pytest
+from tieline.area.tasks.responder import Responder
+from tieline.study.model_file import read_area_source
+from tieline.v1.border_pb2 import ConfirmTask, Task
+from tieline.v1.worker_pb2 import GetInputsResponse, Job
+
+from tests.area.tasks.test_frozen import DAY, FILE, PERIODS, PYPSA, brief, confirmed, tail
+from tests.catalogue.handmade import unit_document
+
+INFLOW_MW = [0] * 6 + [20, 0, 0]
+
+
+def built_in(demand_mw, _):
+    units = {"gas": unit_document(0, 50, 80), "oil": unit_document(0, 300, 720)}
+    lake = {"discharge_mw": 20, "capacity_mwh": 160, "initial_mwh": 0, "inflow_mw": INFLOW_MW}
+    return FILE | {"demand": demand_mw, "thermal_generators": units, "storage": {"lake": lake}}
+
+
+def pypsa(demand_mw, _):
+    units = {
+        "gas": {"bus": "bus", "p_nom": 50, "marginal_cost": 10},
+        "oil": {"bus": "bus", "p_nom": 300, "marginal_cost": 90},
+    }
+    lake = {"bus": "bus", "p_nom": 20, "max_hours": 8, "p_min_pu": 0, "inflow": INFLOW_MW}
+    loads = {"town": {"bus": "bus", "p_set": demand_mw}}
+    return PYPSA | {"generators": units, "loads": loads, "storage_units": {"lake": lake}}
+
+
+def model_file(demand_mw, folder):
+    hours = range(len(demand_mw))
+    rows = [f"b{t}: gas_{t} + oil_{t} + out_{t} - ab_{t} = {demand_mw[t]}" for t in hours]
+    before = ["", *(f"- lake_{t}" for t in hours)]
+    rows += [f"w{t}: lake_{t} {before[t]} + 8 out_{t} = {8 * INFLOW_MW[t]}" for t in hours]
+    costs = (f"+ 80 gas_{t} + 720 oil_{t}" for t in hours)
+    bounds = (f"ab_{t} free\ngas_{t} <= 50\nlake_{t} <= 160" for t in hours)
+    lines = "Minimize", "cost:", *costs, "Subject To", *rows, "Bounds", *bounds, "End"
+    (folder / "a.lp").write_text("\n".join(lines))
+    own = {"solver": "model-file", "model_file": "a.lp", "exports": {"ab": "ab_{t}"}}
+    (folder / "a.json").write_text(json.dumps(own | {"typical_price": 10}))
+    return read_area_source(folder / "a.json").decode()
+
+
+def after_the_tail(then, now, *, followed=True):
+    solver, start = then.get("solver", "default"), {"start": FILE["start"]}
+    base, run = confirmed(then | start, solver), brief([20] * PERIODS, 1, DAY)
+    run.unplanned_until_unix_ms = run.start_unix_ms + 5 * run.period_ms
+    inputs = GetInputsResponse(area="a", brief=run, base_plan_json=base)
+    inputs.area_json = json.dumps(now | start).encode()
+    inputs.followed_tail_json = tail(then | start, base, solver, mw=20).plan_json * followed
+    confirm = ConfirmTask(targets_mw=[20] * DAY, multipliers=[0] * DAY, premiums=[1e4] * DAY)
+    confirm.margin_periods = PERIODS
+    reply = Responder(inputs, solver).answer(Job(task=Task(confirm=confirm, typical_price=80)))
+    assert reply.plan_json, reply.failure
+    return json.loads(reply.plan_json)
+
+
+@pytest.mark.parametrize(("followed", "drawn_mw"), [(True, 0), (False, 20)])
+@pytest.mark.parametrize(
+    ("file", "series"),
+    [(built_in, ""), (pypsa, "storage_units/lake/p_dispatch"), (model_file, "out_{t}")],
+)
+def test_what_the_tail_has_spent_is_not_spent_again(file, series, followed, drawn_mw, tmp_path):
+    then, now = (file([*[10] * 6, *last], tmp_path) for last in ([100, 10, 10], [10, 10, 100]))
+    plan = after_the_tail(then, now, followed=followed)
+    output_mw = plan["series"][series] if series else plan["storage"]["lake"]["discharge_mw"]
+    assert output_mw[-1] == pytest.approx(drawn_mw, abs=0.01)
+
+
+@pytest.mark.xfail(strict=True, reason="known issue W447: only stores continue a followed tail")
+def test_a_unit_ramps_from_where_the_tail_has_left_it():
+    units = {"gas": unit_document(0, 300, 80, ramp_up_limit=40), "oil": unit_document(0, 300, 720)}
+    file = FILE | {"thermal_generators": units}
+    plan = after_the_tail(file | {"demand": 10}, file | {"demand": [*[10] * 6, 200, 200, 200]})
+    assert plan["thermal"]["gas"]["mw"][-1] <= 30 + 40
