@@ -33,3 +33,13 @@ def test_a_report_of_a_delivery_day(tmp_path):
     Party.found(tmp_path, WEST, ["127.0.0.1:1"])
     with pytest.raises(BadRequestError, match="a report is of one plan"):
         Client(tmp_path).report(replace(schedule(), day=date(2030, 1, 1)))
+
+
+@pytest.mark.parametrize(
+    ("method", "name"),
+    [("schedule", "version"), ("versions", "after"), ("explain", "version"), ("explain", "since")],
+)
+def test_a_negative_version(tmp_path, method, name):
+    Party.found(tmp_path, None, ["127.0.0.1:1"])
+    with pytest.raises(BadRequestError, match=f"{name}: must be a version"):
+        getattr(Client(tmp_path), method)(**{name: -1})

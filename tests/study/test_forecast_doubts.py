@@ -4,10 +4,11 @@ from zoneinfo import ZoneInfo
 
 import pytest
 from tieline.study import InputError
+from tieline.study.area_file import AreaFile
 from tieline.study.documents import merge_patch
-from tieline.study.usual_values import follow_patch, lengthen
+from tieline.study.usual_values import follow_patch, lengthened
 
-from tests.study.test_forecast import patch
+from tests.study.test_forecast import AREA, patch
 from tests.study.test_forecast_meaning import HOUR, NETWORK, hours_set
 
 NEW_YORK = ZoneInfo("America/New_York")
@@ -142,7 +143,7 @@ def test_two_forecasts_keep_each_others_constants(as_scenario):
     second = patch("time,wind.p_max_pu\n2030-01-13T12:00Z,1", file)
     follow_patch(file, second, HOUR)
     file = merge_patch(merge_patch(file, second), first if as_scenario else {})
-    lengthen(file, 6)
+    file = lengthened(file, 6)
     assert file["generators"]["gas"]["marginal_cost"] == [50, 80, 50, 50, 50, 50]
     assert file["generators"]["wind"]["p_max_pu"] == [0.5, 1, 0.5, 0.5, 0.5, 0.5]
 
@@ -154,3 +155,10 @@ def test_a_forecast_that_adds_a_period_to_a_pypsa_network_must_fill_each_list():
         patch("time,town\n2030-01-13T15:00Z,5", network)
     whole = patch("time,town,wind.p_max_pu\n2030-01-13T15:00Z,5,0.7", network)
     assert [series[4:] for series in whole["generators"]["wind"].values()] == [[0.7], [None]]
+
+
+def test_a_scenarios_constant_follows_a_file_that_a_forecast_has_lengthened():
+    area = AREA | {"thermal_generators": {}, "renewable_generators": {}}
+    scenario = patch("time,reserves\n2030-01-13T12:00Z,8", area)
+    longer = merge_patch(area, patch("time,demand\n2030-01-13T15:00Z,50", area))
+    assert [*AreaFile.over(merge_patch(longer, scenario), 4).reserves] == [1, 8, 1, 1, 1]

@@ -54,7 +54,7 @@ func (n *Node) checkRole() error {
 }
 
 func checkMembers(members []identity.Member, self string) error {
-	if !slices.Contains([]int{1, 3, 5}, len(members)) {
+	if !slices.Contains([]int{1, 3, MostMembers}, len(members)) {
 		return fmt.Errorf("members: a group has 1, 3 or 5, not %d", len(members))
 	}
 	names, peers := map[string]bool{}, map[string]bool{}

@@ -21,9 +21,6 @@ func (n *Node) loadCredentials() error {
 	if trust.Own.Area != n.Area {
 		return fmt.Errorf("tls.trust: %s belongs to another party", n.TLS.Trust)
 	}
-	if trust.Card("") == nil {
-		return errors.New("tls.trust: the coordination service has not been admitted: see `tieline party admit`")
-	}
 	certificate, err := n.readCertificate()
 	if err != nil {
 		return err

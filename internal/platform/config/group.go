@@ -6,6 +6,9 @@ import (
 	"tieline/internal/platform/identity"
 )
 
+// MostMembers is the size of the largest group.
+const MostMembers = 5
+
 // Group returns the group's members, at the addresses that they have now.
 func (n *Node) Group() []identity.Member {
 	if n.Members != nil {

@@ -20,6 +20,9 @@ var (
 
 // Allows returns nil if another file is this party's, and is this one, an ancestor or a descendant.
 func (t *Trust) Allows(other *Trust) error {
+	if slices.Contains(t.Ancestors, other.Digest()) { // Its authority may have been retired since.
+		return nil
+	}
 	if other.Own.Area != t.Own.Area || !t.Own.hasSigned(other.signed, other.signature) {
 		return ErrNotSigned
 	}

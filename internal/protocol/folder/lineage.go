@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -50,6 +51,8 @@ type lineage struct {
 	base *records.FolderLoads
 	// origin is the last load of the other folder that this one was copied from, if it was.
 	folder, origin string
+	// hasLostChoice says that the group does not know a later load than `base` which was told to replace something.
+	hasLostChoice bool
 	// The names of all the records of either kind.
 	seats, loads []string
 }
@@ -84,6 +87,7 @@ func trace(ctx context.Context, s store.Store, request *pb.LoadFolderRequest, la
 			}
 			return l, err
 		}
+		l.hasLostChoice = l.hasLostChoice || id != l.id && strings.HasSuffix(id, "!")
 	}
 	switch {
 	case l.seated == nil: // The records of format 6 are by path alone.
@@ -125,7 +129,7 @@ func doubting(base *records.FolderLoads, latest *records.LatestLoads, isDoubted 
 
 // isRecorded reports whether both a copy of the folder and a folder that is made anew in its place would find its base.
 func (l *lineage) isRecorded(serial uint64) bool {
-	return l.base != nil && l.base == l.seated && !l.seated.IsAhead && l.seated.Serial == serial &&
+	return l.base != nil && l.base == l.seated && !l.seated.IsAhead && !l.hasLostChoice && l.seated.Serial == serial &&
 		slices.Contains(l.ids, l.seated.LastId) && slices.Contains(l.loads, recordName(l.seated.LastId))
 }
 

@@ -82,6 +82,9 @@ func (l *Load) verdict(part Part) Verdict {
 	case isLatest(part, latest) && bytes.Equal(part.InForce, latest.Result):
 		return same
 	case bytes.Equal(part.Source, own.GetSource()), isLatest(part, latest):
+		if l.lineage.hasLostChoice && !covers(request.Keep, part.Path) { // A restore may have brought back what it replaced.
+			return conflict
+		}
 		return keep
 	case part.Alike && latest == nil, l.descends(part) && !goesBack(part, latest, l.who):
 		return load

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 
@@ -63,7 +64,7 @@ func (t trustService) ExchangeTrust(ctx context.Context, request *pb.ExchangeTru
 		}
 		response.Expiries = presence.Expiries(credentials)
 		if identity.FromContext(ctx).Is(identity.Operator, identity.Dispatcher) {
-			response.Seen = seenBy(credentials)
+			response.Seen, response.Machine = seenBy(credentials), thisMachine()
 		}
 	}
 	trust := credentials.Trust()
@@ -92,6 +93,12 @@ func (t trustService) publish(ctx context.Context, document []byte, response *pb
 		response.Trouble = err.Error()
 	}
 	return nil
+}
+
+func thisMachine() []byte {
+	id, _ := os.ReadFile("/etc/machine-id") // A container may have none.
+	host, _ := os.Hostname()
+	return append(id, host...)
 }
 
 func seenBy(credentials *identity.Credentials) (seen []*pb.SeenCertificate) {

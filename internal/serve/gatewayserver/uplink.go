@@ -55,6 +55,9 @@ func dialCoordinator(node *config.Node, standing func(link string) placement.Sta
 		s.Spare = placement.IsSpare(group.routes(), index)
 		return s
 	})
+	if node.Credentials.Trust().Card("") == nil {
+		log.Warn("the coordination service has not been admitted: see `tieline party admit`")
+	}
 	group.clients = rpc.CoordinatorClients(node)
 	for _, client := range group.clients {
 		group.replicas = append(group.replicas, newBorderClient(client, rpc.CoordinatorURL))

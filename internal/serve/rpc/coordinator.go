@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 
@@ -34,7 +35,7 @@ func GroupClients(node *config.Node) []*http.Client {
 
 func clientsOf(node *config.Node, area string, addresses func() []string) (clients []*http.Client) {
 	transport := node.Credentials.HTTPClient(area).Transport
-	for i := range addresses() {
+	for i := range cmp.Or(len(addresses()), config.MostMembers) { // It has none until it is admitted again.
 		clients = append(clients, &http.Client{Transport: toReplica{addresses, i, transport}})
 	}
 	return clients

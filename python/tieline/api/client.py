@@ -45,6 +45,11 @@ class RefusedError(Exception):
         self.run = run
 
 
+def _check_version(name: str, number: int | None) -> None:
+    if number is not None and not 0 <= number < 2**63:
+        raise BadRequestError(f"{name}: must be a version's number, not {number}")
+
+
 class Client:
     """Takes the folder that the command line takes as `--dir`. It holds nothing open.
 
@@ -109,6 +114,7 @@ class Client:
 
     def schedule(self, version: int = 0, *, run: str = "") -> Schedule:
         """A version, by default the latest, or the schedule of a run such as a what-if."""
+        _check_version("version", version)
         with ControlRoom(self.access.endpoint()) as room:
             return Schedule.from_message(room.detail(version, run))
 
@@ -119,6 +125,7 @@ class Client:
 
         It raises UnavailableError only when it has waited `timeout` for one version.
         """
+        _check_version("after", after)
         area = self.access.own_area() if self.access.is_one_area() else None
         timeout_s = math.inf if timeout is None else timeout.total_seconds()
         connect = partial(group_client, area, self.access.endpoint(area))
@@ -139,7 +146,9 @@ class Client:
     def day(self, day: date, zone: tzinfo, as_of: Schedule | None = None) -> Schedule:
         """One local delivery day, as it stood with a schedule, by default the latest version."""
         with ControlRoom(self.access.endpoint()) as room:
-            return delivery_day(room, day, zone, as_of or self.schedule())
+            return delivery_day(
+                room, date(day.year, day.month, day.day), zone, as_of or self.schedule()
+            )
 
     def trace(self, run: str) -> Trace:
         """The rounds that a run has finished, whether it is open, refused or has a schedule."""
@@ -152,6 +161,8 @@ class Client:
         """Why an area's plan is as it is, period by period. It takes that area's keys."""
         from tieline.api.explanations import Explanations
 
+        _check_version("version", version)
+        _check_version("since", since)
         return Explanations(self.access, self.access.own_area(area), version, run, since)
 
     def report(self, schedule: Schedule | None = None, area: str | None = None) -> Report:

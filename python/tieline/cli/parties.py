@@ -171,9 +171,9 @@ def renew(
 
     with _changing(folder, wait_for_all=True) as group:
         running = (issued.name for issued in group.in_use())
-        behind = group.party.behind_grants(group.in_use())
-        renewed = sorted({*due(group.party, running, behind), *(names or ())})
-        group.party.renew(renewed, group.in_use())
+        behind, marks = group.party.behind_grants(group.in_use()), group.missing_marks()
+        renewed = sorted({*due(group.party, running, behind), *marks, *(names or ())})
+        group.party.renew(renewed, group.in_use(), marks)
         take_up_personal(folder)
     lines = [f"Renewed {name}." for name in renewed] or ["Nothing was due."]
     _publish(group.party, as_json, *lines, may_wait=not group.may_run())

@@ -43,6 +43,7 @@ from tieline.study.series import all_series
 from tieline.study.store import Store
 from tieline.study.times import start_of
 from tieline.study.twin_file import RELAXATION, twins_document
+from tieline.study.usual_values import lengthened
 from tieline.v1 import border_pb2
 
 
@@ -204,6 +205,7 @@ class AreaFile(Model):
         """Its series must have so many periods, unless it has a start."""
         if document.get("start") is not None:
             periods = _Length.model_validate(document).time_periods
+            document = lengthened(document, periods)
         return cls.model_validate(document, context={"periods": periods})
 
     def check_plannable(self, brief: border_pb2.Brief) -> None:

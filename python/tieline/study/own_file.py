@@ -26,7 +26,7 @@ from tieline.study.errors import FieldError
 from tieline.study.fields import Model, Time
 from tieline.study.timeline import Timeline, since_midnight_ms
 from tieline.study.times import MS, passed_periods, start_of, time_text
-from tieline.study.usual_values import lengthen
+from tieline.study.usual_values import lengthened
 from tieline.v1 import border_pb2
 
 # Reading a file may take this long, however quick an engine says that its calls are.
@@ -172,7 +172,7 @@ class OwnFile:
         if start and timeline:
             document["start"] = time_text(start - first * period)
         if self.start and lengths is None:
-            lengthen(document, first + brief.periods - brief.from_period)
+            document = lengthened(document, first + brief.periods - brief.from_period)
         area = Area(
             file=document,
             ties=[tie.name for tie in brief.ties],

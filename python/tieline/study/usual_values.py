@@ -49,11 +49,13 @@ def put(patch: Document, path: Path, series: list[Usual] | None) -> None:
     patch[path[-1]] = series
 
 
-def lengthen(document: Document, periods: int) -> None:
+def lengthened(document: Document, periods: int) -> Document:
     """Gives each such series at least so many periods."""
+    longer: Document = {}
     for path, value in usual_values(document).items():
         series = _at(document, path)
-        series += [value] * (periods - len(series))
+        put(longer, path, series + [value] * (periods - len(series)))
+    return dict(merge_patch(document, longer))
 
 
 def without_them(document: Document) -> Document:

@@ -102,7 +102,9 @@ class LoadFolderRequest(_message.Message):
     bring_back: _builtins.bool
     """Load each part that the group lacks, even if it was deleted there."""
     id: _builtins.str
-    """A new random name for this load, which the caller has already added to the folder's lineage. Empty if it cannot."""
+    """A new random name for this load, which the caller has already added to the folder's lineage. Empty if it cannot.
+    It ends in `!` if the load has anything to `replace`.
+    """
     show: _builtins.str
     """Return what is in force of this part. Only for a call that loads nothing."""
     made_ns: _builtins.int

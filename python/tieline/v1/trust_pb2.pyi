@@ -94,6 +94,7 @@ class ExchangeTrustResponse(_message.Message):
     EXPIRIES_FIELD_NUMBER: _builtins.int
     FORKED_FIELD_NUMBER: _builtins.int
     SEEN_FIELD_NUMBER: _builtins.int
+    MACHINE_FIELD_NUMBER: _builtins.int
     serial: _builtins.int
     """The serial of the replica's file, and the file itself if that is above the caller's or has forked from it."""
     trust_json: _builtins.bytes
@@ -107,6 +108,8 @@ class ExchangeTrustResponse(_message.Message):
     """The release that the replica runs."""
     forked: _builtins.bool
     """The caller's file and the replica's each have changes that the other lacks, so the replica keeps its own."""
+    machine: _builtins.bytes
+    """For the same: the machine-id of the replica's machine, followed by its host name."""
     @_builtins.property
     def expiries(self) -> _containers.RepeatedCompositeFieldContainer[Global___Expiry]:
         """For a caller that publishes: the replica's own, and those of the workers connected to it."""
@@ -126,10 +129,11 @@ class ExchangeTrustResponse(_message.Message):
         expiries: _abc.Iterable[Global___Expiry] | None = ...,
         forked: _builtins.bool = ...,
         seen: _abc.Iterable[Global___SeenCertificate] | None = ...,
+        machine: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate", b"certificate", "expiries", b"expiries", "forked", b"forked", "release", b"release", "seen", b"seen", "serial", b"serial", "trouble", b"trouble", "trust_json", b"trust_json"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate", b"certificate", "expiries", b"expiries", "forked", b"forked", "machine", b"machine", "release", b"release", "seen", b"seen", "serial", b"serial", "trouble", b"trouble", "trust_json", b"trust_json"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -113,6 +113,7 @@ type LoadFolderRequest struct {
 	// the group knows, the folder descends from what this caller last loaded with the same `folder` and `loader`.
 	Lineage []string `protobuf:"bytes,12,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	// A new random name for this load, which the caller has already added to the folder's lineage. Empty if it cannot.
+	// It ends in `!` if the load has anything to `replace`.
 	Id string `protobuf:"bytes,13,opt,name=id,proto3" json:"id,omitempty"`
 	// Return what is in force of this part. Only for a call that loads nothing.
 	Show string `protobuf:"bytes,14,opt,name=show,proto3" json:"show,omitempty"`

@@ -269,12 +269,12 @@ class FolderLoad:
         if conflicts := [conflict for group in self.groups for conflict in group.conflicts()]:
             raise BadRequestError(_conflict_message(conflicts))
         self.at_gateways(GroupLoad.check_patches)
-        self._lineage = study.lineage
+        self._lineage, self._replaces = study.lineage, bool(choices.replace)
 
     def begin(self) -> None:
         """Notes the load in the folder first, so that no interruption leaves the folder behind."""
         if due := [group for group in self.groups if group.is_due()]:
-            note = self._lineage.extend(group.area for group in due)
+            note = self._lineage.extend((group.area for group in due), replaces=self._replaces)
             for group in due:
                 group.identify(note)
 

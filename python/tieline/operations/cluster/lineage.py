@@ -22,7 +22,7 @@ _HEADER = (
     "# The loads that this folder descends from, as `tieline load` noted them. Copy this file\n"
     "# with the folder, but keep it out of version control.\n"
 )
-_LINE = re.compile(r"([0-9a-f]{16}) (coordinator|area .+)")
+_LINE = re.compile(r"([0-9a-f]{16}!?) (coordinator|area .+)")
 # For each group. After a restore, the last load that the backup has must still be among them.
 _KEPT = 1000
 
@@ -63,9 +63,9 @@ class Lineage:
     def of(self, area: str | None) -> list[str]:
         return _shortened(self.ids.get(_group(area), []))
 
-    def extend(self, areas: Iterable[str | None]) -> Note:
+    def extend(self, areas: Iterable[str | None], *, replaces: bool) -> Note:
         """Notes a load at some groups before it is made. The note is empty if it cannot."""
-        new = secrets.token_hex(8)
+        new = secrets.token_hex(8) + "!" * replaces
         try:
             with files.locked_folder(self.folder):
                 ids = self.read(self.folder).ids  # Another party may be loading it too.

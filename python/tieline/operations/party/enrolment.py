@@ -97,7 +97,10 @@ def accept(folder: Path, grant: Grant, **settings: object) -> None:
     (folder / REQUEST).unlink(missing_ok=True)
     if is_node:
         keep_or_write_token(folder, grant.monitor_token)
-        if (wanted := (config or _node_config(grant, trust)) | settings) != config:
+        fresh = _node_config(grant, trust)
+        if (
+            wanted := _moved(config or fresh, _node_config(grant, held), fresh) | settings
+        ) != config:
             files.write_json(folder / "node.json", wanted)
 
 
@@ -157,15 +160,23 @@ def _node_config(grant: Grant, trust: Trust) -> dict[str, object]:
     tls = {"cert": "node.pem", "key": "node.key", "trust": FILE}
     if grant.role == "worker":
         return {"tls": tls | {"ca": "ca.pem"}}
-    (own,) = (replica for replica in trust.own.replicas if replica.name == grant.name)
+    own = (replica for replica in trust.own.replicas if replica.name == grant.name)
     return {
         "name": grant.name,
         "role": grant.role,
         **({"area": trust.own.area} if trust.own.area else {}),
         "data_dir": "data",
-        "listen": {"api": _bound(own.api), "peer": _bound(own.peer)},
+        "listen": next(({"api": _bound(r.api), "peer": _bound(r.peer)} for r in own), None),
         "tls": tls,
     }
+
+
+def _moved(
+    config: dict[str, object], before: dict[str, object], now: dict[str, object]
+) -> dict[str, object]:
+    """A replica listens at its new address, unless its operator had chosen another than the old."""
+    is_usual = "listen" in now and config.get("listen") == before["listen"]
+    return config | {"listen": now["listen"]} if is_usual else config
 
 
 def _bound(address: str) -> str:

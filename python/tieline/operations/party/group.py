@@ -12,6 +12,7 @@ from tieline.client.renewals import take_up_personal
 from tieline.client.signatures import is_signed
 from tieline.client.trust import FILE, Trust
 from tieline.common import changed, files
+from tieline.operations.party import origin
 from tieline.operations.party.merging import can_merge
 from tieline.operations.party.party import Party
 from tieline.operations.party.register import Issued
@@ -37,6 +38,15 @@ class Group:
             if seen.in_use
         }
         return [issued for issued in self.party.in_force() if issued.certificate in used]
+
+    def missing_marks(self) -> dict[str, str]:
+        """The machines of those replicas whose certificates are from before they named any."""
+        return {
+            issued.name: origin.mark_of(reply.machine)
+            for issued in self.in_use()
+            if not issued.machine and issued == self.party.register.of(issued.name)[-1]
+            if (reply := self.replies.get(issued.name)) and reply.machine
+        }
 
     def check_renewed(self, names: list[str]) -> None:
         """Keeps a replica from being cut off before it has taken up its new key."""

@@ -15,9 +15,14 @@ _MACHINE_ID = Path("/etc/machine-id")
 
 
 def this_machine() -> str:
-    """A digest, since other parties see some certificates. A clone differs at least in its name."""
+    """A clone differs at least in its name."""
     identity = _MACHINE_ID.read_bytes() if _MACHINE_ID.exists() else b""
-    return hashlib.sha256(b"tieline" + identity + socket.gethostname().encode()).hexdigest()[:32]
+    return mark_of(identity + socket.gethostname().encode())
+
+
+def mark_of(machine: bytes) -> str:
+    """A digest, since other parties see some certificates."""
+    return hashlib.sha256(b"tieline" + machine).hexdigest()[:32]
 
 
 def marked(name: x509.Name, machine: str | None) -> x509.Name:

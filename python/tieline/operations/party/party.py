@@ -10,7 +10,7 @@ issued/             every certificate that the party has issued
 import base64
 import re
 import secrets
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import asdict, dataclass, replace
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -204,27 +204,38 @@ class Party:
             and issued.certificate.issuer == issuer
         ]
 
-    def renew(self, names: Sequence[str], in_use: Sequence[Issued] = ()) -> None:
+    def renew(
+        self, names: Sequence[str], in_use: Sequence[Issued] = (), marks: Mapping[str, str] = {}
+    ) -> None:
         """Certifies each holder's newest key for as long again, in a new trust file.
 
         A node may never have accepted that key, so the one that it runs with is certified too.
+        `marks` has the machines of holders whose certificates name none.
         """
         trust, newest = self.trust, [self._issued_to(name)[-1] for name in names]
         for issued in (issued for issued in newest if issued.serial in trust.own.revoked):
             raise BadRequestError(f"{issued.name} has been revoked, so it must be enrolled again")
         older = {i.name: i for i in self.behind_grants(in_use) if i.name in names}
         made = [self._again(issued) for issued in older.values()]
-        made += (self._again(issued, after=int(issued.name in older)) for issued in newest)
+        made += (self._again(i, int(i.name in older), marks.get(i.name)) for i in newest)
         if renewals := [Renewal(issued.name, issued.generation, chain) for issued, chain in made]:
             # The register comes second. A certificate that was only there would never arrive.
             self._sign_trust("renew", trust.own, trust.partners, *renewals)
             self.learn(())
 
-    def _again(self, old: Issued, after: int = 0) -> tuple[Issued, str]:
-        return self._certify(old.certificate, old.role, old.name, term(old.certificate).days, after)
+    def _again(self, old: Issued, after: int = 0, mark: str | None = None) -> tuple[Issued, str]:
+        return self._certify(
+            old.certificate, old.role, old.name, term(old.certificate).days, after, mark
+        )
 
     def _certify(
-        self, holder: _Keyed, role: str, name: str, days: int, after: int = 0
+        self,
+        holder: _Keyed,
+        role: str,
+        name: str,
+        days: int,
+        after: int = 0,
+        mark: str | None = None,
     ) -> tuple[Issued, str]:
         """The next certificate for the key of a request or an earlier one, and its chain in PEM.
 
@@ -246,7 +257,7 @@ class Party:
         *older, issuer = self._authorities(trust.own)
         key, uri = holder.public_key(), authority.uri(trust.own.area, role, name)
         assert isinstance(key, ec.EllipticCurvePublicKey)
-        certificate = issuer.issue(key, uri, days, hosts, origin.machine_in(holder.subject))
+        certificate = issuer.issue(key, uri, days, hosts, origin.machine_in(holder.subject) or mark)
         chain = [certificate, *(old.vouch_for(issuer) for old in older)]
         pem = b"".join(link.public_bytes(PEM) for link in chain).decode()
         return Issued(name, generation, certificate), pem
