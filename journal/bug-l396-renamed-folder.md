@@ -6,7 +6,7 @@
 
 **Cause.** A folder that has been made anew may succeed the same person's loads at its path. Nothing showed whether it was new.
 
-**Fix.** The group records when each load was noted, and a folder says when it was made, both by the file system's clock. Only one that was made since that load counts as made anew.
+**Fix.** The group records when each load was noted, and a folder says when each part was made, both by the file system's clock. Only a part that was made since that load counts as made anew.
 Renaming keeps the files' times of change, and `cp -a` their times of modification. A plain `cp -r` after the load has the same bytes and times as a folder that a script has
 generated, so it [cannot be known](what-a-folder-descends-from.md#what-cannot-be-known).
 

@@ -1,10 +1,10 @@
 """The load that ends a restore confirms nothing that its folder is known to have replaced."""
 
 import pytest
-from tieline.operations.cluster import nodes
 
 from tests.cluster.rig import write_json
 from tests.cluster.test_restored_reads import START, backed_up, replica
+from tests.privacy import nodes
 
 
 @pytest.mark.parametrize(("choice", "status"), [(("--replace", "areas/a.json"), 2), ((), 0)])

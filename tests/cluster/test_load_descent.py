@@ -171,6 +171,7 @@ def test_tomorrows_folder_undoes_no_load_when_it_takes_todays_place(rig, tmp_pat
     assert load(today, keys(rig)).status == 0
     shutil.rmtree(today)
     move(tomorrow, today)
+    write_json(today / f"scenarios/warm/{AREA}", {"reserves": 1})
     for _ in range(2):
         load(today, keys(rig)).assert_bad_input("differs in reserves, shedding_price")
     assert in_force(rig)["shedding_price"] == 900

@@ -4,7 +4,6 @@ import json
 import socket
 from contextlib import closing
 
-import pytest
 from tieline.client.trust import Trust
 from tieline.operations.party import authority, invitation, origin
 from tieline.operations.party.party import Party
@@ -40,19 +39,6 @@ def test_a_waiting_machine_does_not_complain_of_calls_for_its_replica(tmp_path):
         assert invitation.call(party, invited) == ["coordinator-0"]
         assert machine.wait() == 0
         assert b"broke off" not in machine.stderr.read()
-
-
-@pytest.fixture
-def parties(tmp_path):
-    with (
-        closing(Organisation(tmp_path / "service", None)) as service,
-        closing(Organisation(tmp_path / "north", "north")) as north,
-    ):
-        service.found(1)
-        north.found(1)
-        north.admit(service)
-        service.admit(north)
-        yield service, north
 
 
 def test_a_persons_folder_catches_up_after_a_rotation(parties):

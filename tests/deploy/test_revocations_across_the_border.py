@@ -1,33 +1,73 @@
 """An area's revocation holds at the coordination service, whose staff need do nothing."""
 
-from contextlib import closing
+import json
+import shutil
 
-from tests.deploy.parties import Organisation
+from tieline.operations.party import cards
+from tieline.operations.party.party import Party
+
+from tests.deploy.test_awkward_moments import is_retired
 from tests.deploy.test_old_copies import is_let_in
 from tests.waiting import eventually
 
 
-def test_a_person_whom_an_area_has_revoked_is_shut_out_of_the_service(tmp_path):
-    with (
-        closing(Organisation(tmp_path / "service", None)) as service,
-        closing(Organisation(tmp_path / "north", "north")) as north,
-    ):
-        service.found(1)
-        north.found(1)
-        for one, other in ((service, north), (north, service)):
-            one.admit(other)
-            one.open_for_business()
-        for name in ("leaver", "colleague"):
-            north.enrol(name, "operator")
-        leaver, colleague = north.machines["leaver"], north.machines["colleague"]
-        eventually(lambda: is_let_in(leaver))
-        assert north.party("revoke", "leaver")["stored"]
-        eventually(lambda: not is_let_in(leaver) and is_let_in(colleague))
+def test_a_person_whom_an_area_has_revoked_is_shut_out_of_the_service(parties):
+    service, north = parties
+    for party in parties:
+        party.open_for_business()
+    for name in ("leaver", "colleague"):
+        north.enrol(name, "operator")
+    leaver, colleague = north.machines["leaver"], north.machines["colleague"]
+    eventually(lambda: is_let_in(leaver))
+    assert north.party("revoke", "leaver")["stored"]
+    eventually(lambda: not is_let_in(leaver) and is_let_in(colleague))
 
-        # It outlasts the service's own changes and restarts, even while the area cannot repeat it.
-        north.stop(north.replicas[0])
-        service.enrol("desk", "reader")
-        assert service.party("revoke", "desk")["stored"]
-        service.restart_as_systemd_would(service.replicas[0])
-        eventually(lambda: is_let_in(colleague))
-        assert not is_let_in(leaver)
+    # It outlasts the service's own changes and restarts, even while the area cannot repeat it.
+    north.stop(north.replicas[0])
+    service.enrol("desk", "reader")
+    assert service.party("revoke", "desk")["stored"]
+    service.restart_as_systemd_would(service.replicas[0])
+    eventually(lambda: is_let_in(colleague))
+    assert not is_let_in(leaver)
+
+
+def test_a_revocation_outlasts_the_retirement_of_its_authority(parties):
+    service, north = parties
+    for party in parties:
+        party.open_for_business()
+        party.await_ready()
+    north.enrol("leaver", "operator")
+    north.party("rotate")
+    service.admit(north)
+    north.party("revoke", "leaver")
+
+    def retire():
+        north.party("renew")
+        north.party("retire", status=None)
+        return is_retired(north.folder)
+
+    def is_followed():
+        card = service.machines[service.replicas[0]] / "card-of-north.json"
+        return (
+            card.exists()
+            and len(json.loads(card.read_text())["signed"]["card"]["authorities"]) == 1
+        )
+
+    eventually(retire)
+    eventually(is_followed)
+    assert is_let_in(north.folder)
+    assert not is_let_in(north.machines["leaver"])
+
+
+def test_a_card_from_an_old_copy_takes_no_revocation_back(tmp_path):
+    service = Party.found(tmp_path / "service", None, ["a.example"])
+    north = Party.found(tmp_path / "north", "north", ["b.example"])
+    north.enrol(tmp_path / "leaver", "operator", "leaver")
+    copy = Party(shutil.copytree(north.folder, tmp_path / "copy"))
+    (revoked,) = north.revoke("leaver")
+    service.admit(north.card, cards.read_signatures(north.folder / "card.json"))
+    copy.move("north-gateway-0", "c.example")
+    copy.rotate()
+    for _ in range(2):
+        service.admit(copy.card, cards.read_signatures(copy.folder / "card.json"))
+    assert [card.revoked for card in service.trust.partners] == [(revoked.serial,)]

@@ -10,7 +10,7 @@ import (
 
 // A node follows its partners' cards without waiting for its own party to admit them. So a revocation holds across
 // the border, and a replica of the coordinator can be replaced, at any hour. It takes the addresses and the revocations,
-// and only from a card that an admitted authority has signed. Which authorities to trust stays the party's choice.
+// and only from a card that an admitted authority has signed. Whether to trust a new one stays the party's choice.
 
 // SignedCard is a party's public card, as its trust file carries it.
 type SignedCard struct {
@@ -73,6 +73,12 @@ func (t *Trust) with(later *SignedCard) *Trust {
 	}
 	next, card := *t, *t.admitted[i]
 	card.Replicas, card.Revoked = later.card.Replicas, slices.Compact(slices.Sorted(slices.Values(slices.Concat(card.Revoked, later.card.Revoked))))
+	if card.Area != "" { // Its card omits what it had revoked under a retired authority, so that must end here too.
+		card.Authorities = slices.DeleteFunc(slices.Clone(card.Authorities), func(pem string) bool { return !slices.Contains(later.card.Authorities, pem) })
+		if card.authorities = nil; card.parseAuthorities() != nil || len(card.Authorities) == 0 {
+			return t
+		}
+	}
 	next.later, next.Partners = map[string]*SignedCard{}, slices.Clone(t.Partners)
 	maps.Copy(next.later, t.later)
 	next.later[card.Area], next.Partners[i] = later, &card

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -71,7 +72,9 @@ func trace(ctx context.Context, s store.Store, request *pb.LoadFolderRequest, la
 	if err := store.Read(ctx, s, store.Names(seatPrefix, &l.seats), store.Names(loadPrefix, &l.loads), store.One(seatPrefix+l.seat, &l.seated)); err != nil {
 		return nil, err
 	}
-	isMadeAnew := request.MadeNs >= l.seated.GetNotedNs()
+	isOlder := func(path string) bool {
+		return cmp.Or(request.MadeNs[path], request.MadeNs[""]) < l.seated.GetNotedNs()
+	}
 	for _, id := range slices.Backward(l.ids) {
 		if id == l.seated.GetLastId() { // Only the seat knows of later loads from a folder that is read-only.
 			l.base, l.origin = l.seated, l.seated.OriginId
@@ -82,8 +85,8 @@ func trace(ctx context.Context, s store.Store, request *pb.LoadFolderRequest, la
 			if l.base.GetFolder() != l.folder {
 				l.origin = id
 			}
-			if id == l.seated.GetOriginId() && isMadeAnew {
-				l.base = l.copiedAgain(latest, who)
+			if id == l.seated.GetOriginId() {
+				l.base = l.copiedAgain(latest, who, isOlder)
 			}
 			return l, err
 		}
@@ -92,24 +95,28 @@ func trace(ctx context.Context, s store.Store, request *pb.LoadFolderRequest, la
 	switch {
 	case l.seated == nil: // The records of format 6 are by path alone.
 		err := store.Read(ctx, s, store.One(seatPrefix+recordName(request.Folder), &l.base))
-		l.base = doubting(l.base, latest, func(load *records.LatestLoads_Load) bool { return load.Folder == request.Folder && !who.made(load) })
+		l.base = doubting(l.base, latest, func(_ string, load *records.LatestLoads_Load) bool {
+			return load.Folder == request.Folder && !who.made(load)
+		})
 		return l, err
 	case l.seated.LastId == "": // It has never been able to note a load.
 		l.base = l.seated
 	case slices.Contains(l.ids, l.seated.FirstId): // It branched off so long ago that the load has been forgotten.
-	case isMadeAnew: // Perhaps from an old copy, so it succeeds only what this person loaded.
-		l.base = doubting(l.seated, latest, func(load *records.LatestLoads_Load) bool { return !who.made(load) })
+	default: // It has been made anew, perhaps from an old copy. It succeeds only what this person loaded.
+		l.base = doubting(l.seated, latest, func(path string, load *records.LatestLoads_Load) bool { return !who.made(load) || isOlder(path) })
 	}
 	return l, nil
 }
 
 // copiedAgain returns the base of a folder that has been made anew from its own template. It succeeds the template,
-// and what this person has loaded from here.
-func (l *lineage) copiedAgain(latest *records.LatestLoads, who person) *records.FolderLoads {
-	isOthers := func(load *records.LatestLoads_Load) bool { return !who.made(load) || load.Folder != l.folder }
-	base := doubting(l.seated, latest, isOthers)
+// and what this person had loaded from here before each part was made.
+func (l *lineage) copiedAgain(latest *records.LatestLoads, who person, isOlder func(path string) bool) *records.FolderLoads {
+	isUnknown := func(path string, load *records.LatestLoads_Load) bool {
+		return !who.made(load) || load.Folder != l.folder || isOlder(path)
+	}
+	base := doubting(l.seated, latest, isUnknown)
 	for path, inTemplate := range l.base.GetParts() {
-		if base.Parts != nil && isOthers(latest.Parts[path]) {
+		if base.Parts != nil && isUnknown(path, latest.Parts[path]) {
 			base.Parts[path] = inTemplate
 		}
 	}
@@ -117,10 +124,10 @@ func (l *lineage) copiedAgain(latest *records.LatestLoads, who person) *records.
 }
 
 // doubting returns a record that still shows which parts are unchanged, but not that the folder descends from some loads.
-func doubting(base *records.FolderLoads, latest *records.LatestLoads, isDoubted func(*records.LatestLoads_Load) bool) *records.FolderLoads {
+func doubting(base *records.FolderLoads, latest *records.LatestLoads, isDoubted func(string, *records.LatestLoads_Load) bool) *records.FolderLoads {
 	base = proto.CloneOf(base)
 	for path, own := range base.GetParts() {
-		if load := latest.Parts[path]; load != nil && isDoubted(load) {
+		if load := latest.Parts[path]; load != nil && isDoubted(path, load) {
 			own.Result = Digest("unknown")
 		}
 	}

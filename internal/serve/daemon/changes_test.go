@@ -33,6 +33,7 @@ var withoutTicket = map[string]string{
 	"CancelRun":      "a run has one outcome, and its id is never used again",
 	"CreateLogin":    "a secret makes one login",
 	"ExchangeTrust":  "only a file with a higher serial is taken",
+	"ExchangeCards":  "only a card with a higher serial is taken",
 	"Attend":         "orders and answers are fenced by epochs",
 	"Relay":          "as Attend",
 	"Locate":         "it stores nothing",

@@ -72,6 +72,26 @@ class LoadFolderRequest(_message.Message):
         def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 
+    @_typing.final
+    class MadeNsEntry(_message.Message):
+        DESCRIPTOR: _descriptor.Descriptor
+
+        KEY_FIELD_NUMBER: _builtins.int
+        VALUE_FIELD_NUMBER: _builtins.int
+        key: _builtins.str
+        value: _builtins.int
+        def __init__(
+            self,
+            *,
+            key: _builtins.str = ...,
+            value: _builtins.int = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "value", b"value"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
     FOLDER_FIELD_NUMBER: _builtins.int
     LOADER_FIELD_NUMBER: _builtins.int
     GRID_FIELD_NUMBER: _builtins.int
@@ -107,10 +127,6 @@ class LoadFolderRequest(_message.Message):
     """
     show: _builtins.str
     """Return what is in force of this part. Only for a call that loads nothing."""
-    made_ns: _builtins.int
-    """When the folder was made, and when `id` was added to it, in nanoseconds by the clock of its file system. One that
-    was made before the last load from its path has come from elsewhere, and does not succeed that load.
-    """
     noted_ns: _builtins.int
     @_builtins.property
     def grid(self) -> _coordinator_pb2.Grid:
@@ -137,6 +153,13 @@ class LoadFolderRequest(_message.Message):
         """
 
     @_builtins.property
+    def made_ns(self) -> _containers.ScalarMap[_builtins.str, _builtins.int]:
+        """When each part was made, and when `id` was added, in nanoseconds by the folder's file system. A part that was
+        made before the last load from this path has come from elsewhere, and does not succeed that load. The empty
+        path stands for the parts that the folder lacks.
+        """
+
+    @_builtins.property
     def ticket(self) -> _ticket_pb2.Ticket: ...
     def __init__(
         self,
@@ -155,7 +178,7 @@ class LoadFolderRequest(_message.Message):
         lineage: _abc.Iterable[_builtins.str] | None = ...,
         id: _builtins.str = ...,
         show: _builtins.str = ...,
-        made_ns: _builtins.int = ...,
+        made_ns: _abc.Mapping[_builtins.str, _builtins.int] | None = ...,
         noted_ns: _builtins.int = ...,
         ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...

@@ -117,11 +117,12 @@ type LoadFolderRequest struct {
 	Id string `protobuf:"bytes,13,opt,name=id,proto3" json:"id,omitempty"`
 	// Return what is in force of this part. Only for a call that loads nothing.
 	Show string `protobuf:"bytes,14,opt,name=show,proto3" json:"show,omitempty"`
-	// When the folder was made, and when `id` was added to it, in nanoseconds by the clock of its file system. One that
-	// was made before the last load from its path has come from elsewhere, and does not succeed that load.
-	MadeNs        int64   `protobuf:"varint,15,opt,name=made_ns,json=madeNs,proto3" json:"made_ns,omitempty"`
-	NotedNs       int64   `protobuf:"varint,16,opt,name=noted_ns,json=notedNs,proto3" json:"noted_ns,omitempty"`
-	Ticket        *Ticket `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// When each part was made, and when `id` was added, in nanoseconds by the folder's file system. A part that was
+	// made before the last load from this path has come from elsewhere, and does not succeed that load. The empty
+	// path stands for the parts that the folder lacks.
+	MadeNs        map[string]int64 `protobuf:"bytes,15,rep,name=made_ns,json=madeNs,proto3" json:"made_ns,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	NotedNs       int64            `protobuf:"varint,16,opt,name=noted_ns,json=notedNs,proto3" json:"noted_ns,omitempty"`
+	Ticket        *Ticket          `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,11 +255,11 @@ func (x *LoadFolderRequest) GetShow() string {
 	return ""
 }
 
-func (x *LoadFolderRequest) GetMadeNs() int64 {
+func (x *LoadFolderRequest) GetMadeNs() map[string]int64 {
 	if x != nil {
 		return x.MadeNs
 	}
-	return 0
+	return nil
 }
 
 func (x *LoadFolderRequest) GetNotedNs() int64 {
@@ -411,7 +412,7 @@ type LoadFolderResponse_Part struct {
 
 func (x *LoadFolderResponse_Part) Reset() {
 	*x = LoadFolderResponse_Part{}
-	mi := &file_tieline_v1_folder_proto_msgTypes[4]
+	mi := &file_tieline_v1_folder_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +424,7 @@ func (x *LoadFolderResponse_Part) String() string {
 func (*LoadFolderResponse_Part) ProtoMessage() {}
 
 func (x *LoadFolderResponse_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_folder_proto_msgTypes[4]
+	mi := &file_tieline_v1_folder_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +494,7 @@ var File_tieline_v1_folder_proto protoreflect.FileDescriptor
 const file_tieline_v1_folder_proto_rawDesc = "" +
 	"\n" +
 	"\x17tieline/v1/folder.proto\x12\n" +
-	"tieline.v1\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\"\xe5\x05\n" +
+	"tieline.v1\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\"\xcb\x06\n" +
 	"\x11LoadFolderRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x16\n" +
 	"\x06loader\x18\x02 \x01(\tR\x06loader\x12$\n" +
@@ -511,8 +512,8 @@ const file_tieline_v1_folder_proto_rawDesc = "" +
 	"bring_back\x18\v \x01(\bR\tbringBack\x12\x18\n" +
 	"\alineage\x18\f \x03(\tR\alineage\x12\x0e\n" +
 	"\x02id\x18\r \x01(\tR\x02id\x12\x12\n" +
-	"\x04show\x18\x0e \x01(\tR\x04show\x12\x17\n" +
-	"\amade_ns\x18\x0f \x01(\x03R\x06madeNs\x12\x19\n" +
+	"\x04show\x18\x0e \x01(\tR\x04show\x12B\n" +
+	"\amade_ns\x18\x0f \x03(\v2).tieline.v1.LoadFolderRequest.MadeNsEntryR\x06madeNs\x12\x19\n" +
 	"\bnoted_ns\x18\x10 \x01(\x03R\anotedNs\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\x1ah\n" +
 	"\bScenario\x124\n" +
@@ -521,7 +522,10 @@ const file_tieline_v1_folder_proto_rawDesc = "" +
 	"\x0farea_patch_gzip\x18\x02 \x01(\fR\rareaPatchGzip\x1ad\n" +
 	"\x0eScenariosEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12<\n" +
-	"\x05value\x18\x02 \x01(\v2&.tieline.v1.LoadFolderRequest.ScenarioR\x05value:\x028\x01\"\x86\x04\n" +
+	"\x05value\x18\x02 \x01(\v2&.tieline.v1.LoadFolderRequest.ScenarioR\x05value:\x028\x01\x1a9\n" +
+	"\vMadeNsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x86\x04\n" +
 	"\x12LoadFolderResponse\x129\n" +
 	"\x05parts\x18\x01 \x03(\v2#.tieline.v1.LoadFolderResponse.PartR\x05parts\x12\x1d\n" +
 	"\n" +
@@ -565,33 +569,35 @@ func file_tieline_v1_folder_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_folder_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tieline_v1_folder_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tieline_v1_folder_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tieline_v1_folder_proto_goTypes = []any{
 	(LoadFolderResponse_Part_Verdict)(0), // 0: tieline.v1.LoadFolderResponse.Part.Verdict
 	(*LoadFolderRequest)(nil),            // 1: tieline.v1.LoadFolderRequest
 	(*LoadFolderResponse)(nil),           // 2: tieline.v1.LoadFolderResponse
 	(*LoadFolderRequest_Scenario)(nil),   // 3: tieline.v1.LoadFolderRequest.Scenario
 	nil,                                  // 4: tieline.v1.LoadFolderRequest.ScenariosEntry
-	(*LoadFolderResponse_Part)(nil),      // 5: tieline.v1.LoadFolderResponse.Part
-	(*Grid)(nil),                         // 6: tieline.v1.Grid
-	(*Ticket)(nil),                       // 7: tieline.v1.Ticket
-	(*GridPatch)(nil),                    // 8: tieline.v1.GridPatch
+	nil,                                  // 5: tieline.v1.LoadFolderRequest.MadeNsEntry
+	(*LoadFolderResponse_Part)(nil),      // 6: tieline.v1.LoadFolderResponse.Part
+	(*Grid)(nil),                         // 7: tieline.v1.Grid
+	(*Ticket)(nil),                       // 8: tieline.v1.Ticket
+	(*GridPatch)(nil),                    // 9: tieline.v1.GridPatch
 }
 var file_tieline_v1_folder_proto_depIdxs = []int32{
-	6, // 0: tieline.v1.LoadFolderRequest.grid:type_name -> tieline.v1.Grid
+	7, // 0: tieline.v1.LoadFolderRequest.grid:type_name -> tieline.v1.Grid
 	4, // 1: tieline.v1.LoadFolderRequest.scenarios:type_name -> tieline.v1.LoadFolderRequest.ScenariosEntry
-	7, // 2: tieline.v1.LoadFolderRequest.ticket:type_name -> tieline.v1.Ticket
-	5, // 3: tieline.v1.LoadFolderResponse.parts:type_name -> tieline.v1.LoadFolderResponse.Part
-	8, // 4: tieline.v1.LoadFolderRequest.Scenario.grid_patch:type_name -> tieline.v1.GridPatch
-	3, // 5: tieline.v1.LoadFolderRequest.ScenariosEntry.value:type_name -> tieline.v1.LoadFolderRequest.Scenario
-	0, // 6: tieline.v1.LoadFolderResponse.Part.verdict:type_name -> tieline.v1.LoadFolderResponse.Part.Verdict
-	1, // 7: tieline.v1.FolderService.LoadFolder:input_type -> tieline.v1.LoadFolderRequest
-	2, // 8: tieline.v1.FolderService.LoadFolder:output_type -> tieline.v1.LoadFolderResponse
-	8, // [8:9] is the sub-list for method output_type
-	7, // [7:8] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 2: tieline.v1.LoadFolderRequest.made_ns:type_name -> tieline.v1.LoadFolderRequest.MadeNsEntry
+	8, // 3: tieline.v1.LoadFolderRequest.ticket:type_name -> tieline.v1.Ticket
+	6, // 4: tieline.v1.LoadFolderResponse.parts:type_name -> tieline.v1.LoadFolderResponse.Part
+	9, // 5: tieline.v1.LoadFolderRequest.Scenario.grid_patch:type_name -> tieline.v1.GridPatch
+	3, // 6: tieline.v1.LoadFolderRequest.ScenariosEntry.value:type_name -> tieline.v1.LoadFolderRequest.Scenario
+	0, // 7: tieline.v1.LoadFolderResponse.Part.verdict:type_name -> tieline.v1.LoadFolderResponse.Part.Verdict
+	1, // 8: tieline.v1.FolderService.LoadFolder:input_type -> tieline.v1.LoadFolderRequest
+	2, // 9: tieline.v1.FolderService.LoadFolder:output_type -> tieline.v1.LoadFolderResponse
+	9, // [9:10] is the sub-list for method output_type
+	8, // [8:9] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_folder_proto_init() }
@@ -607,7 +613,7 @@ func file_tieline_v1_folder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_folder_proto_rawDesc), len(file_tieline_v1_folder_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

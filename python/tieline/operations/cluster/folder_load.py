@@ -108,7 +108,7 @@ class GroupLoad:
             loader=whole.loader,
             lineage=whole.lineage,
             id=whole.id,
-            made_ns=self._study.lineage.made_ns,
+            made_ns=self._study.lineage.parts_made_ns(self.area),
             noted_ns=whole.noted_ns,
             grid=whole.grid,
             area_gzip=whole.area_gzip,

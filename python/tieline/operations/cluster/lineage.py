@@ -4,13 +4,13 @@ Only the groups know what each load had, so the file stays true after an interru
 restore. It is not hidden, because `cp folder/*` must take it along with the files that it is about.
 """
 
-import os
 import re
 import secrets
+from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import Self
 
 from tieline.client import BadRequestError
@@ -43,7 +43,7 @@ class Note:
 class Lineage:
     folder: Path
     ids: dict[str, list[str]]  # by group, oldest first
-    made_ns: int  # as in `LoadFolderRequest`
+    made_ns: dict[str, int]  # by the paths of files and folders
 
     @classmethod
     def read(cls, folder: Path) -> Self:
@@ -63,6 +63,22 @@ class Lineage:
     def of(self, area: str | None) -> list[str]:
         return _shortened(self.ids.get(_group(area), []))
 
+    def parts_made_ns(self, area: str | None) -> dict[str, int]:
+        """As in `LoadFolderRequest`. A part is as new as the newest of its files."""
+        made = defaultdict[str, int](int)
+        for name, at in self.made_ns.items():
+            path = PurePosixPath(name)
+            if path.parent.name == "areas":  # A model file may have any name.
+                is_own = area and (path.stem == area or path.suffix != ".json")
+                parts = [f"{path.parent}/{area}.json"] if is_own else []
+            elif path.name == "grid.json":  # An area accepts the scenarios' ties with the grid's.
+                parts = ["grid.json" if area or name == "grid.json" else str(path.parent)]
+            else:  # Only a folder shows that something has been deleted.
+                parts = ["", name] if path.parent.name == "scenarios" and not area else [""]
+            for part in parts:
+                made[part] = max(made[part], at)
+        return made
+
     def extend(self, areas: Iterable[str | None], *, replaces: bool) -> Note:
         """Notes a load at some groups before it is made. The note is empty if it cannot."""
         new = secrets.token_hex(8) + "!" * replaces
@@ -80,23 +96,23 @@ class Lineage:
             return Note()
 
 
-def _made_ns(folder: Path) -> int:
+def _made_ns(folder: Path) -> dict[str, int]:
     """Renaming a folder changes none of its files' times, and any copy has new times of change.
 
-    A copy of a loaded folder has also been made no later than its last edit. Other folders' times
-    of modification are not believed, since archives and build tools set them at will.
+    In a copy of a loaded folder, a file has also been made no later than its last edit. Other
+    folders' times of modification are not believed, since archives and build tools set them.
     """
-    stats: list[os.stat_result] = []
-    for path in (folder / "grid.json", *folder.glob("areas/*"), *folder.glob("scenarios/**/*")):
-        with suppress(OSError):  # It may be another party's.
-            stats.append(path.stat())
+    copied, made = 0, {}
     with suppress(OSError):
-        stats.append((folder / "scenarios").stat())  # A deletion shows only here.
-    try:
         copied = (folder / NAME).stat().st_ctime_ns
-    except OSError:
-        return max((stat.st_ctime_ns for stat in stats), default=0)
-    return min(copied, max((stat.st_mtime_ns for stat in stats), default=0))
+    within = ("grid.json", "areas/*", "scenarios", "scenarios/**/*")
+    for path in (folder, *(path for pattern in within for path in folder.glob(pattern))):
+        with suppress(OSError):  # It may be another party's.
+            made[path.relative_to(folder).as_posix()] = max(
+                min(copied, stat.st_mtime_ns) if copied else stat.st_ctime_ns
+                for stat in (path.stat(), path.lstat())
+            )
+    return made
 
 
 def _shortened(ids: list[str]) -> list[str]:

@@ -3,7 +3,7 @@
 import base64
 import json
 from collections.abc import Iterable
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 from typing import TypeVar
 
@@ -78,6 +78,19 @@ def check_admissible(card: Card, signatures: Iterable[str], partners: Iterable[C
             _check_update(card, signatures, known)
         elif any(key in authority_keys(known) for key in authority_keys(card)):
             raise BadRequestError(f"the card names {card.title}, but has {known.title}'s authority")
+
+
+def with_revocations_of(known: Card | None, card: Card) -> Card:
+    """A later card may come from a backup of its party's folder, and takes no revocation back.
+
+    A partner cannot see which have expired, so the oldest go only when there is no more room.
+    """
+    if known is None or not {*known.authorities} & {*card.authorities}:
+        return card
+    kept = [serial for serial in known.revoked if serial not in card.revoked]
+    while is_too_large(merged := replace(card, revoked=(*kept, *card.revoked))) and kept:
+        del kept[0]
+    return merged
 
 
 def authority_keys(card: Card) -> list[object]:

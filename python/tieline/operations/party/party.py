@@ -167,11 +167,12 @@ class Party:
             wanted = "the coordination service's" if trust.own.area else "an area's"
             raise BadRequestError(f"the card is that of {card.title}, but must be {wanted}")
         known = trust.partner(card.area)
-        if known == card:
+        admitted = cards.with_revocations_of(known, card)
+        if known == admitted:
             return
         cards.check_admissible(card, signatures, trust.partners)
         change = f"{'update' if known else 'admit'} {card.area or ''}"
-        self._sign_trust(change, trust.own, (*(c for c in trust.partners if c != known), card))
+        self._sign_trust(change, trust.own, (*(c for c in trust.partners if c != known), admitted))
 
     def expel(self, area: str | None) -> None:
         """Stops trusting a party."""
@@ -351,6 +352,8 @@ class Party:
         elif trust.changes[-1] != "retire":
             raise BadRequestError("no rotation is under way: see `tieline party rotate`")
         self._keep_only(new)
+        for left in self.folder.glob(".ca.*.partial"):  # by a command that was killed
+            left.unlink()
 
     def write_card(self) -> None:
         """Brings card.json up to date with the trust file."""
