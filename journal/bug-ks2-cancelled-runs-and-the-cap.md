@@ -8,6 +8,6 @@
 
 **Fix.** None is possible by default. The manual promises that a cap never stops a publishing run. An area sees the same whether 50 runs were probes, or a dispatcher's honest
 attempts after a trip, and in the second case the 51st is the one that the grid needs. A cap of their own for such runs would be a new option, with that risk.
-The dispatcher gets the run's progress and the areas' processor time, but no flows or prices, since a cancelled run has no result.
+The dispatcher gets the areas' processor time and the run's trace, with its mismatches, residuals and bounds, but no flows or prices, since a cancelled run has no result.
 
 **Test.** `TestCancelledRunsDoNotGetRoundACapOnWhatIfs` is expected to fail.

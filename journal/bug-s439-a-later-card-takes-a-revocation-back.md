@@ -8,6 +8,6 @@
 
 **Fix.** `admit` keeps the earlier revocations for as long as the two cards share an authority.
 
-**Cost.** Expired ones stay in the partner's trust file, within the same limit on a card's size.
+**Cost.** Up to 150 of them stay in the trust file for each partner, even once they have expired.
 
 **Test.** `test_a_card_from_an_old_copy_takes_no_revocation_back`

@@ -2,8 +2,9 @@
 
 import json
 import socket
-from contextlib import closing
+from contextlib import closing, suppress
 
+from tieline.client import BadRequestError
 from tieline.client.trust import Trust
 from tieline.operations.party import authority, invitation, origin
 from tieline.operations.party.party import Party
@@ -51,7 +52,8 @@ def test_a_persons_folder_catches_up_after_a_rotation(parties):
     tieline("party", "status", service.machines["desk"])
 
     def retire():
-        service.party("retire", status=None)  # It waits for the replica to take up its renewal.
+        with suppress(BadRequestError):  # until the replica has its renewal
+            service.party("retire")
         return is_retired(service.folder)
 
     eventually(retire)

@@ -2,7 +2,9 @@
 
 import json
 import shutil
+from contextlib import suppress
 
+from tieline.client import BadRequestError
 from tieline.operations.party import cards
 from tieline.operations.party.party import Party
 
@@ -43,7 +45,8 @@ def test_a_revocation_outlasts_the_retirement_of_its_authority(parties):
 
     def retire():
         north.party("renew")
-        north.party("retire", status=None)
+        with suppress(BadRequestError):  # until the nodes have their renewals
+            north.party("retire")
         return is_retired(north.folder)
 
     def is_followed():
@@ -70,4 +73,5 @@ def test_a_card_from_an_old_copy_takes_no_revocation_back(tmp_path):
     copy.rotate()
     for _ in range(2):
         service.admit(copy.card, cards.read_signatures(copy.folder / "card.json"))
-    assert [card.revoked for card in service.trust.partners] == [(revoked.serial,)]
+    assert service.trust.still_revoked == {"north": (revoked.serial,)}
+    assert service.trust.partners == (copy.card,)

@@ -38,6 +38,8 @@ type Member struct {
 type Trust struct {
 	Own      *Card   `json:"own"`
 	Partners []*Card `json:"partners"`
+	// StillRevoked has, by partner, what its earlier cards revoked and its latest omits.
+	StillRevoked map[string][]string `json:"still_revoked,omitempty"`
 	// Renewals are the party's own, oldest first.
 	Renewals []Renewal `json:"renewals"`
 	// Ancestors are the digests of the files that led to this one, oldest first.
@@ -164,7 +166,7 @@ func (t *Trust) verifyAt(now time.Time, chain []*x509.Certificate, usage x509.Ex
 	if _, err := leaf.Verify(options); err != nil {
 		return Identity{}, fmt.Errorf("%s is not vouched for by its party: %w", id, err)
 	}
-	if slices.Contains(card.Revoked, leaf.SerialNumber.Text(16)) {
+	if serial := leaf.SerialNumber.Text(16); slices.Contains(card.Revoked, serial) || slices.Contains(t.StillRevoked[id.Area], serial) {
 		return Identity{}, fmt.Errorf("this certificate of %s has been revoked", id)
 	}
 	return id, nil

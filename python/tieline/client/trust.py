@@ -6,7 +6,7 @@ It is read without pydantic or cryptography, whose import would double a command
 import hashlib
 import json
 import re
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any, Self
 
@@ -96,6 +96,8 @@ class Trust:
     renewals: tuple[Renewal, ...] = ()  # oldest first
     ancestors: tuple[str, ...] = ()  # the digests of the files that led to this one, oldest first
     changes: tuple[str, ...] = ("",)  # what made each of those, and then this one
+    # By partner, what its earlier cards revoked and its latest omits.
+    still_revoked: dict[str, tuple[str, ...]] = field(default_factory=dict, compare=False)
 
     @classmethod
     def parse(cls, document: bytes, source: object) -> Self:
@@ -104,8 +106,9 @@ class Trust:
             partners = tuple(map(Card.of, cards["partners"]))
             renewals = tuple(Renewal(**fields) for fields in cards.get("renewals", ()))
             origin = tuple(cards.get("ancestors", ())), tuple(cards.get("changes", [""]))
-            return cls(Card.of(cards["own"]), partners, document, renewals, *origin)
-        except (ValueError, KeyError, TypeError) as error:
+            kept = {name: tuple(each) for name, each in cards.get("still_revoked", {}).items()}
+            return cls(Card.of(cards["own"]), partners, document, renewals, *origin, kept)
+        except (ValueError, KeyError, TypeError, AttributeError) as error:
             raise BadRequestError(f"{source}: is not a trust file: {error!r}") from None
 
     @classmethod

@@ -35,8 +35,8 @@ def _group(area: str | None) -> str:
 class Note:
     """A load as its folder has noted it."""
 
-    id: str = ""
-    at_ns: int = 0
+    id: str
+    at_ns: int
 
 
 @dataclass(frozen=True)
@@ -80,20 +80,21 @@ class Lineage:
         return made
 
     def extend(self, areas: Iterable[str | None], *, replaces: bool) -> Note:
-        """Notes a load at some groups before it is made. The note is empty if it cannot."""
+        """Notes a load at some groups before it is made. The id is empty if it cannot."""
         new = secrets.token_hex(8) + "!" * replaces
+        unnoted = Note("", max(self.made_ns.values(), default=0))
         try:
             with files.locked_folder(self.folder):
                 ids = self.read(self.folder).ids  # Another party may be loading it too.
                 if any(own[-1] not in ids.get(group, ()) for group, own in self.ids.items()):
-                    return Note()  # Another copy has taken the folder's place.
+                    return unnoted  # Another copy has taken the folder's place.
                 for area in areas:
                     ids.setdefault(_group(area), []).append(new)
                 lines = (f"{each} {group}\n" for group in ids for each in _shortened(ids[group]))
                 files.write(self.folder / NAME, "".join([_HEADER, *lines]).encode(), noted=False)
                 return Note(new, (self.folder / NAME).stat().st_mtime_ns)
         except OSError:
-            return Note()
+            return unnoted
 
 
 def _made_ns(folder: Path) -> dict[str, int]:

@@ -3,7 +3,7 @@
 import base64
 import json
 from collections.abc import Iterable
-from dataclasses import asdict, dataclass, replace
+from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import TypeVar
 
@@ -14,7 +14,7 @@ from pydantic import TypeAdapter, ValidationError
 
 from tieline.client import BadRequestError
 from tieline.client.signatures import has_signed
-from tieline.client.trust import Card, compact
+from tieline.client.trust import Card, Trust, compact
 from tieline.common import files
 from tieline.operations.party.authority import Authority
 
@@ -23,6 +23,7 @@ T = TypeVar("T")
 # Every admitted card is copied into the trust file, which must fit in one record of the store.
 # This is room for about 350 revoked certificates that are still valid, at each of 60 areas.
 _MOST_BYTES = 16 << 10
+_MOST_OMITTED = 150
 
 
 @dataclass(frozen=True)
@@ -80,17 +81,20 @@ def check_admissible(card: Card, signatures: Iterable[str], partners: Iterable[C
             raise BadRequestError(f"the card names {card.title}, but has {known.title}'s authority")
 
 
-def with_revocations_of(known: Card | None, card: Card) -> Card:
-    """A later card may come from a backup of its party's folder, and takes no revocation back.
+def still_revoked(partners: Iterable[Card], earlier: list[Trust]) -> dict[str, list[str]]:
+    """What the partners' earlier cards revoked, and theirs now omit, as one from a backup may.
 
-    A partner cannot see which have expired, so the oldest go only when there is no more room.
+    Only their owner can see which have expired, so they go with their authority, or for room.
     """
-    if known is None or not {*known.authorities} & {*card.authorities}:
-        return card
-    kept = [serial for serial in known.revoked if serial not in card.revoked]
-    while is_too_large(merged := replace(card, revoked=(*kept, *card.revoked))) and kept:
-        del kept[0]
-    return merged
+    kept = {}
+    for card in partners:
+        name, serials = card.area or "", list[str]()
+        for trust in earlier:
+            if (known := trust.partner(card.area)) and {*known.authorities} & {*card.authorities}:
+                serials += (*trust.still_revoked.get(name, ()), *known.revoked)
+        if omitted := [serial for serial in dict.fromkeys(serials) if serial not in card.revoked]:
+            kept[name] = omitted[-_MOST_OMITTED:]
+    return kept
 
 
 def authority_keys(card: Card) -> list[object]:

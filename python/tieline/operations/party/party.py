@@ -167,12 +167,11 @@ class Party:
             wanted = "the coordination service's" if trust.own.area else "an area's"
             raise BadRequestError(f"the card is that of {card.title}, but must be {wanted}")
         known = trust.partner(card.area)
-        admitted = cards.with_revocations_of(known, card)
-        if known == admitted:
+        if known == card:
             return
         cards.check_admissible(card, signatures, trust.partners)
         change = f"{'update' if known else 'admit'} {card.area or ''}"
-        self._sign_trust(change, trust.own, (*(c for c in trust.partners if c != known), admitted))
+        self._sign_trust(change, trust.own, (*(c for c in trust.partners if c != known), card))
 
     def expel(self, area: str | None) -> None:
         """Stops trusting a party."""
@@ -460,6 +459,7 @@ class Party:
             "own": asdict(own),
             "partners": [asdict(card) for card in partners],
             "renewals": [asdict(r) for r in renewals if _is_in_force(_issued_by(r), own)],
+            "still_revoked": cards.still_revoked(partners, [t for t in (rival, last) if t]),
             "ancestors": [*lineage],
             "changes": [*lineage.values(), change],
         }

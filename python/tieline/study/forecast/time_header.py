@@ -73,8 +73,7 @@ class TimeHeader:
         local = instant.astimezone(zone)
         if self.zone:
             return instant.astimezone(self.zone).utcoffset() == local.utcoffset()
-        seasons = (instant.replace(month=month, day=1).astimezone(zone) for month in (1, 7))
-        return any(time.tzname() in self.abbreviations for time in seasons)
+        return any(t.astimezone(zone).tzname() in self.abbreviations for t in seasons(instant))
 
     def objection(self, shown: datetime, instant: datetime, zone: tzinfo | None) -> str:
         """Why a row's time cannot be in the zone that the header names, or else ""."""
@@ -87,6 +86,10 @@ class TimeHeader:
                 "--zone, or name the offset, as in `time (UTC+1)`"
             )
         return ""
+
+
+def seasons(instant: datetime) -> list[datetime]:
+    return [instant.replace(month=month, day=1) for month in (1, 7)]
 
 
 def zones_mentioned(text: str) -> list[TimeHeader]:

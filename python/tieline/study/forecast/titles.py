@@ -1,13 +1,13 @@
 """The rows around a table are skipped, so they must not be data, or change what it means."""
 
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime, tzinfo
 
 from tieline.study.errors import FieldError
 from tieline.study.forecast.columns import Names, check_unit
-from tieline.study.forecast.time_header import TimeHeader, is_time_name, zones_mentioned
+from tieline.study.forecast.time_header import TimeHeader, is_time_name, seasons, zones_mentioned
 from tieline.study.forecast.written_times import parts_of
 from tieline.study.usual_values import Path
 
@@ -16,8 +16,8 @@ Titles = Mapping[int, list[str]]  # by their lines
 _NUMBER = re.compile(r"[-+\N{MINUS SIGN}]?[.,]?\d[\d.,' ]*(?:e[-+]?\d+)?", re.I)
 _UNIT = re.compile(r"\W*(?:in )?([kmg]wh?)\W*", re.I)
 _ENDING = re.compile(r"\W*(?:(?:hour|period|interval).)?end(?:ing)?\W*", re.I)
-# Unlike the units in `a farm of 100 MW` and `EUR/MWh`
-_UNIT_IN_PROSE = re.compile(r"(?<![\w/])(?<![\d/] )(?<!per )[kmg]wh?\b(?!/)", re.I)
+# Unlike the units in `a farm of 100 MW` and `EUR/MWh`, and the week in `KW 5`
+_UNIT_IN_PROSE = re.compile(r"(?<![\w/])(?<![\d/] )(?<!per )[kMG]Wh?\b(?!/)")
 _ENDING_IN_PROSE = re.compile(
     r"\b(?:(?:hour|period|interval)s?\W(?:ending|ended)\b(?! *\d)"
     r"|end of (?:the |each )?(?:hour|period|interval))",
@@ -25,8 +25,9 @@ _ENDING_IN_PROSE = re.compile(
 )
 # Its zone is that of the issuer's clock, and says nothing of the rows.
 _TIME_OF_ISSUE = re.compile(
-    r"\b(?:issued|created|generated|exported|updated|published|as of|run|stand|erstellt)\b"
-    r".{0,40}?\d:\d\d(?::\d\d)?(?: ?[ap]m)? ?\S*",
+    r"\b(?:[a-z]{3,12}ed|sent|as of|run|stand|erstellt)\b(?:[\W\d]|\b(?:on|at|am|um)\b|T(?=\d)"
+    r"|\b(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}\b){0,40}?"
+    r"\d:\d\d(?::\d\d)?(?: ?[ap]m)? ?[(a-z]\S*",
     re.I,
 )
 
@@ -52,15 +53,15 @@ def check_titles(titles: Titles, when: list[int], series: Mapping[int, Path], na
                 raise FieldError(f"{cell!r} is not understood: {reason}", f"line {line}")
 
 
-def check_notes(notes: Titles, series: Collection[Path]) -> None:
+def check_notes(notes: Titles, series: Sequence[Path]) -> None:
     """Titles and footers, against the series whose own columns name no unit."""
     for line, row in notes.items():
         if ending := _ENDING_IN_PROSE.search(text := " ".join(row)):
             reason = "give the time at which each row begins"
             raise FieldError(f"{ending[0]!r} is not understood: {reason}", f"line {line}")
-        pairs = [(unit, path) for unit in _UNIT_IN_PROSE.findall(text) for path in series]
-        if pairs and not any(_fits(*pair) for pair in pairs):
-            check_unit(*pairs[0], f"line {line}, {'.'.join(pairs[0][1])}")
+        for unit in _UNIT_IN_PROSE.findall(text):
+            if series and not any(_fits(unit, path) for path in series):
+                check_unit(unit, series[0], f"line {line}, {'.'.join(series[0])}")
 
 
 def _fits(unit: str, path: Path) -> bool:
@@ -71,12 +72,17 @@ def _fits(unit: str, path: Path) -> bool:
 
 
 def check_zones(
-    notes: Titles, header: TimeHeader, zone: tzinfo | None, local: Collection[datetime]
+    notes: Titles, header: TimeHeader, zone: tzinfo | None, local: Sequence[datetime]
 ) -> None:
     """`local` has the times that were read in `zone`. A header's zone overrides a sentence's."""
     for line, row in notes.items():
         cells = filter(is_time_name, row) if header.zone else row
         named = zones_mentioned(_TIME_OF_ISSUE.sub("", " ".join(cells)))
-        if named and not all(any(each.fits(t, zone) for each in named) for t in local):
-            reason = f"says {named[0].name!r}, but the times would be read in {zone}"
+        named += (z for cell in row if is_time_name(cell) and (z := TimeHeader.read([cell])).zone)
+        # It may name both summer's and winter's.
+        others = [
+            z for z in named for t in local[:1] if not any(z.fits(s, zone) for s in seasons(t))
+        ]
+        if others or (named and not all(any(z.fits(t, zone) for z in named) for t in local)):
+            reason = f"says {(others or named)[0].name!r}, but the times would be read in {zone}"
             raise FieldError(f"{reason}: name their zone as in `time (UTC)`", f"line {line}")
