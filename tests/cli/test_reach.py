@@ -28,8 +28,8 @@ def test_eight_hours_from_two_cover_a_horizon_of_four(solver, hour, is_covered):
 
 
 def test_a_pypsa_network_ends_with_its_shortest_series():
-    file = {"solver": "pypsa", "start": "2090-01-01T00:00Z"}
-    file["loads"] = {"town": {"p_set": [1] * 8}, "mill": {"p_set": [1] * 6}}
+    loads = {"town": {"p_set": [1] * 8}, "mill": {"p_set": [1] * 6}}
+    file = {"solver": "pypsa", "start": "2090-01-01T00:00Z", "loads": loads}
     gateway = Mock()
     gateway.area().json, gateway.scenarios().scenarios = json.dumps(file).encode(), []
     listed = ListTieOutagesResponse(periods=4, period_minutes=60)

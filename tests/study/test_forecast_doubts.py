@@ -150,9 +150,9 @@ def test_two_forecasts_keep_each_others_constants(as_scenario):
     second = patch("time,wind.p_max_pu\n2030-01-13T12:00Z,1", file)
     follow_patch(file, second, HOUR)
     file = merge_patch(merge_patch(file, second), first if as_scenario else {})
-    file = lengthened(file, 6)
-    assert file["generators"]["gas"]["marginal_cost"] == [50, 80, 50, 50, 50, 50]
-    assert file["generators"]["wind"]["p_max_pu"] == [0.5, 1, 0.5, 0.5, 0.5, 0.5]
+    units = lengthened(file, 6)["generators"]
+    assert units["gas"]["marginal_cost"] == [50, 80, 50, 50, 50, 50]
+    assert units["wind"]["p_max_pu"] == [0.5, 1, 0.5, 0.5, 0.5, 0.5]
 
 
 def test_a_forecast_that_adds_a_period_to_a_pypsa_network_must_fill_each_list():
