@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"slices"
 
@@ -26,10 +27,15 @@ func (l *Leader) admit(r *run, b *branch) {
 	}
 	l.effect(r, &r.writing, func(ctx context.Context) (func(), error) {
 		var copied *records.Inputs
-		if err := store.Read(ctx, l.Area.Store, store.One(publish.InputsKey(brief), &copied)); err != nil {
+		var departed *records.StandingPlan
+		if err := store.Read(ctx, l.Area.Store, store.One(publish.InputsKey(brief), &copied), store.One(followedKey(brief), &departed)); err != nil {
 			return nil, err
 		}
 		given, files := consentOf(copied), filesDigest(copied)
+		if departed != nil { // It can be replaced in mid-run, and workers must then build their models again.
+			digest := sha256.Sum256(departed.PlanGzip)
+			files = append(files, digest[:]...)
+		}
 		entry, objection, err := acceptance.Admit(ctx, l.Area, brief, given.marketFlows, now)
 		if err == nil && objection == nil && (entry.Calls == 0 || !acceptance.KeepsItsLimits(entry, now)) {
 			before := given

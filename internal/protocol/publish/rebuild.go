@@ -176,8 +176,11 @@ func frozenPieces(version *pb.Version, before Base) (pieces []piece) {
 		}
 		if flow = proto.CloneOf(flow); flow.Prices != nil {
 			kept, prices := min(int(version.Origin.GetFromPeriod()), len(flow.Mw)), flow.Prices
-			prices.FromPerMwh = KeptPast(KeptPast(prices.FromPerMwh, kept), len(flow.Mw))
-			prices.ToPerMwh = KeptPast(KeptPast(prices.ToPerMwh, kept), len(flow.Mw))
+			for area, end := range map[string]*[]float64{tie.FromArea: &prices.FromPerMwh, tie.ToArea: &prices.ToPerMwh} {
+				if !slices.Contains(absent, area) {
+					*end = KeptPast(KeptPast(*end, kept), len(flow.Mw))
+				}
+			}
 			clear(prices.Agreed[min(kept, len(prices.Agreed)):])
 		}
 		at := 0

@@ -53,7 +53,7 @@ class _VoteEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[_Vote.ValueType],
     VOTE_OTHER_PERIODS: _Vote.ValueType  # 21
     VOTE_OTHER_TIES: _Vote.ValueType  # 22
     VOTE_NEW_PLAN_STANDS: _Vote.ValueType  # 23
-    """It can be held, but has planned again since the base version, whose end prices therefore no longer apply."""
+    """It can be held, but has planned again since it stated the base version's end prices."""
 
 class Vote(_Vote, metaclass=_VoteEnumTypeWrapper):
     """Vote replies to a Prepare, or to a HoldQuestion."""
@@ -80,7 +80,7 @@ VOTE_PLAN_STANDS: Vote.ValueType  # 20
 VOTE_OTHER_PERIODS: Vote.ValueType  # 21
 VOTE_OTHER_TIES: Vote.ValueType  # 22
 VOTE_NEW_PLAN_STANDS: Vote.ValueType  # 23
-"""It can be held, but has planned again since the base version, whose end prices therefore no longer apply."""
+"""It can be held, but has planned again since it stated the base version's end prices."""
 Global___Vote: _TypeAlias = Vote  # noqa: Y015
 
 @_typing.final
@@ -1606,6 +1606,8 @@ class Report(_message.Message):
     DECLINE_FIELD_NUMBER: _builtins.int
     GRID_VERDICT_FIELD_NUMBER: _builtins.int
     KEPT_PERIODS_COVERED_FIELD_NUMBER: _builtins.int
+    HELD_PER_MWH_FIELD_NUMBER: _builtins.int
+    COVERS_EVE_FIELD_NUMBER: _builtins.int
     epoch: _builtins.int
     """The epoch of the Instruction that this replies to, and its sequence."""
     sequence: _builtins.int
@@ -1614,6 +1616,8 @@ class Report(_message.Message):
     """With a standing vote: how many of the periods that the run keeps it covers too, counted back from the last.
     The area has confirmed those earlier, on the same files.
     """
+    covers_eve: _builtins.bool
+    """With VOTE_STANDING_WITH_TAIL: the vote also covers a roll to the period before the tail."""
     @_builtins.property
     def receipt(self) -> Global___Receipt: ...
     @_builtins.property
@@ -1624,6 +1628,10 @@ class Report(_message.Message):
     def decline(self) -> Global___Decline: ...
     @_builtins.property
     def grid_verdict(self) -> Global___GridVerdict: ...
+    @_builtins.property
+    def held_per_mwh(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """With VOTE_NEW_PLAN_STANDS: that plan's end prices for a MWh. A table, or empty. NaN stands for one that is not known."""
+
     def __init__(
         self,
         *,
@@ -1636,10 +1644,12 @@ class Report(_message.Message):
         decline: Global___Decline | None = ...,
         grid_verdict: Global___GridVerdict | None = ...,
         kept_periods_covered: _builtins.int = ...,
+        held_per_mwh: _abc.Iterable[_builtins.float] | None = ...,
+        covers_eve: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "grid_verdict", b"grid_verdict", "receipt", b"receipt", "recollection", b"recollection", "vote", b"vote"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "epoch", b"epoch", "grid_verdict", b"grid_verdict", "kept_periods_covered", b"kept_periods_covered", "receipt", b"receipt", "recollection", b"recollection", "sequence", b"sequence", "vote", b"vote"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "covers_eve", b"covers_eve", "decline", b"decline", "epoch", b"epoch", "grid_verdict", b"grid_verdict", "held_per_mwh", b"held_per_mwh", "kept_periods_covered", b"kept_periods_covered", "receipt", b"receipt", "recollection", b"recollection", "sequence", b"sequence", "vote", b"vote"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_body: _TypeAlias = _typing.Literal["receipt", "answer", "vote", "recollection", "decline", "grid_verdict"]  # noqa: Y015
     _WhichOneofArgType_body: _TypeAlias = _typing.Literal["body", b"body"]  # noqa: Y015

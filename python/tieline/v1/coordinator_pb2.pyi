@@ -509,6 +509,7 @@ class StandingVote(_message.Message):
     REPLANNING_FIELD_NUMBER: _builtins.int
     RUN_FIELD_NUMBER: _builtins.int
     FROM_PERIOD_FIELD_NUMBER: _builtins.int
+    EVE_START_FIELD_NUMBER: _builtins.int
     area: _builtins.str
     version: _builtins.int
     """The version with which the area gave it, and the last that it can count for."""
@@ -525,11 +526,17 @@ class StandingVote(_message.Message):
     """The first period of the latest version that the area has confirmed. It covers no run that opens an earlier one."""
     @_builtins.property
     def rolled_start(self) -> _timestamp_pb2.Timestamp:
-        """If the area has confirmed the tail: when the horizon of the next roll begins. No other roll is covered."""
+        """If the area has confirmed the tail: when the horizon of the next roll begins."""
 
     @_builtins.property
     def until(self) -> _timestamp_pb2.Timestamp:
         """When the last period that it covers ends. Unset in a study without times."""
+
+    @_builtins.property
+    def eve_start(self) -> _timestamp_pb2.Timestamp:
+        """With a horizon of one day, a timetable first rolls to the day's last period, which it keeps. If the vote covers that
+        roll too, this is when that period begins.
+        """
 
     def __init__(
         self,
@@ -544,10 +551,11 @@ class StandingVote(_message.Message):
         replanning: _builtins.bool = ...,
         run: _builtins.str = ...,
         from_period: _builtins.int = ...,
+        eve_start: _timestamp_pb2.Timestamp | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["rolled_start", b"rolled_start", "until", b"until"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["eve_start", b"eve_start", "rolled_start", b"rolled_start", "until", b"until"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["area", b"area", "from_period", b"from_period", "last_version", b"last_version", "replanning", b"replanning", "revoked", b"revoked", "rolled_start", b"rolled_start", "run", b"run", "trouble", b"trouble", "until", b"until", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area", b"area", "eve_start", b"eve_start", "from_period", b"from_period", "last_version", b"last_version", "replanning", b"replanning", "revoked", b"revoked", "rolled_start", b"rolled_start", "run", b"run", "trouble", b"trouble", "until", b"until", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -74,10 +74,19 @@ class FrozenTask(_message.Message):
     BASE_PLAN_JSON_FIELD_NUMBER: _builtins.int
     FLOWS_FIELD_NUMBER: _builtins.int
     HINT_PLAN_JSON_FIELD_NUMBER: _builtins.int
+    OPENS_EXACTLY_FIELD_NUMBER: _builtins.int
+    PERIODS_TO_PREPARE_FIELD_NUMBER: _builtins.int
+    EVE_OF_PLAN_JSON_FIELD_NUMBER: _builtins.int
     base_plan_json: _builtins.bytes
     """The plan to continue, whose periods before `brief.from_period` are kept."""
     hint_plan_json: _builtins.bytes
     """An earlier plan for that horizon, if there is one, which may still serve."""
+    opens_exactly: _builtins.bool
+    """The plan must hold from `brief.from_period`. Otherwise it may keep the periods before a later trip as well."""
+    periods_to_prepare: _builtins.int
+    """For a tail: so many of the base plan's last periods may change, if there is no tail otherwise."""
+    eve_of_plan_json: _builtins.bytes
+    """If set, the plan that ends where this horizon begins. The area is then to confirm a plan for its eve as well."""
     @_builtins.property
     def brief(self) -> _border_pb2.Brief:
         """The horizon to plan. Its ties' limits allow only `flows`, and they have no ramps."""
@@ -93,10 +102,13 @@ class FrozenTask(_message.Message):
         base_plan_json: _builtins.bytes = ...,
         flows: _abc.Iterable[_border_pb2.Flow] | None = ...,
         hint_plan_json: _builtins.bytes = ...,
+        opens_exactly: _builtins.bool = ...,
+        periods_to_prepare: _builtins.int = ...,
+        eve_of_plan_json: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["brief", b"brief"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["base_plan_json", b"base_plan_json", "brief", b"brief", "flows", b"flows", "hint_plan_json", b"hint_plan_json"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["base_plan_json", b"base_plan_json", "brief", b"brief", "eve_of_plan_json", b"eve_of_plan_json", "flows", b"flows", "hint_plan_json", b"hint_plan_json", "opens_exactly", b"opens_exactly", "periods_to_prepare", b"periods_to_prepare"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -218,6 +230,7 @@ class GetInputsResponse(_message.Message):
     PATCH_JSON_FIELD_NUMBER: _builtins.int
     BASE_PLAN_JSON_FIELD_NUMBER: _builtins.int
     ROLLED_FROM_PLAN_JSON_FIELD_NUMBER: _builtins.int
+    FOLLOWED_TAIL_JSON_FIELD_NUMBER: _builtins.int
     TWIN_FIELD_NUMBER: _builtins.int
     area: _builtins.str
     area_json: _builtins.bytes
@@ -227,6 +240,8 @@ class GetInputsResponse(_message.Message):
     """The area's plan for `brief.base_version`. Empty if that is 0."""
     rolled_from_plan_json: _builtins.bytes
     """Its plan for `brief.rolled_from_version`. Empty if there is none, or if it has been archived."""
+    followed_tail_json: _builtins.bytes
+    """The plan for the next roll, if the area has followed that in the periods before `brief.unplanned_until_unix_ms`."""
     twin: _builtins.bool
     """Set by the worker itself: unless the file names a twin, its own relaxation is one."""
     @_builtins.property
@@ -240,11 +255,12 @@ class GetInputsResponse(_message.Message):
         patch_json: _builtins.bytes = ...,
         base_plan_json: _builtins.bytes = ...,
         rolled_from_plan_json: _builtins.bytes = ...,
+        followed_tail_json: _builtins.bytes = ...,
         twin: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["brief", b"brief"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["area", b"area", "area_json", b"area_json", "base_plan_json", b"base_plan_json", "brief", b"brief", "patch_json", b"patch_json", "rolled_from_plan_json", b"rolled_from_plan_json", "twin", b"twin"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area", b"area", "area_json", b"area_json", "base_plan_json", b"base_plan_json", "brief", b"brief", "followed_tail_json", b"followed_tail_json", "patch_json", b"patch_json", "rolled_from_plan_json", b"rolled_from_plan_json", "twin", b"twin"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -309,6 +325,9 @@ class FinishJobRequest(_message.Message):
     PLAN_JSON_FIELD_NUMBER: _builtins.int
     FAILURE_FIELD_NUMBER: _builtins.int
     WHAT_IF_FIELD_NUMBER: _builtins.int
+    CONFIRMED_FROM_PERIOD_FIELD_NUMBER: _builtins.int
+    PREPARED_PLAN_JSON_FIELD_NUMBER: _builtins.int
+    EVE_PLAN_JSON_FIELD_NUMBER: _builtins.int
     job: _builtins.str
     state: _builtins.bytes
     plan_json: _builtins.bytes
@@ -317,6 +336,12 @@ class FinishJobRequest(_message.Message):
     """The text of an error. It stays at the gateway."""
     what_if: _builtins.bool
     """Whether the lane for what-ifs had the job."""
+    confirmed_from_period: _builtins.int
+    """For a FrozenTask whose plan keeps the periods before a trip: the first that the validator has accepted."""
+    prepared_plan_json: _builtins.bytes
+    """The base plan with other last periods, if the tail continues only that."""
+    eve_plan_json: _builtins.bytes
+    """The same periods on the horizon that begins one period earlier, if the validator has accepted that too."""
     @_builtins.property
     def answer(self) -> _border_pb2.Answer:
         """The gateway fills in `answer.state`."""
@@ -330,10 +355,13 @@ class FinishJobRequest(_message.Message):
         plan_json: _builtins.bytes = ...,
         failure: _builtins.str = ...,
         what_if: _builtins.bool = ...,
+        confirmed_from_period: _builtins.int = ...,
+        prepared_plan_json: _builtins.bytes = ...,
+        eve_plan_json: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "failure", b"failure", "job", b"job", "plan_json", b"plan_json", "state", b"state", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "confirmed_from_period", b"confirmed_from_period", "eve_plan_json", b"eve_plan_json", "failure", b"failure", "job", b"job", "plan_json", b"plan_json", "prepared_plan_json", b"prepared_plan_json", "state", b"state", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

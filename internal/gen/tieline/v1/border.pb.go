@@ -51,7 +51,7 @@ const (
 	Vote_VOTE_PLAN_STANDS   Vote = 20
 	Vote_VOTE_OTHER_PERIODS Vote = 21
 	Vote_VOTE_OTHER_TIES    Vote = 22
-	// It can be held, but has planned again since the base version, whose end prices therefore no longer apply.
+	// It can be held, but has planned again since it stated the base version's end prices.
 	Vote_VOTE_NEW_PLAN_STANDS Vote = 23
 )
 
@@ -3394,8 +3394,12 @@ type Report struct {
 	// With a standing vote: how many of the periods that the run keeps it covers too, counted back from the last.
 	// The area has confirmed those earlier, on the same files.
 	KeptPeriodsCovered uint32 `protobuf:"varint,31,opt,name=kept_periods_covered,json=keptPeriodsCovered,proto3" json:"kept_periods_covered,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With VOTE_NEW_PLAN_STANDS: that plan's end prices for a MWh. A table, or empty. NaN stands for one that is not known.
+	HeldPerMwh []float64 `protobuf:"fixed64,140,rep,packed,name=held_per_mwh,json=heldPerMwh,proto3" json:"held_per_mwh,omitempty"`
+	// With VOTE_STANDING_WITH_TAIL: the vote also covers a roll to the period before the tail.
+	CoversEve     bool `protobuf:"varint,141,opt,name=covers_eve,json=coversEve,proto3" json:"covers_eve,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -3508,6 +3512,20 @@ func (x *Report) GetKeptPeriodsCovered() uint32 {
 		return x.KeptPeriodsCovered
 	}
 	return 0
+}
+
+func (x *Report) GetHeldPerMwh() []float64 {
+	if x != nil {
+		return x.HeldPerMwh
+	}
+	return nil
+}
+
+func (x *Report) GetCoversEve() bool {
+	if x != nil {
+		return x.CoversEve
+	}
+	return false
 }
 
 type isReport_Body interface {
@@ -5623,7 +5641,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\ftail_seconds\x18\x06 \x01(\x01R\vtailSeconds\"-\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04high\x18\x01 \x01(\x06R\x04high\x12\x10\n" +
-	"\x03low\x18\x02 \x01(\x06R\x03low\"\xaa\x03\n" +
+	"\x03low\x18\x02 \x01(\x06R\x03low\"\xed\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12/\n" +
@@ -5633,7 +5651,11 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\frecollection\x18\x06 \x01(\v2\x18.tieline.v1.RecollectionH\x00R\frecollection\x12/\n" +
 	"\adecline\x18\f \x01(\v2\x13.tieline.v1.DeclineH\x00R\adecline\x12<\n" +
 	"\fgrid_verdict\x18\x1e \x01(\v2\x17.tieline.v1.GridVerdictH\x00R\vgridVerdict\x120\n" +
-	"\x14kept_periods_covered\x18\x1f \x01(\rR\x12keptPeriodsCoveredB\x06\n" +
+	"\x14kept_periods_covered\x18\x1f \x01(\rR\x12keptPeriodsCovered\x12!\n" +
+	"\fheld_per_mwh\x18\x8c\x01 \x03(\x01R\n" +
+	"heldPerMwh\x12\x1e\n" +
+	"\n" +
+	"covers_eve\x18\x8d\x01 \x01(\bR\tcoversEveB\x06\n" +
 	"\x04body\"\x86\x03\n" +
 	"\aDecline\x12/\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x19.tieline.v1.Decline.CauseR\x05cause\x12\x10\n" +

@@ -1189,7 +1189,7 @@ type StandingVote struct {
 	// The version with which the area gave it, and the last that it can count for.
 	Version     uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	LastVersion uint64 `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	// If the area has confirmed the tail: when the horizon of the next roll begins. No other roll is covered.
+	// If the area has confirmed the tail: when the horizon of the next roll begins.
 	RolledStart *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=rolled_start,json=rolledStart,proto3" json:"rolled_start,omitempty"`
 	// When the last period that it covers ends. Unset in a study without times.
 	Until *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=until,proto3" json:"until,omitempty"`
@@ -1202,7 +1202,10 @@ type StandingVote struct {
 	// The run in which the area gave it.
 	Run string `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`
 	// The first period of the latest version that the area has confirmed. It covers no run that opens an earlier one.
-	FromPeriod    uint32 `protobuf:"varint,10,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
+	FromPeriod uint32 `protobuf:"varint,10,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
+	// With a horizon of one day, a timetable first rolls to the day's last period, which it keeps. If the vote covers that
+	// roll too, this is when that period begins.
+	EveStart      *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=eve_start,json=eveStart,proto3" json:"eve_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1305,6 +1308,13 @@ func (x *StandingVote) GetFromPeriod() uint32 {
 		return x.FromPeriod
 	}
 	return 0
+}
+
+func (x *StandingVote) GetEveStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EveStart
+	}
+	return nil
 }
 
 // Progress is where an unfinished run stood at its last checkpoint, so a failover does not set it back.
@@ -4825,7 +4835,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x06absent\x18\x05 \x01(\bR\x06absent\x12\x12\n" +
 	"\x04held\x18\x14 \x03(\tR\x04held\x12!\n" +
 	"\fabsent_areas\x18\x15 \x03(\tR\vabsentAreas\x12<\n" +
-	"\rshadow_prices\x18Z \x03(\v2\x17.tieline.v1.ShadowPriceR\fshadowPrices\"\xd7\x02\n" +
+	"\rshadow_prices\x18Z \x03(\v2\x17.tieline.v1.ShadowPriceR\fshadowPrices\"\x90\x03\n" +
 	"\fStandingVote\x12\x12\n" +
 	"\x04area\x18\x01 \x01(\tR\x04area\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
@@ -4840,7 +4850,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x03run\x18\t \x01(\tR\x03run\x12\x1f\n" +
 	"\vfrom_period\x18\n" +
 	" \x01(\rR\n" +
-	"fromPeriod\"\xd0\a\n" +
+	"fromPeriod\x127\n" +
+	"\teve_start\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\beveStart\"\xd0\a\n" +
 	"\bProgress\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1f\n" +
@@ -5289,121 +5300,122 @@ var file_tieline_v1_coordinator_proto_depIdxs = []int32{
 	7,   // 24: tieline.v1.Schedule.shadow_prices:type_name -> tieline.v1.ShadowPrice
 	69,  // 25: tieline.v1.StandingVote.rolled_start:type_name -> google.protobuf.Timestamp
 	69,  // 26: tieline.v1.StandingVote.until:type_name -> google.protobuf.Timestamp
-	0,   // 27: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
-	64,  // 28: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
-	65,  // 29: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
-	37,  // 30: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	69,  // 31: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	69,  // 32: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	69,  // 33: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
-	16,  // 34: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
-	1,   // 35: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
-	2,   // 36: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	71,  // 37: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	69,  // 38: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
-	20,  // 39: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
-	7,   // 40: tieline.v1.Run.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	70,  // 41: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
-	70,  // 42: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
-	70,  // 43: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
-	70,  // 44: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
-	70,  // 45: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
-	18,  // 46: tieline.v1.Timetable.improvement:type_name -> tieline.v1.Improvement
-	3,   // 47: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
-	69,  // 48: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
-	69,  // 49: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
-	4,   // 50: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
-	5,   // 51: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
-	72,  // 52: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
-	5,   // 53: tieline.v1.CheckInputRequest.grid:type_name -> tieline.v1.Grid
-	37,  // 54: tieline.v1.CheckInputRequest.run:type_name -> tieline.v1.SubmitRunRequest
-	11,  // 55: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
-	72,  // 56: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	72,  // 57: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	10,  // 58: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
-	10,  // 59: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
-	10,  // 60: tieline.v1.ChangeTieOutagesRequest.marked:type_name -> tieline.v1.TieOutage
-	72,  // 61: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
-	10,  // 62: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
-	69,  // 63: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
-	5,   // 64: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
-	9,   // 65: tieline.v1.ListTieOutagesResponse.series_ends:type_name -> tieline.v1.SeriesEnd
-	66,  // 66: tieline.v1.ListTieOutagesResponse.unfit_votes:type_name -> tieline.v1.ListTieOutagesResponse.UnfitVotesEntry
-	72,  // 67: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
-	70,  // 68: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	69,  // 69: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
-	18,  // 70: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
-	17,  // 71: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	70,  // 72: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
-	17,  // 73: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
-	17,  // 74: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
-	65,  // 75: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
-	17,  // 76: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
-	17,  // 77: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	70,  // 78: tieline.v1.GetScheduleRequest.wait:type_name -> google.protobuf.Duration
-	14,  // 79: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	72,  // 80: tieline.v1.RevokeStandingVoteRequest.ticket:type_name -> tieline.v1.Ticket
-	70,  // 81: tieline.v1.Quota.per:type_name -> google.protobuf.Duration
-	51,  // 82: tieline.v1.SetQuotaRequest.quota:type_name -> tieline.v1.Quota
-	72,  // 83: tieline.v1.SetQuotaRequest.ticket:type_name -> tieline.v1.Ticket
-	51,  // 84: tieline.v1.ListQuotasResponse.quotas:type_name -> tieline.v1.Quota
-	19,  // 85: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
-	72,  // 86: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
-	19,  // 87: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
-	20,  // 88: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
-	20,  // 89: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	67,  // 90: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
-	73,  // 91: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
-	62,  // 92: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
-	15,  // 93: tieline.v1.GetStatusResponse.standing_votes:type_name -> tieline.v1.StandingVote
-	0,   // 94: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	21,  // 95: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	23,  // 96: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
-	25,  // 97: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	27,  // 98: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	29,  // 99: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	31,  // 100: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
-	33,  // 101: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
-	35,  // 102: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	37,  // 103: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	39,  // 104: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	41,  // 105: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
-	43,  // 106: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	45,  // 107: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	47,  // 108: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	52,  // 109: tieline.v1.CoordinatorService.SetQuota:input_type -> tieline.v1.SetQuotaRequest
-	54,  // 110: tieline.v1.CoordinatorService.ListQuotas:input_type -> tieline.v1.ListQuotasRequest
-	56,  // 111: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	58,  // 112: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	49,  // 113: tieline.v1.CoordinatorService.RevokeStandingVote:input_type -> tieline.v1.RevokeStandingVoteRequest
-	74,  // 114: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	60,  // 115: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	22,  // 116: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	24,  // 117: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
-	26,  // 118: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	28,  // 119: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	30,  // 120: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	32,  // 121: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	34,  // 122: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	36,  // 123: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	38,  // 124: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	40,  // 125: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	42,  // 126: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
-	44,  // 127: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	46,  // 128: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	48,  // 129: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	53,  // 130: tieline.v1.CoordinatorService.SetQuota:output_type -> tieline.v1.SetQuotaResponse
-	55,  // 131: tieline.v1.CoordinatorService.ListQuotas:output_type -> tieline.v1.ListQuotasResponse
-	57,  // 132: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	59,  // 133: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	50,  // 134: tieline.v1.CoordinatorService.RevokeStandingVote:output_type -> tieline.v1.RevokeStandingVoteResponse
-	75,  // 135: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	61,  // 136: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	116, // [116:137] is the sub-list for method output_type
-	95,  // [95:116] is the sub-list for method input_type
-	95,  // [95:95] is the sub-list for extension type_name
-	95,  // [95:95] is the sub-list for extension extendee
-	0,   // [0:95] is the sub-list for field type_name
+	69,  // 27: tieline.v1.StandingVote.eve_start:type_name -> google.protobuf.Timestamp
+	0,   // 28: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
+	64,  // 29: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
+	65,  // 30: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
+	37,  // 31: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
+	69,  // 32: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	69,  // 33: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	69,  // 34: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	16,  // 35: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
+	1,   // 36: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
+	2,   // 37: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
+	71,  // 38: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	69,  // 39: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
+	20,  // 40: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
+	7,   // 41: tieline.v1.Run.shadow_prices:type_name -> tieline.v1.ShadowPrice
+	70,  // 42: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
+	70,  // 43: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
+	70,  // 44: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
+	70,  // 45: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
+	70,  // 46: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
+	18,  // 47: tieline.v1.Timetable.improvement:type_name -> tieline.v1.Improvement
+	3,   // 48: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
+	69,  // 49: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
+	69,  // 50: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
+	4,   // 51: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
+	5,   // 52: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
+	72,  // 53: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
+	5,   // 54: tieline.v1.CheckInputRequest.grid:type_name -> tieline.v1.Grid
+	37,  // 55: tieline.v1.CheckInputRequest.run:type_name -> tieline.v1.SubmitRunRequest
+	11,  // 56: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
+	72,  // 57: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	72,  // 58: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	10,  // 59: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
+	10,  // 60: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
+	10,  // 61: tieline.v1.ChangeTieOutagesRequest.marked:type_name -> tieline.v1.TieOutage
+	72,  // 62: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
+	10,  // 63: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
+	69,  // 64: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
+	5,   // 65: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
+	9,   // 66: tieline.v1.ListTieOutagesResponse.series_ends:type_name -> tieline.v1.SeriesEnd
+	66,  // 67: tieline.v1.ListTieOutagesResponse.unfit_votes:type_name -> tieline.v1.ListTieOutagesResponse.UnfitVotesEntry
+	72,  // 68: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
+	70,  // 69: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	69,  // 70: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	18,  // 71: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
+	17,  // 72: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
+	70,  // 73: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	17,  // 74: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
+	17,  // 75: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
+	65,  // 76: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
+	17,  // 77: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
+	17,  // 78: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
+	70,  // 79: tieline.v1.GetScheduleRequest.wait:type_name -> google.protobuf.Duration
+	14,  // 80: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
+	72,  // 81: tieline.v1.RevokeStandingVoteRequest.ticket:type_name -> tieline.v1.Ticket
+	70,  // 82: tieline.v1.Quota.per:type_name -> google.protobuf.Duration
+	51,  // 83: tieline.v1.SetQuotaRequest.quota:type_name -> tieline.v1.Quota
+	72,  // 84: tieline.v1.SetQuotaRequest.ticket:type_name -> tieline.v1.Ticket
+	51,  // 85: tieline.v1.ListQuotasResponse.quotas:type_name -> tieline.v1.Quota
+	19,  // 86: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
+	72,  // 87: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
+	19,  // 88: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
+	20,  // 89: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
+	20,  // 90: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
+	67,  // 91: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	73,  // 92: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
+	62,  // 93: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
+	15,  // 94: tieline.v1.GetStatusResponse.standing_votes:type_name -> tieline.v1.StandingVote
+	0,   // 95: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	21,  // 96: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	23,  // 97: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
+	25,  // 98: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	27,  // 99: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	29,  // 100: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	31,  // 101: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
+	33,  // 102: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
+	35,  // 103: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	37,  // 104: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	39,  // 105: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	41,  // 106: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
+	43,  // 107: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	45,  // 108: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	47,  // 109: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	52,  // 110: tieline.v1.CoordinatorService.SetQuota:input_type -> tieline.v1.SetQuotaRequest
+	54,  // 111: tieline.v1.CoordinatorService.ListQuotas:input_type -> tieline.v1.ListQuotasRequest
+	56,  // 112: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	58,  // 113: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	49,  // 114: tieline.v1.CoordinatorService.RevokeStandingVote:input_type -> tieline.v1.RevokeStandingVoteRequest
+	74,  // 115: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	60,  // 116: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	22,  // 117: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	24,  // 118: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
+	26,  // 119: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	28,  // 120: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	30,  // 121: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	32,  // 122: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	34,  // 123: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	36,  // 124: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	38,  // 125: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	40,  // 126: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	42,  // 127: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
+	44,  // 128: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	46,  // 129: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	48,  // 130: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	53,  // 131: tieline.v1.CoordinatorService.SetQuota:output_type -> tieline.v1.SetQuotaResponse
+	55,  // 132: tieline.v1.CoordinatorService.ListQuotas:output_type -> tieline.v1.ListQuotasResponse
+	57,  // 133: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	59,  // 134: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	50,  // 135: tieline.v1.CoordinatorService.RevokeStandingVote:output_type -> tieline.v1.RevokeStandingVoteResponse
+	75,  // 136: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	61,  // 137: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	117, // [117:138] is the sub-list for method output_type
+	96,  // [96:117] is the sub-list for method input_type
+	96,  // [96:96] is the sub-list for extension type_name
+	96,  // [96:96] is the sub-list for extension extendee
+	0,   // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }

@@ -123,7 +123,13 @@ type FrozenTask struct {
 	// For each of the brief's ties, over its whole horizon. They may have prices, for as far as any are known.
 	Flows []*Flow `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
 	// An earlier plan for that horizon, if there is one, which may still serve.
-	HintPlanJson  []byte `protobuf:"bytes,4,opt,name=hint_plan_json,json=hintPlanJson,proto3" json:"hint_plan_json,omitempty"`
+	HintPlanJson []byte `protobuf:"bytes,4,opt,name=hint_plan_json,json=hintPlanJson,proto3" json:"hint_plan_json,omitempty"`
+	// The plan must hold from `brief.from_period`. Otherwise it may keep the periods before a later trip as well.
+	OpensExactly bool `protobuf:"varint,5,opt,name=opens_exactly,json=opensExactly,proto3" json:"opens_exactly,omitempty"`
+	// For a tail: so many of the base plan's last periods may change, if there is no tail otherwise.
+	PeriodsToPrepare uint32 `protobuf:"varint,6,opt,name=periods_to_prepare,json=periodsToPrepare,proto3" json:"periods_to_prepare,omitempty"`
+	// If set, the plan that ends where this horizon begins. The area is then to confirm a plan for its eve as well.
+	EveOfPlanJson []byte `protobuf:"bytes,7,opt,name=eve_of_plan_json,json=eveOfPlanJson,proto3" json:"eve_of_plan_json,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +188,27 @@ func (x *FrozenTask) GetFlows() []*Flow {
 func (x *FrozenTask) GetHintPlanJson() []byte {
 	if x != nil {
 		return x.HintPlanJson
+	}
+	return nil
+}
+
+func (x *FrozenTask) GetOpensExactly() bool {
+	if x != nil {
+		return x.OpensExactly
+	}
+	return false
+}
+
+func (x *FrozenTask) GetPeriodsToPrepare() uint32 {
+	if x != nil {
+		return x.PeriodsToPrepare
+	}
+	return 0
+}
+
+func (x *FrozenTask) GetEveOfPlanJson() []byte {
+	if x != nil {
+		return x.EveOfPlanJson
 	}
 	return nil
 }
@@ -420,6 +447,8 @@ type GetInputsResponse struct {
 	BasePlanJson []byte `protobuf:"bytes,5,opt,name=base_plan_json,json=basePlanJson,proto3" json:"base_plan_json,omitempty"`
 	// Its plan for `brief.rolled_from_version`. Empty if there is none, or if it has been archived.
 	RolledFromPlanJson []byte `protobuf:"bytes,20,opt,name=rolled_from_plan_json,json=rolledFromPlanJson,proto3" json:"rolled_from_plan_json,omitempty"`
+	// The plan for the next roll, if the area has followed that in the periods before `brief.unplanned_until_unix_ms`.
+	FollowedTailJson []byte `protobuf:"bytes,140,opt,name=followed_tail_json,json=followedTailJson,proto3" json:"followed_tail_json,omitempty"`
 	// Set by the worker itself: unless the file names a twin, its own relaxation is one.
 	Twin          bool `protobuf:"varint,80,opt,name=twin,proto3" json:"twin,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -494,6 +523,13 @@ func (x *GetInputsResponse) GetBasePlanJson() []byte {
 func (x *GetInputsResponse) GetRolledFromPlanJson() []byte {
 	if x != nil {
 		return x.RolledFromPlanJson
+	}
+	return nil
+}
+
+func (x *GetInputsResponse) GetFollowedTailJson() []byte {
+	if x != nil {
+		return x.FollowedTailJson
 	}
 	return nil
 }
@@ -623,7 +659,13 @@ type FinishJobRequest struct {
 	// The text of an error. It stays at the gateway.
 	Failure string `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
 	// Whether the lane for what-ifs had the job.
-	WhatIf        bool `protobuf:"varint,6,opt,name=what_if,json=whatIf,proto3" json:"what_if,omitempty"`
+	WhatIf bool `protobuf:"varint,6,opt,name=what_if,json=whatIf,proto3" json:"what_if,omitempty"`
+	// For a FrozenTask whose plan keeps the periods before a trip: the first that the validator has accepted.
+	ConfirmedFromPeriod uint32 `protobuf:"varint,140,opt,name=confirmed_from_period,json=confirmedFromPeriod,proto3" json:"confirmed_from_period,omitempty"`
+	// The base plan with other last periods, if the tail continues only that.
+	PreparedPlanJson []byte `protobuf:"bytes,141,opt,name=prepared_plan_json,json=preparedPlanJson,proto3" json:"prepared_plan_json,omitempty"`
+	// The same periods on the horizon that begins one period earlier, if the validator has accepted that too.
+	EvePlanJson   []byte `protobuf:"bytes,142,opt,name=eve_plan_json,json=evePlanJson,proto3" json:"eve_plan_json,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,6 +740,27 @@ func (x *FinishJobRequest) GetWhatIf() bool {
 		return x.WhatIf
 	}
 	return false
+}
+
+func (x *FinishJobRequest) GetConfirmedFromPeriod() uint32 {
+	if x != nil {
+		return x.ConfirmedFromPeriod
+	}
+	return 0
+}
+
+func (x *FinishJobRequest) GetPreparedPlanJson() []byte {
+	if x != nil {
+		return x.PreparedPlanJson
+	}
+	return nil
+}
+
+func (x *FinishJobRequest) GetEvePlanJson() []byte {
+	if x != nil {
+		return x.EvePlanJson
+	}
+	return nil
 }
 
 type FinishJobResponse struct {
@@ -838,13 +901,16 @@ const file_tieline_v1_worker_proto_rawDesc = "" +
 	"\x06inputs\x18\x03 \x01(\tR\x06inputs\x12$\n" +
 	"\x04task\x18\x04 \x01(\v2\x10.tieline.v1.TaskR\x04task\x12\x14\n" +
 	"\x05state\x18\x05 \x01(\fR\x05state\x12.\n" +
-	"\x06frozen\x18( \x01(\v2\x16.tieline.v1.FrozenTaskR\x06frozen\"\xa9\x01\n" +
+	"\x06frozen\x18( \x01(\v2\x16.tieline.v1.FrozenTaskR\x06frozen\"\xa5\x02\n" +
 	"\n" +
 	"FrozenTask\x12'\n" +
 	"\x05brief\x18\x01 \x01(\v2\x11.tieline.v1.BriefR\x05brief\x12$\n" +
 	"\x0ebase_plan_json\x18\x02 \x01(\fR\fbasePlanJson\x12&\n" +
 	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12$\n" +
-	"\x0ehint_plan_json\x18\x04 \x01(\fR\fhintPlanJson\"\xe0\x01\n" +
+	"\x0ehint_plan_json\x18\x04 \x01(\fR\fhintPlanJson\x12#\n" +
+	"\ropens_exactly\x18\x05 \x01(\bR\fopensExactly\x12,\n" +
+	"\x12periods_to_prepare\x18\x06 \x01(\rR\x10periodsToPrepare\x12'\n" +
+	"\x10eve_of_plan_json\x18\a \x01(\fR\reveOfPlanJson\"\xe0\x01\n" +
 	"\x0eTakeJobRequest\x12\x14\n" +
 	"\x05seats\x18\x01 \x01(\rR\x05seats\x12\x1b\n" +
 	"\twarm_runs\x18\x02 \x03(\tR\bwarmRuns\x12\x1d\n" +
@@ -863,7 +929,7 @@ const file_tieline_v1_worker_proto_rawDesc = "" +
 	"\rwhat_ifs_open\x18\x06 \x01(\bR\vwhatIfsOpenJ\x04\b\x05\x10\x06\"<\n" +
 	"\x10GetInputsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
-	"\x06inputs\x18\x02 \x01(\tR\x06inputs\"\xf9\x01\n" +
+	"\x06inputs\x18\x02 \x01(\tR\x06inputs\"\xa8\x02\n" +
 	"\x11GetInputsResponse\x12\x12\n" +
 	"\x04area\x18\x01 \x01(\tR\x04area\x12'\n" +
 	"\x05brief\x18\x02 \x01(\v2\x11.tieline.v1.BriefR\x05brief\x12\x1b\n" +
@@ -871,21 +937,25 @@ const file_tieline_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"patch_json\x18\x04 \x01(\fR\tpatchJson\x12$\n" +
 	"\x0ebase_plan_json\x18\x05 \x01(\fR\fbasePlanJson\x121\n" +
-	"\x15rolled_from_plan_json\x18\x14 \x01(\fR\x12rolledFromPlanJson\x12\x12\n" +
+	"\x15rolled_from_plan_json\x18\x14 \x01(\fR\x12rolledFromPlanJson\x12-\n" +
+	"\x12followed_tail_json\x18\x8c\x01 \x01(\fR\x10followedTailJson\x12\x12\n" +
 	"\x04twin\x18P \x01(\bR\x04twin\"j\n" +
 	"\x0eKeepJobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12-\n" +
 	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x17\n" +
 	"\awhat_if\x18\x03 \x01(\bR\x06whatIf\")\n" +
 	"\x0fKeepJobResponse\x12\x16\n" +
-	"\x06wanted\x18\x01 \x01(\bR\x06wanted\"\xb6\x01\n" +
+	"\x06wanted\x18\x01 \x01(\bR\x06wanted\"\xbf\x02\n" +
 	"\x10FinishJobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12*\n" +
 	"\x06answer\x18\x02 \x01(\v2\x12.tieline.v1.AnswerR\x06answer\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\fR\x05state\x12\x1b\n" +
 	"\tplan_json\x18\x04 \x01(\fR\bplanJson\x12\x18\n" +
 	"\afailure\x18\x05 \x01(\tR\afailure\x12\x17\n" +
-	"\awhat_if\x18\x06 \x01(\bR\x06whatIf\"\x13\n" +
+	"\awhat_if\x18\x06 \x01(\bR\x06whatIf\x123\n" +
+	"\x15confirmed_from_period\x18\x8c\x01 \x01(\rR\x13confirmedFromPeriod\x12-\n" +
+	"\x12prepared_plan_json\x18\x8d\x01 \x01(\fR\x10preparedPlanJson\x12#\n" +
+	"\reve_plan_json\x18\x8e\x01 \x01(\fR\vevePlanJson\"\x13\n" +
 	"\x11FinishJobResponse\"3\n" +
 	"\fProbeRequest\x12#\n" +
 	"\rfollows_reply\x18\x01 \x01(\bR\ffollowsReply\"2\n" +

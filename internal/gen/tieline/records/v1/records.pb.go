@@ -80,7 +80,7 @@ func (x Replans_Replan_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replans_Replan_State.Descriptor instead.
 func (Replans_Replan_State) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{17, 0, 0}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{18, 0, 0}
 }
 
 // Counter is a version number or an epoch.
@@ -715,8 +715,8 @@ type Checkpoint struct {
 	// The areas whose flows the negotiation keeps, and those of them that are absent.
 	Held   []string `protobuf:"bytes,10,rep,name=held,proto3" json:"held,omitempty"`
 	Absent []string `protobuf:"bytes,11,rep,name=absent,proto3" json:"absent,omitempty"`
-	// The held areas whose plans are not those of the base version.
-	Replanned     []string `protobuf:"bytes,12,rep,name=replanned,proto3" json:"replanned,omitempty"`
+	// The held areas to whose plans the base version's end prices do not apply.
+	Repriced      []*Repriced `protobuf:"bytes,13,rep,name=repriced,proto3" json:"repriced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -793,9 +793,62 @@ func (x *Checkpoint) GetAbsent() []string {
 	return nil
 }
 
-func (x *Checkpoint) GetReplanned() []string {
+func (x *Checkpoint) GetRepriced() []*Repriced {
 	if x != nil {
-		return x.Replanned
+		return x.Repriced
+	}
+	return nil
+}
+
+// Repriced has a held area's Report.held_per_mwh.
+type Repriced struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Area          string                 `protobuf:"bytes,1,opt,name=area,proto3" json:"area,omitempty"`
+	PerMwh        []float64              `protobuf:"fixed64,2,rep,packed,name=per_mwh,json=perMwh,proto3" json:"per_mwh,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repriced) Reset() {
+	*x = Repriced{}
+	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repriced) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repriced) ProtoMessage() {}
+
+func (x *Repriced) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repriced.ProtoReflect.Descriptor instead.
+func (*Repriced) Descriptor() ([]byte, []int) {
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Repriced) GetArea() string {
+	if x != nil {
+		return x.Area
+	}
+	return ""
+}
+
+func (x *Repriced) GetPerMwh() []float64 {
+	if x != nil {
+		return x.PerMwh
 	}
 	return nil
 }
@@ -810,7 +863,7 @@ type TracePage struct {
 
 func (x *TracePage) Reset() {
 	*x = TracePage{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +875,7 @@ func (x *TracePage) String() string {
 func (*TracePage) ProtoMessage() {}
 
 func (x *TracePage) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +888,7 @@ func (x *TracePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TracePage.ProtoReflect.Descriptor instead.
 func (*TracePage) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TracePage) GetSamples() []*v1.Progress_Sample {
@@ -861,7 +914,7 @@ type Login struct {
 
 func (x *Login) Reset() {
 	*x = Login{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +926,7 @@ func (x *Login) String() string {
 func (*Login) ProtoMessage() {}
 
 func (x *Login) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +939,7 @@ func (x *Login) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Login.ProtoReflect.Descriptor instead.
 func (*Login) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Login) GetCertificatesDer() [][]byte {
@@ -932,7 +985,7 @@ type Inputs struct {
 
 func (x *Inputs) Reset() {
 	*x = Inputs{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[12]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +997,7 @@ func (x *Inputs) String() string {
 func (*Inputs) ProtoMessage() {}
 
 func (x *Inputs) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[12]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1010,7 @@ func (x *Inputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inputs.ProtoReflect.Descriptor instead.
 func (*Inputs) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Inputs) GetAreaGzip() []byte {
@@ -998,7 +1051,7 @@ type WhatIfStarts struct {
 
 func (x *WhatIfStarts) Reset() {
 	*x = WhatIfStarts{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[13]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1063,7 @@ func (x *WhatIfStarts) String() string {
 func (*WhatIfStarts) ProtoMessage() {}
 
 func (x *WhatIfStarts) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[13]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1076,7 @@ func (x *WhatIfStarts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhatIfStarts.ProtoReflect.Descriptor instead.
 func (*WhatIfStarts) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WhatIfStarts) GetUnixMs() []int64 {
@@ -1050,7 +1103,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[14]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1115,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[14]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1128,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Result) GetJob() string {
@@ -1138,7 +1191,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[15]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1203,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[15]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1216,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Prepared) GetHolding() *v1.Holding {
@@ -1198,13 +1251,15 @@ type StandingPlan struct {
 	// of the gateway's clock.
 	Proposal      uint64 `protobuf:"fixed64,7,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	ClockOffsetMs int64  `protobuf:"varint,8,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
+	// The last period of the first plan and then the second, for the horizon that begins at `vote.eve_start`.
+	EvePlanGzip   []byte `protobuf:"bytes,9,opt,name=eve_plan_gzip,json=evePlanGzip,proto3" json:"eve_plan_gzip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StandingPlan) Reset() {
 	*x = StandingPlan{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[16]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1271,7 @@ func (x *StandingPlan) String() string {
 func (*StandingPlan) ProtoMessage() {}
 
 func (x *StandingPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[16]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1284,7 @@ func (x *StandingPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingPlan.ProtoReflect.Descriptor instead.
 func (*StandingPlan) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StandingPlan) GetVote() *v1.StandingVote {
@@ -1288,19 +1343,32 @@ func (x *StandingPlan) GetClockOffsetMs() int64 {
 	return 0
 }
 
+func (x *StandingPlan) GetEvePlanGzip() []byte {
+	if x != nil {
+		return x.EvePlanGzip
+	}
+	return nil
+}
+
 // Replans lists the times at which an area has had to plan again at the flows of one standing vote.
 type Replans struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replans []*Replans_Replan      `protobuf:"bytes,1,rep,name=replans,proto3" json:"replans,omitempty"`
 	// The number of the one whose plan the last missed version has, or 0 for the vote's own.
-	Published     uint64 `protobuf:"varint,2,opt,name=published,proto3" json:"published,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Published uint64 `protobuf:"varint,2,opt,name=published,proto3" json:"published,omitempty"`
+	// That version has an outdated plan or that of a reopening, which the area has never followed.
+	PublishedUnfollowed bool `protobuf:"varint,3,opt,name=published_unfollowed,json=publishedUnfollowed,proto3" json:"published_unfollowed,omitempty"`
+	// The area was cut off after its horizon had run out, so it followed the plan for the next roll.
+	FollowedTail bool `protobuf:"varint,4,opt,name=followed_tail,json=followedTail,proto3" json:"followed_tail,omitempty"`
+	// Set with the first followed plan: one period before the horizon begins. Until then only a run says what has passed.
+	ClockCountsUnixMs int64 `protobuf:"varint,5,opt,name=clock_counts_unix_ms,json=clockCountsUnixMs,proto3" json:"clock_counts_unix_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Replans) Reset() {
 	*x = Replans{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[17]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1380,7 @@ func (x *Replans) String() string {
 func (*Replans) ProtoMessage() {}
 
 func (x *Replans) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[17]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1393,7 @@ func (x *Replans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replans.ProtoReflect.Descriptor instead.
 func (*Replans) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Replans) GetReplans() []*Replans_Replan {
@@ -1338,6 +1406,27 @@ func (x *Replans) GetReplans() []*Replans_Replan {
 func (x *Replans) GetPublished() uint64 {
 	if x != nil {
 		return x.Published
+	}
+	return 0
+}
+
+func (x *Replans) GetPublishedUnfollowed() bool {
+	if x != nil {
+		return x.PublishedUnfollowed
+	}
+	return false
+}
+
+func (x *Replans) GetFollowedTail() bool {
+	if x != nil {
+		return x.FollowedTail
+	}
+	return false
+}
+
+func (x *Replans) GetClockCountsUnixMs() int64 {
+	if x != nil {
+		return x.ClockCountsUnixMs
 	}
 	return 0
 }
@@ -1355,7 +1444,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[18]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1456,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[18]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1469,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Revocation) GetThroughVersion() uint64 {
@@ -1416,7 +1505,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[19]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1517,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[19]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1530,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Answer) GetRequest() []byte {
@@ -1495,7 +1584,7 @@ type Sealed struct {
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[20]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1596,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[20]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1609,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Sealed) GetFigures() *v1.Run {
@@ -1565,7 +1654,7 @@ type WhatIfNote struct {
 
 func (x *WhatIfNote) Reset() {
 	*x = WhatIfNote{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[21]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1666,7 @@ func (x *WhatIfNote) String() string {
 func (*WhatIfNote) ProtoMessage() {}
 
 func (x *WhatIfNote) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[21]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1679,7 @@ func (x *WhatIfNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhatIfNote.ProtoReflect.Descriptor instead.
 func (*WhatIfNote) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WhatIfNote) GetRun() string {
@@ -1634,7 +1723,7 @@ type Carried_Tie struct {
 
 func (x *Carried_Tie) Reset() {
 	*x = Carried_Tie{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[23]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1735,7 @@ func (x *Carried_Tie) String() string {
 func (*Carried_Tie) ProtoMessage() {}
 
 func (x *Carried_Tie) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[23]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,15 +1792,19 @@ type Replans_Replan struct {
 	GuessedBy uint64 `protobuf:"fixed64,5,opt,name=guessed_by,json=guessedBy,proto3" json:"guessed_by,omitempty"`
 	// When the plan first differs from the one that the area followed before, or 0 if the clock never gets there.
 	DepartsUnixMs int64 `protobuf:"varint,6,opt,name=departs_unix_ms,json=departsUnixMs,proto3" json:"departs_unix_ms,omitempty"`
-	// The area was cut off with this plan in force, so later plans continue it.
-	Followed      bool `protobuf:"varint,7,opt,name=followed,proto3" json:"followed,omitempty"`
+	// The area was cut off with this plan in force, or a version has it. So later plans continue it.
+	Followed bool `protobuf:"varint,7,opt,name=followed,proto3" json:"followed,omitempty"`
+	// It was not in force when it departed, so it continues a past that has not happened. It is never followed.
+	Outdated bool `protobuf:"varint,9,opt,name=outdated,proto3" json:"outdated,omitempty"`
+	// The last attempt to plan these files for a missed version that opens earlier periods than their plan does.
+	Reopening     *Replans_Reopening `protobuf:"bytes,8,opt,name=reopening,proto3" json:"reopening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Replans_Replan) Reset() {
 	*x = Replans_Replan{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[24]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1816,7 @@ func (x *Replans_Replan) String() string {
 func (*Replans_Replan) ProtoMessage() {}
 
 func (x *Replans_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[24]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1829,7 @@ func (x *Replans_Replan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replans_Replan.ProtoReflect.Descriptor instead.
 func (*Replans_Replan) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{17, 0}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Replans_Replan) GetNumber() uint64 {
@@ -1784,6 +1877,81 @@ func (x *Replans_Replan) GetDepartsUnixMs() int64 {
 func (x *Replans_Replan) GetFollowed() bool {
 	if x != nil {
 		return x.Followed
+	}
+	return false
+}
+
+func (x *Replans_Replan) GetOutdated() bool {
+	if x != nil {
+		return x.Outdated
+	}
+	return false
+}
+
+func (x *Replans_Replan) GetReopening() *Replans_Reopening {
+	if x != nil {
+		return x.Reopening
+	}
+	return nil
+}
+
+type Replans_Reopening struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That version's horizon and first open period.
+	StartUnixMs   int64  `protobuf:"varint,1,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	FromPeriod    uint32 `protobuf:"varint,2,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
+	Planned       bool   `protobuf:"varint,3,opt,name=planned,proto3" json:"planned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replans_Reopening) Reset() {
+	*x = Replans_Reopening{}
+	mi := &file_tieline_records_v1_records_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replans_Reopening) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replans_Reopening) ProtoMessage() {}
+
+func (x *Replans_Reopening) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_records_v1_records_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replans_Reopening.ProtoReflect.Descriptor instead.
+func (*Replans_Reopening) Descriptor() ([]byte, []int) {
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{18, 1}
+}
+
+func (x *Replans_Reopening) GetStartUnixMs() int64 {
+	if x != nil {
+		return x.StartUnixMs
+	}
+	return 0
+}
+
+func (x *Replans_Reopening) GetFromPeriod() uint32 {
+	if x != nil {
+		return x.FromPeriod
+	}
+	return 0
+}
+
+func (x *Replans_Reopening) GetPlanned() bool {
+	if x != nil {
+		return x.Planned
 	}
 	return false
 }
@@ -1849,7 +2017,7 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x0fgive_up_through\x18\x01 \x01(\x04R\rgiveUpThrough\x12#\n" +
 	"\rbelieved_area\x18\x02 \x01(\tR\fbelievedArea\x12\x1c\n" +
 	"\trefounded\x18\x03 \x01(\bR\trefounded\x12\x14\n" +
-	"\x05ahead\x18\x04 \x01(\bR\x05ahead\"\xec\x01\n" +
+	"\x05ahead\x18\x04 \x01(\bR\x05ahead\"\x8e\x02\n" +
 	"\n" +
 	"Checkpoint\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12 \n" +
@@ -1859,8 +2027,11 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"pagedLines\x12\x12\n" +
 	"\x04held\x18\n" +
 	" \x03(\tR\x04held\x12\x16\n" +
-	"\x06absent\x18\v \x03(\tR\x06absent\x12\x1c\n" +
-	"\treplanned\x18\f \x03(\tR\treplanned\"B\n" +
+	"\x06absent\x18\v \x03(\tR\x06absent\x128\n" +
+	"\brepriced\x18\r \x03(\v2\x1c.tieline.records.v1.RepricedR\brepricedJ\x04\b\f\x10\r\"7\n" +
+	"\bRepriced\x12\x12\n" +
+	"\x04area\x18\x01 \x01(\tR\x04area\x12\x17\n" +
+	"\aper_mwh\x18\x02 \x03(\x01R\x06perMwh\"B\n" +
 	"\tTracePage\x125\n" +
 	"\asamples\x18\x01 \x03(\v2\x1b.tieline.v1.Progress.SampleR\asamples\"\x97\x01\n" +
 	"\x05Login\x12)\n" +
@@ -1887,7 +2058,7 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x06branch\x18\a \x01(\rR\x06branch\"V\n" +
 	"\bPrepared\x12-\n" +
 	"\aholding\x18\x01 \x01(\v2\x13.tieline.v1.HoldingR\aholding\x12\x1b\n" +
-	"\tplan_gzip\x18\x02 \x01(\fR\bplanGzip\"\xae\x02\n" +
+	"\tplan_gzip\x18\x02 \x01(\fR\bplanGzip\"\xd2\x02\n" +
 	"\fStandingPlan\x12,\n" +
 	"\x04vote\x18\x01 \x01(\v2\x18.tieline.v1.StandingVoteR\x04vote\x12'\n" +
 	"\x05brief\x18\x02 \x01(\v2\x11.tieline.v1.BriefR\x05brief\x12&\n" +
@@ -1896,10 +2067,14 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x10rolled_plan_gzip\x18\x05 \x01(\fR\x0erolledPlanGzip\x12\x14\n" +
 	"\x05files\x18\x06 \x01(\fR\x05files\x12\x1a\n" +
 	"\bproposal\x18\a \x01(\x06R\bproposal\x12&\n" +
-	"\x0fclock_offset_ms\x18\b \x01(\x03R\rclockOffsetMs\"\xd2\x03\n" +
+	"\x0fclock_offset_ms\x18\b \x01(\x03R\rclockOffsetMs\x12\"\n" +
+	"\reve_plan_gzip\x18\t \x01(\fR\vevePlanGzip\"\xa8\x06\n" +
 	"\aReplans\x12<\n" +
 	"\areplans\x18\x01 \x03(\v2\".tieline.records.v1.Replans.ReplanR\areplans\x12\x1c\n" +
-	"\tpublished\x18\x02 \x01(\x04R\tpublished\x1a\xea\x02\n" +
+	"\tpublished\x18\x02 \x01(\x04R\tpublished\x121\n" +
+	"\x14published_unfollowed\x18\x03 \x01(\bR\x13publishedUnfollowed\x12#\n" +
+	"\rfollowed_tail\x18\x04 \x01(\bR\ffollowedTail\x12/\n" +
+	"\x14clock_counts_unix_ms\x18\x05 \x01(\x03R\x11clockCountsUnixMs\x1a\xcb\x03\n" +
 	"\x06Replan\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12>\n" +
 	"\x05state\x18\x02 \x01(\x0e2(.tieline.records.v1.Replans.Replan.StateR\x05state\x12\x14\n" +
@@ -1908,13 +2083,20 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"guessed_by\x18\x05 \x01(\x06R\tguessedBy\x12&\n" +
 	"\x0fdeparts_unix_ms\x18\x06 \x01(\x03R\rdepartsUnixMs\x12\x1a\n" +
-	"\bfollowed\x18\a \x01(\bR\bfollowed\"k\n" +
+	"\bfollowed\x18\a \x01(\bR\bfollowed\x12\x1a\n" +
+	"\boutdated\x18\t \x01(\bR\boutdated\x12C\n" +
+	"\treopening\x18\b \x01(\v2%.tieline.records.v1.Replans.ReopeningR\treopening\"k\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PLANNED\x10\x01\x12\x10\n" +
 	"\fSTATE_FAILED\x10\x02\x12\x11\n" +
 	"\rSTATE_DROPPED\x10\x03\x12\x13\n" +
-	"\x0fSTATE_OVERTAKEN\x10\x04\"I\n" +
+	"\x0fSTATE_OVERTAKEN\x10\x04\x1aj\n" +
+	"\tReopening\x12\"\n" +
+	"\rstart_unix_ms\x18\x01 \x01(\x03R\vstartUnixMs\x12\x1f\n" +
+	"\vfrom_period\x18\x02 \x01(\rR\n" +
+	"fromPeriod\x12\x18\n" +
+	"\aplanned\x18\x03 \x01(\bR\aplanned\"I\n" +
 	"\n" +
 	"Revocation\x12'\n" +
 	"\x0fthrough_version\x18\x01 \x01(\x04R\x0ethroughVersion\x12\x12\n" +
@@ -1953,7 +2135,7 @@ func file_tieline_records_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_records_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_tieline_records_v1_records_proto_goTypes = []any{
 	(Replans_Replan_State)(0),     // 0: tieline.records.v1.Replans.Replan.State
 	(*Counter)(nil),               // 1: tieline.records.v1.Counter
@@ -1966,77 +2148,81 @@ var file_tieline_records_v1_records_proto_goTypes = []any{
 	(*Proposal)(nil),              // 8: tieline.records.v1.Proposal
 	(*RestoreOrders)(nil),         // 9: tieline.records.v1.RestoreOrders
 	(*Checkpoint)(nil),            // 10: tieline.records.v1.Checkpoint
-	(*TracePage)(nil),             // 11: tieline.records.v1.TracePage
-	(*Login)(nil),                 // 12: tieline.records.v1.Login
-	(*Inputs)(nil),                // 13: tieline.records.v1.Inputs
-	(*WhatIfStarts)(nil),          // 14: tieline.records.v1.WhatIfStarts
-	(*Result)(nil),                // 15: tieline.records.v1.Result
-	(*Prepared)(nil),              // 16: tieline.records.v1.Prepared
-	(*StandingPlan)(nil),          // 17: tieline.records.v1.StandingPlan
-	(*Replans)(nil),               // 18: tieline.records.v1.Replans
-	(*Revocation)(nil),            // 19: tieline.records.v1.Revocation
-	(*Answer)(nil),                // 20: tieline.records.v1.Answer
-	(*Sealed)(nil),                // 21: tieline.records.v1.Sealed
-	(*WhatIfNote)(nil),            // 22: tieline.records.v1.WhatIfNote
-	nil,                           // 23: tieline.records.v1.Silences.MsEntry
-	(*Carried_Tie)(nil),           // 24: tieline.records.v1.Carried.Tie
-	(*Replans_Replan)(nil),        // 25: tieline.records.v1.Replans.Replan
-	(*v1.Run)(nil),                // 26: tieline.v1.Run
-	(*v1.PlanKey)(nil),            // 27: tieline.v1.PlanKey
-	(*v1.Timetable)(nil),          // 28: tieline.v1.Timetable
-	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
-	(*v1.Grid)(nil),               // 30: tieline.v1.Grid
-	(*v1.Price)(nil),              // 31: tieline.v1.Price
-	(*v1.Flow)(nil),               // 32: tieline.v1.Flow
-	(*v1.ShadowPrice)(nil),        // 33: tieline.v1.ShadowPrice
-	(*v1.StandingVote)(nil),       // 34: tieline.v1.StandingVote
-	(*v1.Progress)(nil),           // 35: tieline.v1.Progress
-	(*v1.Certificate)(nil),        // 36: tieline.v1.Certificate
-	(*v1.Token)(nil),              // 37: tieline.v1.Token
-	(*v1.Progress_Sample)(nil),    // 38: tieline.v1.Progress.Sample
-	(*v1.Brief)(nil),              // 39: tieline.v1.Brief
-	(*v1.Answer)(nil),             // 40: tieline.v1.Answer
-	(*v1.Holding)(nil),            // 41: tieline.v1.Holding
-	(*v1.Limit)(nil),              // 42: tieline.v1.Limit
+	(*Repriced)(nil),              // 11: tieline.records.v1.Repriced
+	(*TracePage)(nil),             // 12: tieline.records.v1.TracePage
+	(*Login)(nil),                 // 13: tieline.records.v1.Login
+	(*Inputs)(nil),                // 14: tieline.records.v1.Inputs
+	(*WhatIfStarts)(nil),          // 15: tieline.records.v1.WhatIfStarts
+	(*Result)(nil),                // 16: tieline.records.v1.Result
+	(*Prepared)(nil),              // 17: tieline.records.v1.Prepared
+	(*StandingPlan)(nil),          // 18: tieline.records.v1.StandingPlan
+	(*Replans)(nil),               // 19: tieline.records.v1.Replans
+	(*Revocation)(nil),            // 20: tieline.records.v1.Revocation
+	(*Answer)(nil),                // 21: tieline.records.v1.Answer
+	(*Sealed)(nil),                // 22: tieline.records.v1.Sealed
+	(*WhatIfNote)(nil),            // 23: tieline.records.v1.WhatIfNote
+	nil,                           // 24: tieline.records.v1.Silences.MsEntry
+	(*Carried_Tie)(nil),           // 25: tieline.records.v1.Carried.Tie
+	(*Replans_Replan)(nil),        // 26: tieline.records.v1.Replans.Replan
+	(*Replans_Reopening)(nil),     // 27: tieline.records.v1.Replans.Reopening
+	(*v1.Run)(nil),                // 28: tieline.v1.Run
+	(*v1.PlanKey)(nil),            // 29: tieline.v1.PlanKey
+	(*v1.Timetable)(nil),          // 30: tieline.v1.Timetable
+	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
+	(*v1.Grid)(nil),               // 32: tieline.v1.Grid
+	(*v1.Price)(nil),              // 33: tieline.v1.Price
+	(*v1.Flow)(nil),               // 34: tieline.v1.Flow
+	(*v1.ShadowPrice)(nil),        // 35: tieline.v1.ShadowPrice
+	(*v1.StandingVote)(nil),       // 36: tieline.v1.StandingVote
+	(*v1.Progress)(nil),           // 37: tieline.v1.Progress
+	(*v1.Certificate)(nil),        // 38: tieline.v1.Certificate
+	(*v1.Token)(nil),              // 39: tieline.v1.Token
+	(*v1.Progress_Sample)(nil),    // 40: tieline.v1.Progress.Sample
+	(*v1.Brief)(nil),              // 41: tieline.v1.Brief
+	(*v1.Answer)(nil),             // 42: tieline.v1.Answer
+	(*v1.Holding)(nil),            // 43: tieline.v1.Holding
+	(*v1.Limit)(nil),              // 44: tieline.v1.Limit
 }
 var file_tieline_records_v1_records_proto_depIdxs = []int32{
-	23, // 0: tieline.records.v1.Silences.ms:type_name -> tieline.records.v1.Silences.MsEntry
-	26, // 1: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
-	27, // 2: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
-	28, // 3: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
-	29, // 4: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
-	30, // 5: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
-	31, // 6: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
-	32, // 7: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
+	24, // 0: tieline.records.v1.Silences.ms:type_name -> tieline.records.v1.Silences.MsEntry
+	28, // 1: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
+	29, // 2: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
+	30, // 3: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
+	31, // 4: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
+	32, // 5: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
+	33, // 6: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
+	34, // 7: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
 	7,  // 8: tieline.records.v1.Basis.carried:type_name -> tieline.records.v1.Carried
-	33, // 9: tieline.records.v1.Basis.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	34, // 10: tieline.records.v1.Basis.standing_votes:type_name -> tieline.v1.StandingVote
-	24, // 11: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
-	27, // 12: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	32, // 13: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	35, // 9: tieline.records.v1.Basis.shadow_prices:type_name -> tieline.v1.ShadowPrice
+	36, // 10: tieline.records.v1.Basis.standing_votes:type_name -> tieline.v1.StandingVote
+	25, // 11: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
+	29, // 12: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	34, // 13: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
 	6,  // 14: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	35, // 15: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	36, // 16: tieline.records.v1.Proposal.certificate:type_name -> tieline.v1.Certificate
-	37, // 17: tieline.records.v1.Proposal.salts:type_name -> tieline.v1.Token
-	35, // 18: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	38, // 19: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
-	29, // 20: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	39, // 21: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
-	40, // 22: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	41, // 23: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	34, // 24: tieline.records.v1.StandingPlan.vote:type_name -> tieline.v1.StandingVote
-	39, // 25: tieline.records.v1.StandingPlan.brief:type_name -> tieline.v1.Brief
-	32, // 26: tieline.records.v1.StandingPlan.flows:type_name -> tieline.v1.Flow
-	25, // 27: tieline.records.v1.Replans.replans:type_name -> tieline.records.v1.Replans.Replan
-	26, // 28: tieline.records.v1.Sealed.figures:type_name -> tieline.v1.Run
-	42, // 29: tieline.records.v1.Sealed.limits:type_name -> tieline.v1.Limit
-	7,  // 30: tieline.records.v1.Sealed.carried:type_name -> tieline.records.v1.Carried
-	0,  // 31: tieline.records.v1.Replans.Replan.state:type_name -> tieline.records.v1.Replans.Replan.State
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	37, // 15: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	38, // 16: tieline.records.v1.Proposal.certificate:type_name -> tieline.v1.Certificate
+	39, // 17: tieline.records.v1.Proposal.salts:type_name -> tieline.v1.Token
+	37, // 18: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	11, // 19: tieline.records.v1.Checkpoint.repriced:type_name -> tieline.records.v1.Repriced
+	40, // 20: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
+	31, // 21: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	41, // 22: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	42, // 23: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	43, // 24: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	36, // 25: tieline.records.v1.StandingPlan.vote:type_name -> tieline.v1.StandingVote
+	41, // 26: tieline.records.v1.StandingPlan.brief:type_name -> tieline.v1.Brief
+	34, // 27: tieline.records.v1.StandingPlan.flows:type_name -> tieline.v1.Flow
+	26, // 28: tieline.records.v1.Replans.replans:type_name -> tieline.records.v1.Replans.Replan
+	28, // 29: tieline.records.v1.Sealed.figures:type_name -> tieline.v1.Run
+	44, // 30: tieline.records.v1.Sealed.limits:type_name -> tieline.v1.Limit
+	7,  // 31: tieline.records.v1.Sealed.carried:type_name -> tieline.records.v1.Carried
+	0,  // 32: tieline.records.v1.Replans.Replan.state:type_name -> tieline.records.v1.Replans.Replan.State
+	27, // 33: tieline.records.v1.Replans.Replan.reopening:type_name -> tieline.records.v1.Replans.Reopening
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }
@@ -2045,14 +2231,14 @@ func file_tieline_records_v1_records_proto_init() {
 		return
 	}
 	file_tieline_records_v1_records_proto_msgTypes[7].OneofWrappers = []any{}
-	file_tieline_records_v1_records_proto_msgTypes[19].OneofWrappers = []any{}
+	file_tieline_records_v1_records_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_records_v1_records_proto_rawDesc), len(file_tieline_records_v1_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
