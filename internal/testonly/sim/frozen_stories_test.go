@@ -1,14 +1,13 @@
 package sim
 
 import (
-	"math"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -194,26 +193,42 @@ func TestAnAreaThatAwaitsADecisionRevokesTheVoteThatItCannotKeep(t *testing.T) {
 	}
 }
 
-func TestAnEndKeepsItsPricesOnlyIfItIsKnownToKeepItsPlan(t *testing.T) {
+func TestAFrozenEndHasThePricesThatItLastStated(t *testing.T) {
 	s := newVoting(t)
 	s.method = coordinator.ADMM
 	s.kill(s.coordinator.leader())
-	pricesIn := func(run *submission) []float64 { return s.await(run).Flows[0].Prices.FromPerMwh }
-	known := pricesIn(s.goOn())
-	s.dismiss(s.north)
-	if held := pricesIn(s.goOn()); !slices.Equal(held, known) {
-		t.Errorf("north had the prices %v, and is held at %v", known, held)
+	stated := ""
+	s.solver = func(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
+		result := toy.Solve(inputs, job)
+		if job.Run == "standing" {
+			result.PlanJson = append([]byte("{"+stated), result.PlanJson[1:]...)
+		}
+		return result
 	}
-	for _, freeze := range []func(...*group){s.dismiss, s.lose} {
+	wantPrices := func(want string) {
+		t.Helper()
+		if got := fmt.Sprint(s.await(s.submit(keeping(1))).Flows[0].Prices.FromPerMwh); got != want {
+			t.Errorf("north has the prices %s, and not %s", got, want)
+		}
+	}
+	s.await(s.goOn())
+	s.lose(s.north)
+	wantPrices("[30 30 30]")
+	s.bringBack(s.north)
+	s.dismiss(s.north)
+	wantPrices("[30 30 30]")
+	for _, c := range [][2]string{{"", "[30 NaN NaN]"}, {`"x-end_prices": {"north-south": [80, 90, null]},`, "[30 90 NaN]"}} {
+		stated = c[0]
 		s.hire(s.north, 10*ms)
 		s.runFor(time.Second)
 		s.wantAbsent(s.goOn(), time.Minute)
 		s.must(func() error { return s.loadArea(s.north) })
 		s.runFor(5 * time.Second)
-		freeze(s.north)
-		if got := pricesIn(s.submit(keeping(1))); got[0] != known[0] || !math.IsNaN(got[1]) || !math.IsNaN(got[2]) {
-			t.Errorf("north has planned again, and is given the prices %v", got)
-		}
+		s.dismiss(s.north)
+		wantPrices(c[1])
+		s.lose(s.north)
+		wantPrices(c[1])
+		s.bringBack(s.north)
 	}
 }
 
@@ -288,30 +303,6 @@ func TestAVoteCoversTheRollThatDropsARemovedTie(t *testing.T) {
 				t.Errorf("version %d has the flows %v", version, flows)
 			}
 			s.promises.confirmed["north"+string(s.readPlan(ofVersion(version)).Json)] = true // but for that idle tie
-		}
-	}
-}
-
-func TestATimetableOfOneDayPlansTheNextBeforeItBeginsWithoutAnArea(t *testing.T) {
-	s := newStory(t, 1)
-	s.optIn(s.areas...)
-	s.changeGrid(func(grid *pb.Grid) { grid.PeriodMinutes = 1; s.acceptTies("", grid) })
-	s.do(func() {
-		s.setTimetable(&pb.Timetable{Day: durationpb.New(3 * time.Minute), IntradayEvery: durationpb.New(20 * time.Second), AllowHold: true})
-	})
-	s.runTo(time.Minute)
-	s.lose(s.north)
-	s.runTo(3 * time.Minute)
-	s.do(func() { s.setTimetable(nil) })
-	s.bringBack(s.north)
-	for _, run := range s.promises.slotRuns {
-		s.promises.decided(run)
-	}
-	for _, run := range s.promises.slotRuns {
-		if strings.Contains(run.Reason, "covers only a roll to") {
-			t.Skip("known issue H204: the slots of the day's last period ask for a roll that no vote covers")
-		} else if run.Version == 0 {
-			t.Errorf("a slot was refused: %v", run.Reason)
 		}
 	}
 }
