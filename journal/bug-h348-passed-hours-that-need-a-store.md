@@ -6,6 +6,9 @@
 
 **Cause.** That fix forbade charging in the passed hours, while their balance stayed hard.
 
-**Fix.** A built-in store may charge in them, but ends them no fuller than its last known level and its inflow allow. **Still open:** a surplus that cannot be given back before the present period, and PyPSA's storage units, which have no such cap. The fix of W332 stays, since committing energy that does not exist is worse.
+**Fix.** In every format a store may charge in them, but ends them no fuller than its last known level and its inflow allow. What it cannot give back it writes off,
+at ten typical prices that nobody pays. Were that free, a solver could as well write off water that exists. Least and final levels give way in such a run.
 
-**Test.** `test_a_store_can_still_serve_a_peak_within_those_hours`. W332's test now looks at the level when those hours end, and not in each of them. `test_a_storage_unit_can_serve_a_peak_in_hours_that_have_passed` is expected to fail.
+**Test.** `tests/adapter/test_passed_periods.py`, in seven forms. The storage unit's peak was an expected failure. The original case passes on a real cluster.
+
+**Cost and limits.** A write-off can set negative prices in the hours that have passed.

@@ -2,19 +2,21 @@
 
 **Found by** an independent test of the fix of W226, before any release had it.
 
-**How it showed.** With a row `init: lake_0 = 1000`, no agreement existed on the second day. And a lake that opened and ended at
-1,000 MWh was refused as a contradiction if its inflow varied.
+**How it showed.** With a row `init: lake_0 = 1000`, no agreement existed on the second day. And a lake that opened and ended at 1,000 MWh was refused if its inflow varied.
 
-**Cause.** The opening variable took the published level, but its row still bound. And the first period's inflow, which shares one
-constant with the opening level, had to be zero or exactly the second period's.
+**Cause.** The opening variable took the published level, but its row still bound. And one constant holds both the opening level and the first inflow.
 
-**Fix.** On a new day, a row of carried variables alone is dropped, as their bounds are. The first inflow may differ from the second
-by four times the median change between periods. That number is judgement. The largest change, or the range of the inflows, would
-let one hour's flood excuse a refill.
+**Fix.** On a new day, a row of carried variables alone is dropped. The file declares `first_inflows`, and the constant then follows the published level, wherever that ended.
 
-**Test.** `test_an_opening_variable_takes_over_although_a_row_sets_it` and
-`test_a_day_whose_inflow_varies_is_repeated_only_if_it_ends_where_it_began`.
+| Option | Verdict |
+|---|---|
+| A margin of four median changes of the inflow | Built first. It refused some consistent days, and made up water on others. |
+| Work it out from the plans | Impossible. Level 1,000 with inflow 20, and level 996 with inflow 24, are the same file with the same plans. |
+| Take the first inflow for zero | Refuses nothing, but silently loses that water every day. |
+| Declare the opening level | A new model beside the old declaration would make up the whole difference. |
+| Declare the first inflow | Chosen. An outdated one errs only by the change in one period's inflow. |
 
-**What is left.** The file has only the sum of level and inflow, so no rule is right for all. A first inflow that is unlike the
-others is still refused. A lake that ends within the margin of its opening level begins there again, which makes up that much water
-each day. With a constant inflow the margin is zero. `tests/adapter/test_open_bugs.py` shows both.
+**Test.** `test_an_opening_variable_takes_over_although_a_row_sets_it` and `test_a_declared_first_inflow_lets_a_new_day_go_on_from_what_was_left`.
+
+**Cost and limits.** Without the declaration or an opening variable, a day is repeated only if the constant is exactly the level left, or that and an inflow which
+all other periods share. So the original case with a varying inflow is refused until its file has that field. The error and the changelog say so.

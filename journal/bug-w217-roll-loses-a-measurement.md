@@ -1,13 +1,15 @@
-# W217: a roll that kept periods lost a store's measured level
+# W217: a store's measured level was lost
 
 **Found by** an independent test of published answers.
 
-**How it showed.** A lake was measured at 100 MWh at 23:00. The next run rolled to midnight, kept one period, and drew 800 MWh.
+**How it showed.** A lake was measured at 100 MWh at 23:00. The next run rolled to midnight, kept one period, and drew 800 MWh. Once that was fixed,
+the same still happened after `--back-to`, or if a new file came before any run.
 
-**Cause.** A measurement was in no record. Every run worked it out again from the file, by one path for the periods of its horizon
-and by another for those that a roll dropped. The second path wrote to `initial.storage`, which the kept periods then overruled.
-A new file without `measured`, or a scenario without the store, lost it too.
+**Cause.** A measurement was in no record. Every run worked it out again from the file.
 
-**Fix.** Each plan has [an account of each store](store-account.md), and there is one path.
+**Fix.** Each plan has [an account of each store](store-account.md), and the gateway records each store's latest measurement as it is loaded.
 
-**Test.** `tests/area/model/test_store_account.py`.
+**Test.** `test_store_account.py`, `TestARunIsGivenTheLatestMeasurementThatItsFileLacks`, and `tests/cluster/test_measurements.py`, which gave 500 MWh for 100 before.
+
+**Cost and limits.** A mistaken measurement is no longer withdrawn by leaving it out: state another. One that only a scenario's patch states is not recorded.
+While a file lacks a recorded measurement, each read of it for a run decodes and compresses it again. That was not timed.

@@ -2,17 +2,15 @@
 
 **Found by** an independent test of the fix of W226.
 
-**How it showed.** The second day drew 1,800 MWh from an empty lake, if its least level was a row, or if its balance was `<=` and
-the file had no `stores`.
+**How it showed.** The second day drew 1,800 MWh from an empty lake, if its least level was a row, or if its balance was `<=` and the file had no `stores`.
+Later, a lake that ended a few MWh below its opening level began there again.
 
-**Cause.** The constant of any row with the first level passed for the opening, and a lake often ends at its least level. Without
-`stores`, only an equation made a series a level.
+**Cause.** The constant of any row with the first level passed for the opening. A lake that also backed a reserve passed for a unit's output.
+And the first period's inflow was [guessed with a margin](bug-h385-consistent-roll-refused.md).
 
-**Fix.** A row is no opening if it is a plain limit, or recurs in the next period. An inequality makes a level too, unless the
-series shares another row with other variables, as a unit's output with a ramp does. A fixed variable of no series, such as
-`initial_level`, now counts towards the opening constant.
+**Fix.** A row is no opening if it is a plain limit, or recurs. A series is an output only if one period's equations lead to it from the exports.
+A whole number in its balance, as of a pump of fixed speed, no longer hides a level. The margin is gone.
 
-**Test.** `test_a_limit_on_the_level_does_not_pass_for_the_opening` and `test_a_lake_that_may_spill_is_not_refilled`.
+**Test.** `tests/adapter/test_openings.py`. The cases of the reserve and of the small refill were expected failures until this fix.
 
-**What is left.** A lake that is not in `stores`, has a `<=` balance and also backs a reserve passes for such an output.
-[H385](bug-h385-consistent-roll-refused.md) leaves a small refill. `tests/adapter/test_open_bugs.py` shows both.
+**Cost and limits.** Without `stores`, a running sum from a constant looks like a daily budget, and is renewed as one.

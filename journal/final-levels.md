@@ -39,4 +39,4 @@ at once. A store has one more variable in each period, of which all but the last
 ## What is left
 
 - A neighbour that sheds load for less than the price still sheds to refill a store. Power that is dearer is not bought for it.
-- A final level in a model file stays hard. Nothing says in what unit its levels are, so no price for them is safe.
+- A final level in a model file stays hard if its rows do not show [the unit of its levels](bug-h210-pypsa-cycle-cannot-close.md).

@@ -25,11 +25,17 @@ next measurement finds it.
 
 ## Stored plans
 
-A plan without accounts may already have counted the file's measurement. Its steps are the changes of level that no inflow
-explains. That is exact without inflow. With inflow, a step that is smaller than one period's inflow can pass for spill, and then
-counts a second time, once.
+A plan without accounts may already have counted the file's measurement. [W424](bug-w424-upgrade-counts-twice.md) says how that is found.
 
-## What is left
+## Beyond one version
 
-The account belongs to a version. After `--back-to` a version from before a measurement, that counts only if the file still has it.
-The same goes for one that a new file replaced before any run had committed with it.
+The account belongs to a version, so `--back-to` lost a later measurement. So did a file that replaced it before any run.
+
+| Option | Why not |
+|---|---|
+| Give a run that goes back the latest plan too | It does nothing for a measurement that no run has counted. |
+| Keep `measured` in the next file, as with outages | Operators would read back another file than they loaded, and folders would seem to differ. |
+| A record at the gateway, added to each run's copy of the file | Chosen. Holds, votes, reports and backups all go by that copy. |
+
+The record has the measurement that was last stated for the first time. So a corrected time replaces a mistyped one, even if it is earlier,
+while an old file that is loaded again brings nothing back. The gateway needs neither a clock nor the length of a period for that.

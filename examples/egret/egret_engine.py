@@ -122,6 +122,9 @@ def add_network(elements, file, network):
             "angle_diff_max": 90,
             "reactance": line["reactance"] / scale,
             "rating_long_term": min(line["limit_mw"]),  # Egret takes one for all periods
+            "planned_outage": series(
+                not closed for closed in line.get("in_service", [1] * file["time_periods"])
+            ),
         }
 
 

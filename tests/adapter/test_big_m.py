@@ -7,9 +7,11 @@ from typing import Any
 import numpy as np
 import pytest
 from scipy import sparse
+from scipy.optimize import Bounds, milp
 from tieline.adapter import Area, Charge, Dispatch, Engine, Request, Solver
 from tieline.adapter.big_m import BigMs, Rows
 from tieline.adapter.pypsa import PypsaSolver
+from tieline.adapter.switched import implied_rows
 from tieline.area.alone import go_alone
 from tieline.area.model.inputs import AreaInputs
 from tieline.study import InputError, load_study
@@ -137,3 +139,39 @@ def test_a_pypsa_budget_in_any_unit(weight: float) -> None:
 def test_a_committable_pypsa_unit_needs_its_real_capacity() -> None:
     with pytest.raises(ValueError, match="real capacity"):
         network(generators={"g": {"bus": "b", "p_nom": 1e9, "committable": True}})
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        f" most: gas_0 + spare_0 - 1e9 on_0 = 0\n{BOUNDED}",
+        f" size: size_0 - 1e9 on_0 = 0\n most: gas_0 - size_0 <= 0\n{BOUNDED}",
+        f" size: size_0 - 1e3 on_0 <= 0\n most: gas_0 - 1e3 size_0 <= 0\n{BOUNDED}",
+        f" m: gas_0 + spare_0 + 1e9 off_0 = 1e9\n e: on_0 + off_0 = 1\n{BOUNDED}Binary\n off_0\n",
+    ],
+)
+def test_an_m_in_an_equation_or_in_several_rows_is_tightened(tmp_path, rows):
+    solver = area(tmp_path, rows).own_solver()
+    assert isinstance(solver, Solver)
+    relaxed = solver.solve(Request([Charge([("t", 0, 1)], 0, [])], [], whole=False))
+    assert relaxed
+    assert relaxed.plan["on_{t}"] == pytest.approx(100 / 200)
+    assert go_alone(area(tmp_path, rows)).cost == pytest.approx(11_000)
+
+
+def test_an_implied_row_cuts_off_no_whole_solution():
+    rng, tried = np.random.default_rng(0), 0
+    while tried < 60:
+        weights = rng.choice([0, 0, 1, 2, -1, -300], (3, 6)).astype(float)
+        weights[:, :2] = rng.choice([0, 0, -2e4, 2e4], (3, 2))
+        most = rng.choice([0, 0, 0, 5, 2e4], 3)
+        least = np.where(rng.random(3) < 0.5, most, -np.inf)
+        lower = np.append([0.0, 0], rng.choice([0, 0, 0, -9], 4))
+        upper = np.append([1.0, 1], rng.choice([50, 1e5], 4))
+        model = Rows(lower, upper, sparse.csr_array(weights), least, most, np.arange(2))
+        rows, limits = implied_rows(model)
+        for (row, limit), on in product(zip(rows.toarray(), limits, strict=True), np.ndindex(2, 2)):
+            bounds = Bounds(np.append(on, lower[2:]), np.append(on, upper[2:]))
+            worst = milp(-row, bounds=bounds, constraints=(weights, least, most))
+            assert worst.fun is None or -worst.fun <= limit + 1e-6
+        tried += len(limits)

@@ -18,6 +18,7 @@ from tieline.reference.audit import audit
 from tieline.reference.central import solve_central
 from tieline.study import load_study, read_result
 
+from tests.adapter.price_taker import inputs
 from tests.area.model.test_rolling import timed
 from tests.area.model.test_trips import with_outage
 from tests.catalogue.handmade import unit_document
@@ -155,3 +156,21 @@ def test_an_area_may_have_no_thermal_unit() -> None:
     no_bids = np.zeros((*planner.terms.shape, 2))
     made = planner.plan(Bids(no_bids, no_bids[..., 1:], no_bids[..., 0]), 60).plan
     assert made.renewable_mw["w"] == pytest.approx(100)
+
+
+@pytest.mark.skipif(not find_spec("egret"), reason="`make test` installs it")
+@pytest.mark.parametrize(("since", "until"), [(4, 6), (0, 8)])
+def test_a_program_plans_around_a_line_that_is_out(since, until):
+    line = {"from": "n", "to": "s", "reactance": 0.1, "limit_mw": 60}
+    network = {"load_share": {"n": 0, "s": 1}, "lines": {"l1": line, "l2": line}}
+    network |= {"generator_bus": {"far": "n", "near": "s"}, "tie_bus": {"t": "s"}}
+    units = {"far": unit_document(0, 100, 10), "near": unit_document(0, 100, 90)}
+    file = {"time_periods": 8, "demand": 100, "reserves": 0, "thermal_generators": units}
+    outages = {"l1": {"from": since, "until": until}}
+    area = inputs(file | {"network": network, "recorded_outages": outages})
+    planner = OwnPlanner(replace(area, program=ExternalProgram(command=shlex.split(COMMAND))))
+    no_bids = np.zeros((*planner.terms.shape, 2))
+    made = planner.plan(Bids(no_bids, no_bids[..., 1:], no_bids[..., 0]), 60).plan
+    right_mw = [60 if since <= period < until else 100 for period in range(8)]
+    assert made.thermal["far"].output_mw == pytest.approx(right_mw)
+    assert validate(area, made).valid

@@ -51,3 +51,11 @@ def test_a_budget_is_not_renewed_unless_its_file_begins_after_the_last_plan():
         inputs(file, plan, hour=PERIODS + 1)
     renewed = inputs(file | {"start": "2090-01-01T09:00Z"}, plan, hour=PERIODS + 1, limit_mw=10)
     assert by_built_in_solver(renewed, 2000).flows_mw["t"].sum() == pytest.approx(30)
+
+
+def test_a_cyclic_store_does_not_choose_its_level_anew():
+    unit = {"bus": "b", "p_nom": 10, "max_hours": 4, "cyclic_state_of_charge": True}
+    file = network(0, storage_units={"s": unit})
+    plan = by_built_in_solver(inputs(file, hour=0, limit_mw=10), [1] * 4 + [50] * 4)
+    later = by_built_in_solver(inputs(file, plan, hour=9, limit_mw=10), [50] * 4 + [1] * 4)
+    assert later.flows_mw["t"][:4].sum() == pytest.approx(0, abs=1e-3)

@@ -12,7 +12,9 @@ from valley import Valley
 
 from tests.adapter.example import example_study
 
-TERMS = Terms(targets_mw=[0] * 16, multipliers=[-60] * 16, tie_weights=[1] * 16)
+TERMS = Terms(
+    targets_mw=[0] * 16, multipliers=[-60] * 16, tie_weights=[1] * 16, net_weights=[0] * 8
+)
 QUOTE = Task(quote=QuoteTask(targets_mw=[0] * 16))
 BOUND = Task(bound=BoundTask(multipliers=[-60] * 16))
 PLAN = Task(typical_price=55, plan=PlanTask(terms=TERMS, premiums=[0] * 16))

@@ -135,7 +135,7 @@ def test_a_solver_that_always_gives_up_has_no_plan(
         assert "however long it is given" in reply.failure
 
 
-def test_an_engine_that_finishes_with_a_weak_bound_is_called_once(
+def test_an_engine_that_finishes_with_a_weak_bound_is_believed_after_one_more_call(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     plan, calls = Harbour.plan, list[Call]()
@@ -148,7 +148,15 @@ def test_an_engine_that_finishes_with_a_weak_bound_is_called_once(
     monkeypatch.setattr(Harbour, "plan", weak)
     monkeypatch.setattr(patience, "time", SimpleNamespace(monotonic=lambda: 0.0))
     assert answer(ENGINES, "harbour", "harbour:Harbour", "plan").plan_json
-    assert len(calls) == 1
+    assert len(calls) == 2
+
+
+def test_a_quick_engine_with_a_wide_gap_goes_on_while_it_does_better(monkeypatch):
+    def search(limit_s, start):
+        return Attempt((start or 0) + 1, None, 8 / limit_s)
+
+    monkeypatch.setattr(patience, "time", SimpleNamespace(monotonic=lambda: 0.0))
+    assert patience.until_good(search, 10) == len([0.8, 0.4, 0.2, 0.1])
 
 
 @pytest.mark.parametrize("first", [{"timed_out": True}, IDLE | {"timed_out": True}])

@@ -99,3 +99,14 @@ def test_a_capacity_that_was_added_after_the_optimisation_is_refused(tmp_path):
     n.add("Generator", "wind", bus="x", p_nom=80, p_nom_extendable=True)
     with pytest.raises(InputError, match=r"not been optimised.*generators\.wind"):
         write_area(n, tmp_path / "a.json", {"t": "x"})
+
+
+@pytest.mark.parametrize("share", [1e-5, [1e-5, 0.5]])
+def test_a_share_of_an_infinite_capacity_is_no_limit(tmp_path, share):
+    network = pypsa.Network()
+    network.set_snapshots(range(2))
+    network.add("Bus", "x")
+    network.add("Generator", "g", bus="x", p_nom=float("inf"), p_max_pu=share, marginal_cost=1)
+    write_area(network, path := tmp_path / "a.json", tie_bus={"t": "x"})
+    written = json.loads(path.read_text())["generators"]["g"]
+    assert written["p_nom"] * np.min(written.get("p_max_pu", 1)) == 1e6

@@ -7,6 +7,7 @@ import pytest
 from tieline.area.validator import validate
 
 from tests.adapter.price_taker import PERIODS, START, by_built_in_solver, by_own_model, inputs
+from tests.adapter.test_store_stories import STORIES
 from tests.catalogue.handmade import unit_document
 
 pytest.importorskip("pypsa", reason="`make test` installs it")
@@ -69,7 +70,7 @@ def files(units, demand, outages, end):
     return both | pglib, both | network, both | network
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", STORIES)
 def test_every_format_has_the_same_cost_in_every_run(seed):
     rng, hour, now, plans = Random(seed), 0, 0, [None] * 3
     units = {name: unit_in_both(rng, committable=name != "n") for name in "ghn"}
@@ -85,8 +86,6 @@ def test_every_format_has_the_same_cost_in_every_run(seed):
         for number, file in enumerate(files(units, demand, outages, hour + PERIODS)):
             given = inputs(file, plans[number], now - hour, hour, limit_mw=500)
             plans[number] = plan = solvers[number](given, prices)
-            for unit in plan.thermal.values():
-                unit.reserve_mw[:] = 0  # None is needed, and any would count against a later stop.
             costs.append(
                 validate(given, plan).paid_cost - prices @ plan.flows_mw["t"][now - hour :]
             )

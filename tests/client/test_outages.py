@@ -351,3 +351,13 @@ def test_an_undated_outage_gets_its_date_when_it_is_recorded_again() -> None:
     file: dict[str, Any] = {"recorded_outages": {"g": [{"from": 2, "until": 4}]}}
     _change_in_file(file, "g", Change(2, 4), periods := _tomorrow_at(0))
     assert in_force(file) == {"g": [{"from": periods.moment(2), "until": periods.moment(4)}]}
+
+
+def test_a_trip_after_a_mistaken_roll_is_out_now_and_not_only_on_that_horizon() -> None:
+    ahead = Periods(datetime.now(UTC) + timedelta(days=30), 60, 24)
+    outages = Change().applied("g", [], ahead)
+    assert datetime.fromisoformat(outages[0]["from"]) <= datetime.now(UTC)
+    earlier = [{"from": time_text(datetime.now(UTC) - timedelta(hours=1))}]
+    assert Change().applied("g", earlier, ahead) == earlier
+    for repair in Change(over=True), Change(0, over=True):
+        assert repair.applied("g", outages, ahead) == []

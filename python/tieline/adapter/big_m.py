@@ -14,10 +14,10 @@ from tieline.common.arrays import Bools, Floats, Ints
 
 # Both are multiples of the row's scale. From the first an M is tightened. Beyond the second a
 # solver's tolerance is worth over 1 MW.
-_BIG, LARGEST_M = 1e4, 1e6
+BIG, LARGEST_M = 1e4, 1e6
 # A row whose limit is this share of a coefficient, with all switches off, counts in large units.
 _LARGE_LIMIT = 0.01
-_PROPAGATIONS = 4
+PROPAGATIONS = 4
 
 
 @dataclass(frozen=True)
@@ -52,7 +52,7 @@ def _without_ranges(model: Rows) -> tuple[Rows, Ints]:
     Also returns the row of `model` that each row came from.
     """
     entries, count = model.rows.tocoo(), len(model.row_lower)
-    is_big = np.abs(entries.data) > _BIG * model.scales()[entries.row]
+    is_big = np.abs(entries.data) > BIG * model.scales()[entries.row]
     rows = np.unique(entries.row[is_big & model.is_switch()[entries.col]])
     width = model.row_upper[rows] - model.row_lower[rows]
     ranged = rows[(width > 0) & (width < np.inf)]
@@ -78,7 +78,7 @@ class BigMs:
         self._values = values = self._entries.data * self._sign[self._row]
         self._scale = model.scales()[self._row]
         self._off = np.where(values > 0, model.upper[self._column], model.lower[self._column])
-        big = model.is_switch()[self._column] & (np.abs(values) > _BIG * self._scale)
+        big = model.is_switch()[self._column] & (np.abs(values) > BIG * self._scale)
         big &= has_one_limit[self._row] & np.isfinite(self._off)
         self._limit_when_off = limit - self._sums(values * np.where(big, self._off, 0))
         is_switched = np.abs(self._limit_when_off[self._row]) < _LARGE_LIMIT * np.abs(values)
@@ -101,7 +101,7 @@ class BigMs:
         if sizes.max(initial=0) <= LARGEST_M * sizes.min(initial=np.inf):
             return None
         # A row such as `share - on <= 0` makes a switch of `share`, as a bound of 1 would.
-        upper = np.where(np.isclose(self._implied_bounds()[1], 1), 1, model.upper)
+        upper = np.where(np.isclose(self.implied_bounds()[1], 1), 1, model.upper)
         found = BigMs(replace(model, upper=upper))._too_large(exports)
         return found and (int(self.origins[found[0]]), found[1])
 
@@ -125,7 +125,7 @@ class BigMs:
     @cached_property
     def _needed(self) -> Floats:
         """A whole switch need only lift its row's limit to the most that the rest can reach."""
-        values, (lower, upper) = self._values, self._implied_bounds()
+        values, (lower, upper) = self._values, self.implied_bounds()
         ends = np.where(values > 0, upper[self._column], lower[self._column])
         most = self._sums(values * np.where(self._big | (values == 0), 0, ends))
         with np.errstate(invalid="ignore"):  # A row without limits has no big M.
@@ -133,11 +133,11 @@ class BigMs:
         can_shrink = self._switched & np.isin(self._column, self._model.integers)
         return np.asarray(np.where(can_shrink, values.clip(-relief, relief), values))
 
-    def _implied_bounds(self) -> tuple[Floats, Floats]:
+    def implied_bounds(self) -> tuple[Floats, Floats]:
         """Bound propagation, since a variable's maximum is as often a row as a bound."""
         model, row, column = self._model, self._row, self._column
         lower, upper = model.lower.copy(), model.upper.copy()
-        for _ in range(_PROPAGATIONS):
+        for _ in range(PROPAGATIONS):
             for sign, limit in (1, model.row_upper), (-1, -model.row_lower):
                 values = sign * self._entries.data
                 ends = np.where(values > 0, lower[column], upper[column])

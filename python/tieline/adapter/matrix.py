@@ -14,6 +14,7 @@ from scipy import sparse
 
 from tieline.adapter.big_m import BigMs, Rows
 from tieline.adapter.search import Found, Search
+from tieline.adapter.switched import implied_rows
 from tieline.common.arrays import Floats, Ints
 from tieline.common.solver_interface import Charge, Request, Solution
 from tieline.solvers.builder import Builder
@@ -39,7 +40,9 @@ class Matrix(Rows):
         rows, row_lower, row_upper = big_ms.tightened()
         up = 1 / self.scales()[big_ms.origins].clip(max=1)
         rows = sparse.csr_array(sparse.diags_array(up) @ rows)
-        return replace(self, rows=rows, row_lower=up * row_lower, row_upper=up * row_upper)
+        tight = replace(self, rows=rows, row_lower=up * row_lower, row_upper=up * row_upper)
+        implied, most = implied_rows(tight)
+        return tight.with_rows(implied, np.full(len(most), -np.inf), most)
 
     def with_rows(self, sums: sparse.csr_array, low: Floats, high: Floats) -> Self:
         """Add ranges for sums, which may leave out the last variables."""

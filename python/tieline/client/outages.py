@@ -44,6 +44,18 @@ class Periods:
             time_text(self.start + given * timedelta(minutes=self.minutes)) if self.start else given
         )
 
+    def present(self, outages: list[Outage]) -> int | str:
+        """When an outage begins that is given no beginning: with the horizon, or else now.
+
+        A horizon that lies ahead may be a mistake, and a run that goes back must not miss it.
+        One of the `outages` that is under way lends its beginning, so a command can be repeated.
+        """
+        if not self.start or self.start <= (now := datetime.now(UTC)):
+            return self.moment(0)
+        now = now.replace(second=0, microsecond=0)
+        dated = (o for o in outages if isinstance(o["from"], str) and not unit_outages.is_over(o))
+        return time_text(min([now, *(read_time(outage["from"]) for outage in dated)]))
+
     def is_past(self, outage: Outage) -> bool:
         """Whether it is over, and was so before the horizon began."""
         return bool(self.start and unit_outages.is_over(outage, min(self.start, datetime.now(UTC))))
@@ -66,7 +78,7 @@ class Periods:
 class Change:
     """What a person asks for: a new outage, or with `over` the end of some.
 
-    An outage without `since` begins with the horizon. With `over`, `since` names the outage and
+    An outage without `since` is under way. With `over`, `since` names the outage and
     `until` says when it ends.
     """
 
@@ -82,7 +94,7 @@ class Change:
         since = None if self.since is None else periods.moment(self.since)
         until = None if self.until is None else periods.moment(self.until)
         if not self.over:
-            new = _until({"from": periods.moment(0) if since is None else since}, until)
+            new = _until({"from": periods.present(outages) if since is None else since}, until)
             if until is not None and not _is_before(new["from"], until):
                 raise BadRequestError("--until: must be after --from")
             is_known = new in map(unmarked, outages)
@@ -121,9 +133,10 @@ def _to_end(
     name: str, outages: list[Outage], since: int | str | None, periods: Periods
 ) -> list[Outage]:
     """A repair ends what is wrong now. Booked maintenance is cancelled only if it is named."""
-    if since is not None:
-        chosen = [outage for outage in outages if outage["from"] == since]
-    else:
+    chosen = [outage for outage in outages if outage["from"] == since]
+    if not chosen and since == periods.moment(0):
+        chosen = [outage for outage in outages if outage["from"] == periods.present(outages)]
+    if since is None:
         chosen = [outage for outage in outages if _is_open_or_under_way(outage, periods)]
     if chosen:
         return chosen

@@ -76,6 +76,16 @@ def test_a_plan_that_was_stored_without_accounts_has_counted_its_measurement(fir
     assert opening_mwh(store, stored, first, hour) == 300 - (hour + first - 1) * 20
 
 
+@pytest.mark.parametrize("first", [2, 3, 5])
+def test_a_stored_plans_step_is_not_taken_for_spill(first):
+    river = LAKE | {"inflow_mw": 100, "capacity_mwh": 5000, "final_mwh": 980}
+    plan = version(
+        store := river | measured(1, 580 - 90) | {"final_mwh": 890}, version(river), first=2
+    )
+    stored = replace(plan, initial=plan.initial.model_copy(update={"accounts": {}}))
+    assert opening_mwh(store, stored, first) == pytest.approx(490 + (first - 1) * 80)
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_the_energy_balances_over_a_chain_of_versions(seed):
     """The right level is the latest measurement, and the powers that were in force since."""

@@ -28,11 +28,17 @@ is refused. Give the level as a number in the first open period's constraint. Wi
 every series that could be a level counts as one, so list them even as `[]`. To take a store out for
 a while, bound its flows and keep its variables.
 
+Final levels. In a run that continues a version, a limit of one of the `stores` gives way as
+docs/formats.md says, if it is tighter than those of the periods on either side. That needs one row
+from each level to the next, and equations that convert its flows to MW. A variable with "shed",
+"unserved", "voll" or "ens" in its name counts as load shedding if it is the dearest source.
+
 New days. A model without a `start` begins again at midnight. A variable before its first period,
-such as `lake_0` before periods 1 to 24, then takes the latest published value of its series. If a
-store opens at a constant that contradicts its published level, the run is refused. That constant
-includes the first period's inflow, which is taken to be zero, or to differ from the second's by at
-most four times the median change between periods. An opening variable or a `start` needs no guess.
+such as `lake_0` before periods 1 to 24, or `lake_init`, then takes the published value of its
+series at that time. In a model with a `start` it does so unless the model fixes it. If a store
+opens at a constant, that includes the first period's inflow. Say how much that is, as in
+`"first_inflows": {"lake_{t}": 20}`, and the store goes on from its published level. Otherwise the
+run is refused, unless the constant is that level, or that and an inflow which all periods share.
 
 Longer models. With a `start`, a model must reach the end of the horizon, and may go beyond it.
 Those later periods cost nothing and trade freely, but their constraints hold, so today's plan never

@@ -1,5 +1,6 @@
 """Rewriting a network in the attributes that a file has, so that its dispatch stays the same."""
 
+from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -9,6 +10,8 @@ if TYPE_CHECKING:
 
 # In the place of infinity. Solvers need finite limits, and lose precision on far larger ones.
 _AMPLE = {"p_nom": 1e6, "s_nom": 1e6, "e_nom": 1e8}
+_SHARES = {"p_max_pu": 1, "e_max_pu": 1, "s_max_pu": 1, "p_min_pu": -1, "e_min_pu": -1}
+_SHARES |= {"ramp_limit_up": 1, "ramp_limit_down": 1}
 
 
 def simplify(network: "pypsa.Network") -> None:
@@ -17,6 +20,7 @@ def simplify(network: "pypsa.Network") -> None:
     for kind in ("Generator", "Link", "Line", "Store", "StorageUnit"):
         static = network.components[kind].static
         for capacity in static.columns.intersection(list(_AMPLE)):
+            _without_limits(network, kind, static.index[np.isinf(static[capacity])])
             static[capacity] = static[capacity].replace(np.inf, _AMPLE[capacity])
     for components in network.components:
         static = components.static  # Once they are built, modules matter only if each has a status.
@@ -26,6 +30,19 @@ def simplify(network: "pypsa.Network") -> None:
         _angles_as_ratings(network, kind)
     network.transformers["x"] *= network.transformers.tap_ratio
     network.transformers["tap_ratio"] = 1.0
+
+
+def _without_limits(network: "pypsa.Network", kind: str, names: Iterable[str]) -> None:
+    """Any share of an infinite capacity but none is infinite too, so none may become a limit."""
+    components = network.components[kind]
+    for attribute in components.static.columns.intersection(list(_SHARES)):
+        sign, dynamic = _SHARES[attribute], components.dynamic.get(attribute, {})
+        for name in names:
+            if 0 < sign * components.static.at[name, attribute] < 1:
+                components.static.at[name, attribute] = sign
+            if name in dynamic:
+                is_share = (sign * dynamic[name]).between(0, 1, inclusive="neither")
+                dynamic[name] = dynamic[name].mask(is_share, sign)
 
 
 def _in_megawatts(network: "pypsa.Network") -> None:

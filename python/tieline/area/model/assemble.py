@@ -5,10 +5,11 @@ from typing import Protocol
 
 import numpy as np
 
-from tieline.area.model.build_store import join_stores
+from tieline.area.model.build_store import RESERVE, join_stores
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.overhead import overhead
 from tieline.area.model.plan import Plan, UnitPlan
+from tieline.area.model.spare_reserve import without_spare_reserve
 from tieline.common.arrays import Floats
 from tieline.solvers.problem import AreaProblem
 from tieline.study.times import start_of
@@ -49,10 +50,12 @@ def assemble_plan(inputs: AreaInputs, problem: AreaProblem, dispatch: Dispatch) 
     reliefs = {r.name: mw for r, mw in zip(problem.reliefs, dispatch.relief_mw, strict=True)}
     rows = iter(dispatch.quantities.round(DECIMALS) + 0.0) if problem.components else iter(())
     components = {c.name: {key: next(rows) for key in c.quantities} for c in problem.components}
+    stored_mw = sum(each.get(RESERVE, 0) for each in components.values())
+    spare_mw = (dispatch.reserve_mw * (dispatch.on > 0.5)).sum(axis=0) + stored_mw
     return Plan(
         area=inputs.name,
         flows_mw=join_flows(inputs, dispatch.exports_mw[: len(problem.ties)]),
-        thermal=_join_units(inputs, problem, dispatch),
+        thermal=_join_units(inputs, problem, dispatch, spare_mw - problem.reserve_mw),
         renewable_mw=join_series(inputs.brief, inputs.past.renewable_mw, renewables),
         start=start_of(inputs.brief),
         initial=inputs.initial,
@@ -86,7 +89,7 @@ def join_series(
 
 
 def _join_units(
-    inputs: AreaInputs, problem: AreaProblem, dispatch: Dispatch
+    inputs: AreaInputs, problem: AreaProblem, dispatch: Dispatch, spare_mw: Floats
 ) -> dict[str, UnitPlan]:
     start, before = inputs.brief.from_period, inputs.past.thermal
     retired = [name for name, unit in before.items() if start and unit.on[:start].any()]
@@ -101,5 +104,9 @@ def _join_units(
     rows, is_on = [row_of[unit.name] for unit in problem.units], dispatch.on > 0.5
     on[rows, start:] = is_on
     output_mw[rows, start:] = np.where(is_on, dispatch.output_mw.round(DECIMALS), 0) + 0.0
-    reserve_mw[rows, start:] = np.where(is_on, dispatch.reserve_mw.round(DECIMALS), 0) + 0.0
+    held_mw = np.where(is_on, dispatch.reserve_mw, 0)
+    if not inputs.program:  # Where an operator's engine holds reserve is its own affair.
+        limits_mw = np.array([unit.shutdown_limit_mw for unit in problem.units])
+        held_mw = without_spare_reserve(held_mw, output_mw[rows, start:], limits_mw, spare_mw)
+    reserve_mw[rows, start:] = held_mw.round(DECIMALS) + 0.0
     return dict(zip(row_of, map(UnitPlan, on, output_mw, reserve_mw), strict=True))

@@ -156,10 +156,7 @@ def _horizon_of(plan: Plan, brief: Brief) -> Brief:
 
 
 def with_accounts(plan: Plan, file: AreaFile, brief: Brief) -> Plan:
-    """Give accounts to a plan that was stored without them.
-
-    It has a step after the file's measurement wherever no inflow explains a change of level.
-    """
+    """Give accounts to a plan that was stored without them."""
     if not (record := plan.initial) or record.accounts or not plan.storage:
         return plan
     horizon, h, accounts = _horizon_of(plan, brief), hours(brief), {}
@@ -167,14 +164,40 @@ def with_accounts(plan: Plan, file: AreaFile, brief: Brief) -> Plan:
         if reading := _stated_reading(plan.area, name, file, horizon):
             store = file.storage[name]
             inflow_mwh = h * _or_highest(store.inflow_mw, file, horizon)
-            added_mw = done.charge_mw * store.charge_efficiency
-            added_mw -= done.discharge_mw / store.discharge_efficiency
-            kept_mwh = np.diff(done.level_mwh, prepend=record.storage[name]) - h * added_mw
-            steps = np.flatnonzero(abs(kept_mwh - kept_mwh.clip(0, inflow_mwh)) > _ROUNDING_MWH)
-            began_mwh = (done.level_mwh - h * added_mw - inflow_mwh).clip(min=0).tolist()
-            openings_mwh = {p: began_mwh[p] for p in steps.tolist() if p >= reading.period}
-            accounts[name] = StoreAccount(openings_mwh=openings_mwh)
+            added_mwh = h * done.charge_mw * store.charge_efficiency
+            added_mwh -= h * done.discharge_mw / store.discharge_efficiency
+            kept_mwh = np.diff(done.level_mwh, prepend=record.storage[name]) - added_mwh
+            capacity_mwh = _or_highest(store.capacity_mwh, file, horizon)
+            accounts[name] = _counted(
+                reading, done.level_mwh, added_mwh + inflow_mwh, capacity_mwh
+            ) or _by_steps(reading, done.level_mwh - added_mwh, kept_mwh, inflow_mwh)
     return replace(plan, initial=record.model_copy(update={"accounts": accounts}))
+
+
+def _counted(
+    reading: Reading, levels_mwh: Floats, changes_mwh: Floats, capacity_mwh: Floats
+) -> StoreAccount | None:
+    """Earlier builds followed a measurement by the powers and the whole inflow. A plan has counted
+    it from the period that ends at just that level."""
+    level_mwh = reading.level_mwh
+    for period in range(reading.period, len(levels_mwh)) if reading.period >= 0 else ():
+        after_mwh = level_mwh + changes_mwh[period]
+        if abs(after_mwh - levels_mwh[period]) <= _ROUNDING_MWH:
+            counted = reading.model_copy(update={"counted_from": period})
+            return StoreAccount(readings=[counted], openings_mwh={period: level_mwh})
+        level_mwh = float(np.clip(after_mwh, 0, max(capacity_mwh[period], level_mwh)))
+    return None
+
+
+def _by_steps(
+    reading: Reading, idle_mwh: Floats, kept_mwh: Floats, inflow_mwh: Floats
+) -> StoreAccount:
+    """Failing that, it has a step wherever no inflow explains what a period has kept."""
+    steps = np.flatnonzero(abs(kept_mwh - kept_mwh.clip(0, inflow_mwh)) > _ROUNDING_MWH)
+    began_mwh = (idle_mwh - inflow_mwh).clip(min=0).tolist()
+    return StoreAccount(
+        openings_mwh={p: began_mwh[p] for p in steps.tolist() if p >= reading.period}
+    )
 
 
 def _stated_reading(area: str, name: str, file: AreaFile, brief: Brief) -> Reading | None:

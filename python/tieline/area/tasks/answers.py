@@ -44,10 +44,7 @@ class Tasks:
         self._terms = engine.terms
 
     def do(self, job: Job) -> FinishJobRequest:
-        if job.state:
-            state = State.from_bytes(job.state)
-        else:
-            state = State.blank(self._engine.decisions, *self._terms.shape)
+        state = State.blank(self._engine.decisions, *self._terms.shape).or_from(job.state)
         self._terms = self._engine.terms.for_task(job.task, state.bound_multipliers)
         answer: Callable[[Task, State], FinishJobRequest] = {
             "quote": self._quote,
@@ -73,7 +70,7 @@ class Tasks:
     def beside_twin(self, job: Job, twin: State) -> FinishJobRequest:
         """Probe, keep or confirm, with a residual against the twin's bound."""
         task, state = job.task, State.blank(self._engine.decisions, *self._terms.shape)
-        state = State.from_bytes(job.state) if job.state else state
+        state = state.or_from(job.state)
         state = replace(state, bound=twin.bound, bound_multipliers=twin.bound_multipliers)
         self._terms = reader = self._engine.terms.for_task(task, state.bound_multipliers)
         source = Answer.SOURCE_REDISPATCH

@@ -81,14 +81,14 @@ class PlansOnlyTasks:
         if answer is None or (job.task.HasField("keep") and not job.state):
             reply = self._declined(blank)
         else:
-            reply = answer(job.task, PlanState.from_bytes(job.state) if job.state else blank)
+            reply = answer(job.task, blank.or_from(job.state))
         reply.answer.plans_only = True
         return reply
 
     def beside_twin(self, job: Job, twin: State) -> FinishJobRequest:
         """Probe, keep or confirm, with a residual against the twin's bound."""
         task, state = job.task, PlanState.blank(0, *self._reader.shape)
-        state = PlanState.from_bytes(job.state) if job.state else state
+        state = state.or_from(job.state)
         state = replace(state, bound=twin.bound, bound_multipliers=twin.bound_multipliers)
         if task.HasField("plan"):
             return self._plan(task, state)

@@ -17,7 +17,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.tasks.answers import Tasks
 from tieline.area.tasks.frozen import FrozenJob
 from tieline.area.tasks.meshed import MeshedTasks, check_bids_suffice
-from tieline.area.tasks.numbers import check_numbers
+from tieline.area.tasks.numbers import check_task
 from tieline.area.tasks.plans_only import PlansOnlyTasks
 from tieline.area.tasks.twinned import TwinnedTasks
 from tieline.common.engine_error import EngineError
@@ -61,7 +61,7 @@ class Responder:
     def answer(self, job: Job) -> FinishJobRequest:
         """Do the job. An error becomes a bare status; its text goes only to the gateway."""
         try:
-            check_numbers(job.task)
+            check_task(job.task, self._message.brief)
             reply = self._do_or_repeat(job)
         except InputError as error:
             reply = _failure(Answer.STATUS_BAD_INPUT, str(error))

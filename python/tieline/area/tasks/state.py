@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from tieline.area.model.overhead import overhead
 from tieline.common.arrays import Bools, Floats
+from tieline.common.engine_error import EngineError
 from tieline.solvers.relaxation import FREE, Fixings
 
 NO_PLAN = np.zeros(0, np.uint8)
@@ -61,6 +62,13 @@ class State:
     def from_bytes(cls, data: bytes) -> Self:
         buffer = io.BytesIO(zlib.decompress(data))
         return cls(*(_read_npy(buffer) for _ in fields(cls)))
+
+    def or_from(self, data: bytes) -> Self:
+        """The state that a job continues from, if it has one, in place of this blank one."""
+        state = self.from_bytes(data) if data else self
+        if (state.on.shape, state.planned_mw.shape) != (self.on.shape, self.planned_mw.shape):
+            raise EngineError("the coordinator sent a task that continues from another brief's")
+        return state
 
     @overhead
     def to_bytes(self) -> bytes:

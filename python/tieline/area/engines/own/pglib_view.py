@@ -18,7 +18,7 @@ from tieline.area.model.build import build_problem
 from tieline.area.model.build_unit import state_at
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan, UnitPlan
-from tieline.common.arrays import Floats
+from tieline.common.arrays import Bools, Floats
 from tieline.common.solver_interface import Area
 from tieline.solvers.money import typical_price
 from tieline.solvers.problem import Unit
@@ -78,7 +78,12 @@ class PglibView:
         return assemble_plan(self._inputs, problem, cast(Dispatch, dispatch))
 
     def overcharge(self) -> float:
-        """The most by which the file can charge a plan more than its true cost."""
+        """The most by which the file can charge a plan more than its true cost.
+
+        A program may overlook `in_service`. Its plans are checked, but its bound is then void.
+        """
+        if any(closed.any() and not closed.all() for closed in self._in_service()):
+            return np.inf
         return sum(_overcharge(unit, self._held_periods(unit)) for unit in self.problem.units)
 
     def _file(self) -> dict[str, Any]:
@@ -132,12 +137,19 @@ class PglibView:
             "trips_at": unit.trips_at,
         }
 
+    def _in_service(self) -> list[Bools]:
+        """For each line, in the open periods."""
+        network, brief = self._inputs.file.network, self._inputs.brief
+        rows = network.in_service() if network else ()
+        return [np.broadcast_to(row, brief.periods)[brief.from_period :] for row in rows]
+
     def _network(self, network: Network) -> dict[str, Any]:
-        lines = {
-            name: line.model_dump(by_alias=True, include={"from_bus", "to_bus", "reactance"})
-            | {"limit_mw": line.limit_mw[self._inputs.brief.from_period :].tolist()}
-            for name, line in network.lines.items()
-        }
+        first, lines = self._inputs.brief.from_period, {}
+        for (name, line), closed in zip(network.lines.items(), self._in_service(), strict=True):
+            if closed.any():
+                ends = line.model_dump(by_alias=True, include={"from_bus", "to_bus", "reactance"})
+                lines[name] = ends | {"limit_mw": line.limit_mw[first:].tolist()}
+                lines[name] |= {} if closed.all() else {"in_service": closed.astype(int).tolist()}
         return {
             "load_share": dict(
                 zip(network.load_share, self.problem.load_share.tolist(), strict=True)
@@ -161,13 +173,10 @@ def _check_expressible(inputs: AreaInputs) -> None:
 
 
 def _beyond_plain(network: Network | None) -> Iterator[str]:
-    """The fields that make a network more than fixed lines with hard limits."""
+    """The fields that make a network more than lines with hard limits."""
     if network is None:
         return
     yield from (f"load_share.{bus}" for bus, share in network.load_share.items() if np.ptp(share))
-    for name, closed in zip(network.lines, network.in_service(), strict=True):
-        if not closed.all():
-            yield f"lines.{name}.in_service"
     yield from (field for field in ("contingencies", "overload_price") if getattr(network, field))
 
 

@@ -89,7 +89,9 @@ class OwnPlanner:
             whole = series[name].round()
             near = np.abs(series[name] - whole) <= INTEGER_TOLERANCE
             series[name] = np.where(near, whole, series[name])
-        bound = None if result.bound is None else result.bound - self._overcharge - underpaid
+        bound = None
+        if result.bound is not None and self._overcharge < np.inf:
+            bound = result.bound - self._overcharge - underpaid
         return WholePlan(
             self._to_plan(exports_mw, series),
             exports_mw,
