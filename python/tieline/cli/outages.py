@@ -34,7 +34,8 @@ def outage(
             "--from",
             metavar="WHEN",
             help="When the outage begins: a time, or a period of the latest version. The "
-            "default is period 0. With --over, it selects the outage to end.",
+            "default is period 0, or now if that is earlier. With --over, it selects the outage to "
+            "end.",
         ),
     ] = "",
     until: Annotated[
