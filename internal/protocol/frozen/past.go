@@ -30,13 +30,14 @@ type Past struct {
 
 // Published returns a plan as a version has it. That is the same bytes unless it continues another past.
 func Published(plan []byte, past Past) ([]byte, error) {
-	if !past.Departed && !mayState(past.Plan) || past.Shift < 0 || past.Shift > past.Periods {
+	if !past.Departed && !mayState(past.Plan) || past.Shift < 0 {
 		return plan, nil
 	}
 	now, before, err := parseBoth(plan, past.Plan)
 	if err != nil {
 		return nil, err
 	}
+	past.Shift = min(past.Shift, past.Periods)
 	kept, followed := min(past.Kept, past.Periods-past.Shift), document{}
 	for _, s := range seriesOf(now, before, past.Periods) {
 		published := s.other[past.Shift:][:kept]
@@ -78,10 +79,12 @@ func OnTies(plan []byte, ties []*pb.Tie) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	flows, _ := whole["flows"].(document)
-	maps.DeleteFunc(flows, func(name string, _ any) bool {
-		return !slices.ContainsFunc(ties, func(tie *pb.Tie) bool { return tie.Name == name })
-	})
+	for _, key := range []string{"flows", pricesKey} {
+		byTie, _ := whole[key].(document)
+		maps.DeleteFunc(byTie, func(name string, _ any) bool {
+			return !slices.ContainsFunc(ties, func(tie *pb.Tie) bool { return tie.Name == name })
+		})
+	}
 	return json.Marshal(whole)
 }
 
@@ -135,7 +138,7 @@ func seriesOf(own, other document, periods int, path ...string) (found []series)
 		return slices.Repeat([]any{json.Number("0")}, periods)
 	}
 	for key, value := range both {
-		if len(path) == 0 && (key == initialKey || key == followedKey) {
+		if len(path) == 0 && (key == initialKey || key == followedKey || key == pricesKey) {
 			continue
 		}
 		switch inner := append(slices.Clone(path), key); value := value.(type) {

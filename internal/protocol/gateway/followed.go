@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
 	"tieline/internal/protocol/frozen"
 	"tieline/internal/protocol/publish"
 )
@@ -15,7 +17,7 @@ import (
 // A run's workers continue from what the area has really done, and its version keeps the past as it was published. The two
 // differ only after the area has been cut off. Package frozen says how a plan holds both.
 
-// followedKey has the plan that a run continues, if that is not its base version's. It stays as it was when the run began.
+// followedKey has the plan that a run continues, if that is not its base version's.
 func followedKey(brief *pb.Brief) string {
 	return fmt.Sprintf("%sfollowed/%d", publish.Scratch(brief.Run), publish.PastVersion(brief))
 }
@@ -29,24 +31,111 @@ func departure(ctx context.Context, area publish.Area, brief *pb.Brief) (*record
 	if err != nil && !errors.Is(err, publish.ErrNotFound) {
 		return nil, err
 	}
+	base, err := area.Continued(ctx, brief)
+	if err != nil {
+		return nil, err
+	}
 	s, err := area.Standing(ctx)
-	followed := s.LastReplan((*records.Replans_Replan).GetFollowed)
-	if err != nil || s.Own == nil || s.Own.Vote.Version > brief.BaseVersion || publish.PastVersion(brief) != brief.BaseVersion ||
-		published != nil && followed.GetNumber() == s.Replans.GetPublished() {
+	var plans *records.StandingPlan
+	switch {
+	case err != nil:
+	case base.Number == brief.BaseVersion && s.Own != nil:
+		plans, err = followedSince(ctx, area, s, base, brief, published != nil)
+	case base.Number != brief.BaseVersion || published != nil:
+		plans, err = followedUnderEndedVote(ctx, area, base)
+	}
+	if plans == nil {
 		return nil, err
 	}
-	base, baseErr := area.Continued(ctx, brief)
-	plans, err := area.PlansOf(ctx, s, followed)
-	if err = errors.Join(baseErr, err); err != nil || publish.PlansFor(s.Own, base) == nil {
-		return nil, err
-	}
-	if rolled := publish.OnHorizon(plans, base.Key); rolled != nil {
-		plans = rolled
-	}
-	if frozen.ShiftBetween(plans.Brief, brief)+int(brief.FromPeriod) > int(brief.Periods) { // It had no plan for the tail.
+	return &records.StandingPlan{Brief: plans.Brief, PlanGzip: plans.PlanGzip}, err
+}
+
+// followedSince returns the plans that the area has last followed, or nil if its latest version is known to have them.
+func followedSince(ctx context.Context, area publish.Area, s publish.Standing, latest *pb.Version, brief *pb.Brief, hasPlan bool) (*records.StandingPlan, error) {
+	followed, periods := s.LastFollowed(), int(brief.Periods)
+	afterTail := s.Replans.GetFollowedTail() && frozen.ShiftBetween(latest.Key, brief) > periods
+	if s.Own.Vote.Version > latest.Number || hasPlan && isPublished(s, followed) && !afterTail || publish.PlansFor(s.Own, latest) == nil {
 		return nil, nil
 	}
-	return &records.StandingPlan{Brief: plans.Brief, PlanGzip: plans.PlanGzip}, nil
+	plans, err := area.PlansOf(ctx, s, followed)
+	switch onHorizon := publish.OnHorizon(plans, latest.Key); {
+	case err != nil:
+		return nil, err
+	case afterTail && publish.RollOf(onHorizon) > 0: // The run begins after a gap.
+		return publish.OnHorizon(onHorizon, &pb.Brief{StartUnixMs: onHorizon.Vote.RolledStart.AsTime().UnixMilli()}), nil
+	case onHorizon != nil:
+		return onHorizon, nil
+	case frozen.ShiftBetween(plans.Brief, brief)+int(brief.FromPeriod) > periods: // It had no plan for the tail.
+		return nil, nil
+	}
+	return plans, nil
+}
+
+// followedUnderEndedVote is the same for the version that a run goes back to, and for the latest after a restore.
+func followedUnderEndedVote(ctx context.Context, area publish.Area, version *pb.Version) (*records.StandingPlan, error) {
+	if _, err := area.Sources(ctx, version.Number, ""); errors.Is(err, publish.ErrNotFound) { // The version may be newer than the backup.
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	plans, err := area.FollowedAfter(ctx, version)
+	return publish.PlansFor(plans, version), err
+}
+
+// continuesAnotherPast reports whether the area has come to follow another plan since a run began, in periods that the run
+// keeps or drops. If so, it gives the run that past, and drops all its results.
+func continuesAnotherPast(ctx context.Context, area publish.Area, brief *pb.Brief) (bool, error) {
+	var then *records.StandingPlan
+	now, err := departure(ctx, area, brief)
+	if err = errors.Join(err, store.Read(ctx, area.Store, store.One(followedKey(brief), &then))); err != nil || bytes.Equal(now.GetPlanGzip(), then.GetPlanGzip()) {
+		return false, err
+	}
+	old, oldErr := continuedPlan(ctx, area, brief, then)
+	current, currentErr := continuedPlan(ctx, area, brief, now)
+	if err = errors.Join(oldErr, currentErr); err != nil || old == nil || current == nil {
+		return false, err
+	}
+	past := min(frozen.ShiftBetween(cmp.Or(now, then).Brief, brief)+int(brief.FromPeriod), int(brief.Periods))
+	if first, err := firstDifference(old, current, brief); err != nil || first >= past {
+		return false, err
+	}
+	change := store.Change{If: []store.Condition{publish.Joined(brief.Run)}, Delete: allResults(brief.Run)}
+	if now == nil {
+		change.Delete = append(change.Delete, store.Key(followedKey(brief)))
+	}
+	if change.Put, err = followedRecords(ctx, area, brief); err == nil {
+		_, err = area.Store.Write(ctx, change)
+	}
+	return true, err
+}
+
+// tailKey has the plan for the next roll, if the area has followed that in periods which no version has planned.
+func tailKey(brief *pb.Brief) string { return followedKey(brief) + "/tail" }
+
+// followedTail returns the value for that key, gzipped, or nil.
+func followedTail(ctx context.Context, area publish.Area, brief *pb.Brief) ([]byte, error) {
+	if brief.UnplannedUntilUnixMs == 0 || brief.BackToVersion != 0 {
+		return nil, nil
+	}
+	s, err := area.Standing(ctx)
+	if err != nil || !s.Replans.GetFollowedTail() || s.Own.Vote.Version > brief.BaseVersion {
+		return nil, err
+	}
+	plans, err := area.PlansOf(ctx, s, s.LastFollowed())
+	return publish.OnHorizon(plans, s.Last.Key).GetRolledPlanGzip(), err
+}
+
+// followedRecords returns what a run must store of both when it begins.
+func followedRecords(ctx context.Context, area publish.Area, brief *pb.Brief) (entries []store.Entry, err error) {
+	departed, departedErr := departure(ctx, area, brief)
+	if departed != nil {
+		entries = append(entries, store.Record(followedKey(brief), departed))
+	}
+	tail, tailErr := followedTail(ctx, area, brief)
+	if tail != nil {
+		entries = append(entries, store.Entry{Key: tailKey(brief), Value: tail})
+	}
+	return entries, errors.Join(departedErr, tailErr)
 }
 
 // continuedPlan returns the plan that a run's workers continue, gzipped, or nil if a restore has lost it.

@@ -38,7 +38,9 @@ type voter struct {
 	// failedOn is the last file for which its worker found no plan. revoking has that for each of its own revocations, and
 	// revokedFor for the last that the coordinator has recorded.
 	failedOn, revokedFor string
-	revoking             map[uint64]string
+	// failures has every such file.
+	failures []string
+	revoking map[uint64]string
 }
 
 func decode[T any, M interface {
@@ -122,7 +124,7 @@ func (p *promises) standingPlans(g *group) (plans []toy.Plan) {
 			continue
 		}
 		standing := decode[records.StandingPlan](entry.Value)
-		for _, packed := range [][]byte{standing.PlanGzip, standing.RolledPlanGzip} {
+		for _, packed := range [][]byte{standing.PlanGzip, standing.RolledPlanGzip, standing.EvePlanGzip} {
 			var plan toy.Plan
 			if text := gunzip(packed); p.confirmed[g.area+text] && json.Unmarshal([]byte(text), &plan) == nil {
 				plans = append(plans, plan)
@@ -263,6 +265,10 @@ func (s *schedule) planAbsences(timed bool) {
 		if absent := at.instruction.GetOrder().GetPrepare().GetKey().GetAbsent(); len(absent) > 0 && s.chance(0.03) {
 			s.sometime(30*ms, func() { _ = s.telephone(s.area(absent[0])) })
 		}
+		if absent := decidedWithout(at); len(absent) > 0 && s.chance(0.25) { // A revocation overtakes the deciding write.
+			s.stall = 200 * ms
+			s.sometime(30*ms, func() { _ = s.telephone(s.area(absent[0])) })
+		}
 	}
 	for range 2 + s.IntN(4) {
 		s.sometime(storm, func() {
@@ -289,6 +295,16 @@ func (s *schedule) planAbsences(timed bool) {
 		}
 		s.sometime(storm, func() { _ = s.frontend(&process{}).ChangeTieOutages(ctx, &pb.ChangeTieOutagesRequest{Add: outage}) })
 	}
+}
+
+// decidedWithout returns the absent areas of the version that a step is about to write, if any.
+func decidedWithout(at step) []string {
+	for _, entry := range at.change.Put {
+		if at.kind == startWrite && at.leader.group.area == "" && strings.HasPrefix(entry.Key, "version/") {
+			return decode[pb.Version](entry.Value).Key.GetAbsent()
+		}
+	}
+	return nil
 }
 
 func TestSchedulesWithAbsences(t *testing.T) {
