@@ -60,11 +60,8 @@ The same goes for the rest of `tests/chains`, `tests/differential` and `tests/fa
 
 ## Leads
 
-- A `FixTask` without terms, given straight to the responder, corrupted Python's heap three times of three. Whether a gateway lets one through is not known.
 - With one extra read in a draft, a simulated schedule broke "frozen flows fit their ties". It was not diagnosed, and 4,000 schedules of the final code pass.
 - Under a planted build, a slot was refused with "solver keeps failing" although its calls succeeded.
-- The built-in solver leaves needless reserve on a unit, which then blocks its stop.
-- Halving a full PyPSA storage unit's `p_nom` had the run refused. Changing from an LP file to PyPSA during the day refilled a lake.
-- By reading: the followed plan is dropped when a roll is undone, an undated outage before `--back-to` lands on the mistaken horizon, and a drill's backups can prune real ones.
+- By reading: the followed plan is dropped when a roll is undone, and a drill's backups can prune real ones.
 - `party status` after a blind `revoke` from a backup stores the revocation without the keys that it then learns of. Repeating `revoke` covers them.
 - A version that an area of a60cfe41 had passed over unread now has no plan, where it had a neighbour's.
