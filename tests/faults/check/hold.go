@@ -43,11 +43,20 @@ func (h *history) keepsPlan(area string, r, before *run) bool {
 	shift := h.shift(before, r)
 	samePlan := h.plans[r][area] == h.plans[before][area]
 	if h.Setup.Day != nil { // On new files it has planned again, which feasible, revisions and past judge.
-		samePlan = h.fileOf(area, r) != h.fileOf(area, before) || h.firstChange(h.asFollowed, area, before, r) == h.Setup.Periods-shift
+		samePlan = h.fileOf(area, r) != h.fileOf(area, before) || h.reopens(area, r, before) || h.reopens(area, before, r) ||
+			h.firstChange(h.asFollowed, area, before, r) == h.Setup.Periods-shift
 	}
 	return samePlan && maps.EqualFunc(h.share(h.flows(r.Flows), area), h.share(h.flows(before.Flows), area), func(now, then []float64) bool {
 		return len(now) == len(then) && slices.Equal(now[:len(now)-shift], then[shift:])
 	})
+}
+
+// reopens reports whether a version went on without an area that had new files, and opened an earlier period than another
+// version, which had already begun. The area's own plan may not reach back so far, so that version may get one of its own.
+func (h *history) reopens(area string, r, other *run) bool {
+	opens := func(r *run) time.Time { return r.Start.Add(time.Duration(r.FromPeriod) * h.period()) }
+	given := h.lastVote(area, r.Version)
+	return r.lacks(area) && given != nil && h.fileOf(area, r) != h.fileOf(area, given) && opens(r).Before(opens(other)) && opens(r).Before(r.Decided)
 }
 
 func (h *history) isWorker(node string) bool { return h.Setup.Groups[node] == "" }
