@@ -8,6 +8,6 @@
 
 **Fix.** `level_reach.py` has the one rule for both formats: it comes down as fast as it can.
 
-**Test.** `test_a_full_storage_unit_whose_p_nom_is_halved_empties_as_fast_as_it_can`. The fault was seen on a real cluster, whose case now passes. The test was not run on the old code.
+**Test.** `test_a_full_storage_unit_whose_p_nom_is_halved_empties_as_fast_as_it_can`. It fails on the old code. The original case passes on a real cluster.
 
 **Cost and limits.** Something must take that power. A model file's capacity is not eased.

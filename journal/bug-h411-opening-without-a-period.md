@@ -8,6 +8,6 @@
 
 **Fix.** A constant keeps no row open. One that stands where later balances have the level before is an opening, and is carried.
 
-**Test.** `test_the_row_of_an_opening_variable_is_past_once_its_period_is`. The fault was seen on a real cluster, whose case now passes. The test was not run on the old code.
+**Test.** `test_the_row_of_an_opening_variable_is_past_once_its_period_is`. It fails on the old code. The original case passes on a real cluster.
 
 **Cost and limits.** None is known.

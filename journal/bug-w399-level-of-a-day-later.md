@@ -8,6 +8,6 @@
 
 **Fix.** Plans carry each period's closing level under `history/closing/`. For a stored plan it follows from the balance.
 
-**Test.** `test_levels_at_the_periods_beginnings_go_on_from_where_the_horizon_rolls_to`. The fault was seen on a real cluster, whose case now passes. The test was not run on the old code.
+**Test.** `test_levels_at_the_periods_beginnings_go_on_from_where_the_horizon_rolls_to`. It fails on the old code. The original case passes on a real cluster.
 
 **Cost and limits.** One more series for each such level. A stored plan's last inflow is taken from today's file.

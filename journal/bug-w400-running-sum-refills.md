@@ -8,6 +8,6 @@
 
 **Fix.** A model's openings take the values that the past had when its first period began, in every run.
 
-**Test.** `test_a_running_sum_keeps_its_carried_opening_while_periods_pass`. The fault was seen on a real cluster, whose case now passes. The test was not run on the old code.
+**Test.** `test_a_running_sum_keeps_its_carried_opening_while_periods_pass`. It fails on the old code. The original case passes on a real cluster.
 
 **Cost and limits.** A declared running sum from a constant that does not fit is refused. It needs an opening variable.

@@ -8,6 +8,6 @@
 
 **Fix.** The run asks for a file that begins after the last plan, with what is left. So it does after a restore.
 
-**Test.** `test_a_budget_is_not_renewed_unless_its_file_begins_after_the_last_plan`. The fault was seen on a real cluster, whose case now passes. The test was not run on the old code.
+**Test.** `test_a_budget_is_not_renewed_unless_its_file_begins_after_the_last_plan`. It fails on the old code. The original case passes on a real cluster.
 
 **Cost and limits.** That run is refused, although the last plan's totals could in principle be carried across.

@@ -8,6 +8,6 @@
 
 **Fix.** `gap.py` has one rule for every format: all stays as the last plan left it, unless the file begins after that ended. An own solver gets that as its `past`.
 
-**Test.** `tests/adapter/test_gaps.py`. The fault was seen on a real cluster, whose case now passes. The test was not run on the old code.
+**Test.** `tests/adapter/test_gaps.py`. It fails on the old code. The original case passes on a real cluster.
 
 **Cost and limits.** A model file whose first period lies before the horizon needs a later `start`. After a restore, a class or a program still has no past.

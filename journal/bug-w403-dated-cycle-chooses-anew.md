@@ -8,6 +8,6 @@
 
 **Fix.** A model's openings take the values that the past had when its first period began, in every run. A model with a start keeps those that it fixes.
 
-**Test.** `test_a_model_with_a_start_takes_over_the_level_unless_it_states_one`. The fault was seen on a real cluster, whose case now passes. The test was not run on the old code.
+**Test.** `test_a_model_with_a_start_takes_over_the_level_unless_it_states_one`. It fails on the old code. The original case passes on a real cluster.
 
 **Cost and limits.** None is known.

@@ -8,6 +8,6 @@
 
 **Fix.** That plan's own penalty is left out.
 
-**Test.** `test_going_alone_is_not_credited_with_a_penalty_that_it_does_not_have`. The fault was seen on a real cluster, whose case now passes. The test was not run on the old code.
+**Test.** `test_going_alone_is_not_credited_with_a_penalty_that_it_does_not_have`. It fails on the old code. The original case passes on a real cluster.
 
 **Cost and limits.** Where the two penalties differ, no least cost is given.

@@ -8,6 +8,6 @@
 
 **Fix.** As for an area without a plan, the file must give the level at the run's first open period. A roll forgets built-in stores while the area has its own solver.
 
-**Test.** `tests/adapter/test_change_of_format.py`. The fault was seen on a real cluster, whose case now passes. The test was not run on the old code.
+**Test.** `tests/adapter/test_change_of_format.py`. It fails on the old code. The original case passes on a real cluster.
 
 **Cost and limits.** That run is refused until the file has such a `start`, or a measurement.

@@ -8,6 +8,6 @@
 
 **Fix.** `gap.py` has one rule for every format: all stays as the last plan left it, unless the file begins after that ended. The gap counts towards minimum times.
 
-**Test.** `test_a_unit_rests_out_its_time_of_which_the_gap_is_a_part`. The fault was seen on a real cluster, whose case now passes. The test was not run on the old code.
+**Test.** `test_a_unit_rests_out_its_time_of_which_the_gap_is_a_part`. It fails on the old code. The original case passes on a real cluster.
 
 **Cost and limits.** If the operators did otherwise meanwhile, only a file with a later `start` can say so. Final levels give way in such a run, as after a roll.

@@ -8,6 +8,6 @@
 
 **Fix.** The measurement is followed as the earlier builds did it. The period that ends at just that level is the one from which it was counted. The gateway's record supplies a measurement that the file has lost.
 
-**Test.** `test_a_stored_plans_step_is_not_taken_for_spill`. The fault was seen on a real cluster, whose case now passes. The test was not run on the old code.
+**Test.** `test_a_stored_plans_step_is_not_taken_for_spill`. It fails on the old code. The original case passes on a real cluster.
 
 **Cost and limits.** If the plan also spilled in that very period, the earlier guess still applies.

@@ -8,6 +8,6 @@
 
 **Fix.** `gap.py` has one rule for every format: all stays as the last plan left it, unless the file begins after that ended.
 
-**Test.** `test_a_cyclic_store_does_not_choose_its_level_anew`. The fault was seen on a real cluster, whose case now passes. The test was not run on the old code.
+**Test.** `test_a_cyclic_store_does_not_choose_its_level_anew`. It fails on the old code. The original case passes on a real cluster.
 
 **Cost and limits.** After a restore there is no plan, and it still chooses.

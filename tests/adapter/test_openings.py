@@ -218,3 +218,12 @@ def test_a_model_with_a_start_takes_over_the_level_unless_it_states_one(
     tomorrow = model(tmp_path, first_row, bounds, start="2090-01-01T08:00Z")
     series = by_own_model(inputs(tomorrow, first, hour=PERIODS)).series
     assert series["lake_{t}"][0] + series["hydro_{t}"][0] == pytest.approx(opens_at)
+
+
+@pytest.mark.parametrize("is_new", [False, True])
+def test_a_row_still_sets_a_constant_in_an_intraday_run(tmp_path, is_new):
+    def file(mw):
+        return model(tmp_path, "= 2000", more=[f"c: most = {mw}", *hourly("hydro_{t} - most <= 0")])
+
+    first = by_own_model(inputs(model(tmp_path, "= 2000") if is_new else file(100)))
+    assert by_own_model(inputs(file(50), first, 4)).series["hydro_{t}"][4:] == pytest.approx(50)

@@ -50,12 +50,17 @@ class Openings:
         self._shape, self._matrix, self._numbers = shape, shape.matrix, shape.numbers
 
     def variables(self) -> Bools:
-        """Those that lead into a series, such as `lake_0` before periods 1 to 24, and constants."""
-        is_opening = self._bounds.lower == self._bounds.upper
-        is_opening[[*self._shape.number_of]] = False
+        """Those that lead into a series, such as `lake_0` before periods 1 to 24."""
+        is_opening = np.zeros(len(self._matrix.costs), bool)
         for variables in self._shape.series.values():
             is_opening[[v for number, v in variables.items() if number < self._numbers[0]]] = True
-        return np.asarray(is_opening)
+        return is_opening
+
+    def constants(self) -> Bools:
+        """The variables of no series that a bound or a row of their own fixes."""
+        is_constant = self._bounds.lower == self._bounds.upper
+        is_constant[[*self._shape.number_of]] = False
+        return np.asarray(is_constant)
 
     def closings(self) -> dict[str, list[int]]:
         """For each series that is numbered by the periods' beginnings, the variables at their ends.

@@ -426,8 +426,11 @@ class ModelFileSolver(Solver):
             costs[[variables[n] for n in self._later_numbers if n in variables]] = 0
         is_opening[[v for v in self._carried.values if v not in self._shape.number_of]] = True
         is_open = (self._periods >= start) & ~is_opening
-        setting = self._openings.setting(self._carried.values)
-        binds = abs(matrix.rows) @ is_open > 0 if start else ~setting
+        binds = ~self._openings.setting(self._carried.values)
+        if start:  # A constant keeps no row open but its own.
+            is_constant = self._openings.constants()
+            own = self._openings.setting(np.flatnonzero(is_constant).tolist())
+            binds &= own | (abs(matrix.rows) @ (is_open & ~is_constant) > 0)
         shifts = np.zeros(len(binds))
         shifts[[*self._carried.shifts]] = [*self._carried.shifts.values()]
         return replace(

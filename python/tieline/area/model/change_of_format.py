@@ -20,6 +20,8 @@ def check_format_of_past(
     A stated level is that at the file's own start. To take it for a later one refills the store.
     """
     _check_kept_periods(isinstance(file, OwnFile), past, brief.from_period)
+    if not (brief.from_period or brief.rolled or record.carried):
+        return
     series = series_before(past, brief.from_period)
     if isinstance(file, AreaFile):
         if series and not past.storage and past.series and (file.start or since_midnight_ms(brief)):
