@@ -6,7 +6,7 @@
 
 **Cause.** Openings were carried only for files without a start.
 
-**Fix.** A model's openings take the values that the past had when its first period began, in every run. A model with a start keeps those that it fixes.
+**Fix.** A model's openings take the values that the past had when its first period began, in every run. A model with a start takes over only the levels that it leaves free.
 
 **Test.** `test_a_model_with_a_start_takes_over_the_level_unless_it_states_one`. It fails on the old code. The original case passes on a real cluster.
 

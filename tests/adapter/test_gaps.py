@@ -59,3 +59,25 @@ def test_a_cyclic_store_does_not_choose_its_level_anew():
     plan = by_built_in_solver(inputs(file, hour=0, limit_mw=10), [1] * 4 + [50] * 4)
     later = by_built_in_solver(inputs(file, plan, hour=9, limit_mw=10), [50] * 4 + [1] * 4)
     assert later.flows_mw["t"][:4].sum() == pytest.approx(0, abs=1e-3)
+
+
+@pytest.mark.parametrize("solve", [by_built_in_solver, by_own_model])
+@pytest.mark.parametrize("committable", [False, True])
+@pytest.mark.parametrize(("before", "after", "mw"), [(50, 1, 0), (1, 50, 10)])
+def test_no_ramp_reaches_across_a_gap_of_days(solve, committable, before, after, mw):
+    unit = {"bus": "b", "p_nom": 10, "marginal_cost": 20, "committable": committable}
+    unit |= {f"ramp_limit_{way}": 0.25 for way in ("up", "down")}
+    if committable:
+        unit |= {"ramp_limit_start_up": 0.25, "ramp_limit_shut_down": 0.25, "stand_by_cost": 1}
+    file = network(0, generators={"g": unit})
+    plan = solve(inputs(file, hour=0, limit_mw=10), before)
+    assert solve(inputs(file, plan, hour=72, limit_mw=10), after).flows_mw["t"][0] == pytest.approx(
+        mw
+    )
+
+
+def test_a_model_files_units_begin_as_it_states(tmp_path):
+    ramps = [f"r{t}: gas_{t} - gas_{t - 1} <= 10" for t in range(1, 9)]
+    file = model(tmp_path, "- lake_0 = 0", "lake_0 = 1600\ngas_0 = 200", more=ramps)
+    plan = by_own_model(inputs(file, by_own_model(inputs(file, hour=0)), hour=3 * PERIODS))
+    assert plan.series["gas_{t}"] == pytest.approx(200)

@@ -227,3 +227,34 @@ def test_a_row_still_sets_a_constant_in_an_intraday_run(tmp_path, is_new):
 
     first = by_own_model(inputs(model(tmp_path, "= 2000") if is_new else file(100)))
     assert by_own_model(inputs(file(50), first, 4)).series["hydro_{t}"][4:] == pytest.approx(50)
+
+
+@pytest.mark.parametrize(("share", "left"), [(0.5, 500), (1, 1000)])
+def test_a_capacity_is_not_taken_for_the_opening(tmp_path, share, left):
+    def file(final):
+        bounds = f"size = 1000\nlake_8 >= {final}"
+        return model(tmp_path, f"- {share} size = 0", bounds, more=hourly("lake_{t} - size <= 0"))
+
+    assert water_on_the_second_day(file(left)) == pytest.approx(0)
+    with pytest.raises(InputError, match="leaves 100"):
+        water_on_the_second_day(file(100))
+
+
+def test_an_output_behind_an_angle_is_no_level(tmp_path):
+    rows = [*hourly("gas_{t} + 10 angle_{t} - out_{t} = 100"), "r1: coal_1 + reserve_1 <= 300"]
+    rows += [f"s{t}: coal_{t} - spill_{t} - 10 angle_{t} = 100" for t in range(1, 9)]
+    rows += [f"r{t}: coal_{t} + reserve_{t} - coal_{t - 1} <= 70" for t in range(2, 9)]
+    file = packed(tmp_path, DEAR_MORNING, rows)
+    plan = by_own_model(inputs(file, by_own_model(inputs(file, hour=0)), hour=PERIODS))
+    assert plan.series["gas_{t}"] == pytest.approx(0)
+
+
+def test_a_model_with_a_start_has_the_last_word_on_its_units(tmp_path):
+    def file(start):
+        return model(
+            tmp_path, "= 0", more=["tripped: gas_0 - 300 on_0 <= 0", "off: on_0 = 0"], start=start
+        )
+
+    first = by_own_model(inputs(file(START), hour=0))
+    plan = by_own_model(inputs(file("2090-01-01T08:00Z"), first, hour=PERIODS))
+    assert plan.series["gas_0"] == pytest.approx(0)

@@ -91,3 +91,13 @@ def test_a_surplus_in_those_hours_is_absorbed_but_cannot_be_sold_later(late):
 def test_what_a_store_really_has_is_not_written_off_to_make_room(late):
     _, plan = late([-100] * 3 + [-50] * 5, mwh=40)
     assert plan.flows_mw["t"][3:].sum() == pytest.approx(0, abs=1e-3)
+
+
+@pytest.mark.parametrize("solve", [by_built_in_solver, by_own_model])
+@pytest.mark.parametrize("least_pu", [0, -1], ids=["a turbine", "a pump too"])
+def test_a_store_keeps_what_its_river_brings_in_those_hours(solve, least_pu):
+    file = network(0, buses={"b": {}, "water": {}}, stores={"s": {"bus": "water", "e_nom": 900}})
+    file["generators"]["river"] = {"bus": "water", "p_nom": 5, "p_min_pu": 1}
+    file["links"] = {"l": {"bus0": "water", "bus1": "b", "p_nom": 50, "p_min_pu": least_pu}}
+    plan = solve(inputs(file, hour=0, limit_mw=50, passed=3), [1] * 3 + [50] * 5)
+    assert plan.series["stores/s/e"][2] == pytest.approx(3 * 5, abs=1e-3)

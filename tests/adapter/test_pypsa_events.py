@@ -262,3 +262,10 @@ def test_hours_whose_outages_were_forgotten_are_not_planned_again():
     file = out(network(), "x-forgotten", START, "2090-01-01T04:00Z")
     with pytest.raises(InputError, match="no longer kept"):
         inputs(file, hour=0).own_solver()
+
+
+def test_a_poor_second_outlet_does_not_make_a_final_level_cheap():
+    file = behind_links(e_min_pu=[0] * 7 + [0.75])
+    file["links"]["leak"] = {"bus0": "cells", "bus1": "x", "p_nom": 1, "efficiency": 0.01}
+    plan = by_built_in_solver(inputs(file, by_built_in_solver(inputs(file)), 4))
+    assert plan.series["stores/battery/e"][-1] == pytest.approx(150)

@@ -92,18 +92,17 @@ func (all gauges) note(file []byte) {
 	}
 }
 
-// isValid keeps a faulty file from spoiling the runs of the one that corrects it.
+// isValid keeps a faulty file from spoiling the runs of the one that corrects it. A measurement without a date
+// is not recorded either, since nothing would tell it from the same period of the next day.
 func (m measurement) isValid() bool {
 	_, byPeriod := m.At.(float64)
-	return m.LevelMWh >= 0 && (byPeriod || !timeOf(m.At).IsZero())
+	return m.LevelMWh >= 0 && (byPeriod && m.CountedFrom != "" || !timeOf(m.At).IsZero())
 }
 
-// isRestated reports whether a new initial level overrules the measurement: it is for the same time or, in a study
-// without times, begins another day.
+// isRestated reports whether a new initial level overrules the measurement, by being for the same time.
 func (g *gauge) isRestated(start string, initialMWh float64) bool {
-	_, byPeriod := g.Latest.At.(float64)
 	isFirst := g.Latest.moment() == measurement{At: start}.moment()
-	return initialMWh != g.InitialMWh && start == g.Latest.CountedFrom && (isFirst || byPeriod && start == "")
+	return initialMWh != g.InitialMWh && start == g.Latest.CountedFrom && isFirst
 }
 
 // measurementsAfter returns the record once the next file has replaced the one in force, which may be older than any record.

@@ -25,18 +25,17 @@ func TestARunIsGivenTheLatestMeasurementThatItsFileLacks(t *testing.T) {
 		files   []string
 		wantMWh float64
 	}{
-		"none while the file has it":     {[]string{measured(nine, 9)}, 0},
-		"a file without it":              {[]string{measured(eight, 8), measured(nine, 9), plain}, 9},
-		"tomorrow's file":                {[]string{measured(nine, 9), file("2030-01-02T00:00Z", 700, "", 0)}, 9},
-		"an old file again":              {[]string{measured(eight, 8), measured(nine, 9), measured(`"2030-01-01T09:00+01:00"`, 8)}, 9},
-		"a corrected level":              {[]string{measured(nine, 9), measured(nine, 90), measured(nine, 9), plain}, 9},
-		"a corrected time":               {[]string{measured(nine, 9), measured(eight, 8), plain}, 8},
-		"a faulty one":                   {[]string{measured(nine, 9), measured(`"noon"`, 12), plain}, 9},
-		"the store's absence":            {[]string{measured(nine, 9), `{}`, `{"solver":"pypsa"}`, plain}, 9},
-		"none for an own solver":         {[]string{measured(nine, 9), `{"solver":"pypsa"}`}, 0},
-		"a new level for the same time":  {[]string{measured("0", 9), file(today, 700, "", 0)}, 0},
-		"the same day without times":     {[]string{file("", 500, "3", 9), file("", 500, "", 0)}, 9},
-		"none for another undated start": {[]string{file("", 500, "3", 9), file("", 700, "", 0)}, 0},
+		"none while the file has it":    {[]string{measured(nine, 9)}, 0},
+		"a file without it":             {[]string{measured(eight, 8), measured(nine, 9), plain}, 9},
+		"tomorrow's file":               {[]string{measured(nine, 9), file("2030-01-02T00:00Z", 700, "", 0)}, 9},
+		"an old file again":             {[]string{measured(eight, 8), measured(nine, 9), measured(`"2030-01-01T09:00+01:00"`, 8)}, 9},
+		"a corrected level":             {[]string{measured(nine, 9), measured(nine, 90), measured(nine, 9), plain}, 9},
+		"a corrected time":              {[]string{measured(nine, 9), measured(eight, 8), plain}, 8},
+		"a faulty one":                  {[]string{measured(nine, 9), measured(`"noon"`, 12), plain}, 9},
+		"the store's absence":           {[]string{measured(nine, 9), `{}`, `{"solver":"pypsa"}`, plain}, 9},
+		"none for an own solver":        {[]string{measured(nine, 9), `{"solver":"pypsa"}`}, 0},
+		"a new level for the same time": {[]string{measured("0", 9), file(today, 700, "", 0)}, 0},
+		"none without a date":           {[]string{file("", 500, "3", 9), file("", 500, "", 0)}, 0},
 	} {
 		s, ctx := storetest.Memory{}, t.Context()
 		for _, each := range c.files {

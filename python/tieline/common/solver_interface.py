@@ -17,6 +17,10 @@ from numpy.typing import ArrayLike
 
 from tieline.common.arrays import Floats
 
+# After a gap between two horizons, each series of `Area.past` has kept its last value. This further
+# one then ends with the gap's length in periods, so that no ramp need reach across it.
+GAP = "history/periods/gap"
+
 
 @dataclass(frozen=True)
 class Area:

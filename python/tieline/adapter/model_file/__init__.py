@@ -35,7 +35,7 @@ from each level to the next, and equations that convert its flows to MW. A varia
 
 New days. A model without a `start` begins again at midnight. A variable before its first period,
 such as `lake_0` before periods 1 to 24, or `lake_init`, then takes the published value of its
-series at that time. In a model with a `start` it does so unless the model fixes it. If a store
+series at that time. With a `start` only a level does, unless the model fixes it. If a store
 opens at a constant, that includes the first period's inflow. Say how much that is, as in
 `"first_inflows": {"lake_{t}": 20}`, and the store goes on from its published level. Otherwise the
 run is refused, unless the constant is that level, or that and an inflow which all periods share.

@@ -132,11 +132,15 @@ class Levels:
         return rows, low, max(low, high)
 
     def pass_unplanned(self, store: str, numbers: range, price: float) -> None:
-        """It ends these periods with no more than its inflow gives, and may write off the rest."""
+        """It ends these periods with no more than its inflow gives, and may write off the rest.
+
+        It may make up for its losses and any draw, since no rule here could ease its later floors.
+        """
         shape, matrix, closing = self._shape, self._matrix, self._shape.closing(store)
         balances = {n: row for n in numbers if (row := self._balance(store, n)) is not None}
         if not any(self._can_charge(row, closing[n]) for n, row in balances.items()):
             return
+        floor = float(self._stated.lower[[*closing.values()]].min())
         gains, most = defaultdict[int, float](float), 0.0
         for number, row in balances.items():
             weight = shape.terms(row)[closing[number]]
@@ -146,13 +150,22 @@ class Levels:
                 counted = [v for v in terms if shape.names[v] == store] * (number - 1 in closing)
             else:
                 counted = [v for v in terms if shape.names[v] == store or self._flows_in(v, terms)]
-                most += high
+                most += max(high, 0)
             for variable in counted:
-                gains[variable] += terms[variable]
+                gains[variable] += -1 if variable == closing.get(number - 1) else terms[variable]
+            self._lower_floor(closing[number], floor)
             if low > -np.inf:
                 (matrix.row_lower if weight > 0 else matrix.row_upper)[row] = -weight * np.inf
                 self._aims.append(_Aim(store, terms, low, np.inf, price, False))
         self._caps[store] = gains, most
+
+    def _lower_floor(self, level: int, floor: float) -> None:
+        shape, matrix = self._shape, self._matrix
+        rows = [row for row in shape.rows(level) if len(shape.terms(row)) == 1]
+        for row in rows:
+            weight = shape.rows(level)[row]
+            (matrix.row_lower if weight > 0 else matrix.row_upper)[row] = -weight * np.inf
+        matrix.lower[level] = floor
 
     def _balance(self, store: str, number: int) -> int | None:
         """The row that keeps a period's level within what has come in."""

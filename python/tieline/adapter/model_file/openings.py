@@ -16,6 +16,7 @@ from tieline.adapter.model_file.shape import Shape
 from tieline.adapter.model_file.stores import HISTORY, LACKED
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Bools, Floats
+from tieline.common.solver_interface import GAP
 from tieline.study.errors import FieldError
 from tieline.study.own_file import repeats_daily
 
@@ -79,17 +80,20 @@ class Openings:
     ) -> Carried:
         """Take over how the area stood as the model's first period began, if plans came before it.
 
-        A model with a start has the last word on whatever it states for that time.
+        A model with a start takes over only the levels that it leaves free.
         """
         carried, repeats = Carried(), repeats_daily(area)
+        follows_gap = area.past.get(GAP, np.zeros(0))[: -area.from_period or None][-1:].any()
         for name, variables in self._shape.series.items():
             if (left := self._left(name, area)) is None:
                 continue
             is_level = name in levels or name in first_inflows
+            if follows_gap and not is_level:  # Its units have had time to come to what it states.
+                continue
             if (opening := self._opening(name, is_level=is_level)) is not None:
                 # Once periods are past, they say where the first level or a cycle began.
                 is_known = area.from_period and self._shape.number_of.get(opening) in self._numbers
-                if not is_known and (repeats or not self._is_stated(opening)):
+                if not is_known and (repeats or (is_level and not self._is_stated(opening))):
                     carried.values[opening] = left
             elif not (repeats and is_level) or (area.from_period and not self._is_sum(variables)):
                 continue
@@ -155,11 +159,23 @@ class Openings:
                 (is_sum or row in self.rows(shape.names[variables[self._numbers[0]]]))
                 and len(named) == 1
                 and (is_sum or len(terms) == len(later))
-                and terms[named[0]] * weight < 0
+                and np.isclose(-terms[named[0]] / weight, [1, self._kept(variables)]).any()
+                and self._only_opens(named[0], variables, is_sum=is_sum)
                 and abs(terms[named[0]] * self._bounds.upper[named[0]]) >= abs(shape.constant(row))
             ):
                 return named[0]
         return None
+
+    def _only_opens(self, named: int, variables: Mapping[int, int], *, is_sum: bool) -> bool:
+        """Whether it has no other use than in a final level. A full lake opens at its capacity."""
+        shape, final = self._shape, {named, variables.get(self._numbers[-1])}
+        first = self.rows(shape.names[variables[self._numbers[0]]])
+        return all(
+            row in first
+            or shape.terms(row).keys() <= final
+            or (is_sum and shape.is_equation(row) and {*variables.values()} & {*shape.terms(row)})
+            for row in shape.rows(named)
+        )
 
     def _is_stated(self, variable: int) -> bool:
         """Whether the model leaves it no choice."""

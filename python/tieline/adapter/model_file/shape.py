@@ -52,15 +52,32 @@ class Shape:
             and any(len(kind & {self.names[v] for v in self.terms(row)}) > 1 for kind in kinds)
         ]
 
-    def worth_mw(self, name: str) -> float:
-        """For how many MW a unit of a level lasts one period, at least. It is 0 if no power shows
-        that, and for a count that grows with output, as of fuel that has been burnt."""
-        closing, last, worths = self.closing(name), self.numbers[-1], []
-        for row in self.balances(closing.get(last - 1), closing.get(last)):
-            terms = self.terms(row)
-            powers = self.exports_in(row) or [v for v in terms if self.names[v] != name]
-            worths += [self.supply_mw(v) * terms[closing[last]] / terms[v] for v in powers]
-        return min((worth for worth in worths if worth > 0), default=0)
+    def worth_mw(self, name: str, upstream: Collection[str] = ()) -> float:
+        """For how many MW a unit of a level lasts one period, by its best outlet. It is 0 if no
+        power shows that, and for a count that grows with output, as of fuel that has been burnt."""
+        closing, number = self.closing(name), self.numbers[len(self.numbers) // 2]
+        worths = [0.0]
+        for row in self.balances(closing.get(number - 1), closing.get(number)):
+            terms, exports = self.terms(row), self.exports_in(row)
+            for flow in exports or [v for v in terms if self.names[v] != name]:
+                if (share := terms[closing[number]] / terms[flow]) > 0:
+                    worths += [share * (1 if exports else self._yield_mw(flow, {*upstream, name}))]
+        return max(worths)
+
+    def _yield_mw(self, flow: int, upstream: Collection[str]) -> float:
+        """What a unit that leaves a store supplies, with the plants and the lakes below it."""
+        own_mw, below_mw = self.supply_mw(flow), 0.0
+        for row, weight in self.rows(flow).items():
+            terms = {} if self.exports_in(row) else self.terms(row)
+            names = [self.names[v] for v in terms]
+            for variable in (v for v in terms if terms[v] * weight < 0 and v in self.number_of):
+                name, share = self.names[variable], -weight / terms[variable]
+                before = self.named.numbered[name].get(self.number_of[variable] - 1)
+                if before in terms and name not in upstream and name not in self.powers:
+                    below_mw = max(below_mw, share * self.worth_mw(name, upstream))
+                elif self.is_equation(row) and len({*names}) == len(names):
+                    own_mw = max(own_mw, share * self.supply_mw(variable))
+        return own_mw + below_mw
 
     def supply_mw(self, variable: int) -> float:
         """What a unit of it lets the area export, or 0 if it is no power."""
@@ -95,7 +112,11 @@ class Shape:
         variables = [self.series[name].get(self.numbers[0] + period) for period in range(3)]
         first, second, third = map(self.rows, variables)
         is_used = any(len(self.terms(row)) > 1 for row in second.keys() - first - third.keys())
-        is_status, is_power = self._is_switch[variables[0]], name in self.powers
+        is_status = self._is_switch[variables[0]]
+        is_power = name in self.powers or any(  # Angles may be all that joins its bus to a tie.
+            self.is_equation(row) and len(self.terms(row)) > 2
+            for row in second.keys() - first - third.keys()
+        )
         for row in first.keys() & second:
             spills = not is_power and row in self.balances(*variables[:2])
             if not np.isin([*self.terms(row)], self.matrix.integers).any():

@@ -30,7 +30,7 @@ def as_unit(
     down, stop = _ramps_mw(item, generator, "ramp_limit_down", "ramp_limit_shut_down")
     held = 0 if outage.trips_at == 0 else history.periods_on(name, generator)
     initial_mw = history.latest.get(f"generators/{name}/p", generator.p_init) if held > 0 else 0.0
-    if held > 0 and up == down == np.inf:
+    if (held > 0 and up == down == np.inf) or np.isnan(initial_mw or 0):
         initial_mw = None
     if initial_mw is None and stop < low:
         raise UntranslatableError(f"{item} has no p_init, and can stop only in the first period")

@@ -326,6 +326,11 @@ class NetworkFile(Model):
         units = {f"storage_units/{n}/state_of_charge": u for n, u in self.storage_units.items()}
         return {**units, **{f"stores/{name}/e": store for name, store in self.stores.items()}}
 
+    def grid_buses(self) -> set[str]:
+        """Those that have a tie, a line or a transformer."""
+        branches = (*self.lines.values(), *self.transformers.values())
+        return {*self.tie_bus.values(), *(bus for b in branches for bus in (b.bus0, b.bus1))}
+
     def branches(self) -> dict[str, tuple[Line, float]]:
         """By the series of its flow: each line and transformer, and its reactance per unit."""
         lines = {

@@ -22,6 +22,7 @@ from tieline.adapter.pypsa.file import (
 from tieline.area.model.assemble import DECIMALS
 from tieline.common.arrays import Bools, Floats
 from tieline.common.pypsa_plans import PLANNED
+from tieline.common.solver_interface import GAP
 from tieline.study.errors import FieldError
 
 _LEVELS = {"storage_units": "state_of_charge", "stores": "e"}
@@ -51,6 +52,11 @@ class History:
             else set()
         )
         self.latest |= {f"generators/{name}/p": 0 for name in self._new}
+        if self._last(GAP):  # No ramp reaches across it.
+            self.latest |= {f"links/{name}/p": np.nan for name in file.links}
+            for name, generator in file.generators.items():
+                is_on = self.periods_on(name, generator) > 0
+                self.latest[f"generators/{name}/p"] = np.nan if is_on else 0
         self._planned = self._last(PLANNED) or self._length
         # How much of each budget the file's periods before the open ones have used.
         self.spent = {name: self._spent(name) for name in file.global_constraints}
@@ -92,11 +98,14 @@ class History:
         counted = int(self._last(counter_name("periods_on", item)))
         if not generator.committable:
             return max(counted, 1)
+        stated = -generator.down_time_before or generator.up_time_before or -_FOR_EVER
+        least = generator.min_up_time if counted > 0 else generator.min_down_time
+        if self._last(GAP) and counted * stated < 0 and abs(counted) > least:
+            return stated  # It has had the time to switch.
         if counted:
             return counted
         if name in self._new:
             return -(generator.down_time_before or _FOR_EVER) - self._area.from_period
-        stated = -generator.down_time_before or generator.up_time_before or -_FOR_EVER
         if f"{item}/p" not in self.latest:
             return stated
         return int(_counted_on(stated, self._area.past.get(f"{item}/status", [1]))[-1])

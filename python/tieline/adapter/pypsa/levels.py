@@ -12,7 +12,7 @@ import numpy as np
 
 from tieline.adapter import Area
 from tieline.adapter.pypsa.allowances import Aim
-from tieline.adapter.pypsa.file import Generator, NetworkFile
+from tieline.adapter.pypsa.file import Generator, NetworkFile, StorageUnit
 from tieline.area.model.level_price import level_price, without_peaks
 from tieline.common.arrays import Floats
 
@@ -72,9 +72,16 @@ def _words(name: str) -> set[str]:
 
 
 def _efficiency(file: NetworkFile, series: str) -> float:
-    """The least share of a stored MWh that reaches the load. A store discharges through links."""
-    kind, _, name = series.rpartition("/")[0].partition("/")
-    if kind == "storage_units":
-        return float(file.storage_units[name].efficiency_dispatch.min())
-    outlets = (link for link in file.links.values() if link.bus0 == file.stores[name].bus)
-    return min([1, *(float(x) for link in outlets for x in link.efficiency if x > 0)])
+    """The share of a stored MWh that reaches the grid. A store discharges by its best links."""
+    store = file.levels()[series]
+    if isinstance(store, StorageUnit):
+        return float(store.efficiency_dispatch.min())
+    shares = dict.fromkeys(file.grid_buses(), 1.0)
+    while store.bus not in shares:
+        nearer: dict[str, float] = {}
+        for link in file.links.values():
+            if link.bus1 in shares and link.bus0 not in shares and link.efficiency.max() > 0:
+                share = float(link.efficiency.max()) * shares[link.bus1]
+                nearer[link.bus0] = max(share, nearer.get(link.bus0, 0))
+        shares |= nearer or {store.bus: 1}
+    return shares[store.bus]

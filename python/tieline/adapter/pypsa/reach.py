@@ -21,9 +21,9 @@ def level_limits(file: NetworkFile, area: Area, history: History) -> dict[str, R
         if not store.is_cyclic and (series in history.latest or passed or is_out):
             before_mwh = idle_mwh = history.level_before(series, store)
             powers = _powers(series, store, file, history)
-            if passed:  # It gains nothing by charging in those: see area/model/unplanned.py.
+            if passed and store.bus in _chargeable_buses(file):  # See area/model/unplanned.py.
                 kept = np.broadcast_to(powers.kept, area.periods)
-                inflow_mw = store.inflow if isinstance(store, StorageUnit) else 0 * kept
+                inflow_mw = _inflow_mw(store, file)
                 for period in range(passed):
                     idle_mwh = kept[period] * idle_mwh + file.snapshot_hours * inflow_mw[period]
                 most[passed - 1] = min(most[passed - 1], idle_mwh)
@@ -52,6 +52,30 @@ def with_reachable_set_points(file: NetworkFile, area: Area, history: History) -
     return file.model_copy(update={"storage_units": units})
 
 
+def _chargeable_buses(file: NetworkFile) -> set[str]:
+    """Those that power can reach which had to be planned: the grid's, or any that has a cost."""
+    buses = file.grid_buses() | {g.bus for g in file.generators.values() if g.marginal_cost.any()}
+    ways = [(link.bus0, link.bus1) for link in file.links.values()]
+    ways += [(link.bus1, link.bus0) for link in file.links.values() if link.p_min_pu.min() < 0]
+    while further := {to for origin, to in ways if origin in buses} - buses:
+        buses |= further
+    return buses
+
+
+def _inflow_mw(store: StorageUnit | Store, file: NetworkFile) -> Floats:
+    """A store's river is a generator on a bus of its own, which is free or has no choice."""
+    if isinstance(store, StorageUnit):
+        return store.inflow
+    inflow_mw = np.zeros_like(store.p_set)
+    for each in file.generators.values() if store.bus not in file.grid_buses() else ():
+        if each.bus == store.bus:
+            least_mw = np.fmax(each.p_nom * each.p_min_pu * (not each.committable), each.p_set)
+            inflow_mw += np.where(
+                each.marginal_cost > 0, least_mw, each.p_nom * each.p_max_pu
+            ).clip(0)
+    return inflow_mw
+
+
 def _name(series: str) -> str:
     return series.rpartition("/")[0].partition("/")[2]
 
@@ -73,12 +97,7 @@ def _powers(series: str, store: StorageUnit | Store, file: NetworkFile, history:
 def _fed_mw(store: Store, file: NetworkFile) -> Floats:
     """The least and the most that the rest of its bus can give a store, which has no own limit."""
     bus, fed_mw = store.bus, np.zeros((2, len(store.p_set)))
-    branches = (*file.lines.values(), *file.transformers.values())
-    if (
-        bus in file.tie_bus.values()
-        or any(bus in (branch.bus0, branch.bus1) for branch in branches)
-        or sum(other.bus == bus for other in file.levels().values()) > 1
-    ):
+    if bus in file.grid_buses() or sum(other.bus == bus for other in file.levels().values()) > 1:
         return np.full_like(fed_mw, [[-np.inf], [np.inf]])
     feeds: list[tuple[Generator | Link, Floats | float]] = [
         *((generator, 1) for generator in file.generators.values() if generator.bus == bus),

@@ -1,7 +1,8 @@
 """A horizon that begins after the latest version has ended.
 
-Nothing was committed in between, so everything has stayed as that version left it. A file that
-begins after it ended knows better, and so does a later measurement.
+Nothing was committed in between, so stores have stayed as that version left them. Units have come
+as near to what their file states as the time allowed. A file that begins after that version ended
+knows better, and so does a later measurement.
 """
 
 from copy import deepcopy
@@ -10,6 +11,7 @@ from tieline.area.model.plan import Initial, Plan, UnitState
 from tieline.area.model.rolling import roll
 from tieline.area.model.store_account import accounts_after_a_gap
 from tieline.common.pypsa_plans import PERIODS_ON
+from tieline.common.solver_interface import GAP
 from tieline.study import AreaFile, OwnFile
 from tieline.study.area_file import ThermalGenerator
 from tieline.study.fields import LARGEST_COUNT
@@ -49,15 +51,21 @@ def after_a_gap(plan: Plan, file: AreaFile | OwnFile, brief: Brief) -> Initial:
         thermal={n: _after(s, generators.get(n), gap) for n, s in left.initial.thermal.items()},
         storage=left.initial.storage,
         accounts=accounts if left.initial.storage else {},
-        series={name: held(name, row) for name, row in left.initial.series.items()},
+        series={name: held(name, row) for name, row in left.initial.series.items()}
+        | ({GAP: [0.0] * (brief.periods - 1) + [float(gap)]} if left.initial.series else {}),
     )
 
 
 def _after(state: UnitState, unit: ThermalGenerator | None, gap: int) -> UnitState:
-    """It has stayed on or off. Its output has moved towards the file's, as far as it can ramp."""
-    mw = state.mw
-    if unit and state.on and unit.unit_on_t0:
+    """It is as its file states if it has had the time to switch, and otherwise on its way there."""
+    mw, periods = state.mw, min(state.periods + gap, LARGEST_COUNT)
+    if unit and unit.unit_on_t0 != state.on:
+        held = unit.time_up_t0 if unit.unit_on_t0 else unit.time_down_t0
+        if periods > (unit.time_up_minimum if state.on else unit.time_down_minimum):
+            return UnitState(
+                on=unit.unit_on_t0, periods=held, mw=unit.power_output_t0, reserve_mw=0
+            )
+    if unit and state.on:
         lowest, highest = mw - gap * unit.ramp_down_limit, mw + gap * unit.ramp_up_limit
-        mw = min(max(unit.power_output_t0, lowest), highest)
-    periods = min(state.periods + gap, LARGEST_COUNT)
+        mw = min(max(unit.power_output_t0, unit.power_output_minimum, lowest), highest)
     return UnitState(on=state.on, periods=periods, mw=mw, reserve_mw=0)
