@@ -9,3 +9,4 @@
 **Fix.** An unread version contradicts none, on either side. Archived files are never rewritten, so the gateway goes on asking the coordinator for that version.
 
 **Test.** `TestAVersionThatWasArchivedUnreadDoesNotStopTheArchiving`.
+Each Go test here was later seen to fail on the commit before the fix.

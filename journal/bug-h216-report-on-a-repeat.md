@@ -9,3 +9,4 @@
 **Fix.** A repeat gets the files too, and `diff` asks which version came before.
 
 **Tests.** `TestARepeatHasTheSourcesOfItsPlan`, and the end of `test_only_a_person_gives_up_a_version_whose_tie_has_two_new_stores`.
+The first was later seen to fail on the commit before the fix.

@@ -14,3 +14,4 @@ Reading one still fails. To go on unasked would scatter the versions over two fo
 
 **Tests.** `TestAnArchiveThatHasLostItsNewestVersionGoesOnAtAPersonsWord`, `TestAnUpgradeFinishesOnceItsArchiveIsSaidToBeLostForGood`.
 The script that found H336 expects no such step, so it was run with one added.
+Each Go test here was later seen to fail on the commit before the fix.

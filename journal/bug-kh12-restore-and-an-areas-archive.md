@@ -9,3 +9,4 @@
 **Fix.** It sends them as unread, and says why. A version that the others cannot complete then waits for that archive, or for `--give-up`.
 
 **Test.** `TestARestoreNeedsOnlyOneEndsArchiveAndGivesUpNothingWithoutIt`.
+Each Go test here was later seen to fail on the commit before the fix.

@@ -9,3 +9,4 @@
 **Fix.** It can drop one from any backup whose versions have no certificates. Those versions are then compared with the areas', as for any backup from before identities.
 
 **Test.** `TestABackupThatHasSignedNothingUnderASecondIdentityIsStillTheServices`.
+Each Go test here was later seen to fail on the commit before the fix.

@@ -18,3 +18,4 @@ that the replica's trusts, either could undo somebody's exclusion, so the restor
 **Limit.** If every area has lost its disks too, or none has ever been in a run, nothing is left that knows the real history.
 
 **Tests.** `TestADrillsBackupNeedsAPersonsWord`, `TestADrillsVersionsDoNotComeInThroughAGatewaysBackup`, `TestADrillsVoidNumbersDoNotHideATrueVersion`.
+Each Go test here was later seen to fail on the commit before the fix.

@@ -10,11 +10,11 @@
 that is no longer in doubt says so. So replicas that restart one at a time need no area. Nor does a group in its first epoch, which has only just drawn its identity.
 
 A group of one waits for proof: an area with no vote outstanding, or else all areas. The same rule would have given every group [H37](standing-votes.md), and stopped its runs
-after a power cut during an absence. So a larger group also goes on one second after the first reply, if no area that has replied has a later version. Its runs never wait for this.
+after a power cut during an absence. So a larger group also goes on one second after the first reply, if no area that has replied has a later version, or a vote in a run that the ledger lacks. Its runs never wait for this.
 
 **Cost.** After all its replicas have been down together, the coordinator serves versions by number only, until one area has replied. During an upgrade that is the first upgraded gateway.
 
-**Limit.** If only areas that were absent from the lost versions reply, they say what they would after a plain power cut. The first promise excludes a majority of old disks,
+**Limit.** If the only areas to reply were absent from the lost versions, or await a run that the old disks have open, they say what they would after a plain power cut. The first promise excludes a majority of old disks,
 and the group must go on without an absent area, so it believes them.
 
 **Tests.** `TestACoordinatorOfThreeOnOldDisksDoesNotServeAnOldVersionAsTheLatest` failed first. `TestACoordinatorOfThreeNamesTheLatestVersionAfterRestartsDuringAnAbsence` has the ordinary cases.

@@ -9,3 +9,4 @@
 **Fix.** A restored gateway uses no standing plan. A missed version has its archived plan or none, like any other since the backup.
 
 **Tests.** `TestARestoredGatewayGivesAMissedVersionItsOwnPlanOrNone`.
+It fails if a restored gateway both marks missed versions and keeps its standing plan. With only the first undone, it passes.

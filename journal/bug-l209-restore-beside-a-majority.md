@@ -15,3 +15,4 @@ We could have let the majority go on by itself. But somebody who meant to go bac
 **Cost.** A needless restore stops the group until one disk is emptied. A copy holds its space until somebody removes it.
 
 **Tests.** `TestANeedlessRestoreLosesNothing` and `TestTheDiskThatARestoreReplacesCanBeRescued`. The script that found it accepts any wait. These also follow both ways out of it.
+Each Go test here was later seen to fail on the commit before the fix.

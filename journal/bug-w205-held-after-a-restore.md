@@ -9,3 +9,4 @@
 **Fix.** Both always ask `frozen.Covers`.
 
 **Tests.** `TestAfterTheCoordinatorsRestoreAHeldAreasTiesAreStillCompared`.
+With the comparison of ties taken out of `frozen.Covers`, its case of an outage fails. That of losses still passes, so it does not show that comparison.

@@ -9,3 +9,4 @@
 **Fix.** Those and the deadline now come from the signed version, as for a run that the backup lacks. The grid's revision, which may have changed too, becomes unknown.
 
 **Test.** `TestARunThatWasOpenInTheBackupIsDescribedAsItCommitted`.
+Each Go test here was later seen to fail on the commit before the fix.

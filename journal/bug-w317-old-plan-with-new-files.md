@@ -9,3 +9,4 @@
 **Fix.** That name, and so each job's, covers the files' digest.
 
 **Tests.** `TestAGatewayThatIsRestoredInMidRunGivesItsWorkersTheFilesThatItRecords`.
+It was later seen to fail with the digest of the files taken out of `InputsName`.

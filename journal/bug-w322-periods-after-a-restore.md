@@ -9,3 +9,4 @@
 **Fix.** If the backup lacks that record, the recovery writes it from the latest version.
 
 **Test.** `TestThePeriodsStayFixedThoughTheBackupIsOlderThanTheFirstRun`.
+Each Go test here was later seen to fail on the commit before the fix.

@@ -9,7 +9,7 @@ If the only other area was restored too, numbers that had committed on the leavi
 
 **Fix.** A leaving area says whether it still knows its votes. If so it does not count as having forgotten any, and the numbers that its standing vote allows are passed over.
 
-**Test.** `TestAnAreaThatHasAgreedToLeaveStillKnowsItsVotes`.
+**Test.** `TestAnAreaThatHasAgreedToLeaveStillKnowsItsVotes`, which was later seen to fail on the commit before the fix.
 
 ## What is left has no fix
 

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -72,6 +73,23 @@ func (s Secret) SignedLater(latest uint64, areas Recollections) bool {
 		return version.Number > latest && slices.Equal(version.Certificate.GetSigner(), s.signer()) && isSigned(version)
 	}
 	return len(areas.that(func(memory *pb.Recollection) bool { return slices.ContainsFunc(shown(memory), proves) })) > 0
+}
+
+// KnowsVotesOf reports whether the ledger has every run for which some of these areas have voted to follow `latest`.
+// One that it lacks may have committed on a later disk.
+func (l Ledger) KnowsVotesOf(ctx context.Context, areas Recollections, latest uint64, witnesses []string) bool {
+	known := map[string]bool{}
+	for _, area := range witnesses {
+		for _, plan := range areas[area].GetPrepared() {
+			if key := plan.Version.GetKey(); key != nil && key.BaseVersion >= latest && !known[key.Run] {
+				if _, err := l.Run(ctx, key.Run); err != nil {
+					return false
+				}
+				known[key.Run] = true
+			}
+		}
+	}
+	return true
 }
 
 // KnowNoLater reports whether some of these areas have replied, and none has installed a version after `latest`.

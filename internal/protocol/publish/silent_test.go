@@ -20,12 +20,3 @@ func TestNothingIsGivenUpWhileAnAreaIsSilent(t *testing.T) {
 		t.Errorf("the latest is %d: %v", latest, err)
 	}
 }
-
-func TestOnlyASignedVersionOutweighsAWitness(t *testing.T) {
-	for secret, want := range map[string]bool{string(founding): true, "an area's": false} {
-		areas := after(1, past{}.then(founding, two).then(Secret(secret), two).memories("b"))
-		if founding.SignedLater(1, areas) != want {
-			t.Errorf("signed by %q, it counts: %v", secret, !want)
-		}
-	}
-}

@@ -184,7 +184,7 @@ func (b *border) settleDoubt(s *session, ledger publish.Ledger) {
 			members = b.node.Credentials.Areas()
 		}
 		witnesses := b.admitted(members)
-		uncontested := len(witnesses) == 0 || now.heardOut && replies.KnowNoLater(latest, witnesses)
+		uncontested := len(witnesses) == 0 || now.heardOut && replies.KnowNoLater(latest, witnesses) && ledger.KnowsVotesOf(s.ctx, replies, latest, witnesses)
 		allHeard := now.heardOut || !slices.ContainsFunc(witnesses, func(area string) bool { return replies[area] == nil })
 		confirmed := allHeard && replies.Confirm(latest, members) && !leader.Ledger.Secret.SignedLater(latest, replies)
 		if confirmed || uncontested && !b.doubt.alone {
