@@ -108,7 +108,7 @@ class GroupLoad:
             loader=whole.loader,
             lineage=whole.lineage,
             id=whole.id,
-            made_ns=self._study.lineage.made_ns,
+            made_ns=self._study.lineage.parts_made_ns(self.area),
             noted_ns=whole.noted_ns,
             grid=whole.grid,
             area_gzip=whole.area_gzip,
@@ -269,12 +269,12 @@ class FolderLoad:
         if conflicts := [conflict for group in self.groups for conflict in group.conflicts()]:
             raise BadRequestError(_conflict_message(conflicts))
         self.at_gateways(GroupLoad.check_patches)
-        self._lineage = study.lineage
+        self._lineage, self._replaces = study.lineage, bool(choices.replace)
 
     def begin(self) -> None:
         """Notes the load in the folder first, so that no interruption leaves the folder behind."""
         if due := [group for group in self.groups if group.is_due()]:
-            note = self._lineage.extend(group.area for group in due)
+            note = self._lineage.extend((group.area for group in due), replaces=self._replaces)
             for group in due:
                 group.identify(note)
 

@@ -14,7 +14,7 @@ from pydantic import TypeAdapter, ValidationError
 
 from tieline.client import BadRequestError
 from tieline.client.signatures import has_signed
-from tieline.client.trust import Card, compact
+from tieline.client.trust import Card, Trust, compact
 from tieline.common import files
 from tieline.operations.party.authority import Authority
 
@@ -23,6 +23,7 @@ T = TypeVar("T")
 # Every admitted card is copied into the trust file, which must fit in one record of the store.
 # This is room for about 350 revoked certificates that are still valid, at each of 60 areas.
 _MOST_BYTES = 16 << 10
+_MOST_OMITTED = 150
 
 
 @dataclass(frozen=True)
@@ -78,6 +79,22 @@ def check_admissible(card: Card, signatures: Iterable[str], partners: Iterable[C
             _check_update(card, signatures, known)
         elif any(key in authority_keys(known) for key in authority_keys(card)):
             raise BadRequestError(f"the card names {card.title}, but has {known.title}'s authority")
+
+
+def still_revoked(partners: Iterable[Card], earlier: list[Trust]) -> dict[str, list[str]]:
+    """What the partners' earlier cards revoked, and theirs now omit, as one from a backup may.
+
+    Only their owner can see which have expired, so they go with their authority, or for room.
+    """
+    kept = {}
+    for card in partners:
+        name, serials = card.area or "", list[str]()
+        for trust in earlier:
+            if (known := trust.partner(card.area)) and {*known.authorities} & {*card.authorities}:
+                serials += (*trust.still_revoked.get(name, ()), *known.revoked)
+        if omitted := [serial for serial in dict.fromkeys(serials) if serial not in card.revoked]:
+            kept[name] = omitted[-_MOST_OMITTED:]
+    return kept
 
 
 def authority_keys(card: Card) -> list[object]:
