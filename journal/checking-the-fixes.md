@@ -49,9 +49,6 @@ The same readers compared the changed tests with their earlier forms. They found
 |---|---|
 | Three tests of engines and one of relief in `internal/method`, and one in `test_twins.py` | Their limits on calls and time now hold only without improving. By default a relief that is not answered holds a run back until 720 s. |
 | `TestAnEngineThatProvesBounds…` | A single attempt |
-| The simulator's `auditPlan` | It converts a followed plan with the product's own function. |
-| The simulator's `planNotKnown` | In one story, it excuses a missing plan in every area of that version. |
-| `test_absence.py`, and `auditHeld` | An absent area's end prices, which are now null in the open periods |
 | `test_an_area_without_costs_buys_dear_power…` | Its case with money in thousands is an expected failure since W350. |
 
 Nobody but their authors has read the changes to the fault harness's *survives* and *carried* and to the chains' judge ([checks that see](checks-that-see.md)), to
@@ -60,8 +57,9 @@ The same goes for the rest of `tests/chains`, `tests/differential` and `tests/fa
 
 ## Leads
 
-- With one extra read in a draft, a simulated schedule broke "frozen flows fit their ties". It was not diagnosed, and 4,000 schedules of the final code pass.
+- With one extra read in a draft, a simulated schedule broke "frozen flows fit their ties". That draft is lost. In today's code the deciding write makes a stricter test
+  of the same flows and limits, with no I/O before it encodes them, and 3,254 more schedules did not show it. One of them gave a roll older files than the version before. That area had
+  found no tail for its new files, and its revocation was unheard. The manual allows that, and so does the check now.
 - Under a planted build, a slot was refused with "solver keeps failing" although its calls succeeded.
-- By reading: the followed plan is dropped when a roll is undone, and a drill's backups can prune real ones.
+- By reading: a drill's backups can prune real ones.
 - `party status` after a blind `revoke` from a backup stores the revocation without the keys that it then learns of. Repeating `revoke` covers them.
-- A version that an area of a60cfe41 had passed over unread now has no plan, where it had a neighbour's.

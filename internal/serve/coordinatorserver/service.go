@@ -211,7 +211,7 @@ func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 	}
 	var votes publish.LatestVotes
 	if err == nil {
-		votes, err = s.frontend.Ledger.LatestVotes(ctx)
+		votes, err = s.frontend.LatestVotes(ctx)
 	}
 	return &pb.GetStatusResponse{
 		StandingVotes: votes.Votes, AbsentAreas: votes.Absent, LatestVersion: votes.Version,

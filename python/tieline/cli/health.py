@@ -94,6 +94,7 @@ class Health:
         self.standing_votes = {area: votes.facts(vote, latest) for area, vote in known.items()}
         self.notes += votes.notes(known.values(), latest)
         self.warnings += [f"version {latest} went on without {area}" for area in self.absent]
+        self.warnings += votes.warnings(recorded.values(), latest)
         for area, vote in own.items():
             self.warnings += votes.own_warnings(vote, recorded.get(area))
 

@@ -37,6 +37,8 @@ class Area:
     # How many of the open periods have passed with no schedule, after the last one ran out. A plan
     # for them is never carried out, so no store should gain by charging in them.
     passed_periods: int = 0
+    # If the area was cut off and followed its own plan meanwhile: each series' value in the last.
+    left_by_tail: Mapping[str, float] = field(default_factory=dict)
 
     def series(self, value: ArrayLike) -> Floats:
         """The open periods of a series in the file, which is one number or one a period."""

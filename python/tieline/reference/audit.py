@@ -126,7 +126,14 @@ def _inputs(
     before = _base_plan(base, area, study.grid.periods, from_period) if base else None
     starting = starting_flows(study, area, from_period, base) if base else []
     return AreaInputs.from_study(
-        study, area, from_period, before, starting, day_ms=day_ms, unplanned_until_unix_ms=passed_ms
+        study,
+        area,
+        from_period,
+        before,
+        starting,
+        day_ms=day_ms,
+        unplanned_until_unix_ms=passed_ms,
+        left=plan.initial.left_by_tail if plan.initial else None,
     )
 
 

@@ -156,6 +156,8 @@ class OwnFile:
         program: ExternalProgram | None = None,
         lengths: list[int] | None = None,
         skipped: int = 0,
+        *,
+        left_by_tail: Mapping[str, float] | None = None,
     ) -> Engine:
         """Have the solver read the file for one run, or raise what `validated` expects.
 
@@ -183,6 +185,7 @@ class OwnFile:
             start=start,
             closed_ties=closed_ties(brief),
             passed_periods=passed_periods(brief),
+            left_by_tail=left_by_tail or {},
         )
         if timeline:
             area = _DailyArea(**vars(area), timeline=timeline)

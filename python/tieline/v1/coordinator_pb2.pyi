@@ -517,7 +517,9 @@ class StandingVote(_message.Message):
     revoked: _builtins.bool
     """At a gateway this means that the area has revoked it, which counts only once the coordinator has heard."""
     trouble: _builtins.str
-    """Only at a gateway: why the area has revoked it, or has not confirmed the tail."""
+    """At a gateway: why the area has revoked it, or has not confirmed the tail. At the coordinator: why it would not cover
+    the next run on the latest version's horizon.
+    """
     replanning: _builtins.bool
     """Only at a gateway: the files have changed since its plan was confirmed, and the area has yet to plan again."""
     run: _builtins.str

@@ -1195,7 +1195,8 @@ type StandingVote struct {
 	Until *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=until,proto3" json:"until,omitempty"`
 	// At a gateway this means that the area has revoked it, which counts only once the coordinator has heard.
 	Revoked bool `protobuf:"varint,6,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	// Only at a gateway: why the area has revoked it, or has not confirmed the tail.
+	// At a gateway: why the area has revoked it, or has not confirmed the tail. At the coordinator: why it would not cover
+	// the next run on the latest version's horizon.
 	Trouble string `protobuf:"bytes,7,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// Only at a gateway: the files have changed since its plan was confirmed, and the area has yet to plan again.
 	Replanning bool `protobuf:"varint,8,opt,name=replanning,proto3" json:"replanning,omitempty"`

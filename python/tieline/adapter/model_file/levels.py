@@ -131,11 +131,13 @@ class Levels:
                 rows.append(row)
         return rows, low, max(low, high)
 
-    def pass_unplanned(self, store: str, numbers: range, price: float) -> None:
-        """It ends these periods with no more than its inflow gives, and may write off the rest."""
+    def pass_unplanned(self, store: str, numbers: range, price: float, left: float | None) -> None:
+        """It ends these periods with no more than its inflow gives, or than is known to be `left`,
+        and may write off the rest."""
         shape, matrix, closing = self._shape, self._matrix, self._shape.closing(store)
         balances = {n: row for n in numbers if (row := self._balance(store, n)) is not None}
-        if not any(self._can_charge(row, closing[n]) for n, row in balances.items()):
+        is_known = left is not None and bool(numbers) and numbers[-1] in balances
+        if not (is_known or any(self._can_charge(row, closing[n]) for n, row in balances.items())):
             return
         gains, most = defaultdict[int, float](float), 0.0
         for number, row in balances.items():
@@ -152,6 +154,8 @@ class Levels:
             if low > -np.inf:
                 (matrix.row_lower if weight > 0 else matrix.row_upper)[row] = -weight * np.inf
                 self._aims.append(_Aim(store, terms, low, np.inf, price, False))
+        if is_known and left is not None:
+            gains, most = defaultdict(float, {closing[numbers[-1]]: 1.0}), left
         self._caps[store] = gains, most
 
     def _balance(self, store: str, number: int) -> int | None:

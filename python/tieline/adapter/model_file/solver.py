@@ -308,7 +308,7 @@ class ModelFileSolver(Solver):
             if mwh := shape.worth_mw(store) * hours:
                 if missing:
                     levels.let_give_way(store, missing * mwh)
-                levels.pass_unplanned(store, passed, lost * mwh)
+                levels.pass_unplanned(store, passed, lost * mwh, area.left_by_tail.get(store))
         return levels
 
     @cached_property

@@ -26,6 +26,7 @@ def level_limits(file: NetworkFile, area: Area, history: History) -> dict[str, R
                 inflow_mw = store.inflow if isinstance(store, StorageUnit) else 0 * kept
                 for period in range(passed):
                     idle_mwh = kept[period] * idle_mwh + file.snapshot_hours * inflow_mw[period]
+                idle_mwh = area.left_by_tail.get(series, idle_mwh)
                 most[passed - 1] = min(most[passed - 1], idle_mwh)
                 least[:passed] = np.minimum(least[:passed], idle_mwh)
                 powers.falls_mwh[:passed] = np.inf

@@ -1,11 +1,12 @@
 """All that an area knows about one run."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
 from typing import Self
 
 from tieline.area.model.change_of_format import check_format_of_past
+from tieline.area.model.followed_tail import left_by_tail
 from tieline.area.model.gap import after_a_gap, is_gap_after
 from tieline.area.model.level_price import HasLevels
 from tieline.area.model.mesh import Mesh
@@ -77,6 +78,7 @@ class AreaInputs:
         base: Plan | None = None,
         *,
         stored: bool = False,
+        left: Mapping[str, float] | None = None,
     ) -> Self:
         """Bring a file and a base plan to the run's horizon, or raise InputError."""
         if isinstance(file, AreaFile) and base and bool(base.start) == bool(brief.start_unix_ms):
@@ -94,6 +96,8 @@ class AreaInputs:
         if not (brief.start_unix_ms or brief.from_period):
             initial = None  # Without times, a run from period 0 takes nothing from the past.
         record = initial_of(file, brief, initial)
+        if left or not initial or initial.unplanned_until_unix_ms != record.unplanned_until_unix_ms:
+            record = record.model_copy(update={"left_by_tail": dict(left or {})})
         if isinstance(file, AreaFile) and (rolled or brief.from_period > 0):
             file = carry_units(file, record, brief.from_period)
         if isinstance(file, AreaFile) and isinstance(stated, AreaFile) and record.storage:
@@ -138,7 +142,10 @@ class AreaInputs:
         program = ExternalProgram.from_solver(only_solver or "")
         if base and plan and plan.initial and is_gap_after(base, file, brief):
             base = base if plan.initial.carried else None  # Earlier builds began afresh.
-        read = cls.over_horizon(name, file, brief, base, stored=stored)
+        left = plan.initial.left_by_tail if plan and plan.initial else None
+        if held := inputs.followed_tail_json:
+            left = left_by_tail(file, brief, Plan.from_json(name, brief.periods, held))
+        read = cls.over_horizon(name, file, brief, base, stored=stored, left=left)
         if base and read.initial and (read.base or read.rolled) and not stored:
             past = read.base or replace(base, initial=read.initial)
             check_format_of_past(file, brief, past, read.initial)
@@ -155,12 +162,13 @@ class AreaInputs:
         *,
         day_ms: int = DAY_MS,
         unplanned_until_unix_ms: int = 0,
+        left: Mapping[str, float] | None = None,
     ) -> Self:
         brief = study.brief(name, from_period)
         brief.day_ms, brief.unplanned_until_unix_ms = day_ms, unplanned_until_unix_ms
         brief.starting_flows.extend(starting_flows)
         brief.rolled = from_period == 0 and bool(brief.starting_flows)
-        inputs = cls.over_horizon(name, study.areas[name], brief, base)
+        inputs = cls.over_horizon(name, study.areas[name], brief, base, left=left)
         return replace(inputs, program=study.programs.get(name))
 
     @property
@@ -182,7 +190,8 @@ class AreaInputs:
         file, past = self.content, self.own_past()
 
         def opened(_: object) -> Engine:
-            engine = file.open(self.brief, past, self.program)
+            left = self.initial.left_by_tail if self.initial else None
+            engine = file.open(self.brief, past, self.program, left_by_tail=left)
             if not self.stored and isinstance(engine, ChecksPast):
                 engine.check_follows_past()
             return engine

@@ -100,7 +100,10 @@ class StoreAccount(Model):
 
 
 # A plan has these fields of `Initial` only if they are set, and as notes that readers may skip.
-_NOTES = {name: f"x-{name}" for name in ("aligned_to_day", "accounts", "unplanned_until_unix_ms")}
+_NOTES = {
+    name: f"x-{name}"
+    for name in ("aligned_to_day", "accounts", "unplanned_until_unix_ms", "left_by_tail")
+}
 # The kept periods of the series in which an area that was cut off did otherwise than published.
 FOLLOWED = "followed"
 
@@ -119,6 +122,8 @@ class Initial(Model):
     # plan of such a horizon may lack this, and is checked as it was made.
     aligned_to_day: bool = False
     unplanned_until_unix_ms: int = Field(default=0, ge=0, lt=2**63)  # as in its run's brief
+    # If the area has followed its tail until then: each store's level, or each own series' value.
+    left_by_tail: dict[str, float] = Field(default_factory=dict)
 
 
 @dataclass(frozen=True)

@@ -41,6 +41,8 @@ def through_unplanned_periods(
                 "openings_mwh": ledger.account.openings_mwh | {first: reading.level_mwh},
             }
             accounts[name] = ledger.account.model_copy(update=entries)
+        if name in record.left_by_tail:
+            known = Reading(period=passed, level_mwh=record.left_by_tail[name])
         stores[name] = _no_fuller_than(known, store, passed, brief)
     record = record.model_copy(update={"accounts": accounts})
     return file.model_copy(update={"storage": stores}), record
