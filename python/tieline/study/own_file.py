@@ -26,7 +26,7 @@ from tieline.study.errors import FieldError
 from tieline.study.fields import Model, Time
 from tieline.study.timeline import Timeline, since_midnight_ms
 from tieline.study.times import MS, passed_periods, start_of, time_text
-from tieline.study.usual_values import lengthen
+from tieline.study.usual_values import lengthened
 from tieline.v1 import border_pb2
 
 # Reading a file may take this long, however quick an engine says that its calls are.
@@ -156,6 +156,8 @@ class OwnFile:
         program: ExternalProgram | None = None,
         lengths: list[int] | None = None,
         skipped: int = 0,
+        *,
+        left_by_tail: Mapping[str, float] | None = None,
     ) -> Engine:
         """Have the solver read the file for one run, or raise what `validated` expects.
 
@@ -172,7 +174,7 @@ class OwnFile:
         if start and timeline:
             document["start"] = time_text(start - first * period)
         if self.start and lengths is None:
-            lengthen(document, first + brief.periods - brief.from_period)
+            document = lengthened(document, first + brief.periods - brief.from_period)
         area = Area(
             file=document,
             ties=[tie.name for tie in brief.ties],
@@ -183,6 +185,7 @@ class OwnFile:
             start=start,
             closed_ties=closed_ties(brief),
             passed_periods=passed_periods(brief),
+            left_by_tail=left_by_tail or {},
         )
         if timeline:
             area = _DailyArea(**vars(area), timeline=timeline)

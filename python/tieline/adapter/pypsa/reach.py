@@ -21,11 +21,13 @@ def level_limits(file: NetworkFile, area: Area, history: History) -> dict[str, R
         if not store.is_cyclic and (series in history.latest or passed or is_out):
             before_mwh = idle_mwh = history.level_before(series, store)
             powers = _powers(series, store, file, history)
-            if passed and store.bus in _chargeable_buses(file):  # See area/model/unplanned.py.
+            # It gains nothing by charging in those that have passed: see area/model/unplanned.py.
+            if passed and (series in area.left_by_tail or store.bus in _chargeable_buses(file)):
                 kept = np.broadcast_to(powers.kept, area.periods)
                 inflow_mw = _inflow_mw(store, file)
                 for period in range(passed):
                     idle_mwh = kept[period] * idle_mwh + file.snapshot_hours * inflow_mw[period]
+                idle_mwh = area.left_by_tail.get(series, idle_mwh)
                 most[passed - 1] = min(most[passed - 1], idle_mwh)
                 least[:passed] = np.minimum(least[:passed], idle_mwh)
                 powers.falls_mwh[:passed] = np.inf
