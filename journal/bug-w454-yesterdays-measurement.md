@@ -6,8 +6,8 @@
 
 **Cause.** Nothing tells period 6 of one day from that of the next.
 
-**Fix.** A measurement without a date is not recorded.
+**Fix.** A measurement without a date is not recorded. One that is dated ahead of the present is withdrawn by leaving it out. An own solver's file ends all records.
 
 **Test.** `TestARunIsGivenTheLatestMeasurementThatItsFileLacks`. The fault was seen on a real cluster, whose case now passes.
 
-**Cost and limits.** Without times, a file must keep its measurement until a run has counted it. One with a mistyped later date still counts when that time comes, unless another is stated first.
+**Cost and limits.** Without times, a file must keep its measurement until a run has counted it. In a study of other days than the clock's, one can be withdrawn only after a run has passed over it.

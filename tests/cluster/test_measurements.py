@@ -27,6 +27,8 @@ def test_a_measurement_outlasts_a_file_that_lacks_it_and_going_back(tmp_path):
     write_json(plain := rig.study / f"areas/{NORTH}.json", AREA | {"storage": {"lake": LAKE}})
     measured = LAKE | {"measured": {"at": 2, "level_mwh": 100}}
     write_json(stated := tmp_path / "measured.json", AREA | {"storage": {"lake": measured}})
+    mistyped = LAKE | {"measured": {"at": 6, "level_mwh": 900}}
+    write_json(ahead := tmp_path / "ahead.json", AREA | {"storage": {"lake": mistyped}})
 
     def final_mwh(*options):
         rig.run(*options, "--out", out := rig.new_result()).json()
@@ -37,4 +39,7 @@ def test_a_measurement_outlasts_a_file_that_lacks_it_and_going_back(tmp_path):
         for file in stated, plain:
             rig("revise", file, "--area", NORTH, "--json").json()
         levels += [final_mwh("--from-period", 2), final_mwh("--back-to", 1, "--from-period", 3)]
-    assert levels == pytest.approx([500, 100, 100])
+        for file, first in (ahead, 3), (plain, 7):  # One that lay ahead can be taken back.
+            rig("revise", file, "--area", NORTH, "--json").json()
+            levels += [final_mwh("--back-to", 1, "--from-period", first)]
+    assert levels == pytest.approx([500] + [100] * 4)

@@ -88,7 +88,7 @@ func (h heldFile) next(ctx context.Context, s store.Store, path string, request 
 	if reclaimed := h.reclaim(file); reclaimed != nil {
 		file, marks = reclaimed, append(marks, store.Entry{Key: mixedKey})
 	}
-	measurements, err := h.measurementsAfter(file)
+	measurements, err := h.measurementsAfter(ctx, s, file)
 	if err != nil {
 		return nextFile{}, err
 	}

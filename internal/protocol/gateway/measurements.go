@@ -2,9 +2,16 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
+
+	"tieline/internal/host/audit"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/publish"
 )
 
 // A store's measured level is a fact about the plant, and not about one file or version. So the gateway records each
@@ -32,11 +39,20 @@ func (m measurement) moment() string {
 	return fmt.Sprint(timeOf(m.At).Unix(), "+", 0)
 }
 
+func (m measurement) time(period time.Duration) time.Time {
+	if count, byPeriod := m.At.(float64); byPeriod {
+		return timeOf(m.CountedFrom).Add(time.Duration(count) * period)
+	}
+	return timeOf(m.At)
+}
+
 // gauge is what is known of one store's measurements.
 type gauge struct {
 	Latest measurement `json:"latest"`
 	// Earlier has the moments of those before it, which a file that is loaded again does not bring back.
 	Earlier []string `json:"earlier,omitempty"`
+	// Before is the one that Latest replaced, in case that is withdrawn.
+	Before *measurement `json:"before,omitempty"`
 	// InitialMWh is as in the last file that stated Latest.
 	InitialMWh float64 `json:"initial_mwh"`
 	// Stated says that the file in force has Latest.
@@ -56,6 +72,9 @@ func readGauges(record []byte) (gauges, error) {
 
 // note takes in a file that comes into force.
 func (all gauges) note(file []byte) {
+	if len(all) == 0 && !bytes.Contains(file, []byte(`"measured"`)) {
+		return
+	}
 	var fields struct {
 		Solver, Start string
 		Storage       map[string]struct {
@@ -66,7 +85,11 @@ func (all gauges) note(file []byte) {
 	for _, g := range all {
 		g.Stated = false
 	}
-	if json.Unmarshal(file, &fields) != nil || fields.Solver != "" { // No run takes a measurement from such a file.
+	err := json.Unmarshal(file, &fields)
+	if fields.Solver != "" { // An own solver uses the stores without any account, which outdates all that was measured.
+		clear(all)
+	}
+	if err != nil || fields.Solver != "" {
 		return
 	}
 	for name, store := range fields.Storage {
@@ -84,7 +107,8 @@ func (all gauges) note(file []byte) {
 			if slices.Contains(g.Earlier, next.Latest.moment()) {
 				continue
 			}
-			if next.Earlier = g.Earlier; g.Latest.moment() != next.Latest.moment() {
+			if next.Earlier, next.Before = g.Earlier, g.Before; g.Latest.moment() != next.Latest.moment() {
+				next.Before = &g.Latest
 				next.Earlier = append(g.Earlier[max(len(g.Earlier)+1-measuredTimesKept, 0):], g.Latest.moment())
 			}
 		}
@@ -106,21 +130,86 @@ func (g *gauge) isRestated(start string, initialMWh float64) bool {
 }
 
 // measurementsAfter returns the record once the next file has replaced the one in force, which may be older than any record.
-func (h heldFile) measurementsAfter(next []byte) ([]byte, error) {
+func (h heldFile) measurementsAfter(ctx context.Context, s store.Store, next []byte) ([]byte, error) {
 	all, err := readGauges(h.measurements)
 	if err != nil {
 		return nil, err
 	}
-	for _, file := range [][]byte{h.file, next} {
-		if len(all) > 0 || bytes.Contains(file, []byte(`"measured"`)) {
-			all.note(file)
+	all.note(h.file)
+	stated := map[string]bool{}
+	for name, g := range all {
+		stated[name] = g.Stated
+	}
+	all.note(next)
+	var latest *lastRun
+	for name, g := range all {
+		if !stated[name] || g.Stated {
+			continue
 		}
+		if latest == nil {
+			if latest, err = readLastRun(ctx, publish.Area{Store: s}); err != nil {
+				return nil, err
+			}
+		}
+		if latest.isYetToCome(name, g.Latest, audit.CallerOf(ctx).At) {
+			all.withdraw(name)
+		}
+	}
+	if latest != nil { // The file may state what a withdrawn one had replaced.
+		all.note(next)
 	}
 	if len(all) == 0 {
 		return nil, nil
 	}
 	text, err := json.Marshal(all)
 	return compress(text), err
+}
+
+func (all gauges) withdraw(name string) {
+	if g := all[name]; g.Before == nil {
+		delete(all, name)
+	} else {
+		g.Latest, g.Before, g.Earlier = *g.Before, nil, g.Earlier[:len(g.Earlier)-1]
+	}
+}
+
+// lastRun is what the latest version says of the study's present. It is zero if that is not known.
+type lastRun struct {
+	start, opened, end time.Time
+	period             time.Duration
+	stated             gauges
+}
+
+func readLastRun(ctx context.Context, area publish.Area) (*lastRun, error) {
+	installed, err := area.Installed(ctx)
+	if err != nil || installed == 0 {
+		return &lastRun{}, err
+	}
+	sources, err := area.Sources(ctx, installed, "")
+	if errors.Is(err, publish.ErrNotFound) {
+		return &lastRun{}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	brief := sources.GetBrief()
+	r := &lastRun{start: time.UnixMilli(brief.GetStartUnixMs()), period: time.Duration(brief.GetPeriodMs()) * time.Millisecond, stated: gauges{}}
+	r.opened, r.end = r.start.Add(time.Duration(brief.GetFromPeriod())*r.period), r.start.Add(time.Duration(brief.GetPeriods())*r.period)
+	file, err := decompress(sources.AreaGzip)
+	r.stated.note(file)
+	return r, err
+}
+
+// isYetToCome reports whether a measurement is dated ahead of the present, and so is a mistake that a file may take back. In a
+// study of other days than the clock's, that shows only once a run has had it, and has opened before its time.
+func (r *lastRun) isYetToCome(name string, m measurement, now time.Time) bool {
+	at := m.time(r.period)
+	if !at.After(r.opened.Add(r.period / 2)) {
+		return false
+	}
+	if !now.Before(r.start) && now.Before(r.end) {
+		return at.After(now.Add(r.period))
+	}
+	return r.stated[name] != nil && r.stated[name].Latest.moment() == m.moment()
 }
 
 // withMeasurements adds to a run's copy of the area's file the recorded measurements that it does not state.

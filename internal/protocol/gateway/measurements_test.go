@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"testing"
+	"time"
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
@@ -32,8 +33,8 @@ func TestARunIsGivenTheLatestMeasurementThatItsFileLacks(t *testing.T) {
 		"a corrected level":             {[]string{measured(nine, 9), measured(nine, 90), measured(nine, 9), plain}, 9},
 		"a corrected time":              {[]string{measured(nine, 9), measured(eight, 8), plain}, 8},
 		"a faulty one":                  {[]string{measured(nine, 9), measured(`"noon"`, 12), plain}, 9},
-		"the store's absence":           {[]string{measured(nine, 9), `{}`, `{"solver":"pypsa"}`, plain}, 9},
-		"none for an own solver":        {[]string{measured(nine, 9), `{"solver":"pypsa"}`}, 0},
+		"the store's absence":           {[]string{measured(nine, 9), `{}`, plain}, 9},
+		"none after an own solver":      {[]string{measured(nine, 9), `{"solver":"pypsa"}`, plain}, 0},
 		"a new level for the same time": {[]string{measured("0", 9), file(today, 700, "", 0)}, 0},
 		"none without a date":           {[]string{file("", 500, "3", 9), file("", 500, "", 0)}, 0},
 	} {
@@ -56,6 +57,17 @@ func TestARunIsGivenTheLatestMeasurementThatItsFileLacks(t *testing.T) {
 		}
 		if held, _ := ReadArea(ctx, s); string(held.Json) != c.files[len(c.files)-1] {
 			t.Errorf("%s: the operator's own file has become %s", name, held.Json)
+		}
+	}
+}
+
+func TestOnlyAMeasurementAheadOfTheClockCanBeWithdrawnInALiveService(t *testing.T) {
+	const today = "2030-01-01T00:00Z"
+	hour := func(n int) time.Time { return timeOf(today).Add(time.Duration(n) * time.Hour) }
+	latest := lastRun{start: hour(0), opened: hour(6), end: hour(24), period: time.Hour}
+	for at, want := range map[float64]bool{5: false, 9: false, 10: false, 21: true, 33: true} {
+		if got := latest.isYetToCome("lake", measurement{At: at, CountedFrom: today}, hour(9)); got != want {
+			t.Errorf("at 09:00, one of hour %v is yet to come: %v, want %v", at, got, want)
 		}
 	}
 }
