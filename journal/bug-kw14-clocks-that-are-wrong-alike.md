@@ -8,7 +8,8 @@
 
 **Fix.** Each receipt has the gateway's time, to the second. A slot's run is refused if more than half of the parties in it put the present a period or more
 before the slot, or after it. The coordinator counts as one party, so no single area can stop the timetable, and nor can two of three. The leader carries the readings on
-by measuring intervals, so a jump just before a slot is seen too.
+by measuring intervals, so a jump just before a slot is seen too. At first it refused on those alone. The simulator's seed 98, in which a leader's measure of intervals leaps, then lost
+a slot with right clocks. So such readings only hold the decision back, and fresh ones refuse.
 
 | Option | Why not |
 |---|---|

@@ -16,3 +16,4 @@ The identity is searched for in the stream. Opening the database, as `restore` d
 **Cost.** One more survey of the group. With `--keep`, each earlier backup is read as far as its identity. `--keep` deletes nothing while no replica answers.
 
 **Tests.** `TestOnlyTheGroupsOwnBackupsMayBeDeleted`, `test_a_backup_destroys_nothing_but_the_groups_own_backups`.
+The second was later seen to fail at a60cfe41. The first calls the new code.

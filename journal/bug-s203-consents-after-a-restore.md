@@ -16,3 +16,4 @@ A new grant [counts what was used since the backup](bug-kl2-what-ifs-since-the-b
 
 **Tests.** `test_a_restore_reopens_neither_a_quota_nor_what_ifs` and `TestARestoredAreaAnswersWhatIfsOnlyOnceItsFilesAndItsCapAreConfirmed`.
 The script that found it would accept a warning. These require the refusal.
+Both were later seen to fail on the old code.

@@ -9,3 +9,4 @@
 **Fix.** The same question names the version whose periods the run would keep. The gateway looks that plan up as it does for a run. The dispatcher and the area's operator are both told the cure.
 
 **Test.** `test_status_says_that_a_restored_area_has_no_past_to_keep`.
+It was later seen to fail at a60cfe41.

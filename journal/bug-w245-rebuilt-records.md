@@ -16,3 +16,4 @@ They are [no longer lost](bug-kb1-sealed-shadow-prices.md).
 
 **Tests.** `test_every_read_is_the_same_after_a_restore_or_says_that_it_is_lost` compares schedules, details, exports and reports around the restore of the coordinator and of a gateway,
 with and without an archive. `TestARestoredCoordinatorDoesNotStartASlotAgain` had expected the missed slot.
+The second was later seen to fail on the commit before the fix. The first cannot run at a60cfe41, which lacks `limits_lost`.

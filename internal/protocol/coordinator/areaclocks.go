@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -14,21 +15,36 @@ import (
 // leastClockError leaves room for a receipt's way, where a rehearsal has periods of seconds.
 const leastClockError = time.Minute
 
-// areaClock is an area's last reading, and when it came by the Host's clock.
-type areaClock struct{ read, heard time.Time }
+// areaClock is an area's last reading, when it came by the Host's clock, and the sequence of the agenda that it replied to.
+type areaClock struct {
+	read, heard time.Time
+	sequence    uint64
+}
 
-func (l *Leader) noteClock(area string, receipt *pb.Receipt) {
-	if receipt.TimeUnixS != 0 {
-		l.clocks[area] = areaClock{time.Unix(receipt.TimeUnixS, 0), l.Host.Now()}
+func (l *Leader) noteClock(area string, report *pb.Report) {
+	if seconds := report.GetReceipt().TimeUnixS; seconds != 0 {
+		l.clocks[area] = areaClock{time.Unix(seconds, 0), l.Host.Now(), report.Sequence}
 	}
 }
 
-// refuseIfUntimely ends a slot's run if most parties put the present a period or more outside the slot. It would roll
-// past periods that are still to come, or plan again those that have passed. A lesser error is not worth a schedule.
-func (l *Leader) refuseIfUntimely(r *run) {
-	if r.Slot == nil || r.phase == refusing {
-		return
+// isUntimely reports whether most parties put the present a period or more outside a run's slot. It would roll past periods
+// that are still to come, or plan again those that have passed. A lesser error is not worth a schedule.
+//
+// A suspended machine measures intervals wrongly, so the run is refused only once fresh readings say the same.
+func (l *Leader) isUntimely(r *run) bool {
+	if r.Slot == nil || r.phase == refusing || l.clocksObject(r, 0) == "" {
+		r.disputedAt = 0
+		return false
 	}
+	r.disputedAt = cmp.Or(r.disputedAt, l.sequence)
+	if reason := l.clocksObject(r, r.disputedAt); reason != "" {
+		r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, reason)
+	}
+	return true
+}
+
+// clocksObject gives the reason, or "". It counts only the replies to agendas after a sequence.
+func (l *Leader) clocksObject(r *run, after uint64) string {
 	allowed, now := max(r.horizon().Period, leastClockError), l.Host.Now()
 	parties, early, late := 1, 0, 0
 	for _, area := range r.grid.GetAreas() {
@@ -36,7 +52,7 @@ func (l *Leader) refuseIfUntimely(r *run) {
 			continue
 		}
 		parties++
-		if clock, heard := l.clocks[area]; heard {
+		if clock := l.clocks[area]; clock.sequence > after {
 			switch present := clock.read.Add(now.Sub(clock.heard)); {
 			case present.Before(r.Slot.Opens.AsTime().Add(-allowed)):
 				early++
@@ -46,9 +62,11 @@ func (l *Leader) refuseIfUntimely(r *run) {
 		}
 	}
 	const reason = "the coordinator's clocks are over %v %s those of %d areas: correct them"
-	if 2*early > parties {
-		r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, fmt.Sprintf(reason+", and then set the timetable again", allowed, "ahead of", early))
-	} else if 2*late > parties {
-		r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, fmt.Sprintf(reason, allowed, "behind", late))
+	switch {
+	case 2*early > parties:
+		return fmt.Sprintf(reason+", and then set the timetable again", allowed, "ahead of", early)
+	case 2*late > parties:
+		return fmt.Sprintf(reason, allowed, "behind", late)
 	}
+	return ""
 }

@@ -152,7 +152,7 @@ func (l *Leader) Receive(area string, report *pb.Report) {
 	if receipt := report.GetReceipt(); receipt != nil {
 		l.noteRevocation(area, receipt)
 		l.noteWorkers(area, receipt)
-		l.noteClock(area, receipt)
+		l.noteClock(area, report)
 		l.noteInstalled(receipt)
 	}
 	for _, r := range l.runs {
