@@ -3,6 +3,8 @@
 import json
 
 import pytest
+from tieline.reference.audit import audit
+from tieline.reference.prices import wrong_prices
 from tieline.study import load_study
 from tieline.study.documents import write_json
 
@@ -23,6 +25,27 @@ def test_a_shadow_price_counts_the_later_hours_that_a_ramp_holds_back(tmp_path, 
     assert result
     assert result.shadow_prices
     assert list(result.shadow_prices["cut"]) == pytest.approx([400, 0, 0, 0, 0, 0], abs=0.1)
+
+
+@pytest.mark.parametrize(("price", "loss"), [(20, 0.02), (13, 0.2), (20, 0.2), (35, 0.2)])
+def test_idle_ties_with_losses_show_no_gain_from_trade(price, loss, tmp_path, negotiator):
+    """Any price from 10 to 80 is marginal for b and c, but beyond a's and the losses they trade."""
+    at_a_step = [500] * 2, unit(500, 10), unit(900, 80)
+    study = study_of(
+        tmp_path,
+        tie("ab", 400, loss_factor=loss) | tie("cb", 400, loss_factor=loss),
+        a=([300] * 2, unit(1000, price, 100, on=0, start=10_000)),
+        b=at_a_step,
+        c=at_a_step,
+    )
+    setting = Setting(negotiator, floor=lambda *_: 0.1, floors_only=True, improve_for_s=0)
+    result = rehearse(study, setting).result
+    assert result
+    assert result.end_prices
+    assert not audit(study, result, also=wrong_prices).violations
+    for name, ends in result.end_prices.items():
+        assert result.flows_mw[name] == pytest.approx([0, 0], abs=0.25)
+        assert ends["from"] == pytest.approx(ends["to"], rel=0.002)
 
 
 @pytest.mark.parametrize("ends", ["ab", "ba"])
