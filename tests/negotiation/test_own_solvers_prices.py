@@ -115,19 +115,46 @@ def test_a_full_tie_between_engines_without_prices_is_priced_halfway(
 ) -> None:
     run = play(engines(tmp_path, exporter, importer, limit_mw), negotiator)
     assert run.prices
-    share = 0.01 if limit_mw else 0.04  # A closed tie has rungs in one call only.
-    assert run.prices["t0"] == pytest.approx([(exporter + importer) / 2] * 3, rel=share)
+    assert run.prices["t0"] == pytest.approx([(exporter + importer) / 2] * 3, rel=0.01)
 
 
+@pytest.mark.parametrize(("exporter", "importer"), [(10, 500), (10.3, 47), (31, 2900)])
 def test_a_slow_engine_without_prices_shows_them_in_the_call_that_makes_its_plan(
-    negotiator: Path, tmp_path: Path
+    exporter: float, importer: float, negotiator: Path, tmp_path: Path
 ) -> None:
     setting = Setting(negotiator, floor=lambda *_: 40, floors_only=True, improve_for_s=0)
-    run = rehearse(engines(tmp_path, 10, 500, 100), setting)
+    run = rehearse(engines(tmp_path, exporter, importer, 100), setting)
     assert run.result and run.result.end_prices
-    for end, price in (("from", 10), ("to", 500)):
-        assert run.result.end_prices["t0"][end] == pytest.approx([price] * 3, rel=0.04)
+    for end, price in (("from", exporter), ("to", importer)):
+        assert run.result.end_prices["t0"][end] == pytest.approx([price] * 3, rel=0.01)
     assert "appraise" not in {line.task for line in run.history}
+
+
+_COARSE = pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="known issue KW9: with few ties and many periods, a slow engine's price is 2 to 4% off",
+)
+
+
+@pytest.mark.parametrize("ties", [pytest.param(1, marks=_COARSE), 4])
+def test_a_slow_engine_without_duals_shows_its_price_over_a_long_horizon(
+    ties, negotiator, tmp_path
+):
+    engines(tmp_path, 10, 500, 100)
+    periods, links = (
+        120 // ties,
+        {f"t{n}": {"from": "a", "to": "b", "limit_mw": 25} for n in range(ties)},
+    )
+    patch_file(tmp_path / "grid.json", {"periods": periods, "ties": links})
+    for name in "ab":
+        patch_file(tmp_path / f"areas/{name}.json", {"demand_mw": [500] * periods})
+    setting = Setting(negotiator, floor=lambda *_: 40, floors_only=True, improve_for_s=0)
+    result = rehearse(load_study(tmp_path), setting).result
+    assert result
+    assert result.end_prices
+    for end, price in (("from", 10), ("to", 500)):
+        assert result.end_prices["t0"][end] == pytest.approx([price] * periods, rel=0.01)
 
 
 def test_an_engine_of_whole_mw_is_not_given_a_price_that_it_has_not_shown(

@@ -33,16 +33,14 @@ func (d Frontend) Changes(ctx context.Context) (*pb.GetChangesResponse, error) {
 		return changes, nil
 	}
 	changes.Ties = changedTies(planned, withOutages(grid, 0, latest))
-	changes.Limits = changedLimits(planned, grid)
+	changes.Limits = changedLimits(planned, grid, int(latest.Version.Origin.GetFromPeriod()))
 	return changes, nil
 }
 
-// changedLimits returns each shared limit that differs between two grids on one horizon, as it is today.
-func changedLimits(planned, today *pb.Grid) (changed []*pb.Limit) {
-	unmatched := map[string]*pb.Limit{}
-	for _, limit := range planned.Limits {
-		unmatched[limit.Name] = limit
-	}
+// changedLimits returns each shared limit that differs between two grids on one horizon from a period on, as it is today.
+func changedLimits(planned, today *pb.Grid, from int) (changed []*pb.Limit) {
+	unmatched, open := limitsByName(planned), joint{0, from, int(planned.Periods)}
+	maps.DeleteFunc(unmatched, func(_ string, limit *pb.Limit) bool { return isRemoved(limit) })
 	turned := map[string]bool{}
 	for _, tie := range today.Ties {
 		was := tieNamed(planned, tie.Name)
@@ -57,7 +55,7 @@ func changedLimits(planned, today *pb.Grid) (changed []*pb.Limit) {
 				}
 			}
 		}
-		if !proto.Equal(limit, unmatched[limit.Name]) {
+		if was := unmatched[limit.Name]; !proto.Equal(open.limit(was, limit), was) {
 			changed = append(changed, limit)
 		}
 		delete(unmatched, limit.Name)
@@ -94,10 +92,18 @@ func changedTies(planned, today *pb.Grid) (changed []*pb.Tie) {
 	return changed
 }
 
-// sameOtherwise compares what else binds a tie's flow. A run sets the ramps of a tie that closes: see liftRamps.
+// sameOtherwise compares what else binds a tie's flow. A run sets the ramps into and out of an outage: see liftRamps.
 func sameOtherwise(tie, was *pb.Tie) bool {
-	return tie.GetReactance() == was.GetReactance() && tie.LossFactor == was.LossFactor &&
-		(slices.Equal(tie.RampMw, was.RampMw) || slices.Contains(tie.LimitMw, 0))
+	if tie.GetReactance() != was.GetReactance() || tie.LossFactor != was.LossFactor || len(tie.RampMw) != len(was.RampMw) {
+		return false
+	}
+	isOut := func(t int) bool { return t >= 0 && tie.LimitMw[t] == 0 && tie.ReverseLimitMw[t] == 0 }
+	for t, mw := range tie.RampMw {
+		if mw != was.RampMw[t] && !isOut(t) && !isOut(t-1) {
+			return false
+		}
+	}
+	return true
 }
 
 func tieNamed(grid *pb.Grid, name string) *pb.Tie {

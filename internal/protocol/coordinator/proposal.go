@@ -39,13 +39,14 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 			StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(), BackToVersion: r.Request.BackToVersion,
 		}
 		r.proposals++
+		recorded := withKeptLimits(r.grid, int(r.Request.FromPeriod), past)
 		r.proposal = &records.Proposal{
 			Key: key, Flows: agreement.Flows, Progress: proto.CloneOf(r.progress),
 			Basis: &records.Basis{
-				Scenario: r.Request.Scenario, Grid: r.grid, WarmStart: method.Backfill(fitted(r.grid, agreement).WarmStart, l.inherited(r)),
+				Scenario: r.Request.Scenario, Grid: recorded, WarmStart: method.Backfill(fitted(r.grid, agreement).WarmStart, l.inherited(r)),
 				Prices:        borderPrices(r.grid, agreement.Prices, past.PricesIn(r.grid)),
 				PhysicalFlows: physicalFlows(r.grid, agreement.PhysicalFlows, past.PhysicalFlowsIn(r.grid)),
-				ShadowPrices:  shadowPrices(r.grid, agreement.ShadowPrices, past.ShadowPricesIn(r.grid)),
+				ShadowPrices:  shadowPrices(recorded, int(r.Request.FromPeriod), agreement.ShadowPrices, past.ShadowPricesIn(recorded)),
 				Carried:       past.CarriedInto(r.horizon()),
 			},
 		}

@@ -32,11 +32,11 @@ func ReachedLimits(area string, detail *pb.GetDetailResponse) *pb.ReachedLimits 
 			mw, isOwn := 0.0, false
 			for _, tie := range limited[limit.Name] {
 				if weight := weightOf(tie, t); weight != 0 {
-					mw, isOwn = mw+weight*valueAt(flowsMW[tie.Name], t, math.NaN()), isOwn || tie.FromArea == area || tie.ToArea == area
+					mw, isOwn = mw+weight*ValueAt(flowsMW[tie.Name], t, math.NaN()), isOwn || tie.FromArea == area || tie.ToArea == area
 				}
 			}
-			switch limitMW, price := valueAt(limit.LimitMw, t, math.NaN()), valueAt(prices[limit.Name], t, math.NaN()); {
-			case !isOwn:
+			switch limitMW, price := ValueAt(limit.LimitMw, t, math.NaN()), ValueAt(prices[limit.Name], t, math.NaN()); {
+			case !isOwn || math.IsInf(limitMW, 1):
 			case price > 0 || mw >= limitMW-reachedMW:
 				period.Reached = append(period.Reached, &pb.ReachedLimits_Reached{Limit: limit.Name, LimitMw: limitMW, ShadowPerMwh: price})
 			case math.IsNaN(mw):
@@ -60,12 +60,12 @@ func weightsOf(limit *pb.Limit) func(tie *pb.Tie, period int) float64 {
 		areas[weight.Name] = weight.Series
 	}
 	return func(tie *pb.Tie, t int) float64 {
-		return valueAt(ties[tie.Name], t, 0) + valueAt(areas[tie.FromArea], t, 0) - valueAt(areas[tie.ToArea], t, 0)
+		return ValueAt(ties[tie.Name], t, 0) + ValueAt(areas[tie.FromArea], t, 0) - ValueAt(areas[tie.ToArea], t, 0)
 	}
 }
 
-// valueAt reads a series that has a number for each period, one for all, or none.
-func valueAt(series []float64, period int, missing float64) float64 {
+// ValueAt reads a series that has a number for each period, one for all, or none.
+func ValueAt(series []float64, period int, missing float64) float64 {
 	if len(series) == 0 {
 		return missing
 	}

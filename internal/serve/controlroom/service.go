@@ -67,8 +67,13 @@ func (s *Service) GetChanges(ctx context.Context, _ *pb.GetChangesRequest) (*pb.
 	return s.Frontend.Changes(ctx)
 }
 
+// VersionsWanted is how many a request is given.
+func VersionsWanted(request *pb.ListVersionsRequest) int {
+	return int(min(cmp.Or(request.Limit, versionsListed), maxVersionsListed))
+}
+
 func (s *Service) ListVersions(ctx context.Context, request *pb.ListVersionsRequest) (*pb.ListVersionsResponse, error) {
-	limit := int(min(cmp.Or(request.Limit, versionsListed), maxVersionsListed))
+	limit := VersionsWanted(request)
 	if err := rpc.Charge(ctx, limit); err != nil {
 		return nil, err
 	}

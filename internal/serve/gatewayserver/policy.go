@@ -33,6 +33,8 @@ var Policy = rpc.Policy{
 	api.GatewayServiceGetPlanProcedure:            rpc.Allow(operators, rpc.WithMajority, rpc.AreasVersions, rpc.OwnParty),
 	api.GatewayServiceGetBulletinProcedure:        rpc.Allow(operators, rpc.WithMajority, rpc.AreasVersions, rpc.OwnParty),
 	api.GatewayServiceGetStatusProcedure:          rpc.Allow(operators, rpc.WithMajority, rpc.AreasVersions, rpc.OwnParty),
+	api.ControlRoomServiceGetDetailProcedure:      rpc.Allow(operators, rpc.WithMajority, rpc.AreasVersions, rpc.OwnParty),
+	api.ControlRoomServiceListVersionsProcedure:   rpc.Allow(operators, rpc.WithMajority, rpc.AreasVersions, rpc.OwnParty),
 	api.ControlRoomServiceGetChangesProcedure:     rpc.Allow(operators, rpc.WithMajority, rpc.AreasVersions, rpc.OwnParty),
 	api.ExplanationServiceGetExplanationProcedure: rpc.Allow(operators, rpc.WithMajority, rpc.AreasVersions, rpc.OwnParty),
 	api.ControlRoomServiceGetHealthProcedure:      rpc.Allow(append(operators, identity.Gateway), rpc.EvenAlone, rpc.AreasVersions, rpc.OwnParty),

@@ -35,7 +35,7 @@ type Service struct {
 	replica    *replica.Replica
 	area       publish.Area
 	leadership *leadership
-	room       *controlroom.Group
+	room       room
 	gate       rpc.Gate
 	// inForce spares the store a read of the plan whenever metrics are collected.
 	inForce atomic.Pointer[versionShortages]
@@ -62,7 +62,7 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 	}
 	s.gate = rpc.Gate{Policy: Policy, Area: node.Area, Mismatches: &s.leadership.mismatches, Store: r}
 	s.leadership.clocks = r.Clocks
-	s.room, s.leadership.questions.Versions = s.newRoom(log), s
+	s.room, s.leadership.questions.Versions = room{s.newRoom(log), s.area}, s
 	r.LocateBy(func(own *placement.Position) {
 		own.Coordinator = coordinator.distance(coordinator.routes())
 		own.Workers = placement.ToWorkers(workerLinks.Distances())

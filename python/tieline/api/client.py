@@ -109,7 +109,7 @@ class Client:
 
     def schedule(self, version: int = 0, *, run: str = "") -> Schedule:
         """A version, by default the latest, or the schedule of a run such as a what-if."""
-        with ControlRoom(self.access.endpoint()) as room:
+        with ControlRoom(self.access.endpoint()) if run else self._versions_room() as room:
             return Schedule.from_message(room.detail(version, run))
 
     def versions(
@@ -138,8 +138,11 @@ class Client:
 
     def day(self, day: date, zone: tzinfo, as_of: Schedule | None = None) -> Schedule:
         """One local delivery day, as it stood with a schedule, by default the latest version."""
-        with ControlRoom(self.access.endpoint()) as room:
+        with self._versions_room() as room:
             return delivery_day(room, day, zone, as_of or self.schedule())
+
+    def _versions_room(self) -> ControlRoom:
+        return ControlRoom(self.access.endpoint())
 
     def trace(self, run: str) -> Trace:
         """The rounds that a run has finished, whether it is open, refused or has a schedule."""

@@ -242,6 +242,7 @@ def check(
 ) -> None:
     """Check a result and calculate its cost. The exit status is 1 if it is invalid."""
     from tieline.reference.audit import audit
+    from tieline.reference.outages import noted_outages
     from tieline.reference.prices import wrong_prices
     from tieline.study import load_study, read_result
 
@@ -252,7 +253,10 @@ def check(
     found = read_result(result)
     if prices and found.end_prices is None:
         raise BadRequestError(f"--prices: {result / 'schedule.json'} has no end_prices")
-    verdict = audit(loaded, found, from_period, earlier, also=wrong_prices if prices else None)
+    also = wrong_prices if prices else None
+    verdict = audit(loaded, found, from_period, earlier, also=also, outages=noted_outages(found))
+    if verdict.outages and not as_json:
+        print(f"The plans were made under recorded outages of {', '.join(verdict.outages)}.")
     violations = [str(violation) for violation in verdict.violations]
     if as_json:
         figures = {"cost": verdict.cost, "mismatch_mw": verdict.mismatch_mw}
@@ -262,6 +266,7 @@ def check(
             "physical_error_mw": verdict.physical_error_mw,
         }
         lists = {"violations": violations, "unchecked": verdict.unchecked}
+        lists |= {"outages": verdict.outages}
         print(json.dumps({"valid": verdict.valid, **figures, **lists}))
     elif violations:
         print(*violations[:_SHOWN_VIOLATIONS], f"Violations: {len(violations)}.", sep="\n")

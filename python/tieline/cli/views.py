@@ -16,7 +16,8 @@ from tieline.api import Client, Schedule
 from tieline.api.difference import UNCHANGED_MW, compare
 from tieline.cli import options
 from tieline.cli.exits import tell
-from tieline.client import BadRequestError, ControlRoom
+from tieline.cli.reader import Reader
+from tieline.client import BadRequestError
 
 if TYPE_CHECKING:
     from tieline.api.report import Report
@@ -58,9 +59,9 @@ def diff(
     change in energy. With --json it gives every period. It matches ties by name and periods by
     time, and numbers the periods as in TO.
     """
-    client = Client(folder)
+    client = Reader(folder)
     after = _fetch(client, second)
-    before = _fetch(client, first) if first else _version_before(client, after)
+    before = _fetch(client, first) if first else client.version_before(after)
     if second is None and before.version is None:
         before, after = after, before  # a lone what-if is a change to the schedule in force
     found = compare(before, after)
@@ -118,7 +119,7 @@ def export(
     """Write a schedule as CSV, or as the market document that European operators exchange."""
     if bool(day) != bool(zone):
         raise BadRequestError("--day and --zone: each needs the other")
-    client = Client(folder)
+    client = Client(folder) if form == "limits" else Reader(folder)  # No gateway has the limits.
     schedule = _fetch(client, which)
     if start:
         schedule = schedule.starting(options.time("--start", start))
@@ -163,7 +164,7 @@ def report(
     as_json: options.Json = False,
 ) -> None:
     """Show your area's plan, its cost, and what it gained by trading."""
-    client = Client(folder)
+    client = Reader(folder)
     area = client.access.own_area(area)
     found = client.report(_fetch(client, which), area)
     for file, to_csv in (plan, found.to_csv), (congestion, found.congestion_to_csv):
@@ -192,15 +193,6 @@ def version_or_run(which: str | None) -> tuple[int, str]:
 def _fetch(client: Client, which: str | None) -> Schedule:
     version, run = version_or_run(which)
     return client.schedule(version, run=run)
-
-
-def _version_before(client: Client, schedule: Schedule) -> Schedule:
-    """Passes over the numbers that a restore has made void."""
-    with ControlRoom(client.access.endpoint()) as room:
-        for number in range(schedule.version or 0, 1, -1):
-            if runs := room.versions(before=number, limit=1):
-                return client.schedule(runs[0].version)
-    raise BadRequestError("there is only one version")
 
 
 def _name(schedule: Schedule) -> dict[str, object]:

@@ -165,7 +165,7 @@ export function sharedIn({ ties }, { ties: onTies = [], netExports = [], limitMw
     const weight = (byTie.get(name) ?? 0) + (byArea.get(fromArea) ?? 0) - (byArea.get(toArea) ?? 0);
     return weight ? sum + weight * flowMw[t] : sum;
   }, 0);
-  return { mw, limitMw: limitMw ? at(limitMw, t) : Number.POSITIVE_INFINITY };
+  return { mw, limitMw: limitMw ? Number(at(limitMw, t)) : Number.POSITIVE_INFINITY };
 }
 
 export const touches = (tie, area) => tie.fromArea === area || tie.toArea === area;

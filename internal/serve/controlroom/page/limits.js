@@ -33,7 +33,7 @@ export function limitTable({ shown, other, period, inForce }) {
         breach,
       };
     })
-    .filter(({ mw }) => !Number.isNaN(mw))
+    .filter(({ roomMw }) => Number.isFinite(roomMw))
     .sort((a, b) => b.breach - a.breach || b.perMwh - a.perMwh || a.roomMw - b.roomMw);
   if (!rows.length) return nothing;
   return html`<section class="card table limits" aria-label="Shared limits"><table>

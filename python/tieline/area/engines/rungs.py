@@ -19,7 +19,9 @@ _ROUNDED_MW = 1e-4
 _LEAST_SHARE = 0.2
 # In typical prices. Rungs are 4% apart up to ten, and 8% apart beyond that and below zero.
 _LEVELS = np.r_[np.arange(-4, 0, 0.08), np.arange(0, 4.6, 0.04), np.arange(4.6, 10, 0.08)]
-_LADDER = _LEAST_SHARE * np.sinh(_LEVELS)
+# Small bids get up to four rungs for each of those, which shows a price to 1%. Large ones cannot,
+# since each rung is a variable for the engine. See journal/bug-kw9-prices-without-duals.md.
+_FINEST, _MOST_FINE_RUNGS = 4, 50_000
 # More lie around the proposal, and around the price that it last showed, as shares of those.
 _NEAR_PROPOSAL, _NEAR_EARLIER = np.linspace(-0.0175, 0.0175, 8), np.linspace(-0.045, 0.045, 10)
 _PROHIBITIVE = 3000  # in typical prices
@@ -28,6 +30,14 @@ _WIDEST_SHARE = 0.09  # a price is unknown if the rungs leave a wider range of i
 
 def _size(prices: Floats, typical: float) -> Floats:
     return np.asarray(np.hypot(prices, _LEAST_SHARE * typical))
+
+
+def _ladders(ties: int, periods: int) -> Floats:
+    """Each tie's rungs lie between the others', so the ties at one bus make a finer ladder."""
+    parts = np.clip(_MOST_FINE_RUNGS // max(ties * periods * len(_LEVELS), 1), 1, _FINEST)
+    places = (np.arange(parts * (len(_LEVELS) - 1)) + np.arange(ties)[:, None] / ties) / parts
+    levels: Floats = np.interp(places, range(len(_LEVELS)), _LEVELS)
+    return _LEAST_SHARE * np.sinh(levels)[:, None]
 
 
 def bids_near(exports_mw: Floats, limits_mw: Floats, proposed: Floats, typical: float) -> Bids:
@@ -50,7 +60,7 @@ def with_rungs(bids: Bids, proposed: Floats, typical: float, earlier: Floats | N
         ladders = [
             added + _size(added, typical) * _NEAR_PROPOSAL,
             shown + _size(shown, typical) * _NEAR_EARLIER,
-            np.zeros_like(added) + typical * _LADDER,
+            np.zeros_like(added) + typical * _ladders(*proposed.shape),
         ]
         added, rung_mw = np.dstack(ladders), _LADDER_RUNG_MW
     prices = np.dstack([bids.prices, added])

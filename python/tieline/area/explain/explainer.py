@@ -106,7 +106,8 @@ def _priced_rows(published: Published, solver: PricesRows) -> list[PricedRow]:
     )
     hours = published.period_hours
     prices = {tie: (hours * border.own_per_mwh / border.draw)[start:] for tie, border in borders}
-    return sorted(solver.priced_rows(dispatch, prices), key=lambda row: -abs(row.dual))
+    rows = (row._replace(period=start + row.period) for row in solver.priced_rows(dispatch, prices))
+    return sorted(rows, key=lambda row: -abs(row.dual))
 
 
 def _with_rows(rows: list[PricedRow], so_far: Explanation) -> Explanation:

@@ -11,7 +11,7 @@ class PricedRow(NamedTuple):
     """A row whose dual is not zero."""
 
     name: str
-    period: int  # the last of its variables', in the whole horizon
+    period: int  # the last of its variables', counted from the first open one
     is_equation: bool
     limit: float
     dual: float  # what raising the limit by one would add to the cost

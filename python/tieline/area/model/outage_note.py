@@ -1,0 +1,42 @@
+"""A plan's note of the outages under which it was made, since no study's folder has them."""
+
+from typing import Any
+
+from pydantic import Field
+from pydantic_core import from_json, to_json
+
+from tieline.study.documents import Source
+from tieline.study.fields import Count, Model, Number
+from tieline.v1.border_pb2 import Brief
+
+NOTE = "x-outages"
+
+
+class ClosedTie(Model):
+    periods: list[Count]
+    ramp_mw: list[Number]  # as the run had them, which lets a tie trip
+
+
+class OutageNote(Model):
+    recorded_outages: dict[str, Any] = Field(default_factory=dict)  # as in the area's file
+    ties: dict[str, ClosedTie] = Field(default_factory=dict)
+
+
+def note_of(area_json: bytes, brief: Brief) -> OutageNote:
+    recorded, ties = None, {}
+    if b"recorded_outages" in area_json:  # A file has megabytes.
+        recorded = Source("", area_json).decode().get("recorded_outages")
+    for tie in brief.ties:
+        limits_mw = zip(tie.limit_mw, tie.reverse_limit_mw, strict=True)
+        if periods := [t for t, both in enumerate(limits_mw) if not any(both)]:
+            ties[tie.name] = ClosedTie.model_construct(periods=periods, ramp_mw=[*tie.ramp_mw])
+    return OutageNote.model_construct(recorded_outages=recorded or {}, ties=ties)
+
+
+def with_note(plan_json: bytes, note: OutageNote) -> bytes:
+    """Replaces any that the plan has from an earlier run."""
+    if to_json(NOTE) + b":" in plan_json:
+        plan_json = to_json({k: part for k, part in from_json(plan_json).items() if k != NOTE})
+    if not (note.recorded_outages or note.ties):
+        return plan_json
+    return b"%b,%b:%b}" % (plan_json.rstrip().removesuffix(b"}"), to_json(NOTE), to_json(note))

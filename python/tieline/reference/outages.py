@@ -1,0 +1,58 @@
+"""A study under the outages that a result's plans have noted."""
+
+import json
+from collections.abc import Mapping
+from dataclasses import replace
+
+import numpy as np
+from pydantic import Field
+
+from tieline.area.model.outage_note import NOTE, ClosedTie, OutageNote
+from tieline.common.forgotten_outages import FORGOTTEN
+from tieline.study import Result, Study, parse_area
+from tieline.study.documents import Source, parse
+from tieline.study.fields import Model
+from tieline.study.grid_file import Tie
+
+
+class _Noted(Model):
+    note: OutageNote = Field(default_factory=OutageNote, alias="x-outages")
+
+
+def noted_outages(result: Result) -> dict[str, OutageNote]:
+    """By area."""
+    return {
+        area: parse(_Noted.model_validate, Source(f"dispatch/{area}.json", plan)).note
+        for area, plan in result.plan_json.items()
+        if NOTE.encode() in plan
+    }
+
+
+def under_outages(
+    study: Study, notes: Mapping[str, OutageNote], from_period: int
+) -> tuple[Study, list[str]]:
+    """Also names what is out. The grid must be on the result's horizon."""
+    areas, ties, named = dict(study.areas), dict(study.grid.ties), []
+    for area in sorted(notes.keys() & areas.keys()):
+        if recorded := notes[area].recorded_outages:
+            document = Source(f"areas/{area}.json", study.area_json[area]).decode()
+            content = json.dumps(document | {"recorded_outages": recorded}).encode()
+            brief, patch = study.brief(area, from_period), study.patch_json.get(area, b"")
+            areas[area] = parse_area(area, brief, content, patch, stored=True)
+            named += [f"{area}/{name}" for name in sorted(recorded) if name != FORGOTTEN]
+        for name in sorted(notes[area].ties.keys() & ties.keys()):
+            if closed := _closed(ties[name], notes[area].ties[name]):
+                ties[name] = closed
+                named.append(name)
+    return replace(study, areas=areas, grid=study.grid.model_copy(update={"ties": ties})), named
+
+
+def _closed(tie: Tie, noted: ClosedTie) -> Tie | None:
+    """None if the grid closes it already. Only a step into or out of an outage may be longer."""
+    out = np.isin(np.arange(len(tie.limit_mw)), noted.periods)
+    if not (tie.limit_mw[out].any() or tie.reverse_limit_mw[out].any()):
+        return None
+    update = {"limit_mw": tie.limit_mw * ~out, "reverse_limit_mw": tie.reverse_limit_mw * ~out}
+    if tie.ramp_mw is not None and len(noted.ramp_mw) == len(out):
+        update["ramp_mw"] = np.where(out | np.r_[False, out[:-1]], noted.ramp_mw, tie.ramp_mw)
+    return tie.model_copy(update=update)
