@@ -71,7 +71,7 @@ of "version 7, unless I have been expelled" no longer tells the latest version, 
 
 ## The other recorded limits
 
-A later review went through the recorded limits of security, and those that the manual only stated. No second reader has checked these arguments. Where a part of a limit could be fixed,
+A later review went through the recorded limits of security, and those that the manual only stated. A second reader has checked, by reasoning, those on lost disks and the first four on schedules. One case had no argument, and could be partly fixed: [W413](bug-w413-a-witness-that-went-back-too.md). Where a part of a limit could be fixed,
 that part is [an open bug](#limits-that-could-be-fixed).
 
 ### Privacy and trust
@@ -116,12 +116,8 @@ These are [open bugs](../README.md#known-issues). None of the ways out has been 
 
 | Bug | Limit | A way out |
 |---|---|---|
-| KW13 | A coordinator of three on old disks names an old version as the latest. | Ask an area after a start of the whole group, as a group of one does. |
-| KW14 | A majority of wrong clocks rolls too far. | Have the gateways compare a slot's time with their own clocks. |
 | KW15 | `check` knows no recorded outages. | Write them into the result. |
 | KS2 | Cancelled runs get round a cap on what-ifs. | Let an area cap the runs that end without a version. |
-| KS3 | A hidden vote has a number used twice. | Skip the number if any area awaits its decision. |
-| KS4 | One replica's false epoch stops an area's runs. | Have a majority confirm an epoch. |
 | KS5 | Stores and backups are not encrypted. | Encrypt them to a key of the party's. |
 | KS6 | Offers go to an area that shares none. | Give a turn only after an offer. |
 | KS7 | Other parties trust a revoked holder. | Pass signed revocations over the border. |
@@ -134,7 +130,6 @@ These are [open bugs](../README.md#known-issues). None of the ways out has been 
 | KH25 | One dispatcher fills the queue. | Keep a share for the others. |
 | KH26 | An endless calculation pauses other runs. | Calculate in a process that can be killed. |
 | KH27 | One replica reaches the coordinator, and only another the workers. | Relay, as the coordinator's replicas do. |
-| KH28 | A restore waits for an area that can know no later version. | Go on once the others prove the latest version and have every tie. |
 | H33 | Many archived files that hang block the others. | Read in a process that can be killed. |
 | KB6 | `enrol join` reports calls for its replica as failures. | Say nothing of a TLS handshake. |
 | KB8 | No tie can be a contingency. | Limit the flows after its loss, from the reactances that areas already share. |

@@ -4,10 +4,11 @@ from zoneinfo import ZoneInfo
 
 import pytest
 from tieline.study import InputError
+from tieline.study.area_file import AreaFile
 from tieline.study.documents import merge_patch
-from tieline.study.usual_values import follow_patch, lengthen
+from tieline.study.usual_values import follow_patch, lengthened
 
-from tests.study.test_forecast import patch
+from tests.study.test_forecast import AREA, patch
 from tests.study.test_forecast_meaning import HOUR, NETWORK, hours_set
 
 NEW_YORK = ZoneInfo("America/New_York")
@@ -77,6 +78,10 @@ AROUND = pytest.mark.parametrize("form", ["{note}\n{table}", "{table}\n{note},"]
         ("Load forecast (EET)", "EET.*Berlin"),
         ("load_forecast_utc", "utc.*Berlin"),
         ("Issued 08:00 CET. Times in GMT+2", "GMT.2.*Berlin"),
+        ("All times in UTC (not CET)", "UTC.*Berlin"),
+        ("Times in Z", "Z.*Berlin"),
+        ("Expected load from 2030-01-31 00:00 UTC", "UTC.*Berlin"),
+        ("Wind in MW and load in kW", "kW"),
         ("All values in MWh", "MWh"),
         ("Load forecast (GW)", "GW"),
         ("Hours are hour-ending", "each row begins"),
@@ -94,6 +99,9 @@ def test_a_sentence_that_changes_the_tables_meaning_is_not_dropped(form, note, w
     [
         ("Times in CET/CEST and values in MW", "time,demand"),
         ("Issued 2030-01-30 08:00 UTC", "time,demand"),
+        ("Downloaded on 30 Jan 2030 at 08:00 UTC", "time,demand"),
+        ("Lastprognose KW 5", "time,demand"),
+        ("CET (UTC+1) or CEST (UTC+2)", "time,demand"),
         ("BEST COST for WEST and North/South", "time,demand"),
         ("With a battery of 20 MWh at 80 EUR/MWh", "time,demand"),
         ("Converted from UTC and kW", "time (Europe/Berlin),demand [MW]"),
@@ -142,9 +150,9 @@ def test_two_forecasts_keep_each_others_constants(as_scenario):
     second = patch("time,wind.p_max_pu\n2030-01-13T12:00Z,1", file)
     follow_patch(file, second, HOUR)
     file = merge_patch(merge_patch(file, second), first if as_scenario else {})
-    lengthen(file, 6)
-    assert file["generators"]["gas"]["marginal_cost"] == [50, 80, 50, 50, 50, 50]
-    assert file["generators"]["wind"]["p_max_pu"] == [0.5, 1, 0.5, 0.5, 0.5, 0.5]
+    units = lengthened(file, 6)["generators"]
+    assert units["gas"]["marginal_cost"] == [50, 80, 50, 50, 50, 50]
+    assert units["wind"]["p_max_pu"] == [0.5, 1, 0.5, 0.5, 0.5, 0.5]
 
 
 def test_a_forecast_that_adds_a_period_to_a_pypsa_network_must_fill_each_list():
@@ -154,3 +162,10 @@ def test_a_forecast_that_adds_a_period_to_a_pypsa_network_must_fill_each_list():
         patch("time,town\n2030-01-13T15:00Z,5", network)
     whole = patch("time,town,wind.p_max_pu\n2030-01-13T15:00Z,5,0.7", network)
     assert [series[4:] for series in whole["generators"]["wind"].values()] == [[0.7], [None]]
+
+
+def test_a_scenarios_constant_follows_a_file_that_a_forecast_has_lengthened():
+    area = AREA | {"thermal_generators": {}, "renewable_generators": {}}
+    scenario = patch("time,reserves\n2030-01-13T12:00Z,8", area)
+    longer = merge_patch(area, patch("time,demand\n2030-01-13T15:00Z,50", area))
+    assert [*AreaFile.over(merge_patch(longer, scenario), 4).reserves] == [1, 8, 1, 1, 1]

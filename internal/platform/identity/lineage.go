@@ -20,6 +20,9 @@ var (
 
 // Allows returns nil if another file is this party's, and is this one, an ancestor or a descendant.
 func (t *Trust) Allows(other *Trust) error {
+	if slices.Contains(t.Ancestors, other.Digest()) { // Its authority may have been retired since.
+		return nil
+	}
 	if other.Own.Area != t.Own.Area || !t.Own.hasSigned(other.signed, other.signature) {
 		return ErrNotSigned
 	}
@@ -39,6 +42,16 @@ func (t *Trust) Includes(earlier *Trust) bool {
 	}
 	// It is from before files named their ancestors, so only its revocations can be compared.
 	return !slices.ContainsFunc(earlier.Own.Revoked, func(serial string) bool { return !slices.Contains(t.Own.Revoked, serial) })
+}
+
+// Covers reports whether this file can take a rival's place without undoing a revocation, a rotation, an admission or an expulsion.
+func (t *Trust) Covers(rival *Trust) bool {
+	return len(t.Partners) == len(rival.Partners) && !slices.ContainsFunc(rival.cards(), func(theirs *Card) bool {
+		ours := t.Card(theirs.Area)
+		isUnrevoked := func(serial string) bool { return !slices.Contains(ours.Revoked, serial) }
+		return ours == nil || ours != t.Own && ours.Serial < theirs.Serial ||
+			!slices.Equal(ours.Authorities, theirs.Authorities) || slices.ContainsFunc(theirs.Revoked, isUnrevoked)
+	})
 }
 
 // Digest names this file among the ancestors of later ones.

@@ -88,7 +88,7 @@ type Area struct {
 
 // Prepare stores a plan, and those of a standing vote unless `offer` is nil. Once it has returned nil, only the run's
 // outcome or a new version can remove them. A repeat changes nothing, even with another offer: see VoteGiven.
-func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, planGzip []byte, offer *records.StandingPlan) error {
+func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, planGzip []byte, offer *records.StandingPlan, withOffer ...store.Entry) error {
 	key, base := preparedKey(order.Key), order.Key.BaseVersion
 	conditions := []store.Condition{Joined(brief.Run)}
 	if brief.WhatIf {
@@ -105,7 +105,7 @@ func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, p
 	vote := store.Entry{Key: lastVoteKey(brief.Run), Value: []byte(key)}
 	entries := []store.Entry{store.Record(key, &records.Prepared{Holding: holding, PlanGzip: planGzip}), store.Record(briefKey(order.Key), brief), vote}
 	if offer != nil {
-		entries = append(entries, store.Record(offerKey(order.Key), offer))
+		entries = append(append(entries, store.Record(offerKey(order.Key), offer)), withOffer...)
 	}
 	stored, err := a.Store.Write(ctx, store.Change{If: append(conditions, store.Absent(key)), Put: entries})
 	if err != nil || stored {
@@ -142,6 +142,8 @@ type position struct {
 	joined    []string
 	restored  bool
 	member    bool
+	// nextVoid is the value of NextVoidKey, or 0.
+	nextVoid uint64
 	// consent is the value of leavingKey, or 0.
 	consent uint64
 	// standing is the vote that the installed version lists, or nil.
@@ -164,7 +166,7 @@ func (a Area) position(ctx context.Context) (s position, err error) {
 		store.Count(installedKey, &s.installed), store.Has(store.RestoredKey, &s.restored),
 		store.Has(memberKey, &s.member), store.Has(founderKey, &founder), store.Has(founderInDoubtKey, &founderInDoubt), store.Count(leavingKey, &s.consent),
 		store.Names(preparedPrefix, &s.prepared), store.Names(joinedPrefix, &s.joined), store.One(standingVoteKey, &s.standing),
-		store.Bytes(store.HeardServiceKey, &heard), store.Bytes(store.ServiceKey, &service))
+		store.Bytes(store.HeardServiceKey, &heard), store.Bytes(store.ServiceKey, &service), store.Count(NextVoidKey, &s.nextVoid))
 	s.service, s.bound = cmp.Or(string(service), string(heard)), service != nil
 	s.member = (s.member || s.installed == 0 && founder && !founderInDoubt) && !s.leaving()
 	return s, err

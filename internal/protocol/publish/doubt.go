@@ -1,9 +1,12 @@
 package publish
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
+
+	pb "tieline/internal/gen/tieline/v1"
 )
 
 // A group of one cannot tell that it has been started on an older copy of its disk, since it has no other member to
@@ -59,6 +62,31 @@ func (areas Recollections) Blank() bool {
 	for _, reply := range areas {
 		if reply.Restored || reply.InstalledVersion > 0 || len(reply.Prepared) > 0 {
 			return false
+		}
+	}
+	return true
+}
+
+// SignedLater reports whether some area can prove a version after `latest`. Any area that confirms that one has then gone back too.
+func (s Secret) SignedLater(latest uint64, areas Recollections) bool {
+	proves := func(version *pb.Version) bool {
+		return version.Number > latest && slices.Equal(version.Certificate.GetSigner(), s.signer()) && isSigned(version)
+	}
+	return len(areas.that(func(memory *pb.Recollection) bool { return slices.ContainsFunc(shown(memory), proves) })) > 0
+}
+
+// KnowsVotesOf reports whether the ledger has every run for which some of these areas have voted to follow `latest`.
+// One that it lacks may have committed on a later disk.
+func (l Ledger) KnowsVotesOf(ctx context.Context, areas Recollections, latest uint64, witnesses []string) bool {
+	known := map[string]bool{}
+	for _, area := range witnesses {
+		for _, plan := range areas[area].GetPrepared() {
+			if key := plan.Version.GetKey(); key != nil && key.BaseVersion >= latest && !known[key.Run] {
+				if _, err := l.Run(ctx, key.Run); err != nil {
+					return false
+				}
+				known[key.Run] = true
+			}
 		}
 	}
 	return true

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -12,6 +14,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/clock"
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/frozen"
 )
 
 // A restored coordinator hears every area, and then:
@@ -24,6 +27,8 @@ import (
 type recovery struct {
 	Ledger
 	areas Recollections
+	// Nothing is given up while any area is silent.
+	silent []string
 	// founders are the areas of the first run, if the backup knows them.
 	founders []string
 	orders   *records.RestoreOrders
@@ -35,8 +40,13 @@ type recovery struct {
 // Recover rebuilds the versions after `latest` in a ledger that was restored from a backup, from its archive and every
 // area's reply to a Recall. It removes the RestoredKey, unless the areas must be asked again. `last` is called just before.
 func (l Ledger) Recover(ctx context.Context, latest uint64, areas Recollections, founders []string, now clock.Source, last func(context.Context) error) error {
+	return l.RecoverWithout(ctx, nil, latest, areas, founders, now, last)
+}
+
+// RecoverWithout is Recover while some areas are silent. The others' replies must RuleOutLater versions.
+func (l Ledger) RecoverWithout(ctx context.Context, silent []string, latest uint64, areas Recollections, founders []string, now clock.Source, last func(context.Context) error) error {
 	l.Store = untilItHangs(l.Store)
-	r := &recovery{Ledger: l, areas: areas, founders: founders, now: now}
+	r := &recovery{Ledger: l, areas: areas, silent: silent, founders: founders, now: now}
 	if err := store.Read(ctx, l.Store, store.One(store.RestoreOrdersKey, &r.orders)); err != nil {
 		return err
 	}
@@ -69,8 +79,19 @@ func (r *recovery) step(ctx context.Context, latest uint64, last func(context.Co
 	if err != nil {
 		return err
 	}
+	if len(r.areas.witnesses(r.membersAfter(known))) == 0 {
+		if latest, err = r.giveUpUnknown(ctx, latest, known); err != nil {
+			return err
+		}
+	}
 	// The prepared plans cannot fill a number that is in doubt, because their run may have been refused. Nor may the latest be void.
 	if ceiling := r.areas.ceiling(latest, r.membersAfter(known)); ceiling > latest || known.Version.Number < latest {
+		if len(r.silent) > 0 {
+			return fmt.Errorf("number %d cannot be passed over without a reply from %s", latest+1, strings.Join(r.silent, " and "))
+		}
+		if err := r.warnAreas(ctx, latest+1); err != nil {
+			return err
+		}
 		var voids []Base
 		for latest++; len(voids) == 0 || latest <= ceiling; latest++ {
 			voids = append(voids, r.void(latest, known))
@@ -91,10 +112,33 @@ func (r *recovery) step(ctx context.Context, latest uint64, last func(context.Co
 	}
 	change := reconciled()
 	change.Put = append(change.Put, store.Entry{Key: store.ServiceKey, Value: []byte(r.serviceAfter(known))})
-	if change.Delete = append(change.Delete, store.Key(latestVotesKey)); latest > 0 {
+	if change.Delete = append(change.Delete, store.Key(latestVotesKey), store.Key(NextVoidKey)); latest > 0 {
 		change.Put = append(change.Put, store.Counter(allRevokedKey, latest))
 	}
 	return writeWithdrawingQuotas(ctx, r.Store, change)
+}
+
+// mostGivenUp is over three months of a version every quarter of an hour. A slip of the hand must not fill every store.
+const mostGivenUp = 10_000
+
+// giveUpUnknown is for a grid all of whose disks are lost. Only a person can then know how far the numbers had come.
+// It makes them void up to there, and returns the last number that is used.
+func (r *recovery) giveUpUnknown(ctx context.Context, latest uint64, known Base) (uint64, error) {
+	through := r.orders.GetGiveUpThrough()
+	if through > known.Version.Number+mostGivenUp {
+		return 0, fmt.Errorf("%w: --give-up %d is more than %d past version %d, the last that is known. Restore again with the last number that was published",
+			ErrNeedsPerson, through, mostGivenUp, known.Version.Number)
+	}
+	for latest < through {
+		var voids []Base
+		for ; latest < through && len(voids) < frozen.VoteLasts; latest++ {
+			voids = append(voids, r.void(latest+1, known))
+		}
+		if err := r.append(ctx, appending(voids...)); err != nil {
+			return 0, err
+		}
+	}
+	return latest, nil
 }
 
 // next appends the version with a number and returns it, or returns none if nobody knows of one. The archive can know
@@ -125,7 +169,7 @@ func (r *recovery) appendRebuilt(ctx context.Context, base, known Base) error {
 	if len(open) == 0 {
 		change := appending(base)
 		change.Put = append(change.Put, abandoning(known.Version, version)...)
-		if rebuilt := rebuiltRun(base); rebuilt != nil { // The backup's log may end with a refusal that never reached a majority.
+		if rebuilt := r.Secret.rebuiltRun(base); rebuilt != nil { // The backup's log may end with a refusal that never reached a majority.
 			change.Put = append(change.Put, rebuilt...)
 			change.Delete = []store.Span{store.Key(spentPrefix + version.Key.Run), store.Key(refusedPrefix + version.Key.Run)}
 		}
@@ -137,7 +181,7 @@ func (r *recovery) appendRebuilt(ctx context.Context, base, known Base) error {
 	}
 	run := open[0].Run
 	run.Decided = timestamppb.New(read.Latest)
-	asCommitted(run, base)
+	r.Secret.asCommitted(run, base)
 	version.Origin = cmp.Or(version.Origin, originOf(run))
 	_, err = r.commit(ctx, run, base)
 	return err
