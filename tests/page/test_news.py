@@ -9,7 +9,7 @@ from tieline.operations.cluster import Cluster
 
 from tests.cluster.rig import tieline, write_json
 from tests.page.browser import IN_BROWSER, alarm, region
-from tests.page.pair import OWN, PERIODS, TIE, area, running_pair
+from tests.page.pair import OWN, PERIODS, TIE, area, grid, running_pair
 from tests.page.room import TimedRoom, ask
 
 pytestmark = IN_BROWSER
@@ -151,3 +151,30 @@ def test_a_pypsa_generator_that_is_derated_is_over_its_limit(page, tmp_path):
         page.goto(room.link(*OWN))
         expect(alarm(page, "LIMIT")).to_contain_text("limit of coal")
         expect(alarm(page, "LIMIT")).to_contain_text("MW in period 2.")
+
+
+def test_an_areas_page_marks_a_lowered_shared_limit_and_a_unit_that_is_gone(page, tmp_path):
+    with running_pair(tmp_path) as room:
+        page.goto(room.link(*OWN))
+        load_grid(room, None, grid(shared_mw=120))
+        expect(alarm(page, "OUTDATED")).to_contain_text("change to border")
+        load_grid(room, None, grid(shared_mw=60))
+        expect(alarm(page, "LIMIT")).to_contain_text("limit of border. It has up to 100 MW")
+        write_json(path := tmp_path / "gone.json", {"thermal_generators": {"coal": None}})
+        assert room("revise", path, "--patch", "--area", "a").status == 0
+        expect(alarm(page, "LIMIT")).to_contain_text("coal (up to")
+
+
+def test_status_says_that_a_tie_cannot_ramp_into_the_next_run(tmp_path):
+    room = TimedRoom(tmp_path, 1, "--replicas", 1)
+    room.study, times = tmp_path / "pair", {"start": "2090-01-01T00:00:00Z", "period_minutes": 360}
+    write_json(room.study / "grid.json", grid() | times)
+    write_json(room.study / "areas/a.json", area(coal=20))
+    write_json(room.study / "areas/b.json", area(oil=90))
+    with room.running():
+        room.run().json()
+        room.run("--start", "2090-01-02T00:00:00Z").json()
+        load_grid(room, None, grid(limit_mw=[50] * 4 + [10] * 4, ramp_mw=5) | times)
+        assert "cannot ramp" in room.run().json(3)["reason"]
+        assert "40.00 MW" in status_of(room, None, 4)["obstacles"][0]
+        assert status_of(room, "a", 4)["obstacles"][0].endswith("cannot ramp into its limits")

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -53,6 +54,7 @@ func (n News) Bulletin(area string, version uint64) *pb.Bulletin {
 			bulletin.ChangedTies = append(bulletin.ChangedTies, tie)
 		}
 	}
+	bulletin.ChangedLimits = n.limitsOn(area)
 	for _, run := range n.overview.Refusals {
 		waited := run.Refusal == pb.Run_REFUSAL_DEADLINE && slices.Contains(run.Progress.GetWaitingFor(), area)
 		if run.LatestVersion == version {
@@ -63,4 +65,24 @@ func (n News) Bulletin(area string, version uint64) *pb.Bulletin {
 		}
 	}
 	return bulletin
+}
+
+// limitsOn returns the changed limits that weigh on an area's ties, or did so in the version.
+func (n News) limitsOn(area string) (changed []*pb.Bulletin_ChangedLimit) {
+	grid := n.latest.Basis.GetGrid()
+	planned, flows := limitsByName(grid), publish.FlowsOn(publish.TiesOf(area, grid), n.latest.Version.GetFlows())
+	for _, limit := range n.changes.Limits {
+		sumsMW, own := publish.LimitedSums(limit, grid, flows, area)
+		if was := planned[limit.Name]; was != nil && !slices.Contains(own, true) {
+			_, own = publish.LimitedSums(was, grid, flows, area)
+		}
+		news := &pb.Bulletin_ChangedLimit{Limit: limit.Name}
+		if len(limit.LimitMw) > 0 && !slices.ContainsFunc(sumsMW, math.IsNaN) {
+			news.Mw, news.LimitMw = sumsMW, limit.LimitMw
+		}
+		if slices.Contains(own, true) {
+			changed = append(changed, news)
+		}
+	}
+	return changed
 }

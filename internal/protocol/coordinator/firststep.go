@@ -20,7 +20,10 @@ import (
 // TakenForTripped begins a warning. The rest gives a tie's flow away, so operators are not shown it.
 const TakenForTripped = "the run takes a tie for tripped, since its first step can no longer be avoided"
 
-var errBeyondRamp = errors.New("a tie cannot ramp into its limits")
+// BeyondRamp begins a reason that goes on to give the tie's flow, which other areas may not know.
+const BeyondRamp = "a tie cannot ramp into its limits"
+
+var errBeyondRamp = errors.New(BeyondRamp)
 
 // tiesBefore returns the limits in the period before a placed grid's horizon. It leaves out a tie for which the
 // grid has none or those of period 0 say the same, and one that was out and so may move as it must.

@@ -29,7 +29,7 @@ func (d Frontend) AddOutlook(ctx context.Context, listed *pb.ListTieOutagesRespo
 	return d.addScenarios(ctx, listed, grid, names)
 }
 
-// tryNextRun fails as the submission of a run without options would, and notes the standing votes that do not cover that run.
+// tryNextRun fails as a run without options would before its first round, and notes the standing votes that do not cover that run.
 func (d Frontend) tryNextRun(ctx context.Context, listed *pb.ListTieOutagesResponse) error {
 	latest, err := d.Ledger.LatestBase(ctx)
 	if err != nil {
@@ -46,14 +46,18 @@ func (d Frontend) tryNextRun(ctx context.Context, listed *pb.ListTieOutagesRespo
 	if err != nil || work.GridReadAfter != latest.Version.Number {
 		return err
 	}
+	from := int(work.Run.Request.FromPeriod)
+	grid, err := gridAfter(work.Grid, from, latest)
+	if err == nil && from == 0 {
+		flows := latest.StartingFlows(grid.Ties, publish.HorizonOf(grid, grid.Start), 0)
+		err = judgeFirstSteps(work.Run, grid, work.Grid.TiesBefore, flows, latest)
+	}
+	if err != nil {
+		return machine.InputErrorf("%w", err)
+	}
 	votes, err := d.Ledger.StandingVotes(ctx, latest)
 	if err != nil || len(votes) == 0 {
 		return err
-	}
-	from := int(work.Run.Request.FromPeriod)
-	grid, err := gridAfter(work.Grid, from, latest)
-	if err != nil {
-		return machine.InputErrorf("%w", err)
 	}
 	h := publish.HorizonOf(grid, grid.Start)
 	run := frozen.Run{Horizon: &pb.PlanKey{StartUnixMs: h.StartUnixMS(), PeriodMs: h.Period.Milliseconds()}, FromPeriod: from, Absent: true}

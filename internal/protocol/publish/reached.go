@@ -18,25 +18,16 @@ func ReachedLimits(area string, detail *pb.GetDetailResponse) *pb.ReachedLimits 
 	for range detail.GetGrid().GetPeriods() {
 		reached.Periods = append(reached.Periods, &pb.ReachedLimits_Period{})
 	}
-	flowsMW, prices := map[string][]float64{}, map[string][]float64{}
-	for _, flow := range detail.Flows {
-		flowsMW[flow.Tie] = flow.Mw
-	}
+	prices := map[string][]float64{}
 	for _, price := range detail.Run.GetShadowPrices() {
 		prices[price.Limit] = price.PerMwh
 	}
-	limited := LimitedTies(detail.Grid)
 	for _, limit := range detail.GetGrid().GetLimits() {
-		weightOf := weightsOf(limit)
+		sumsMW, own := LimitedSums(limit, detail.Grid, detail.Flows, area)
 		for t, period := range reached.Periods {
-			mw, isOwn := 0.0, false
-			for _, tie := range limited[limit.Name] {
-				if weight := weightOf(tie, t); weight != 0 {
-					mw, isOwn = mw+weight*ValueAt(flowsMW[tie.Name], t, math.NaN()), isOwn || tie.FromArea == area || tie.ToArea == area
-				}
-			}
+			mw := sumsMW[t]
 			switch limitMW, price := ValueAt(limit.LimitMw, t, math.NaN()), ValueAt(prices[limit.Name], t, math.NaN()); {
-			case !isOwn || math.IsInf(limitMW, 1):
+			case !own[t] || math.IsInf(limitMW, 1):
 			case price > 0 || mw >= limitMW-reachedMW:
 				period.Reached = append(period.Reached, &pb.ReachedLimits_Reached{Limit: limit.Name, LimitMw: limitMW, ShadowPerMwh: price})
 			case math.IsNaN(mw):
@@ -50,18 +41,30 @@ func ReachedLimits(area string, detail *pb.GetDetailResponse) *pb.ReachedLimits 
 	return reached
 }
 
-// weightsOf returns a limit's weights on the ties alone, since a net export is a sum of flows.
-func weightsOf(limit *pb.Limit) func(tie *pb.Tie, period int) float64 {
-	ties, areas := map[string][]float64{}, map[string][]float64{}
+// LimitedSums returns, by period, what a limit bounds, and whether it weighs on one of an area's ties. A sum is NaN if it
+// needs a flow that is not given.
+func LimitedSums(limit *pb.Limit, grid *pb.Grid, flows []*pb.Flow, area string) (sumsMW []float64, own []bool) {
+	ties, areas, flowsMW := map[string][]float64{}, map[string][]float64{}, map[string][]float64{}
 	for _, weight := range limit.Ties {
 		ties[weight.Name] = weight.Series
 	}
 	for _, weight := range limit.NetExports {
 		areas[weight.Name] = weight.Series
 	}
-	return func(tie *pb.Tie, t int) float64 {
-		return ValueAt(ties[tie.Name], t, 0) + ValueAt(areas[tie.FromArea], t, 0) - ValueAt(areas[tie.ToArea], t, 0)
+	for _, flow := range flows {
+		flowsMW[flow.Tie] = flow.Mw
 	}
+	sumsMW, own = make([]float64, grid.Periods), make([]bool, grid.Periods)
+	for _, tie := range grid.Ties {
+		direct, from, to, flowMW := ties[tie.Name], areas[tie.FromArea], areas[tie.ToArea], flowsMW[tie.Name]
+		for t := 0; t < len(own) && len(direct)+len(from)+len(to) > 0; t++ {
+			if weight := ValueAt(direct, t, 0) + ValueAt(from, t, 0) - ValueAt(to, t, 0); weight != 0 {
+				sumsMW[t] += weight * ValueAt(flowMW, t, math.NaN())
+				own[t] = own[t] || tie.FromArea == area || tie.ToArea == area
+			}
+		}
+	}
+	return sumsMW, own
 }
 
 // ValueAt reads a series that has a number for each period, one for all, or none.

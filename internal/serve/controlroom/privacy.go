@@ -52,6 +52,9 @@ func Redact(area string, response proto.Message) {
 				m.Flows, m.ShadowPrices = nil, nil
 			}
 		case *pb.ListTieOutagesResponse:
+			if strings.HasPrefix(m.Uncovered, coordinator.BeyondRamp) {
+				m.Uncovered = coordinator.BeyondRamp
+			}
 			maps.DeleteFunc(m.UnfitVotes, func(name, _ string) bool { return isOther(name) })
 		case *pb.ListQuotasResponse:
 			m.Quotas = slices.DeleteFunc(m.Quotas, func(quota *pb.Quota) bool { return isOther(quota.Area) })

@@ -128,3 +128,13 @@ func TestThatAnAreaIsDownStaysPublic(t *testing.T) {
 		t.Errorf("got %v, %v and %v", up, down, failed)
 	}
 }
+
+func TestTheOutlookGivesAwayNoFlow(t *testing.T) {
+	listed := &pb.ListTieOutagesResponse{
+		Uncovered:  coordinator.BeyondRamp + ": south-east would have to move by 46 MW",
+		UnfitVotes: map[string]string{"north": "its own", "south": "its flow of 46 MW"},
+	}
+	if Redact("north", listed); strings.Contains(prototext.Format(listed), "46") || listed.Uncovered == "" || len(listed.UnfitVotes) != 1 {
+		t.Errorf("the north is told: %v", listed)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -46,16 +47,44 @@ func askAbout[T any](
 		order[i] = i
 	}
 	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(routes[a].Distance.Worst, routes[b].Distance.Worst) })
-	var errs []error
-	for _, i := range order {
-		answer, err := call(g.replicas[i], ctx, &pb.VersionQuery{Version: version})
-		if err == nil {
-			return answer, nil
-		}
-		if connect.CodeOf(err) == connect.CodeNotFound {
-			return nil, fmt.Errorf("version %d at the coordinator: %w", version, publish.ErrNotFound)
-		}
-		errs = append(errs, err)
+	answer, err := firstInTurn(ctx, len(order), func(ctx context.Context, turn int) (*T, error) {
+		return call(g.replicas[order[turn]], ctx, &pb.VersionQuery{Version: version})
+	})
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return nil, fmt.Errorf("version %d at the coordinator: %w", version, publish.ErrNotFound)
+	} else if err != nil {
+		return nil, fmt.Errorf("no replica of the coordinator answers: %.2000v", err)
 	}
-	return nil, fmt.Errorf("no replica of the coordinator answers: %.2000v", errors.Join(errs...))
+	return answer, nil
+}
+
+// turnPatience is how long a replica may be silent before the next is asked as well.
+const turnPatience = time.Second
+
+// firstInTurn returns the first answer, or the first news that there is no such thing.
+func firstInTurn[T any](ctx context.Context, turns int, ask func(ctx context.Context, turn int) (*T, error)) (*T, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type reply struct {
+		answer *T
+		err    error
+	}
+	replies, errs := make(chan reply, turns), []error(nil)
+	for turn := 0; len(errs) < turns; turn++ {
+		if turn < turns {
+			go func() {
+				answer, err := ask(ctx, turn)
+				replies <- reply{answer, err}
+			}()
+		}
+		select {
+		case r := <-replies:
+			if r.err == nil || connect.CodeOf(r.err) == connect.CodeNotFound {
+				return r.answer, r.err
+			}
+			errs = append(errs, r.err)
+		case <-time.After(turnPatience):
+		}
+	}
+	return nil, errors.Join(errs...)
 }

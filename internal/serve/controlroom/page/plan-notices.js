@@ -33,10 +33,11 @@ export function planNotices() {
   const bulletin = bulletinOf(version);
   const flows = ownFlows(schedule, plan);
   const ties = tieFindings(flows, bulletin.changedTies);
+  const shared = sharedFindings(flows, bulletin.changedLimits);
   const refusedRuns = refusedSince(version);
   const changed = [
     filesChanged && !state.cutOff && "your files or outages",
-    few(ties.others, 3) || (bulletin.incomparable && "the public files"),
+    few([...ties.others, ...shared.others], 3) || (bulletin.incomparable && "the public files"),
   ].filter(Boolean);
   const outage = plan && misusedUnits(plan, version, unitOutages);
   const shed = plan && shortageText(plan, plan.shedMw, livePeriods(plan));
@@ -47,6 +48,7 @@ export function planNotices() {
     usesTieThatIsOut(flows, version, ties.out),
     isOverLimit(plan || flows, version, [
       ...ties.over,
+      ...shared.over,
       ...(plan ? overloadedUnits(plan, unitOutages) : []),
     ]),
     shed && { look: "standing", word: "SHED", headline: `This plan sheds load in ${shed}.` },
@@ -108,12 +110,28 @@ const ownFlows = (schedule, plan) => ({
   })),
 });
 
+/** As `tieFindings`, for the shared limits. */
+function sharedFindings(flows, changed = []) {
+  const live = livePeriods(flows);
+  const uses = changed.map(({ limit, mw, limitMw }) => ({
+    name: limit,
+    periods: live.filter((t) => mw && mw[t] - (limitMw[t] ?? limitMw[0]) > TOLERANCE_MW),
+    mw: (t) => mw[t],
+  }));
+  const others = uses.filter(({ periods }) => live.length && !periods.length);
+  return {
+    over: uses.filter(({ periods }) => periods.length),
+    others: others.map(({ name }) => name),
+  };
+}
+
 /** A unit's reserve counts against its limit too. One that is out has an alarm of its own. */
 function overloadedUnits(plan, outages) {
-  const [limits, live] = [unitLimits().found ?? {}, livePeriods(plan)];
+  const { units, others } = unitLimits().found ?? {};
+  const live = livePeriods(plan);
   return [...plan.units, ...plan.components]
     .map((unit) => {
-      const [takesMw, givesMw] = limits[`${unit.kind}/${unit.name}`] ?? [];
+      const [takesMw, givesMw] = units?.[`${unit.kind}/${unit.name}`] ?? others?.[unit.kind] ?? [];
       const heldMw = (t) => unit.mw[t] + (unit.reserve_mw?.[t] ?? 0);
       const givesMore = (t) => heldMw(t) - givesMw[t] > TOLERANCE_MW;
       const isOver = (t) => givesMore(t) || -unit.mw[t] - takesMw[t] > TOLERANCE_MW;

@@ -17,6 +17,8 @@ from tieline.v1.worker_pb2 import GetInputsResponse
 
 # A unit's kind and name as its plan has them, and the most MW that it can take and give
 Rating = tuple[str, Floats | float, Floats | float]
+_BUILT_IN_KINDS = "thermal", "renewable", "storage"
+_PYPSA_KINDS = "generators", "storage_units", "links"
 
 
 @runtime_checkable
@@ -26,9 +28,7 @@ class StatesRatings(Protocol):
         ...
 
 
-def unit_limits(
-    inputs: GetInputsResponse, only_solver: str | None = None
-) -> dict[str, list[list[float]]]:
+def unit_limits(inputs: GetInputsResponse, only_solver: str | None = None) -> dict[str, object]:
     """Over the whole horizon. They are NaN in kept periods, and in those before the file begins."""
     if not inputs.area_json:
         raise InputError("", "version", "its files are no longer kept")
@@ -46,9 +46,14 @@ def unit_limits(
     else:
         return {}
     kept, periods = [np.nan] * brief.from_period, brief.periods - brief.from_period
+
+    def over_horizon(*both: Floats | float) -> list[list[float]]:
+        return [kept + np.broadcast_to(mw, periods).tolist() for mw in both]
+
+    kinds = _BUILT_IN_KINDS if isinstance(file, AreaFile) else _PYPSA_KINDS
     return {
-        unit: [kept + np.broadcast_to(mw, periods).tolist() for mw in both]
-        for unit, *both in ratings
+        "units": {unit: over_horizon(*both) for unit, *both in ratings},
+        "others": dict.fromkeys(kinds, over_horizon(0, 0)),  # those that the file no longer has
     }
 
 
