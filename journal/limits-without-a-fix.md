@@ -116,7 +116,6 @@ These are [open bugs](../README.md#known-issues). None of the ways out has been 
 
 | Bug | Limit | A way out |
 |---|---|---|
-| KW15 | `check` knows no recorded outages. | Write them into the result. |
 | KS2 | Cancelled runs get round a cap on what-ifs. | Let an area cap the runs that end without a version. |
 | KS5 | Stores and backups are not encrypted. | Encrypt them to a key of the party's. |
 | KS6 | Offers go to an area that shares none. | Give a turn only after an offer. |

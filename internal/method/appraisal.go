@@ -138,25 +138,36 @@ func (s *appraising) step(b *branch) event {
 }
 
 // proposals gives each zone the price that is nearest to all its ends' ranges together, which is the median of their
-// bounds. Pricing's mean decides between equally near ones. An end that cannot have that price is proposed its nearest.
+// bounds. Pricing's mean decides between equally near ones, as far as the idle ties between zones allow. An end that cannot have that price is proposed its nearest.
 func (s *appraising) proposals(b *branch) []table.Table {
 	r, m, proposals := b.run, b.Market, table.Each(b.Market.Areas, b.convergedPrices)
 	for t, free := range r.Coupling.FreeTies(r.Best.FlowsMW, toleratedMW) {
 		zones, scales := r.zones(free, t)
+		prices := make([]areaPrice, len(m.Areas))
 		for _, zone := range zones {
 			var bounds []float64
 			sum := 0.0
 			for _, n := range zone {
 				for i := range m.Areas[n].Ties {
 					gross := scales[n] * r.gross(m.Areas[n].Ends[i], t)
-					bounds, sum = append(bounds, s.Lowest[n][i][t]/gross, s.Highest[n][i][t]/gross), sum+proposals[n][i][t]/gross
+					lowest, highest := r.inland(m.Areas[n].Ends[i].Tie, t, s.Lowest[n][i][t]/gross, s.Highest[n][i][t]/gross)
+					bounds, sum = append(bounds, lowest, highest), sum+proposals[n][i][t]/gross
 				}
 			}
-			common := median(append(bounds, 2*sum/float64(len(bounds))))
+			nearest := func(price float64) float64 { return median(append(bounds, price)) }
+			common := &zonePrice{nearest(math.Inf(-1)), nearest(2 * sum / float64(len(bounds))), nearest(math.Inf(1))}
 			for _, n := range zone {
-				for i := range m.Areas[n].Ties {
-					proposals[n][i][t] = table.Clamp(common*scales[n]*r.gross(m.Areas[n].Ends[i], t), s.Lowest[n][i][t], s.Highest[n][i][t])
+				prices[n] = areaPrice{common, scales[n]}
+			}
+		}
+		atMiddle := r.fitAcrossIdleTies(prices, free, t)
+		for n, a := range m.Areas {
+			for i, end := range a.Ends[:a.Ties] {
+				price, isIdle := atMiddle[end.Tie]
+				if !isIdle {
+					price = prices[n].value() * r.gross(end, t)
 				}
+				proposals[n][i][t] = table.Clamp(price, s.Lowest[n][i][t], s.Highest[n][i][t])
 			}
 		}
 	}
@@ -212,7 +223,7 @@ func (r *Run) zones(free []bool, t int) (zones [][]int, scales []float64) {
 				return scales[side.Area] * r.gross(r.Coupling.Ends[side.Area][side.End], t)
 			}
 			from, to := zoneOf(0), zoneOf(1)
-			if from == to || !free[k] || (tie.LossFactor > 0) != lossy || lossy && math.Abs(r.Best.FlowsMW[k][t]) <= toleratedMW {
+			if from == to || !free[k] || (tie.LossFactor > 0) != lossy || r.isIdleWithLosses(k, t) {
 				continue
 			}
 			factor := atMiddle(tie.Sides[0]) / atMiddle(tie.Sides[1])

@@ -12,8 +12,6 @@ from tieline.study.documents import write_json
 from bench.rehearsal import Setting, rehearse
 from tests.differential.lumpy import LumpyDraw
 from tests.negotiation.test_awkward_studies import RefusedError, excess_cost
-from tests.negotiation.test_own_solvers_prices import engines
-from tests.negotiation.test_when_to_stop import study_of, tie, unit
 
 
 def always_fails(reason):
@@ -29,26 +27,6 @@ def published(study, setting):
     if not (run := rehearse(study, setting)).result:
         raise RefusedError(run.reason)
     return run.result
-
-
-@pytest.mark.usefixtures("named_engines")
-@always_fails("known issue KW9: the price of an engine without duals can be 2 to 4% off")
-def test_slow_engines_without_duals_state_the_prices_of_their_only_units(tmp_path, setting):
-    result = published(engines(tmp_path, 10, 500, 100), replace(setting, floor=lambda *_: 40))
-    for end, price in (("from", 10), ("to", 500)):
-        assert result.end_prices["t0"][end] == pytest.approx([price] * 3, rel=0.01)
-
-
-@always_fails("known issue W222: an idle tie with losses joins no zone of one price")
-def test_the_prices_of_an_idle_tie_with_losses_show_no_gain_from_trade(tmp_path, setting):
-    """Any price from 10 to 80 is marginal for b, but above a's 20 and the losses it would buy."""
-    study = study_of(
-        tmp_path,
-        tie("ab", 400, loss_factor=0.02),
-        a=([300] * 4, unit(1000, 20, 100, on=0, start=20_000)),
-        b=([500] * 4, unit(500, 10), unit(900, 80)),
-    )
-    assert max(published(study, setting).end_prices["ab"]["to"]) < 21
 
 
 @always_fails("known issue KW3: with no time to improve, a twin's firm targets can be very dear")

@@ -94,10 +94,14 @@ func priceOf(tie string, prices []*pb.Price) *pb.Price {
 }
 
 // shadowPrices is borderPrices for the limits.
-func shadowPrices(grid *pb.Grid, agreed, base map[string][]float64) (prices []*pb.ShadowPrice) {
+func shadowPrices(grid *pb.Grid, from int, agreed, base map[string][]float64) (prices []*pb.ShadowPrice) {
 	for _, limit := range grid.Limits {
-		perMWh := publish.KeptPast(base[limit.Name], int(grid.Periods)-len(agreed[limit.Name]))
-		for _, price := range agreed[limit.Name] {
+		open := agreed[limit.Name]
+		if isRemoved(limit) {
+			open = make([]float64, int(grid.Periods)-from)
+		}
+		perMWh := publish.KeptPast(base[limit.Name], int(grid.Periods)-len(open))
+		for _, price := range open {
 			perMWh = append(perMWh, price*60/grid.PeriodMinutes)
 		}
 		prices = append(prices, &pb.ShadowPrice{Limit: limit.Name, PerMwh: perMWh})

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 
 	pb "tieline/internal/gen/tieline/v1"
 )
@@ -138,7 +139,7 @@ func seriesOf(own, other document, periods int, path ...string) (found []series)
 		return slices.Repeat([]any{json.Number("0")}, periods)
 	}
 	for key, value := range both {
-		if len(path) == 0 && (key == initialKey || key == followedKey || key == pricesKey) {
+		if len(path) == 0 && (key == initialKey || key == followedKey || strings.HasPrefix(key, "x-")) {
 			continue
 		}
 		switch inner := append(slices.Clone(path), key); value := value.(type) {

@@ -1,7 +1,7 @@
 """Checks a whole result against a study, for tests and benchmarks: no operator holds both."""
 
 import json
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
 from itertools import combinations
 from typing import Any
@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.outage_note import OutageNote
 from tieline.area.model.plan import FOLLOWED, OVERLOAD, RESERVE_SHORT, SHED, Plan
 from tieline.area.model.rolling import roll
 from tieline.area.validator import Violation, validate
@@ -17,6 +18,7 @@ from tieline.area.validator.physical import injections_at_mw
 from tieline.area.validator.shape import check_past
 from tieline.area.validator.system import check_flow, surplus_mw
 from tieline.common.arrays import Floats
+from tieline.reference.outages import under_outages
 from tieline.reference.physics import Loaded, check_physics
 from tieline.study import InputError, OwnFile, Result, Study
 from tieline.study.times import DAY_MS, unix_ms
@@ -42,6 +44,7 @@ class Audit:
     # The widest difference between a schedule and a physical flow, if a tie has a reactance.
     physical_error_mw: float | None = None
     unchecked: tuple[str, ...] = ()  # the absent areas whose plans the result lacks
+    outages: tuple[str, ...] = ()  # what was taken to be out, beyond what the study says
 
     @property
     def valid(self) -> bool:
@@ -60,6 +63,7 @@ def audit(
     base: Result | None = None,
     *,
     also: PlanCheck | None = None,
+    outages: Mapping[str, OutageNote] | None = None,
 ) -> Audit:
     """Validate every plan, and compare them with each other and with the schedule.
 
@@ -68,6 +72,7 @@ def audit(
     """
     day_ms, periods = _day_ms(study, result), study.grid.periods
     study = replace(study, grid=study.grid.at(result.start, from_period, day_ms))
+    study, out = under_outages(study, outages or {}, from_period)
     for tie, mw in base.flows_mw.items() if base else ():
         if len(mw) != periods:
             reason = f"has {len(mw)} periods in the base version, but the grid has {periods}"
@@ -115,7 +120,7 @@ def audit(
         for name in (SHED, RESERVE_SHORT, OVERLOAD)
     )
     figures = mismatch_mw, phantom_mwh, shed_mwh, reserve_short_mwh, overload_mwh, error_mw
-    return Audit(tuple(findings.violations), costs, *figures, unchecked)
+    return Audit(tuple(findings.violations), costs, *figures, unchecked, tuple(out))
 
 
 def _inputs(

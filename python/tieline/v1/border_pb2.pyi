@@ -2126,18 +2126,50 @@ class Bulletin(_message.Message):
         def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 
+    @_typing.final
+    class ChangedLimit(_message.Message):
+        """ChangedLimit is a shared limit on one of the area's ties. Its series are empty if it has been removed, or also
+        weighs on others' ties.
+        """
+
+        DESCRIPTOR: _descriptor.Descriptor
+
+        LIMIT_FIELD_NUMBER: _builtins.int
+        MW_FIELD_NUMBER: _builtins.int
+        LIMIT_MW_FIELD_NUMBER: _builtins.int
+        limit: _builtins.str
+        @_builtins.property
+        def mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+            """What the version's flows come to under today's weights, and today's limit."""
+
+        @_builtins.property
+        def limit_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+        def __init__(
+            self,
+            *,
+            limit: _builtins.str = ...,
+            mw: _abc.Iterable[_builtins.float] | None = ...,
+            limit_mw: _abc.Iterable[_builtins.float] | None = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["limit", b"limit", "limit_mw", b"limit_mw", "mw", b"mw"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
     SUPERSEDED_FIELD_NUMBER: _builtins.int
     CHANGED_TIES_FIELD_NUMBER: _builtins.int
     INCOMPARABLE_FIELD_NUMBER: _builtins.int
     REFUSED_RUNS_FIELD_NUMBER: _builtins.int
     NEXT_RUN_REJECTED_FIELD_NUMBER: _builtins.int
     NEXT_GRID_FIELD_NUMBER: _builtins.int
+    CHANGED_LIMITS_FIELD_NUMBER: _builtins.int
     superseded: _builtins.bool
     """There is a later version, so nothing else is set."""
     incomparable: _builtins.bool
     """Today's public files cannot be compared with the version's."""
     next_run_rejected: _builtins.bool
-    """A run without options would be rejected as it was submitted."""
+    """A run without options would be rejected, or refused before its first round."""
     @_builtins.property
     def changed_ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]:
         """The area's own among the `ties` of a GetChangesResponse."""
@@ -2150,6 +2182,8 @@ class Bulletin(_message.Message):
     def next_grid(self) -> Global___GridQuestion:
         """Unset if the area would have no part in that run."""
 
+    @_builtins.property
+    def changed_limits(self) -> _containers.RepeatedCompositeFieldContainer[Global___Bulletin.ChangedLimit]: ...
     def __init__(
         self,
         *,
@@ -2159,10 +2193,11 @@ class Bulletin(_message.Message):
         refused_runs: _abc.Iterable[Global___Bulletin.RefusedRun] | None = ...,
         next_run_rejected: _builtins.bool = ...,
         next_grid: Global___GridQuestion | None = ...,
+        changed_limits: _abc.Iterable[Global___Bulletin.ChangedLimit] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["next_grid", b"next_grid"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["changed_ties", b"changed_ties", "incomparable", b"incomparable", "next_grid", b"next_grid", "next_run_rejected", b"next_run_rejected", "refused_runs", b"refused_runs", "superseded", b"superseded"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["changed_limits", b"changed_limits", "changed_ties", b"changed_ties", "incomparable", b"incomparable", "next_grid", b"next_grid", "next_run_rejected", b"next_run_rejected", "refused_runs", b"refused_runs", "superseded", b"superseded"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

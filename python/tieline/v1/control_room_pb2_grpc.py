@@ -28,7 +28,8 @@ if _version_not_supported:
 class ControlRoomServiceStub:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
-    A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page.
+    A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page. It also serves GetDetail and
+    ListVersions for the versions that it has, without gap bounds, shared limits or abandoned horizons.
     """
 
     def __init__(self, channel):
@@ -72,7 +73,8 @@ class ControlRoomServiceStub:
 class ControlRoomServiceServicer:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
-    A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page.
+    A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page. It also serves GetDetail and
+    ListVersions for the versions that it has, without gap bounds, shared limits or abandoned horizons.
     """
 
     def GetOverview(self, request, context):
@@ -161,7 +163,8 @@ def add_ControlRoomServiceServicer_to_server(servicer, server):
 class ControlRoomService:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
-    A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page.
+    A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page. It also serves GetDetail and
+    ListVersions for the versions that it has, without gap bounds, shared limits or abandoned horizons.
     """
 
     @staticmethod

@@ -31,7 +31,8 @@ GRPC_VERSION: str
 class ControlRoomServiceStub:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
-    A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page.
+    A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page. It also serves GetDetail and
+    ListVersions for the versions that it has, without gap bounds, shared limits or abandoned horizons.
     """
 
     @_typing.overload
@@ -55,7 +56,8 @@ class ControlRoomServiceStub:
 class ControlRoomServiceAsyncStub(ControlRoomServiceStub):
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
-    A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page.
+    A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page. It also serves GetDetail and
+    ListVersions for the versions that it has, without gap bounds, shared limits or abandoned horizons.
     """
 
     def __init__(self, channel: _aio.Channel) -> None: ...
@@ -75,7 +77,8 @@ class ControlRoomServiceAsyncStub(ControlRoomServiceStub):
 class ControlRoomServiceServicer(metaclass=_abc_1.ABCMeta):
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
-    A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page.
+    A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page. It also serves GetDetail and
+    ListVersions for the versions that it has, without gap bounds, shared limits or abandoned horizons.
     """
 
     @_abc_1.abstractmethod

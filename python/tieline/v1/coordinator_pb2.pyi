@@ -184,7 +184,11 @@ class Limit(_message.Message):
     @_builtins.property
     def net_exports(self) -> _containers.RepeatedCompositeFieldContainer[Global___Limit.Weight]: ...
     @_builtins.property
-    def limit_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    def limit_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """A version's kept periods have the limits under which they were planned. So there one is infinite before it was added, and
+        after it was removed.
+        """
+
     def __init__(
         self,
         *,

@@ -4181,10 +4181,11 @@ type Bulletin struct {
 	Incomparable bool `protobuf:"varint,3,opt,name=incomparable,proto3" json:"incomparable,omitempty"`
 	// The last few, newest first.
 	RefusedRuns []*Bulletin_RefusedRun `protobuf:"bytes,4,rep,name=refused_runs,json=refusedRuns,proto3" json:"refused_runs,omitempty"`
-	// A run without options would be rejected as it was submitted.
+	// A run without options would be rejected, or refused before its first round.
 	NextRunRejected bool `protobuf:"varint,5,opt,name=next_run_rejected,json=nextRunRejected,proto3" json:"next_run_rejected,omitempty"`
 	// Unset if the area would have no part in that run.
-	NextGrid      *GridQuestion `protobuf:"bytes,6,opt,name=next_grid,json=nextGrid,proto3" json:"next_grid,omitempty"`
+	NextGrid      *GridQuestion            `protobuf:"bytes,6,opt,name=next_grid,json=nextGrid,proto3" json:"next_grid,omitempty"`
+	ChangedLimits []*Bulletin_ChangedLimit `protobuf:"bytes,7,rep,name=changed_limits,json=changedLimits,proto3" json:"changed_limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4257,6 +4258,13 @@ func (x *Bulletin) GetNextRunRejected() bool {
 func (x *Bulletin) GetNextGrid() *GridQuestion {
 	if x != nil {
 		return x.NextGrid
+	}
+	return nil
+}
+
+func (x *Bulletin) GetChangedLimits() []*Bulletin_ChangedLimit {
+	if x != nil {
+		return x.ChangedLimits
 	}
 	return nil
 }
@@ -5259,6 +5267,69 @@ func (x *Bulletin_RefusedRun) GetOwnCause() bool {
 	return false
 }
 
+// ChangedLimit is a shared limit on one of the area's ties. Its series are empty if it has been removed, or also
+// weighs on others' ties.
+type Bulletin_ChangedLimit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Limit string                 `protobuf:"bytes,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	// What the version's flows come to under today's weights, and today's limit.
+	Mw            []float64 `protobuf:"fixed64,2,rep,packed,name=mw,proto3" json:"mw,omitempty"`
+	LimitMw       []float64 `protobuf:"fixed64,3,rep,packed,name=limit_mw,json=limitMw,proto3" json:"limit_mw,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bulletin_ChangedLimit) Reset() {
+	*x = Bulletin_ChangedLimit{}
+	mi := &file_tieline_v1_border_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bulletin_ChangedLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bulletin_ChangedLimit) ProtoMessage() {}
+
+func (x *Bulletin_ChangedLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bulletin_ChangedLimit.ProtoReflect.Descriptor instead.
+func (*Bulletin_ChangedLimit) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39, 1}
+}
+
+func (x *Bulletin_ChangedLimit) GetLimit() string {
+	if x != nil {
+		return x.Limit
+	}
+	return ""
+}
+
+func (x *Bulletin_ChangedLimit) GetMw() []float64 {
+	if x != nil {
+		return x.Mw
+	}
+	return nil
+}
+
+func (x *Bulletin_ChangedLimit) GetLimitMw() []float64 {
+	if x != nil {
+		return x.LimitMw
+	}
+	return nil
+}
+
 type ReachedLimits_Reached struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Limit   string                 `protobuf:"bytes,1,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -5271,7 +5342,7 @@ type ReachedLimits_Reached struct {
 
 func (x *ReachedLimits_Reached) Reset() {
 	*x = ReachedLimits_Reached{}
-	mi := &file_tieline_v1_border_proto_msgTypes[52]
+	mi := &file_tieline_v1_border_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5283,7 +5354,7 @@ func (x *ReachedLimits_Reached) String() string {
 func (*ReachedLimits_Reached) ProtoMessage() {}
 
 func (x *ReachedLimits_Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[52]
+	mi := &file_tieline_v1_border_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5332,7 +5403,7 @@ type ReachedLimits_Period struct {
 
 func (x *ReachedLimits_Period) Reset() {
 	*x = ReachedLimits_Period{}
-	mi := &file_tieline_v1_border_proto_msgTypes[53]
+	mi := &file_tieline_v1_border_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5344,7 +5415,7 @@ func (x *ReachedLimits_Period) String() string {
 func (*ReachedLimits_Period) ProtoMessage() {}
 
 func (x *ReachedLimits_Period) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[53]
+	mi := &file_tieline_v1_border_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5736,7 +5807,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x120\n" +
 	"\x14for_another_operator\x18\x03 \x01(\bR\x12forAnotherOperator\"(\n" +
 	"\fVersionQuery\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\xad\x03\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xc8\x04\n" +
 	"\bBulletin\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x01 \x01(\bR\n" +
@@ -5745,13 +5816,18 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\fincomparable\x18\x03 \x01(\bR\fincomparable\x12B\n" +
 	"\frefused_runs\x18\x04 \x03(\v2\x1f.tieline.v1.Bulletin.RefusedRunR\vrefusedRuns\x12*\n" +
 	"\x11next_run_rejected\x18\x05 \x01(\bR\x0fnextRunRejected\x125\n" +
-	"\tnext_grid\x18\x06 \x01(\v2\x18.tieline.v1.GridQuestionR\bnextGrid\x1a\x81\x01\n" +
+	"\tnext_grid\x18\x06 \x01(\v2\x18.tieline.v1.GridQuestionR\bnextGrid\x12H\n" +
+	"\x0echanged_limits\x18\a \x03(\v2!.tieline.v1.Bulletin.ChangedLimitR\rchangedLimits\x1a\x81\x01\n" +
 	"\n" +
 	"RefusedRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12*\n" +
 	"\x11submitted_unix_ms\x18\x02 \x01(\x03R\x0fsubmittedUnixMs\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\rR\arefusal\x12\x1b\n" +
-	"\town_cause\x18\x04 \x01(\bR\bownCause\"\x8c\x02\n" +
+	"\town_cause\x18\x04 \x01(\bR\bownCause\x1aO\n" +
+	"\fChangedLimit\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\tR\x05limit\x12\x0e\n" +
+	"\x02mw\x18\x02 \x03(\x01R\x02mw\x12\x19\n" +
+	"\blimit_mw\x18\x03 \x03(\x01R\alimitMw\"\x8c\x02\n" +
 	"\rReachedLimits\x12:\n" +
 	"\aperiods\x18\x01 \x03(\v2 .tieline.v1.ReachedLimits.PeriodR\aperiods\x1a`\n" +
 	"\aReached\x12\x14\n" +
@@ -5862,7 +5938,7 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                     // 0: tieline.v1.Vote
 	(Tie_Kind)(0),                 // 1: tieline.v1.Tie.Kind
@@ -5924,8 +6000,9 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(*Decisions_Ending)(nil),      // 57: tieline.v1.Decisions.Ending
 	(*Decisions_WhatIf)(nil),      // 58: tieline.v1.Decisions.WhatIf
 	(*Bulletin_RefusedRun)(nil),   // 59: tieline.v1.Bulletin.RefusedRun
-	(*ReachedLimits_Reached)(nil), // 60: tieline.v1.ReachedLimits.Reached
-	(*ReachedLimits_Period)(nil),  // 61: tieline.v1.ReachedLimits.Period
+	(*Bulletin_ChangedLimit)(nil), // 60: tieline.v1.Bulletin.ChangedLimit
+	(*ReachedLimits_Reached)(nil), // 61: tieline.v1.ReachedLimits.Reached
+	(*ReachedLimits_Period)(nil),  // 62: tieline.v1.ReachedLimits.Period
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
@@ -5988,44 +6065,45 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	8,  // 57: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
 	59, // 58: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
 	32, // 59: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
-	61, // 60: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
-	30, // 61: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	9,  // 62: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	51, // 63: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	8,  // 64: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
-	38, // 65: tieline.v1.Version.salts:type_name -> tieline.v1.Token
-	50, // 66: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
-	38, // 67: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
-	38, // 68: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
-	38, // 69: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
-	38, // 70: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
-	54, // 71: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	54, // 72: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	49, // 73: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	38, // 74: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
-	49, // 75: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
-	55, // 76: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
-	49, // 77: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	8,  // 78: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	30, // 79: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	60, // 80: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
-	39, // 81: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	39, // 82: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	42, // 83: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	44, // 84: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	46, // 85: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
-	46, // 86: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
-	31, // 87: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	31, // 88: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	43, // 89: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	45, // 90: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	47, // 91: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
-	48, // 92: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
-	87, // [87:93] is the sub-list for method output_type
-	81, // [81:87] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	60, // 60: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
+	62, // 61: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
+	30, // 62: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	9,  // 63: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	51, // 64: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	8,  // 65: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
+	38, // 66: tieline.v1.Version.salts:type_name -> tieline.v1.Token
+	50, // 67: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
+	38, // 68: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
+	38, // 69: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
+	38, // 70: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
+	38, // 71: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
+	54, // 72: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	54, // 73: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	49, // 74: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	38, // 75: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
+	49, // 76: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
+	55, // 77: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
+	49, // 78: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	8,  // 79: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	30, // 80: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	61, // 81: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
+	39, // 82: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	39, // 83: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	42, // 84: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	44, // 85: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	46, // 86: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
+	46, // 87: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
+	31, // 88: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	31, // 89: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	43, // 90: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	45, // 91: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	47, // 92: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
+	48, // 93: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
+	88, // [88:94] is the sub-list for method output_type
+	82, // [82:88] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -6077,7 +6155,7 @@ func file_tieline_v1_border_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -529,9 +529,11 @@ type Limit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Each is sorted by name.
-	Ties          []*Limit_Weight `protobuf:"bytes,2,rep,name=ties,proto3" json:"ties,omitempty"`
-	NetExports    []*Limit_Weight `protobuf:"bytes,3,rep,name=net_exports,json=netExports,proto3" json:"net_exports,omitempty"`
-	LimitMw       []float64       `protobuf:"fixed64,4,rep,packed,name=limit_mw,json=limitMw,proto3" json:"limit_mw,omitempty"`
+	Ties       []*Limit_Weight `protobuf:"bytes,2,rep,name=ties,proto3" json:"ties,omitempty"`
+	NetExports []*Limit_Weight `protobuf:"bytes,3,rep,name=net_exports,json=netExports,proto3" json:"net_exports,omitempty"`
+	// A version's kept periods have the limits under which they were planned. So there one is infinite before it was added, and
+	// after it was removed.
+	LimitMw       []float64 `protobuf:"fixed64,4,rep,packed,name=limit_mw,json=limitMw,proto3" json:"limit_mw,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

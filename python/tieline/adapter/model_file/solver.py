@@ -161,7 +161,7 @@ class ModelFileSolver(Solver):
         return [
             PricedRow(
                 self._named.rows[row],
-                int(self._periods[members[row]].max(initial=0)),
+                int(self._periods[members[row]].max(initial=0)) - self._area.from_period,
                 bool(matrix.row_lower[row] == matrix.row_upper[row]),
                 limits[row],
                 duals[row],

@@ -14,6 +14,7 @@ from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSetting
 from tieline.area.engines.solver_choice import BIDS_ONLY, BIDS_ONLY_MILP
 from tieline.area.engines.translated_engine import engine_for_own_file
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.outage_note import OutageNote, note_of, with_note
 from tieline.area.tasks.answers import Tasks
 from tieline.area.tasks.frozen import FrozenJob
 from tieline.area.tasks.meshed import MeshedTasks, check_bids_suffice
@@ -24,7 +25,7 @@ from tieline.common.engine_error import EngineError
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.study import InputError
 from tieline.study.meshed import meshed_ties
-from tieline.v1.border_pb2 import Answer, Task
+from tieline.v1.border_pb2 import Answer, Brief, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
 
 _BUILT_IN_PLANNERS = {BIDS_ONLY: DivingPlanner, BIDS_ONLY_MILP: BranchingPlanner}
@@ -63,6 +64,8 @@ class Responder:
         try:
             check_task(job.task, self._message.brief)
             reply = self._do_or_repeat(job)
+            if reply.plan_json:
+                reply.plan_json = with_note(reply.plan_json, self._note_for(job))
         except InputError as error:
             reply = _failure(Answer.STATUS_BAD_INPUT, str(error))
         except InfeasibleAreaError as error:
@@ -76,6 +79,14 @@ class Responder:
             reply = _failure(Answer.STATUS_SOLVER_FAILED, reply.failure)
         reply.job = job.id
         return reply
+
+    def _note_for(self, job: Job) -> OutageNote:
+        """A frozen job's ties allow only their flows, so an idle one need not be out."""
+        return note_of(self._message.area_json, Brief()) if job.HasField("frozen") else self._note
+
+    @cached_property
+    def _note(self) -> OutageNote:
+        return note_of(self._message.area_json, self._message.brief)
 
     def _do_or_repeat(self, job: Job) -> FinishJobRequest:
         """A twin's first task is often the very one that its original has just solved."""
