@@ -161,7 +161,7 @@ class ModelFileSolver(Solver):
         return [
             PricedRow(
                 self._named.rows[row],
-                int(self._periods[members[row]].max(initial=0)),
+                int(self._periods[members[row]].max(initial=0)) - self._area.from_period,
                 bool(matrix.row_lower[row] == matrix.row_upper[row]),
                 limits[row],
                 duals[row],
@@ -308,7 +308,7 @@ class ModelFileSolver(Solver):
             if mwh := shape.worth_mw(store) * hours:
                 if missing:
                     levels.let_give_way(store, missing * mwh)
-                levels.pass_unplanned(store, passed, lost * mwh)
+                levels.pass_unplanned(store, passed, lost * mwh, area.left_by_tail.get(store))
         return levels
 
     @cached_property
