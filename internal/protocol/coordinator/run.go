@@ -87,6 +87,8 @@ type run struct {
 	saving  machine.Periodic
 	// checkpointFailing is set from a checkpoint that could not be stored until one is.
 	checkpointFailing bool
+	// disputedAt is the leader's sequence when the areas' clocks began to contradict the run's slot, or 0.
+	disputedAt uint64
 }
 
 func newRun(record *pb.Run) *run {
@@ -288,7 +290,9 @@ func (l *Leader) advance(r *run) {
 	if r.phase != refusing && !l.timeOfDay().Before(r.Deadline.AsTime()) {
 		r.refuse(pb.Run_REFUSAL_DEADLINE, missedDeadline(r.progress, withheld(r.negotiation), r.stuck))
 	}
-	l.refuseIfUntimely(r)
+	if l.isUntimely(r) && r.phase == publishing {
+		return
+	}
 	switch r.phase {
 	case refusing:
 		l.refuse(r)
