@@ -11,5 +11,5 @@ the same still happened after `--back-to`, or if a new file came before any run.
 
 **Test.** `test_store_account.py`, `TestARunIsGivenTheLatestMeasurementThatItsFileLacks`, and `tests/cluster/test_measurements.py`, which gave 500 MWh for 100 before.
 
-**Cost and limits.** Leaving a measurement out withdraws it only if it is dated ahead of the present. Otherwise state another. One that only a scenario's patch states is not recorded.
+**Cost and limits.** Leaving a measurement out withdraws it only if it is dated ahead of the present. Otherwise state another. While a file states one that lies ahead, a run that goes back is not given the one before it. One that only a scenario's patch states is not recorded.
 While a file lacks a recorded measurement, each read of it for a run decodes and compresses it again. That was not timed.

@@ -39,7 +39,7 @@ def test_a_measurement_outlasts_a_file_that_lacks_it_and_going_back(tmp_path):
         for file in stated, plain:
             rig("revise", file, "--area", NORTH, "--json").json()
         levels += [final_mwh("--from-period", 2), final_mwh("--back-to", 1, "--from-period", 3)]
-        for file, first in (ahead, 3), (plain, 7):  # One that lay ahead can be taken back.
+        for file, options in (ahead, [3]), (plain, [7, "--back-to", 1]):  # It is taken back.
             rig("revise", file, "--area", NORTH, "--json").json()
-            levels += [final_mwh("--back-to", 1, "--from-period", first)]
+            levels += [final_mwh("--from-period", *options)]
     assert levels == pytest.approx([500] + [100] * 4)

@@ -98,10 +98,12 @@ func (all gauges) note(file []byte) {
 			g = nil
 			delete(all, name)
 		}
-		if store.Measured == nil || !store.Measured.isValid() {
+		if store.Measured == nil {
 			continue
 		}
-		store.Measured.CountedFrom = fields.Start
+		if store.Measured.CountedFrom = fields.Start; !store.Measured.isValid() {
+			continue
+		}
 		next := &gauge{Latest: *store.Measured, InitialMWh: store.InitialMWh, Stated: true}
 		if g != nil {
 			if slices.Contains(g.Earlier, next.Latest.moment()) {

@@ -32,6 +32,7 @@ func TestARunIsGivenTheLatestMeasurementThatItsFileLacks(t *testing.T) {
 		"an old file again":             {[]string{measured(eight, 8), measured(nine, 9), measured(`"2030-01-01T09:00+01:00"`, 8)}, 9},
 		"a corrected level":             {[]string{measured(nine, 9), measured(nine, 90), measured(nine, 9), plain}, 9},
 		"a corrected time":              {[]string{measured(nine, 9), measured(eight, 8), plain}, 8},
+		"one by period":                 {[]string{measured("9", 9), plain}, 9},
 		"a faulty one":                  {[]string{measured(nine, 9), measured(`"noon"`, 12), plain}, 9},
 		"the store's absence":           {[]string{measured(nine, 9), `{}`, plain}, 9},
 		"none after an own solver":      {[]string{measured(nine, 9), `{"solver":"pypsa"}`, plain}, 0},
