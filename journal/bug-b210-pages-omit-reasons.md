@@ -15,3 +15,4 @@ A page cannot tell that absence from a visit elsewhere, after which it [must for
 
 **Tests.** In `tests/page/test_alarms.py`: `test_a_refusal_stays_in_view_with_its_whole_reason`, `test_each_tie_that_is_out_has_its_own_periods`, and three that were expected failures:
 `test_an_areas_page_names_the_shared_limit_that_holds_its_ties`, `test_a_tie_that_is_out_has_its_end_prices` and `test_a_comparison_fits_a_small_screen`.
+`test_a_kept_period_is_not_held_to_limits_that_came_later` now expects the price of its tripped tie.

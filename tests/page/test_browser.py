@@ -203,7 +203,7 @@ def test_a_kept_period_is_not_held_to_limits_that_came_later(room: Room, page: P
     }""")
     assert seen == [
         ["NaN NaN false 30", "NaN NaN false", "0 out false", "90 1 true"],
-        ["0 out false", "40 1 true", "0 out false", "90 1 true"],
+        ["0 out false 30", "40 1 true", "0 out false", "90 1 true"],
     ]
 
 
