@@ -21,4 +21,4 @@ a slot with right clocks. So such readings only hold the decision back, and fres
 
 **Limit.** An error of less than a period can roll that much early. If half of the parties or more share an error, nothing tells them from the others.
 
-**Test.** `TestASlotCommitsUnlessMostPartiesSayThatItIsNotTime`. Its two refusals failed first.
+**Test.** `TestASlotCommitsUnlessMostPartiesSayThatItIsNotTime`. Its two refusals failed first. `TestACoordinatorWhoseClockIsAheadPublishesNoSlot` has real replicas.
