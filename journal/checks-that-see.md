@@ -32,7 +32,7 @@ The fault harness now takes `--absent` with a day, and has the check *past*. It 
 
 *Resumes* had been changed to let a what-if start over after any fault of a gateway. That is KB4: a gateway's first leader keeps a what-if's
 states only in memory. Such a fresh start now breaks *what-ifs resume*, which has its own name so that it hides no other setback.
-`TestAWhatIfResumesAfterItsGatewaysFailover` shows it every time. No fix was tried.
+`TestAWhatIfResumesAfterItsGatewaysFailover` showed it every time. It [has since been fixed](bug-kb4-what-ifs-that-start-over.md), and *resumes* is whole again.
 
 ## Planted bugs
 

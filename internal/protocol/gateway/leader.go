@@ -3,7 +3,7 @@
 //
 // Leader is the state machine of one term of leadership. It does no I/O (see package machine), and its
 // successor needs nothing from it: the coordinator repeats its orders, and all that an answer refers to is
-// stored before the answer leaves, except in a young what-if. Package gatewayserver connects it to etcd and the network.
+// stored before the answer leaves. Package gatewayserver connects it to etcd and the network.
 package gateway
 
 import (
