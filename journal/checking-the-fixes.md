@@ -61,5 +61,4 @@ The same goes for the rest of `tests/chains`, `tests/differential` and `tests/fa
   of the same flows and limits, with no I/O before it encodes them, and 3,254 more schedules did not show it. One of them gave a roll older files than the version before. That area had
   found no tail for its new files, and its revocation was unheard. The manual allows that, and so does the check now.
 - Under a planted build, a slot was refused with "solver keeps failing" although its calls succeeded.
-- By reading: a drill's backups can prune real ones.
 - `party status` after a blind `revoke` from a backup stores the revocation without the keys that it then learns of. Repeating `revoke` covers them.
