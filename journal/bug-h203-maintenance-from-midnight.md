@@ -6,8 +6,11 @@
 
 **Cause.** The horizon's plan does not see the outage, and the tail could change only its own periods.
 
-**Fix.** If there is no tail, the worker plans the horizon's last four hours again together with it, at the same flows, and then the last twelve. The version keeps its agreed plan.
-The prepared one is stored with the vote as its first replan, so the existing rules decide when it is served, published or outdated. To make the run itself see the outage was rejected: its
-bound would be for another problem than the files state. A hopeless tail now costs up to two more solves, once for each plan.
+**Fix, in part.** If new files leave no tail, the worker plans the horizon's last four hours again together with it, at the same flows, and then the last twelve.
+So recording that maintenance no longer ends the vote. A hopeless tail then costs up to two more solves.
 
-**Test.** `test_a_unit_ramps_down_for_maintenance_that_begins_with_the_tail`, which also shows the failure without preparing, and `TestAFrozenAreaFollowsThePlanThatPreparesForItsTail`.
+**Still open.** The next vote has no tail. Storing a prepared plan with that vote, beside the published one, made the reported case pass. It was undone, since it caused
+[W464](bug-w464-a-tail-of-another-plan.md) and [H467](bug-h467-a-hard-tail-ended-the-vote.md). To make the run itself see the outage would bound the gap of another problem than the files state.
+
+**Tests.** `test_a_unit_ramps_down_for_maintenance_that_begins_with_the_tail` and `TestACutOffAreaFollowsTheNewPlanThatPreparesForItsTail`.
+`TestAVoteHasATailThatOnlyOtherLastPeriodsCanLeadInto` is expected to fail.

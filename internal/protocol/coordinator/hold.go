@@ -258,7 +258,7 @@ func (l *Leader) stateHolding(r *run, proposal *records.Proposal) {
 	stateGap(proposal, &method.Agreement{NoGapBound: strings.Join(slices.Concat(were(key.Held, "held"), were(key.Absent, "absent")), ", and ")})
 	keepHeldEnds(proposal.Basis.Prices, l.pastOfProposal(r).PricesIn(r.grid), r.grid, r.held, int(r.Request.FromPeriod))
 	for _, stated := range r.repriced {
-		if slices.Contains(key.Held, stated.Area) {
+		if slices.Contains(r.held, stated.Area) {
 			repriceEnds(proposal.Basis.Prices, r.grid, stated, int(r.Request.FromPeriod))
 		}
 	}

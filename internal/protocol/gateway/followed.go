@@ -54,7 +54,9 @@ func departure(ctx context.Context, area publish.Area, brief *pb.Brief) (*record
 func followedSince(ctx context.Context, area publish.Area, s publish.Standing, latest *pb.Version, brief *pb.Brief, hasPlan bool) (*records.StandingPlan, error) {
 	followed, periods := s.LastFollowed(), int(brief.Periods)
 	afterTail := s.Replans.GetFollowedTail() && frozen.ShiftBetween(latest.Key, brief) > periods
-	if s.Own.Vote.Version > latest.Number || hasPlan && isPublished(s, followed) && !afterTail || publish.PlansFor(s.Own, latest) == nil {
+	// A version that was planned on the area's return, for newer files than it had followed, is what it follows from then on.
+	superseded := followed.GetNumber() < s.Replans.GetPublished()
+	if s.Own.Vote.Version > latest.Number || hasPlan && (isPublished(s, followed) || superseded) && !afterTail || publish.PlansFor(s.Own, latest) == nil {
 		return nil, nil
 	}
 	plans, err := area.PlansOf(ctx, s, followed)

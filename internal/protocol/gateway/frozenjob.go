@@ -43,11 +43,10 @@ func (j *frozenJob) finish(result *pb.FinishJobRequest) {
 
 func (o *frozenOutcome) take(result *pb.FinishJobRequest) {
 	room := mostOfferBytes / 2
-	if len(result.PreparedPlanJson) > 0 { // The others are then stored twice.
+	if len(result.PreparedPlanJson) > 0 {
 		o.prepared = compressPlan(result.PreparedPlanJson)
-		room = (room - len(o.prepared)) / 2
 	}
-	if o.plan = compressPlan(result.PlanJson); len(o.plan) > room {
+	if o.plan = compressPlan(result.PlanJson); max(len(o.plan), len(o.prepared)) > room {
 		*o = frozenOutcome{failure: "the plan is too large to store"}
 	} else if eve := compressPlan(result.EvePlanJson); len(result.EvePlanJson) > 0 && len(o.plan)+len(eve) <= room {
 		o.eve = eve

@@ -52,7 +52,7 @@ func settleMissed(ctx context.Context, area publish.Area) error {
 		case version.Unread:
 			err = settleUnread(ctx, area, s, version)
 		default:
-			s.Replans, err = settle(ctx, area, s, version)
+			s.Replans, err = settle(ctx, area, s, version, numbers[len(numbers)-1])
 		}
 		if errors.Is(err, publish.ErrPlanAwaited) {
 			return nil
@@ -64,7 +64,7 @@ func settleMissed(ctx context.Context, area publish.Area) error {
 }
 
 // settle gives one version its plan, and returns the vote's list as it is then.
-func settle(ctx context.Context, area publish.Area, s publish.Standing, version *pb.Version) (*records.Replans, error) {
+func settle(ctx context.Context, area publish.Area, s publish.Standing, version *pb.Version, lastMissed uint64) (*records.Replans, error) {
 	after := s
 	after.Replans = proto.CloneOf(s.Replans)
 	chosen, err := choosePlans(ctx, area, after, version)
@@ -74,6 +74,9 @@ func settle(ctx context.Context, area publish.Area, s publish.Standing, version 
 	plans := publish.PlansFor(chosen.plans, version)
 	if plans == nil {
 		return s.Replans, area.SettleWithoutPlans(ctx, version)
+	}
+	if version.Number == lastMissed && chosen.replan.GetOutdated() && !chosen.reopened { // The area follows it from its return on.
+		chosen.replan.Outdated, chosen.unfollowed = false, false
 	}
 	if after.Replans != nil {
 		after.Replans.Published, after.Replans.PublishedUnfollowed = chosen.replan.GetNumber(), chosen.unfollowed
@@ -104,9 +107,9 @@ func isPublished(s publish.Standing, replan *records.Replans_Replan) bool {
 
 // A choice has the plans for a missed version, on its horizon, and the replan whose files they are for.
 type choice struct {
-	replan     *records.Replans_Replan
-	plans      *records.StandingPlan
-	unfollowed bool
+	replan               *records.Replans_Replan
+	plans                *records.StandingPlan
+	unfollowed, reopened bool
 }
 
 // choosePlans takes only plans that were confirmed for all of the version's open periods, and continue the true past.
@@ -130,7 +133,7 @@ func choosePlans(ctx context.Context, area publish.Area, s publish.Standing, ver
 			return c, publish.ErrPlanAwaited
 		case tried.Planned:
 			c.plans, err = area.ReopeningOf(ctx, s, c.replan)
-			return choice{c.replan, c.plans, true}, err
+			return choice{c.replan, c.plans, true, true}, err
 		}
 	}
 }

@@ -10,8 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
@@ -56,19 +54,19 @@ func (l *Leader) awaitsTail(b *branch) bool {
 	return b.tail.isOpen()
 }
 
-// offerWith returns the standing vote to go with a plan, or nil for none, and any records to store with it. It is part of an effect.
-func (l *Leader) offerWith(ctx context.Context, b ballot, plan []byte) (*records.StandingPlan, []store.Entry, error) {
+// offerWith returns the standing vote to go with a plan, or nil for none. It is part of an effect.
+func (l *Leader) offerWith(ctx context.Context, b ballot, plan []byte) (*records.StandingPlan, error) {
 	brief, order := b.brief, b.order
 	if !b.consent.standingVote || brief.WhatIf || publish.CarriesLoopFlows(brief.Ties) || len(plan) > mostOfferBytes/2 {
-		return nil, nil, nil
+		return nil, nil
 	}
 	known, err := readConfirmed(ctx, l.Area, brief)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if known.standing.Vote.GetRevoked() { // The run may have the very files whose vote was revoked.
 		if revised, err := filesRevised(ctx, l.Area.Store, brief); err != nil || revised {
-			return nil, nil, err
+			return nil, err
 		}
 	}
 	from := brief.FromPeriod
@@ -80,30 +78,18 @@ func (l *Leader) offerWith(ctx context.Context, b ballot, plan []byte) (*records
 		Proposal: order.Key.Digest, ClockOffsetMs: b.clockOffset.Milliseconds(),
 	}
 	if brief.StartUnixMs == 0 {
-		return offer, nil, nil
+		return offer, nil
 	}
-	begun, byClock := begunBy(b.nowUnixMS, brief, int(order.TailPeriods))
-	if !byClock {
-		begun = 0
+	tail, err := l.tailOf(ctx, b, offer, known)
+	if offer.Vote.Trouble = tail.failure; tail.plan != nil {
+		offer.Vote = frozen.NewVote(l.Name, order.Key, from, brief.Periods, order.TailPeriods)
+		tail.addTo(offer)
 	}
-	tail, err := l.tailOf(ctx, b, offer, known, begun)
-	if offer.Vote.Trouble = tail.failure; tail.plan == nil {
-		return offer, nil, err
-	}
-	offer.Vote = frozen.NewVote(l.Name, order.Key, from, brief.Periods, order.TailPeriods)
-	if tail.addTo(offer); tail.prepared == nil {
-		return offer, nil, nil
-	}
-	// The version has its agreed plan. Whenever the area is frozen, it follows the one that leads into the tail.
-	prepared, departsUnixMS := proto.CloneOf(offer), int64(0)
-	if prepared.PlanGzip = tail.prepared; byClock {
-		departsUnixMS = firstDeparture(prepared, offer)
-	}
-	return offer, publish.FirstReplan(offer, prepared, departsUnixMS), nil
+	return offer, err
 }
 
 // tailOf returns the plan that continues an offer's over the horizon of the next roll, or why there is none.
-func (l *Leader) tailOf(ctx context.Context, b ballot, offer *records.StandingPlan, known *confirmedEarlier, begun int) (frozenOutcome, error) {
+func (l *Leader) tailOf(ctx context.Context, b ballot, offer *records.StandingPlan, known *confirmedEarlier) (frozenOutcome, error) {
 	shift, periods := int(b.order.TailPeriods), int(b.brief.Periods)
 	lacking := slices.IndexFunc(offer.Flows, func(flow *pb.Flow) bool { return len(flow.TailMw) != shift })
 	switch {
@@ -122,7 +108,6 @@ func (l *Leader) tailOf(ctx context.Context, b ballot, offer *records.StandingPl
 	if err != nil {
 		return frozenOutcome{}, err
 	}
-	task.PeriodsToPrepare = uint32(max(periods-max(begun, int(b.brief.FromPeriod)), 0))
 	if shift == periods && periods > 1 && int64(periods)*b.brief.PeriodMs == b.brief.DayMs {
 		task.EveOfPlanJson = task.BasePlanJson
 	}

@@ -22,7 +22,6 @@ type ballot struct {
 	// tail is nil until a worker has tried to confirm it.
 	tail        *frozenJob
 	clockOffset time.Duration
-	nowUnixMS   int64
 	// The effect reads the rest: whether the run has a record under followedKey, and the plan whose past it keeps.
 	departed bool
 	kept     *records.Prepared
@@ -41,7 +40,6 @@ func (l *Leader) prepare(r *run, b *branch) {
 	l.stopSolving(b)
 	asked := ballot{brief: instruction.GetOrder().Brief, order: instruction.GetOrder().GetPrepare(), recorded: recorded, consent: r.consent, tail: b.tail}
 	asked.clockOffset, _ = l.clockOffset()
-	asked.nowUnixMS = l.TimeOfDay().Add(asked.clockOffset).UnixMilli()
 	l.effect(r, &b.busy, func(ctx context.Context) (func(), error) {
 		vote, err := l.vote(ctx, asked)
 		if unrecorded := (unrecordedError{}); errors.As(err, &unrecorded) {
@@ -126,14 +124,14 @@ func (l *Leader) voteFor(ctx context.Context, b ballot, plan, planJSON []byte) (
 			return nil, err
 		}
 	}
-	offer, withOffer, err := l.offerWith(ctx, b, plan)
+	offer, err := l.offerWith(ctx, b, plan)
 	if err != nil {
 		return nil, err
 	}
 	if plan, err = asPublished(plan, brief, b.kept, b.departed); err != nil {
 		return nil, err
 	}
-	err = l.Area.Prepare(ctx, brief, order, plan, offer, withOffer...)
+	err = l.Area.Prepare(ctx, brief, order, plan, offer)
 	if !b.consent.standingVote || brief.WhatIf {
 		return voting(pb.Vote_VOTE_PREPARED), err
 	}

@@ -114,16 +114,9 @@ func (a Area) ListReplans(ctx context.Context, s Standing, list *records.Replans
 	return a.write(ctx, change)
 }
 
-// FirstReplan returns the records for plans that take the place of a vote's own from the start, on the same files.
-func FirstReplan(own, plans *records.StandingPlan, departsUnixMS int64) []store.Entry {
-	key, _ := ReplanKeys(own, 1)
-	first := &records.Replans_Replan{Number: 1, State: Planned, Files: own.Files, DepartsUnixMs: departsUnixMS}
-	return []store.Entry{store.Record(ReplansKey(own), &records.Replans{Replans: []*records.Replans_Replan{first}}), store.Record(key, plans)}
-}
-
 // sourcesOf is the key of a replan's sources, or for nil of the vote's own.
 func sourcesOf(own *records.StandingPlan, replan *records.Replans_Replan) string {
-	if replan.GetSinceUnixMs() == 0 {
+	if replan == nil {
 		return sourcesKey(own.Vote.Version)
 	}
 	_, key := ReplanKeys(own, replan.Number)

@@ -234,3 +234,16 @@ func TestARunAfterAGapIsGivenWhatWasFollowed(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAreaThatHasReturnedFollowsItsLatestVersion(t *testing.T) {
+	s := newByTheClock(t)
+	run := s.goOn()
+	s.until(votes(s.north), func(*leader) { s.lose(s.north) })
+	s.wantCommitted(run, 2)
+	s.setOutput(7)
+	s.wantAbsent(s.submit(keeping(1)), absentAfter, "north")
+	s.runTo(70 * time.Second)
+	s.bringBack(s.north)
+	s.wantCommitted(s.submit(keeping(2)), 4)
+	s.wantOutputs("[0 0 0] after []", "[0 7 7] after []", "[0 7 7] after []")
+}

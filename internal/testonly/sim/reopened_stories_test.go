@@ -68,3 +68,19 @@ func TestAMissedVersionWhoseEarlierPeriodsCannotBePlannedHasTheLastPlanThatCover
 	s.wantCommitted(s.submit(keeping(2)), 3)
 	s.wantOutputs("[0 0 0] after []", "[0 0 7] after []")
 }
+
+func TestAnAreaWithoutAWorkerIsHeldWhileAnEarlierVersionAwaitsItsPlan(t *testing.T) {
+	s := newWithAUnit(t, evening)
+	s.lose(s.north)
+	s.tripAtPeriodTwo()
+	s.wantAbsent(s.submit(keeping(1)), absentAfter, "north")
+	s.wantAbsent(s.submit(keeping(2)), time.Second, "north")
+	s.dismiss(s.north)
+	s.bringBack(s.north)
+	run := s.await(s.submit(keeping(2)))
+	s.hire(s.north, 10*ms)
+	if s.runFor(5 * time.Second); run.Version == 0 {
+		t.Skip("known issue H466: missed versions get their plans in order, and the first needs a worker")
+	}
+	t.Error("known issue H466 is gone")
+}

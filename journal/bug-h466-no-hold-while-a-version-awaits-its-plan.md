@@ -1,0 +1,11 @@
+# H466: an area that returns without a worker cannot be held for a while (open)
+
+**Found by** an independent test of [the fixes to frozen plans](frozen-plans.md).
+
+**How it showed.** A missed version needed a plan for earlier periods. Runs with `--allow-hold` were refused until a worker was back.
+
+**Cause.** Since [W370's fix](bug-w370-reopened-periods.md) that version needs a worker, and later ones keep its past.
+
+**Fix.** None is built. To give up sooner than the present three minutes would publish a plan for older files, which is worse than the refusal.
+
+**Test.** `TestAnAreaWithoutAWorkerIsHeldWhileAnEarlierVersionAwaitsItsPlan` is expected to fail.
