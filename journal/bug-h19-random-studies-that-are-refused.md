@@ -198,3 +198,10 @@ At 2 s a call, 16 copies of seed 81046 with their demands moved by no more than 
 At d02f3475, seeds 88000 to 88094 of all thirteen kinds made 3,210 runs, of which 2,951 were feasible. None had an invalid result, a broken ramp, a false bound, a false proof or a crash.
 Seventeen were refused, all among the 244 feasible ones of the kind `slow-engines`. Four reached the limit of processor time: `mixed` 88091, `engines` 88080, `many-ties` 88019 and `networks` 88042.
 Those 21 were run again at 4c4ef3d7, before the larger scale and the check of prices. Sixteen were refused there too, and four reached the limit. `networks` 88042 gave no complaint on either build when it was run by itself. None has been diagnosed.
+
+## A lone engine that creeps
+
+Its weights grow while a price is stuck. Once it has started its unit, it moves one or two MW a call at the same marginal cost, which is too little for a secant. `creeps` now softens such a period fourfold.
+Of 75 tiny studies with one engine at 40 s, which were used for tuning, two had been refused and none is now. Their costs are about the same.
+With several engines the rule had one of the method's own test days refused, so it holds only for a lone one. `test_a_slow_engine_behind_a_ramp_is_priced_in_time` still fails.
+`test_a_slow_engine_that_creeps_is_priced_in_time` has a study that was refused before.

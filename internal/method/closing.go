@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// firmPremium is in typical prices. It grows tenfold with each further full call.
-	firmPremium = 200
+	// firmPremium is in typical prices. At first it does not pay for shedding load, and it grows tenfold with each further full call.
+	// A period that stays open gains up to mostOwnPremium of its own price.
+	firmPremium, mostOwnPremium = 15, 200
 	// firmMW is how near an engine comes to a firm target. The narrow bids that show its prices take it that far off.
 	firmMW = 0.004
 	// After so many full calls to the engines the twins are given up.
@@ -160,7 +161,7 @@ func (c *closing) task(b *branch, a *area) *pb.Task {
 	m, s, converged := b.Market, b.run.Settings.Confirm, b.run.Equilibrium.Market.Areas[a.Index].Curve.Multipliers
 	premiums := converged.Map(func(_, t int) float64 {
 		// In a scarce hour, a few MW at such a multiple of its own price would cost more than all other rounding.
-		share := min(math.Pow(s.PremiumGrowth, float64(1+c.Misses[t])), firmPremium)
+		share := min(math.Pow(s.PremiumGrowth, float64(1+c.Misses[t])), mostOwnPremium)
 		premium := firmPremium*m.TypicalPrice + share*m.usualPrice(a, converged, t)
 		return min(premium*math.Pow(10, float64(c.Calls)), mostPremium*m.TypicalPrice)
 	})

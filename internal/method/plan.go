@@ -258,10 +258,23 @@ func (m *market) learnByRounds(a *area, earlier, asked point, calls int) {
 		if !a.IntegerOnly {
 			return net, split
 		}
+		if len(m.chosen(standIn)) == 1 && m.creeps(a, earlier, asked, t) { // Several would swing again.
+			net, split = net/m.settings.Penalty.StuckGrowth, split/m.settings.Penalty.StuckGrowth
+		}
 		// Under any steeper weights the stopping test could pass at prices that are far apart.
 		steepest := m.steepest(a, a.Curve.Multipliers, t)
 		return min(net, steepest), min(split, steepest)
 	})
+}
+
+// creeps reports whether only an engine's weights keep it near its target: it has moved a little along one unit's cost, which is far from the price
+// that it was sent. Such a move is too small for a secant.
+func (m *market) creeps(a *area, earlier, asked point, t int) bool {
+	net := func(x, y table.Table) float64 { return x[:a.Ties].Net(t) - y[:a.Ties].Net(t) }
+	movedMW, offMW := net(a.Latest.ExportsMW, earlier.ExportsMW), net(a.Latest.ExportsMW, asked.ExportsMW)
+	tolerance, littleMW := m.settings.IntegerOnly.DualTolerance*m.usualPrice(a, asked.Multipliers, t)*float64(a.Ties), m.settings.IntegerOnly.CreepingNoises*m.noiseMW(a)
+	return movedMW*offMW > 0 && math.Abs(movedMW) > toleratedMW && math.Abs(offMW) < littleMW &&
+		math.Abs(net(a.Latest.Multipliers, earlier.Multipliers)) < tolerance && math.Abs(net(a.Latest.Multipliers, asked.Multipliers)) > tolerance
 }
 
 // replans reports whether an engine plans in each round of an attempt's fix stage, because the same targets would only lead it

@@ -23,6 +23,9 @@ func plansAreNear(b *branch) bool {
 		leniency = most
 	}
 	near := m.estimatedGap(standIn) <= leniency*r.toleratedLoss(m) && m.relativeDualResidual() <= leniency*s.DualTolerance
+	if r.SlowCalls.Count < r.Settings.SlowAreas.AstrayCalls && !r.Budget.late() && !r.Budget.hurried() && m.some(m.planIsAstray) {
+		return false
+	}
 	return (near || r.plansKeepSwinging(m)) && m.lastingLack(r.SlowCalls.Count, leniency) <= leniency*s.BalanceTolerance*m.pricingScale()
 }
 
@@ -118,4 +121,21 @@ func (r *Run) worthAnotherPlan(e *equilibrium) bool {
 	r.SlowCalls.LastGap = e.SlowGap
 	return e.Market.some(hasTangent) && narrowing && !r.Budget.late() && !r.Budget.userTimeEndsIn(0) &&
 		e.SlowGap > max(r.Settings.Improve.GoodEnoughMoney, (r.Settings.Improve.WideGap+r.Settings.Improve.NarrowGap)*e.ValueTraded)
+}
+
+// planIsAstray tests the primal residual of a slow area whose network is congested. Its prices may be right although its plan divides its
+// exports quite otherwise than the targets do, and its neighbours' networks may be unable to follow that.
+func (m *market) planIsAstray(a *area) bool {
+	if !a.hasPlanToFollow() || a.IntegerOnly || a.meshed() {
+		return false
+	}
+	dividedMW, offMW, tradedMW := a.withNetOf(a.Terms.ExportsMW, a.Plan.ExportsMW.Net), 0.0, 0.0
+	for i, row := range a.Plan.ExportsMW {
+		for t, mw := range row {
+			if tradedMW += max(math.Abs(mw), m.leastTradeMW(a)); !a.hasOnePrice(t) {
+				offMW += math.Abs(mw - dividedMW[i][t])
+			}
+		}
+	}
+	return offMW > m.settings.Price.MismatchTolerance*m.settings.Price.MostLeniency*tradedMW
 }

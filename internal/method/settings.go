@@ -196,6 +196,7 @@ type Settings struct {
 		RestShare      float64       `is:"0.2"`  // of the stand-ins' estimated gap, within which the others are at rest
 		MostStaleness  int           `is:"20"`   // rounds between two calls
 		MostDistance   float64       `is:"2e-3"` // the stopping test on that gap
+		AstrayCalls    int           `is:"3"`    // after which a plan is followed however it divides its exports
 		PeakShare      float64       `is:"0.25"` // of the largest trade that the areas have offered, which pricing's tests count at least
 		StrainShare    float64       `is:"0.01"` // that an area must lose by closing a mismatch, to be relieved
 		FirstSoftening float64       `is:"0.5"`  // of the first terms, since the area may have far to go
@@ -218,6 +219,7 @@ type Settings struct {
 		MostLumps        float64 `is:"0.01"` // that the stopping test allows for whole units
 		DualTolerance    float64 `is:"0.04"` // of the usual price: the test on the mean dual residual
 		BalanceTolerance float64 `is:"5e-4"` // the test on the primal residual of a period whose lack lasts
+		CreepingNoises   float64 `is:"3"`    // within which of its target an engine may only be creeping
 		SwingingCalls    int     `is:"40"`   // after which plans that only swing about their targets will never settle
 		StrictCalls      float64 `is:"5"`    // before those tolerances widen
 	}
