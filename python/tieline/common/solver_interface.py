@@ -17,6 +17,10 @@ from numpy.typing import ArrayLike
 
 from tieline.common.arrays import Floats
 
+# After a gap between two horizons, each series of `Area.past` has kept its last value. This further
+# one then ends with the gap's length in periods, so that no ramp need reach across it.
+GAP = "history/periods/gap"
+
 
 @dataclass(frozen=True)
 class Area:
@@ -37,6 +41,8 @@ class Area:
     # How many of the open periods have passed with no schedule, after the last one ran out. A plan
     # for them is never carried out, so no store should gain by charging in them.
     passed_periods: int = 0
+    # If the area was cut off and followed its own plan meanwhile: each series' value in the last.
+    left_by_tail: Mapping[str, float] = field(default_factory=dict)
 
     def series(self, value: ArrayLike) -> Floats:
         """The open periods of a series in the file, which is one number or one a period."""

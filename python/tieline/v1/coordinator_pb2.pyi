@@ -184,7 +184,11 @@ class Limit(_message.Message):
     @_builtins.property
     def net_exports(self) -> _containers.RepeatedCompositeFieldContainer[Global___Limit.Weight]: ...
     @_builtins.property
-    def limit_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    def limit_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """A version's kept periods have the limits under which they were planned. So there one is infinite before it was added, and
+        after it was removed.
+        """
+
     def __init__(
         self,
         *,
@@ -517,7 +521,9 @@ class StandingVote(_message.Message):
     revoked: _builtins.bool
     """At a gateway this means that the area has revoked it, which counts only once the coordinator has heard."""
     trouble: _builtins.str
-    """Only at a gateway: why the area has revoked it, or has not confirmed the tail."""
+    """At a gateway: why the area has revoked it, or has not confirmed the tail. At the coordinator: why it would not cover
+    the next run on the latest version's horizon.
+    """
     replanning: _builtins.bool
     """Only at a gateway: the files have changed since its plan was confirmed, and the area has yet to plan again."""
     run: _builtins.str

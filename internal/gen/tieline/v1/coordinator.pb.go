@@ -529,9 +529,11 @@ type Limit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Each is sorted by name.
-	Ties          []*Limit_Weight `protobuf:"bytes,2,rep,name=ties,proto3" json:"ties,omitempty"`
-	NetExports    []*Limit_Weight `protobuf:"bytes,3,rep,name=net_exports,json=netExports,proto3" json:"net_exports,omitempty"`
-	LimitMw       []float64       `protobuf:"fixed64,4,rep,packed,name=limit_mw,json=limitMw,proto3" json:"limit_mw,omitempty"`
+	Ties       []*Limit_Weight `protobuf:"bytes,2,rep,name=ties,proto3" json:"ties,omitempty"`
+	NetExports []*Limit_Weight `protobuf:"bytes,3,rep,name=net_exports,json=netExports,proto3" json:"net_exports,omitempty"`
+	// A version's kept periods have the limits under which they were planned. So there one is infinite before it was added, and
+	// after it was removed.
+	LimitMw       []float64 `protobuf:"fixed64,4,rep,packed,name=limit_mw,json=limitMw,proto3" json:"limit_mw,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1195,7 +1197,8 @@ type StandingVote struct {
 	Until *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=until,proto3" json:"until,omitempty"`
 	// At a gateway this means that the area has revoked it, which counts only once the coordinator has heard.
 	Revoked bool `protobuf:"varint,6,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	// Only at a gateway: why the area has revoked it, or has not confirmed the tail.
+	// At a gateway: why the area has revoked it, or has not confirmed the tail. At the coordinator: why it would not cover
+	// the next run on the latest version's horizon.
 	Trouble string `protobuf:"bytes,7,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// Only at a gateway: the files have changed since its plan was confirmed, and the area has yet to plan again.
 	Replanning bool `protobuf:"varint,8,opt,name=replanning,proto3" json:"replanning,omitempty"`
