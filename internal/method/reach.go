@@ -66,8 +66,9 @@ func supplyFactors(c *coupling.Coupling, area int, exportsMW table.Table, t int)
 
 // A detour is the search, in one period, for flows near the wanted ones that are within every area's reach.
 type detour struct {
-	coupling *coupling.Coupling
-	wantedMW table.Table
+	coupling  *coupling.Coupling
+	wantedMW  table.Table
+	mostTries int
 	// These are by area. A slope says how unwilling it is to leave the wanted flows.
 	reaches []reach
 	slopes  []float64
@@ -76,12 +77,11 @@ type detour struct {
 // find confines each area that is in a hole to a span beside it. If those spans contradict each other, it takes a random walk: one area
 // that has been pressed out of its span goes on to the next. It returns the best flows on the way, and how far they are out of reach.
 func (d detour) find(random *rand.Rand, anywhere bool) (bestMW table.Table, leastOffMW float64) {
-	const triesAnArea = 8
 	flowsMW, spans := d.wantedMW, map[int]int{}
 	if i := random.IntN(len(d.reaches)); anywhere {
 		spans[i] = random.IntN(len(d.reaches[i]))
 	}
-	for try := 0; try == 0 || leastOffMW > 0 && try < triesAnArea*len(d.reaches); try++ {
+	for try := 0; try == 0 || leastOffMW > 0 && try < d.mostTries; try++ {
 		flowsMW = d.within(spans, d.within(spans, flowsMW)) // The losses depend on the flows' directions.
 		sumMW := 0.0
 		for _, i := range random.Perm(len(d.reaches)) {

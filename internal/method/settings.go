@@ -144,9 +144,10 @@ type Settings struct {
 		Farthest       float64 `is:"3"`    // largest net exports, beyond which no area is sought
 		LeastHole      float64 `is:"0.01"` // of the largest net export
 		MostHole       float64 `is:"0.4"`
-		Steps          int     `is:"5"`  // flows that all areas have met, after which a period rests
-		MostSays       int     `is:"18"` // calls to each area
-		MostSlowSays   int     `is:"7"`  // or to a slow one
+		Steps          int     `is:"5"`   // flows that all areas have met, after which a period rests
+		SettledGaps    float64 `is:"1.5"` // best gaps, within which quick areas then settle the flows
+		MostSays       int     `is:"18"`  // calls to each area
+		MostSlowSays   int     `is:"7"`   // or to a slow one
 	}
 
 	// Offers is for trading in turns. See journal/offers.md.

@@ -2,7 +2,6 @@
 
 import json
 
-import pytest
 from tieline.area.engines.dive import Diver
 from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.tasks.responder import Responder
@@ -14,11 +13,6 @@ from tests.catalogue.handmade import unit_document
 UNITS = 200
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="known issue H222: rounding one way fixes only one unit with each solve",
-)
 def test_rounding_up_half_a_unit_does_not_take_a_solve_for_each_of_its_like(monkeypatch):
     """The demand takes 100.5 units at full output, so any 101 of them are the answer."""
     curve = [{"mw": 50, "cost": 3000}, {"mw": 100, "cost": 5000}]

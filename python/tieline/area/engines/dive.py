@@ -13,7 +13,7 @@ from tieline.area.engines.engine import NOISE_MW
 from tieline.area.engines.patience import WIDEST_GAP
 from tieline.area.engines.rounding import Rounder, idles_free
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSettings
-from tieline.area.model.stretch import Stretch, fractional, stretches
+from tieline.area.model.stretch import NOISE, Stretch, fractional, stretches
 from tieline.common.arrays import Bools
 from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import (
@@ -28,6 +28,7 @@ from tieline.solvers.relaxation import (
 
 _MOST_DOUBLINGS = 7
 _WORK_OF_A_CELL = 3  # a unit or a bus in one period, for a solver that does not count its work
+_MOST_HOPS = 3  # of a fraction among like units, before they are fixed together
 
 
 @dataclass(frozen=True, order=True)
@@ -142,13 +143,22 @@ class Diver:
 
     def lean(self, node: Node, least_mw: float, state: int) -> Node:
         """Fix the fractional units of at least this size one way, as far as their rules allow."""
-        units = self.sizes_mw >= least_mw
+        units, hops = self.sizes_mw >= least_mw, 0
         while chosen := self._most_pressing(node, units):
-            if leaning := self.fix(node.fixings, [(chosen[0], state)]):
-                node = leaning
+            alike = self._already_leaning(node, chosen[0], state) if hops >= _MOST_HOPS else []
+            if leaning := self.fix(node.fixings, [(one, state) for one in (chosen[0], *alike)]):
+                # A step that costs nothing has only passed the fraction to a like unit.
+                is_free = leaning.objective - node.objective <= self.negligible(node)
+                node, hops = leaning, hops + 1 if is_free else 0
             else:
                 units[chosen[0].unit] = False
         return node
+
+    def _already_leaning(self, node: Node, stretch: Stretch, state: int) -> list[Stretch]:
+        """The same periods of all units of its size that are wholly in this state."""
+        is_whole = (np.abs(node.solution.on[:, stretch.periods] - state) <= NOISE).all(axis=1)
+        is_alike = self.sizes_mw == self.sizes_mw[stretch.unit]
+        return [replace(stretch, unit=int(unit)) for unit in np.flatnonzero(is_whole & is_alike)]
 
     def search(self, root: Node, cutoff: float, solves: int, least_mw: float = 0) -> Node | None:
         """Find an integral commitment below `cutoff`, by branch and bound.
