@@ -41,9 +41,11 @@ class Control:
     def run(self, base: Rehearsal | None, scenario: str | None = None, start: int = 0) -> Rehearsal:
         """Run, and check every rule: the past, and the ramps out of it, included."""
         study = self.study(scenario)
-        run = rehearse(
-            study, Setting(self._negotiator, base=base, from_period=start, improve_for_s=1)
-        )
+        setting = Setting(self._negotiator, base=base, from_period=start, improve_for_s=1)
+        if not (base or scenario):  # Only a search that has run out sets later runs a standard.
+            few = ("Improve.MostFailures=12",)
+            setting = Setting(self._negotiator, floor=lambda *_: 0.1, floors_only=True, without=few)
+        run = rehearse(study, setting)
         assert run.result, run.reason
         assert audit(study, run.result, start, base.result if base else None).violations == ()
         return run
