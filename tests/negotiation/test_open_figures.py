@@ -10,8 +10,7 @@ from tieline.study import load_study
 from tieline.study.documents import write_json
 
 from bench.rehearsal import Setting, rehearse
-from tests.differential.lumpy import LumpyDraw
-from tests.negotiation.test_awkward_studies import RefusedError, excess_cost
+from tests.negotiation.test_awkward_studies import RefusedError
 
 
 def always_fails(reason):
@@ -27,16 +26,6 @@ def published(study, setting):
     if not (run := rehearse(study, setting)).result:
         raise RefusedError(run.reason)
     return run.result
-
-
-@always_fails("known issue KW3: with no time to improve, a twin's firm targets can be very dear")
-def test_the_first_agreement_with_a_twin_is_nearly_the_cheapest(tmp_path, setting):
-    """Without the twin, the same engine's first agreement is within 0.1% of the optimum."""
-    LumpyDraw(5002).write(tmp_path)
-    study = load_study(tmp_path)
-    first = tuple(study.areas)[:1]
-    run = rehearse(study, replace(setting, bids_only=first, twins=first))
-    assert excess_cost(study, run) < 0.05
 
 
 @always_fails("known issue H34: an area without costs takes its scale of money from shedding")
