@@ -1,11 +1,11 @@
-# W423: `report` counted kept periods if a model's objective was a total plus other terms
+# W423: `report` counts kept periods if a model's objective is a total plus other terms
 
-**Found by** an independent test of the clients' reports.
+**Found by** an independent test of the clients' reports. **It is open.**
 
 **How it showed.** With `z + 3000 shed_t`, four planned periods that cost 44,800 were reported at 268,800.
 
-**Cause.** A total's cost was moved to its terms only if no other term had a period.
+**Cause.** A total's cost is moved to its terms only if no other term has a period.
 
-**Fix.** It is moved in a mixed objective too, if its equation adds up several periods and has no constant. Any other such equation is more likely a budget or a level, whose constant would be lost. So a total with a constant, beside other terms, still counts whole.
+**Fix.** None. An attempt moved it in a mixed objective too, if its equation added up several periods and had no constant. That took a priced slack for a total, caused [W468](bug-w468-a-slack-taken-for-a-total.md) and [W469](bug-w469-a-slack-gave-a-dear-schedule.md), and was undone.
 
-**Test.** `test_a_total_beside_other_terms_counts_only_the_planned_periods`, which fails on the old code.
+**Test.** `test_a_total_beside_other_terms_counts_only_the_planned_periods` is expected to fail.

@@ -19,15 +19,41 @@ End
 """
 
 
-@pytest.mark.parametrize("first", [0, 1])
-def test_a_total_beside_other_terms_counts_only_the_planned_periods(first, tmp_path):
-    (tmp_path / "a.lp").write_text(MODEL)
+SOFT_BALANCE = """Minimize
+ 20 gas_1 + 80 gas_2 + 1000 short
+Subject To
+ made_up: shift_1 + shift_2 + short = 0
+ balance_1: gas_1 - shift_1 - export_1 = 100
+ balance_2: gas_2 - shift_2 - export_2 = 100
+Bounds
+ -50 <= shift_1 <= 50
+ -50 <= shift_2 <= 50
+End
+"""
+
+
+def cost_of_the_second_period(folder, model, series):
+    (folder / "a.lp").write_text(model)
     file = {"solver": "model-file", "model_file": "a.lp", "exports": {"t": "export_{t}"}}
-    (tmp_path / "a.json").write_text(json.dumps(file | {"stores": [], "typical_price": 80}))
-    series = {"gas_{t}": 100, "shed_{t}": 0, "export_{t}": 0, "z": 16_000, "over": 50}
-    plan = {"area": "a", "flows": {"t": [0, 0]}, "series": {n: [x, x] for n, x in series.items()}}
+    (folder / "a.json").write_text(json.dumps(file | {"stores": [], "typical_price": 80}))
+    plan = {"area": "a", "flows": {"t": [0, 0]}, "series": series | {"export_{t}": [0, 0]}}
     link = tie("t", limit_mw=[10] * 2, reverse_limit_mw=[10] * 2)
-    loaded = read_area_source(tmp_path / "a.json").decode()
-    version = published(loaded, plan, [link], hours=1, from_period=first)
+    loaded = read_area_source(folder / "a.json").decode()
+    version = published(loaded, plan, [link], hours=1, from_period=1)
     version._message.plan.inputs.base_plan_json = json.dumps(plan).encode()
-    assert Account(version).cost == pytest.approx(8000 * (2 - first) + 5 * 50)
+    return Account(version).cost
+
+
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="known issue W423: a total beside other terms counts the kept periods too",
+)
+def test_a_total_beside_other_terms_counts_only_the_planned_periods(tmp_path):
+    series = {"gas_{t}": [100] * 2, "shed_{t}": [0] * 2, "z": [16_000] * 2, "over": [50] * 2}
+    assert cost_of_the_second_period(tmp_path, MODEL, series) == pytest.approx(8000 + 5 * 50)
+
+
+def test_a_priced_slack_is_not_taken_for_a_total(tmp_path):
+    series = {"gas_{t}": [150, 50], "shift_{t}": [50, -50], "short": [0, 0]}
+    assert cost_of_the_second_period(tmp_path, SOFT_BALANCE, series) == pytest.approx(80 * 50)

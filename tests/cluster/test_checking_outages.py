@@ -2,6 +2,9 @@
 
 import json
 
+from tieline.area.model.outage_note import note_of
+from tieline.v1.border_pb2 import Brief, Tie
+
 from tests.cluster.rig import tieline, write_json
 from tests.page.pair import area, grid, running_pair
 
@@ -31,3 +34,8 @@ def test_a_result_is_checked_under_its_recorded_outages(tmp_path):
     violations = "\n".join(check(1)["violations"])
     assert "a/thermal/coal" in violations
     assert "a/flows/one" in violations
+
+
+def test_an_idle_tie_to_a_held_area_is_not_noted_as_out():
+    ties = [Tie(name=n, from_area="a", to_area=n, limit_mw=[0], reverse_limit_mw=[0]) for n in "bc"]
+    assert list(note_of(b"{}", Brief(ties=ties, held=["c"])).ties) == ["b"]

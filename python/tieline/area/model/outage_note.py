@@ -27,6 +27,8 @@ def note_of(area_json: bytes, brief: Brief) -> OutageNote:
     if b"recorded_outages" in area_json:  # A file has megabytes.
         recorded = Source("", area_json).decode().get("recorded_outages")
     for tie in brief.ties:
+        if {tie.from_area, tie.to_area} & {*brief.held}:  # Its limits are just its flows.
+            continue
         limits_mw = zip(tie.limit_mw, tie.reverse_limit_mw, strict=True)
         if periods := [t for t, both in enumerate(limits_mw) if not any(both)]:
             ties[tie.name] = ClosedTie.model_construct(periods=periods, ramp_mw=[*tie.ramp_mw])
