@@ -359,6 +359,9 @@ def test_status_fails_for_an_area_that_has_loaded_nothing(
             obstacles = " ".join(tieline("status", "--dir", folder, "--json").json(4)["obstacles"])
             assert f"{NORTH} has no file" in obstacles and "accepted no ties" in obstacles
         assert tieline("load", rig.study, "--dir", own).status == 0
+        left = tieline("status", "--dir", own, "--json").json(4)["obstacles"]
+        assert left == [f"{BASIN} would decline a run"]
+        assert tieline("load", rig.study, "--dir", own.with_name(BASIN)).status == 0
         assert tieline("status", "--dir", own).status == 0
 
 
