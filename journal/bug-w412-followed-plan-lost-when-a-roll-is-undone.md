@@ -9,3 +9,5 @@
 **Fix.** The area keeps the last plan that it followed under each of its last 16 votes that had one. A run that goes back continues that of its version's vote.
 
 **Test.** `TestARunThatUndoesARollContinuesWhatACutOffAreaHadFollowed`.
+
+The chains' judge does not know this rule yet. Seed 70010 fails, because a run that goes back past an absent roll states `followed` where the judge expects the published past.
