@@ -1,6 +1,6 @@
 # W17: with integer-only engines the stopping test passed too soon
 
-**State:** its studies pass, under [one rule of relief](one-stand-in.md) that replaced the fixes below and their tests. That relief may outlast `--improve-for`. Of 70 tiny scarce studies 5 are still over 0.5% too dear: see [H19](bug-h19-random-studies-that-are-refused.md) for refusals.
+**State:** open: with [scouting](scouting.md#unseen-seeds), 2 of 1,000 tiny studies still shed load needlessly. Its own studies pass, under [one rule of relief](one-stand-in.md) that replaced the fixes below and their tests. That relief may outlast `--improve-for`. Of 70 tiny scarce studies 5 are still over 0.5% too dear: see [H19](bug-h19-random-studies-that-are-refused.md) for refusals.
 
 **How it showed.** A schedule shed load beside spare units, and was 1.8 to 6.1% too dear, with most of the run's time unused.
 
