@@ -6,9 +6,9 @@
 
 **Cause.** It waited for all replies before it looked at any.
 
-**Fix.** After 15 s it goes on if most areas have replied, and two members have the newest version and no vote outstanding. No later one can then have committed. It gives nothing up meanwhile:
-a version that lacks a tie, an area's name or a certificate waits for the silent area. That area counts as staying in the grid, and the epoch leaps by 2^20, in case it alone heard the last leaders.
+**Tried, and undone.** After 15 s it went on if most areas had replied, and two members had the newest version and no vote outstanding. That proves the latest version,
+but a reply says more: whether the area has left or returned, its highest epoch, and whose charges to look for. The guesses for a silent area undid a removal
+([W455](bug-w455-a-silent-areas-leaving.md)) and reset a quota ([S458](bug-s458-a-silent-areas-quota.md)). The opposite guess would leave out an area that has returned and answers alone.
+A right fix must keep the question open until the area replies, and reconcile it then. A wait is the lesser fault, so the bug is open.
 
-**Limit.** If the others have standing votes, the silent area may have gone on alone, so the restore must wait.
-
-**Test.** `TestARestoreGoesOnWithoutAnAreaThatCanKnowNoLaterVersion`, which was an expected failure, `TestARestoreWaitsForAnAreaThatMayHaveGoneOnAlone` and `TestNothingIsGivenUpWhileAnAreaIsSilent`.
+**Test.** `TestARestoreGoesOnWithoutAnAreaThatCanKnowNoLaterVersion` is expected to fail.

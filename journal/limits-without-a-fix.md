@@ -129,6 +129,7 @@ These are [open bugs](../README.md#known-issues). None of the ways out has been 
 | KH25 | One dispatcher fills the queue. | Keep a share for the others. |
 | KH26 | An endless calculation pauses other runs. | Calculate in a process that can be killed. |
 | KH27 | One replica reaches the coordinator, and only another the workers. | Relay, as the coordinator's replicas do. |
+| KH28 | A restore waits for an area that can know no later version. | Go on without it, and settle later whether it has left. [A first attempt](bug-kh28-a-restore-and-a-silent-area.md) was undone. |
 | H33 | Many archived files that hang block the others. | Read in a process that can be killed. |
 | KB6 | `enrol join` reports calls for its replica as failures. | Say nothing of a TLS handshake. |
 | KB8 | No tie can be a contingency. | Limit the flows after its loss, from the reactances that areas already share. |

@@ -170,6 +170,20 @@ def test_a_cap_that_is_set_again_counts_the_what_ifs_since_the_backup(rig):
     assert "a answers no more what-ifs" in what_if(*dispatcher)
 
 
+def test_a_second_restore_counts_no_what_if_again(rig):
+    dispatcher = ("--dir", rig.folder)
+    for _ in range(2):
+        assert what_if(*dispatcher) == "evaluated"
+        restore(rig, "a")
+        tieline("what-ifs", "--most", 3, "--json", *keys(rig, "a")).json()
+        backup = rig.folder.with_name("a.backup")
+        backup.unlink()
+        shutil.rmtree(f"{replica(rig, 'a').data_dir}.lost")
+        nodes.back_up(replica(rig, "a"), backup)
+    assert what_if(*dispatcher) == "evaluated"
+    assert "a answers no more what-ifs" in what_if(*dispatcher)
+
+
 def test_a_restore_reopens_neither_a_quota_nor_what_ifs(rig):
     operator, dispatcher = keys(rig, "b"), ("--dir", rig.folder)
     assert [what_if(*operator), what_if(*operator)] == ["evaluated"] * 2

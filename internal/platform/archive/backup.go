@@ -27,22 +27,28 @@ import (
 type packed struct {
 	Key, Owner string
 	Value      []byte
-	// LostThrough is in the first, if the archive had given up versions.
+	// LostThrough is in the first, if the archive had given up versions. If no file is left, that one has no key.
 	LostThrough uint64
 }
+
+func (p packed) onlyMark() bool { return p.Key == "" && p.LostThrough > 0 }
 
 // Pack adds to a backup all that has left the store of which it is a copy.
 func Pack(ctx context.Context, copied store.Store, node *config.Node, backup io.Writer) error {
 	var stream *gzip.Writer
 	var files *gob.Encoder
-	err := Behind(copied, node).Walk(ctx, func(key string, file publish.File) error {
+	pack := func(key string, file publish.File) error {
 		next := packed{Key: key, Owner: file.Owner, Value: file.Value}
 		if stream == nil {
 			stream = gzip.NewWriter(backup)
 			files, next.LostThrough = gob.NewEncoder(stream), Folder(node.Archive.Dir).lostThrough()
 		}
 		return files.Encode(next)
-	})
+	}
+	err := Behind(copied, node).Walk(ctx, pack)
+	if err == nil && stream == nil && node.Archive != nil && Folder(node.Archive.Dir).lostThrough() > 0 {
+		err = pack("", publish.File{})
+	}
 	if err != nil || stream == nil {
 		return err
 	}
@@ -89,7 +95,7 @@ func eachFile(archived *io.SectionReader, visit func(packed) error) error {
 		} else if err != nil {
 			return err
 		}
-		if !publish.Archivable(file.Key) {
+		if !file.onlyMark() && !publish.Archivable(file.Key) {
 			return fmt.Errorf("%.100q is never archived", file.Key)
 		}
 		if err := visit(file); err != nil {
@@ -101,6 +107,9 @@ func eachFile(archived *io.SectionReader, visit func(packed) error) error {
 // CheckPacked changes nothing. It fails if a backup's files are damaged, or are not of the node's archive.
 func CheckPacked(archived *io.SectionReader, node *config.Node) error {
 	return eachPacked(archived, node, func(folder Folder, file packed) error {
+		if file.onlyMark() {
+			return nil
+		}
 		there, err := folder.getAdmitted(file.Key)
 		otherOwner := publish.OwnersDiffer(there.Owner, file.Owner)
 		rebuilt := strings.HasPrefix(file.Key, "basis/") || strings.HasPrefix(file.Key, "run/") // by an earlier restore, perhaps
@@ -114,10 +123,14 @@ func CheckPacked(archived *io.SectionReader, node *config.Node) error {
 	})
 }
 
-// HasFiles reports whether the second part of a backup is not empty.
+// HasFiles reports whether the second part of a backup has more than a mark.
 func HasFiles(archived *io.SectionReader) bool {
-	n, _ := archived.ReadAt(make([]byte, 1), 0)
-	return n > 0
+	var found bool
+	_ = eachFile(archived, func(first packed) error { // CheckPacked reports damage.
+		found = !first.onlyMark()
+		return io.EOF
+	})
+	return found
 }
 
 // Discard sets aside the files of an earlier restore whose group was never reconciled, and reports whether it did.
@@ -152,12 +165,15 @@ func Unpack(archived *io.SectionReader, node *config.Node) error {
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
-			if target = folder; len(keys) == 0 {
+			if target = folder; len(keys) == 0 && !file.onlyMark() { // A mark has no owner to be checked.
 				target = folder.restoring()
 			}
 			if err := cmp.Or(durable.MakeFolder(string(target)), target.markLost(file.LostThrough)); err != nil {
 				return err
 			}
+		}
+		if file.onlyMark() {
+			return nil
 		}
 		folder = target
 		switch _, err := folder.Get(file.Key); {

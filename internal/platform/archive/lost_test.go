@@ -100,3 +100,15 @@ func TestAFollowerPassesOverAVersionThatWasGivenUp(t *testing.T) {
 		t.Errorf("it passes over a loss that nobody has accepted, to %v", next)
 	}
 }
+
+func TestABackupOfAnArchiveThatHasLostEverythingKeepsTheMark(t *testing.T) {
+	live, source := withoutItsFirst(t)
+	dir, k := source.Archive.Dir, keeperOfOne(t, "north")
+	var backup bytes.Buffer
+	err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700), Folder(dir).markLost(4), Pack(t.Context(), live, source, &backup))
+	files := io.NewSectionReader(bytes.NewReader(backup.Bytes()), 0, int64(backup.Len()))
+	err = errors.Join(err, CheckPacked(files, k.node), Unpack(files, k.node), k.moveAll(t, live), Pack(t.Context(), live, k.node, io.Discard))
+	if err != nil {
+		t.Error(err)
+	}
+}

@@ -3,6 +3,7 @@ package migration
 import (
 	"context"
 	"slices"
+	"strings"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
@@ -36,7 +37,8 @@ func dropRepeatedConsents(ctx context.Context, s store.Store) error {
 		}
 		request.Before = 1
 		for _, entry := range page.Entries {
-			recorded[entry.Text]++
+			_, change, _ := strings.Cut(entry.Text, " of the grid: ")
+			recorded[change]++
 			request.Before = entry.Number
 		}
 	}

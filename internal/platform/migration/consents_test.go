@@ -31,8 +31,8 @@ func TestOnlyTheConsentOfAnAreaThatHasReturnedIsDropped(t *testing.T) {
 	o.put(store.Counter(formatKey, 6))
 	grid := &pb.Grid{Areas: []string{"north", "south", "west"}, LeavingAreas: []string{"south", "west"}}
 	texts := slices.Repeat([]string{"loaded grid.json"}, audit.MostListed)
-	for _, text := range slices.Concat([]string{"west is ready to leave"}, texts, []string{"west is ready to leave", "south is ready to leave"}) {
-		_, err := audit.Write(t.Context(), o.Memory, store.Change{Put: []store.Entry{store.Record(gridKey, grid)}}, audit.Files("%s", text))
+	for i, text := range slices.Concat([]string{"west is ready to leave"}, texts, []string{"west is ready to leave", "south is ready to leave"}) {
+		_, err := audit.Write(t.Context(), o.Memory, store.Change{Put: []store.Entry{store.Record(gridKey, grid)}}, audit.Files("revision %d of the grid: %s", i+1, text))
 		must(t, err)
 	}
 	o.migrate()

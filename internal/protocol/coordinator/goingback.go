@@ -79,6 +79,9 @@ func (d Frontend) horizonTakenBack(ctx context.Context, work *publish.Work, late
 	}
 	// A slot always names a start. It is the slot's own roll unless the version that it last followed had it too.
 	followed, err := d.Ledger.Schedule(ctx, work.GridReadAfter)
+	if errors.Is(err, publish.ErrNotFound) { // A restore had only used numbers up.
+		return false, nil
+	}
 	return proto.Equal(followed.GetStart(), run.Start), err
 }
 

@@ -91,15 +91,13 @@ func union(lists ...[]string) []string {
 }
 
 // takeBack corrects a restored grid that has an area as leaving or gone, although it has since returned with
-// a new store, and so answers reads alone again. A silent area may have.
-func takeBack(ctx context.Context, ledger publish.Ledger, areas publish.Recollections, silent []string) error {
+// a new store, and so answers reads alone again.
+func takeBack(ctx context.Context, ledger publish.Ledger, areas publish.Recollections) error {
 	latest, err := ledger.LatestBase(ctx)
 	if err != nil {
 		return err
 	}
-	staying := slices.DeleteFunc(slices.Clone(latest.Areas()), func(area string) bool {
-		return areas[area] == nil && !slices.Contains(silent, area) || areas[area].GetLeaving()
-	})
+	staying := slices.DeleteFunc(slices.Clone(latest.Areas()), func(area string) bool { return areas[area] == nil || areas[area].Leaving })
 	note := filesNote("an area that had left has returned since the backup")
 	return Frontend{Ledger: ledger}.reviseGrid(ctx, note, nil, func(grid *pb.Grid) (*pb.Grid, error) {
 		if grid != nil {

@@ -78,6 +78,14 @@ func leavesItsPastOpen(run *pb.Run) bool {
 	return (run.Slot != nil || run.FromPeriodChosen) && run.Request.BackToVersion == 0
 }
 
+// scheduledBase is 0 for a run that makes the first schedule, even if a restore has used numbers up.
+func (r *run) scheduledBase() uint64 {
+	if past := r.past.Version; past != nil && past.Key == nil {
+		return 0
+	}
+	return r.base
+}
+
 // unplannedUntilUnixMS is Brief's field of that name. The first version has no past, and a horizon with no future is a study.
 func unplannedUntilUnixMS(run *pb.Run, h publish.Horizon, base uint64) int64 {
 	if base == 0 || !h.Timed() || run.Slot == nil && !run.FromPeriodChosen {

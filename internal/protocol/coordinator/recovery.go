@@ -18,8 +18,6 @@ const (
 	// longestEpochJump keeps an area that names the last epoch there is from using them all up. A
 	// true epoch that is further ahead only takes another term to reach.
 	longestEpochJump = 1 << 32
-	// unheardEpochs is more terms than a silent area can have had the lost coordinator to itself: twelve days of one a second.
-	unheardEpochs = 1 << 20
 )
 
 // Machine is what runs during a term: a Leader or a Recovery.
@@ -62,15 +60,12 @@ type Recovery struct {
 	latest, nextVoid  uint64
 	replies           map[string]*pb.Recollection
 
-	began, nextRecall time.Time
-	recovering        machine.Periodic
+	nextRecall time.Time
+	recovering machine.Periodic
 }
 
 // Tick asks the areas that have not replied yet.
 func (r *Recovery) Tick() {
-	if r.began.IsZero() {
-		r.began = r.Host.Now()
-	}
 	replies := publish.Recollections{}
 	var silent []string
 	for _, area := range r.awaited() {
@@ -80,9 +75,8 @@ func (r *Recovery) Tick() {
 			silent = append(silent, area)
 		}
 	}
-	othersSuffice := r.Host.Now().Sub(r.began) >= absentAfter && len(replies) > len(silent) && replies.RuleOutLater(r.members)
-	if len(silent) == 0 || othersSuffice {
-		r.recovering.Start(r.Host, recallInterval, func(ctx context.Context) func() { return r.step(ctx, replies, silent) })
+	if len(silent) == 0 {
+		r.recovering.Start(r.Host, recallInterval, func(ctx context.Context) func() { return r.step(ctx, replies) })
 	} else if now := r.Host.Now(); !now.Before(r.nextRecall) {
 		r.nextRecall = now.Add(recallInterval)
 		r.Log.Info("restored from a backup: waiting to hear from every area", "silent", silent)
@@ -107,20 +101,17 @@ func (r *Recovery) awaited() []string {
 }
 
 // step is an effect. The epoch comes first: once the ledger is reconciled, nothing would raise it.
-func (r *Recovery) step(ctx context.Context, replies publish.Recollections, silent []string) func() {
+func (r *Recovery) step(ctx context.Context, replies publish.Recollections) func() {
 	var highest uint64
 	for _, reply := range replies {
 		highest = max(highest, reply.HighestEpoch)
-	}
-	if len(silent) > 0 {
-		highest = max(highest, highest+unheardEpochs)
 	}
 	var err error
 	if highest >= r.Epoch {
 		err = r.RaiseEpoch(ctx, min(highest, r.Epoch+longestEpochJump))
 	} else if err = passSlots(ctx, r.Ledger, r.Clock); err == nil {
-		err = r.Ledger.RecoverWithout(ctx, silent, r.latest, replies, r.founders, r.Clock, func(ctx context.Context) error {
-			return errors.Join(recoverShape(ctx, r.Ledger), takeBack(ctx, r.Ledger, replies, silent), recountQuotas(ctx, r.Ledger, replies))
+		err = r.Ledger.Recover(ctx, r.latest, replies, r.founders, r.Clock, func(ctx context.Context) error {
+			return errors.Join(recoverShape(ctx, r.Ledger), takeBack(ctx, r.Ledger, replies), recountQuotas(ctx, r.Ledger, replies))
 		})
 	}
 	if err != nil {

@@ -179,8 +179,8 @@ func (a Area) Installed(ctx context.Context) (installed uint64, err error) {
 }
 
 // Schedule reads the flows on the area's own ties in a version, or for 0 in the latest.
-func (a Area) Schedule(ctx context.Context, number uint64) (*pb.Schedule, error) {
-	number, err := a.resolve(ctx, number)
+func (a Area) Schedule(ctx context.Context, asked uint64) (*pb.Schedule, error) {
+	number, err := a.resolve(ctx, asked)
 	if err != nil {
 		return nil, err
 	}
@@ -190,7 +190,7 @@ func (a Area) Schedule(ctx context.Context, number uint64) (*pb.Schedule, error)
 			return nil, err
 		}
 	}
-	return scheduleOf(number, version)
+	return scheduleOf(asked, number, version)
 }
 
 // Plan reads the area's plan for a version, or for 0 the latest, and gives the version's number.

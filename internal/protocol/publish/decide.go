@@ -133,17 +133,18 @@ func (l Ledger) keepLatest(ctx context.Context, record *records.Run, also ...sto
 	run := record.Run
 	also = append(append(also, spent(run)), notingWhatIf(run)...)
 	for {
-		run.LatestVersion = 0
+		var numbers numbering
 		var saves uint64
 		var saved *pb.Progress
-		err := store.Read(ctx, l.Store, store.Count(latestKey, &run.LatestVersion), store.Count(savesKey(run.Id), &saves), store.One(progressKey(run.Id), &saved))
+		err := store.Read(ctx, l.Store, numbers.with(store.Count(savesKey(run.Id), &saves), store.One(progressKey(run.Id), &saved))...)
 		if err != nil {
 			return nil, err
 		}
+		run.LatestVersion = numbers.published()
 		if isAhead(saved, run.Progress) { // Clients may have seen it.
 			run.Progress = saved
 		}
-		if decided, err := l.decide(ctx, record, run.LatestVersion, also, store.CounterAt(savesKey(run.Id), saves)); err != ErrBaseMoved {
+		if decided, err := l.decide(ctx, record, numbers.latest, also, store.CounterAt(savesKey(run.Id), saves)); err != ErrBaseMoved {
 			return decided, err
 		}
 	}

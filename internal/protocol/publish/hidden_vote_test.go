@@ -32,6 +32,18 @@ func TestTheOnlyAreaThatWasPresentCannotHaveANumberUsedTwice(t *testing.T) {
 	t.Error("known issue KS3 is gone, if number 2 is void")
 }
 
+// If a tells the truth, nothing followed version 1. But the replies are the same if it went on with c, and hides that.
+func TestOneAreaWithoutAVoteKeepsNumbersFromBeingPassedOver(t *testing.T) {
+	p := past{}.then(founding, chain("a", "b", "c"))
+	areas := p.memories("a", "b", "c")
+	areas["b"].StandingThrough, areas["c"].Restored = 97, true
+	got, err := p.backup(t).recover(t, areas)
+	if err == nil && len(got) == 98 {
+		t.Skip("known issue B462: one area's word does not rule out the numbers that another's standing vote allows")
+	}
+	t.Errorf("known issue B462 is gone, if no number can be used twice: the latest is %d: %v", len(got), err)
+}
+
 // lostWithTheirGrid has version 2 without the area that left and was switched off, and the replies once all the others have lost it.
 func lostWithTheirGrid() (past, Recollections) {
 	p := past{}.then(founding, chain("a", "b", "c"), two)
@@ -58,5 +70,4 @@ func TestAPersonCanGiveUpNumbersThatNoDiskKnows(t *testing.T) {
 		t.Errorf("the latest is %v: %v", got.last(), err)
 	}
 	givingUp(1e9).wantWait(t, areas, ErrNeedsPerson, "--give-up 1000000000")
-	givingUp(250).wantRecovered(t, p[:1].memories("a", "b", "c"), p[:1])
 }

@@ -69,9 +69,13 @@ func (l Ledger) Accept(ctx context.Context, work *Work, provided ...store.Condit
 // was read, it only accepts.
 func (l Ledger) AcceptRefused(ctx context.Context, work *Work, refusal Refusal, now time.Time, provided ...store.Condition) (*pb.Run, error) {
 	run, entries := refused(work.Run, refusal, now)
-	run.LatestVersion = work.GridReadAfter
+	numbers := numbering{latest: work.GridReadAfter}
+	if err := store.Read(ctx, l.Store, store.Count(noScheduleKey, &numbers.noSchedule)); err != nil {
+		return nil, err
+	}
+	run.LatestVersion = numbers.published()
 	change := acceptance(run, append(entries, spent(run), store.Record(runPrefix+run.Id, &records.Run{Run: run})), provided)
-	change.If = append(change.If, store.CounterAt(latestKey, run.LatestVersion))
+	change.If = append(change.If, store.CounterAt(latestKey, numbers.latest))
 	switch stored, err := l.Store.Write(ctx, change); {
 	case err != nil:
 		return nil, err

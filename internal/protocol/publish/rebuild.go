@@ -46,10 +46,7 @@ func (r *recovery) rebuild(ctx context.Context, number uint64, known Base) (Base
 	}); len(blind) > 0 {
 		wait = fmt.Errorf("version %d may be in the archive of %s, which cannot be read. Mount it", number, strings.Join(blind, " or "))
 	}
-	_, unnamed := areasIn(claim.GetCertificate(), base.Areas())
 	switch {
-	case err == nil && len(r.silent) > 0 && (!whole || claim.Certificate == nil || unnamed > 0):
-		return Base{}, fmt.Errorf("version %d cannot be rebuilt without a reply from %s", number, strings.Join(r.silent, " and "))
 	case err != nil || whole:
 		return base, err
 	case void != nil: // An earlier restore has given it up.

@@ -47,7 +47,6 @@ func (a Area) reconcile(ctx context.Context, s position) error {
 	change.If = append(change.If, store.CounterAt(installedKey, decisions.LatestVersion))
 	change.Put = append(change.Put, store.Entry{Key: founderInDoubtKey})
 	change.Delete = append(change.Delete, store.Key(standingPlanKey)) // It may have been revoked since the backup.
-	change.Delete = append(change.Delete, store.Key(recountedKey))
 	return writeRefusingWhatIfs(ctx, a.Store, change)
 }
 

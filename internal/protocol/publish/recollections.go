@@ -121,15 +121,6 @@ func (t Recollections) ceiling(newest uint64, members []string) uint64 {
 	return max(ceiling, newest)
 }
 
-// RuleOutLater reports whether two members have the newest version that any reply has, and no vote that could have let another commit.
-func (t Recollections) RuleOutLater(members []string) bool {
-	settled := slices.DeleteFunc(t.witnesses(members), func(area string) bool {
-		installed := t[area].InstalledVersion
-		return allowed(t[area]) > installed || t.anyHas(installed+1)
-	})
-	return len(settled) >= 2
-}
-
 // witnesses returns the members without whose knowledge, or standing vote, no version can have committed.
 func (t Recollections) witnesses(members []string) []string {
 	return slices.DeleteFunc(slices.Clone(members), func(area string) bool { return !intact(t[area]) })

@@ -17,7 +17,7 @@ import (
 const (
 	// WhatIfStartsKey and OperatorsStartsKey have what counts against an area's two caps.
 	WhatIfStartsKey, OperatorsStartsKey = "what-if-starts", "operators-what-if-starts"
-	// recountedKey says that a restored area has added to those. It goes when the area is reconciled.
+	// recountedKey has the newest run that any restore has added to those.
 	recountedKey = "what-ifs-recounted"
 
 	// ChargeCountKey counts the charges that an area has been given, of which it keeps the latest.
@@ -95,30 +95,34 @@ func (l Ledger) whatIfsOf(ctx context.Context, area string) (whatIfs []*pb.Decis
 
 // recountWhatIfs counts against a restored area's caps those that its backup has not heard of.
 func (a Area) recountWhatIfs(ctx context.Context, latest uint64) error {
-	var done bool
+	var counted []byte
 	var left, joined []string
 	all, operators := &records.WhatIfStarts{}, &records.WhatIfStarts{}
-	err := store.Read(ctx, a.Store, store.Has(recountedKey, &done), store.Names(leftPrefix, &left), store.Names(joinedPrefix, &joined),
+	err := store.Read(ctx, a.Store, store.Bytes(recountedKey, &counted), store.Names(leftPrefix, &left), store.Names(joinedPrefix, &joined),
 		store.One(WhatIfStartsKey, &all), store.One(OperatorsStartsKey, &operators))
-	if err != nil || done {
+	if err != nil {
 		return err
 	}
 	reply, err := a.Inquire(ctx, &pb.Inquiry{InstalledVersion: latest, Archived: pb.Inquiry_ARCHIVED_SKIP_ALL, WantsWhatIfs: true})
 	if err != nil {
 		return err
 	}
-	known := slices.Concat(left, joined)
+	known, newest := slices.Concat(left, joined), string(counted)
 	for _, whatIf := range reply.WhatIfs {
-		if slices.Contains(known, whatIf.Run) || len(left) > 0 && whatIf.Run < left[0] { // Ids sort by age.
+		if slices.Contains(known, whatIf.Run) || whatIf.Run <= string(counted) || len(left) > 0 && whatIf.Run < left[0] { // Ids sort by age.
 			continue
 		}
+		newest = max(newest, whatIf.Run)
 		if all.UnixMs = append(all.UnixMs, whatIf.UnixMs); whatIf.ForAnotherOperator {
 			operators.UnixMs = append(operators.UnixMs, whatIf.UnixMs)
 		}
 	}
+	if newest == string(counted) {
+		return nil
+	}
 	_, err = a.Store.Write(ctx, store.Change{
-		If:  []store.Condition{store.Exists(store.RestoredKey), store.Absent(recountedKey)},
-		Put: []store.Entry{{Key: recountedKey}, store.Record(WhatIfStartsKey, all), store.Record(OperatorsStartsKey, operators)},
+		If:  []store.Condition{store.Exists(store.RestoredKey), {Key: recountedKey, Exists: counted != nil, Value: counted}},
+		Put: []store.Entry{{Key: recountedKey, Value: []byte(newest)}, store.Record(WhatIfStartsKey, all), store.Record(OperatorsStartsKey, operators)},
 	})
 	return err
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -27,8 +26,6 @@ import (
 type recovery struct {
 	Ledger
 	areas Recollections
-	// Nothing is given up while any area is silent.
-	silent []string
 	// founders are the areas of the first run, if the backup knows them.
 	founders []string
 	orders   *records.RestoreOrders
@@ -40,13 +37,8 @@ type recovery struct {
 // Recover rebuilds the versions after `latest` in a ledger that was restored from a backup, from its archive and every
 // area's reply to a Recall. It removes the RestoredKey, unless the areas must be asked again. `last` is called just before.
 func (l Ledger) Recover(ctx context.Context, latest uint64, areas Recollections, founders []string, now clock.Source, last func(context.Context) error) error {
-	return l.RecoverWithout(ctx, nil, latest, areas, founders, now, last)
-}
-
-// RecoverWithout is Recover while some areas are silent. The others' replies must RuleOutLater versions.
-func (l Ledger) RecoverWithout(ctx context.Context, silent []string, latest uint64, areas Recollections, founders []string, now clock.Source, last func(context.Context) error) error {
 	l.Store = untilItHangs(l.Store)
-	r := &recovery{Ledger: l, areas: areas, silent: silent, founders: founders, now: now}
+	r := &recovery{Ledger: l, areas: areas, founders: founders, now: now}
 	if err := store.Read(ctx, l.Store, store.One(store.RestoreOrdersKey, &r.orders)); err != nil {
 		return err
 	}
@@ -79,16 +71,11 @@ func (r *recovery) step(ctx context.Context, latest uint64, last func(context.Co
 	if err != nil {
 		return err
 	}
-	if len(r.areas.witnesses(r.membersAfter(known))) == 0 {
-		if latest, err = r.giveUpUnknown(ctx, latest, known); err != nil {
-			return err
-		}
+	if latest, err = r.giveUpUnknown(ctx, latest, known); err != nil {
+		return err
 	}
 	// The prepared plans cannot fill a number that is in doubt, because their run may have been refused. Nor may the latest be void.
 	if ceiling := r.areas.ceiling(latest, r.membersAfter(known)); ceiling > latest || known.Version.Number < latest {
-		if len(r.silent) > 0 {
-			return fmt.Errorf("number %d cannot be passed over without a reply from %s", latest+1, strings.Join(r.silent, " and "))
-		}
 		if err := r.warnAreas(ctx, latest+1); err != nil {
 			return err
 		}
@@ -122,7 +109,8 @@ func (r *recovery) step(ctx context.Context, latest uint64, last func(context.Co
 const mostGivenUp = 10_000
 
 // giveUpUnknown is for a grid all of whose disks are lost. Only a person can then know how far the numbers had come.
-// It makes them void up to there, and returns the last number that is used.
+// It makes them void up to there, and returns the last number that is used. No area can overrule that, since one that
+// an earlier restore has reconciled passes for intact.
 func (r *recovery) giveUpUnknown(ctx context.Context, latest uint64, known Base) (uint64, error) {
 	through := r.orders.GetGiveUpThrough()
 	if through > known.Version.Number+mostGivenUp {
@@ -196,6 +184,9 @@ func appending(bases ...Base) store.Change {
 	for _, base := range bases {
 		number := base.Version.Number
 		change.Put = append(change.Put, store.Record(versionKey(number), base.Version), store.Record(basisKey(number), base.Basis))
+		if repeatsNothing(base.Version) {
+			change.Put = append(change.Put, store.Counter(noScheduleKey, number))
+		}
 	}
 	if slices.ContainsFunc(bases, func(base Base) bool { return len(base.Basis.GetShadowPrices()) > 0 }) {
 		change.Put = append(change.Put, store.Entry{Key: shadowPricedKey})
@@ -238,6 +229,11 @@ func (r *recovery) repeat(number uint64, known Base) Base {
 	listAreas(certificate, known.Areas())
 	version := &pb.Version{Number: number, Key: old.Key, Flows: old.Flows, Repeats: old.Number, Origin: old.Origin}
 	return Base{Version: r.Secret.sign(version, certificate), Basis: known.Basis}
+}
+
+// repeatsNothing tells the repeat of a restore that knew no version. It only carries the count on, and is no schedule.
+func repeatsNothing(version *pb.Version) bool {
+	return version.GetCertificate() != nil && version.Key == nil && !version.Void && !version.Unread
 }
 
 func (r *recovery) following(known Base) *pb.Certificate {

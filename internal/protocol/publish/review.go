@@ -26,12 +26,14 @@ const (
 func (l Ledger) Overview(ctx context.Context) (*pb.GetOverviewResponse, error) {
 	overview := &pb.GetOverviewResponse{}
 	var open, refused, spent []string
-	err := store.Read(ctx, l.Store,
-		store.Count(latestKey, &overview.LatestVersion), store.Names(OpenPrefix, &open), store.Has(unconfirmedKey, &overview.FilesUnconfirmed),
-		store.LastNames(refusedPrefix, refusalsShown, &refused), store.LastNames(spentPrefix, whatIfsShown, &spent))
+	var numbers numbering
+	err := store.Read(ctx, l.Store, numbers.with(
+		store.Names(OpenPrefix, &open), store.Has(unconfirmedKey, &overview.FilesUnconfirmed),
+		store.LastNames(refusedPrefix, refusalsShown, &refused), store.LastNames(spentPrefix, whatIfsShown, &spent))...)
 	if err != nil {
 		return nil, err
 	}
+	overview.LatestVersion = numbers.published()
 	runs, err := l.summaries(ctx, slices.Compact(slices.Sorted(slices.Values(slices.Concat(open, refused, spent)))))
 	for _, run := range runs {
 		switch {
@@ -85,7 +87,7 @@ func (l Ledger) Committed(ctx context.Context, before uint64, limit int) ([]*pb.
 	if err := store.Read(ctx, l.Store, queries...); err != nil {
 		return nil, err
 	}
-	versions = slices.DeleteFunc(versions, func(version *pb.Version) bool { return version == nil || version.Void })
+	versions = slices.DeleteFunc(versions, func(version *pb.Version) bool { return version == nil || version.Void || repeatsNothing(version) })
 	ids := make([]string, len(versions))
 	for i, version := range versions {
 		ids[i] = version.Key.GetRun()
@@ -111,7 +113,7 @@ func (l Ledger) VersionDetail(ctx context.Context, number uint64) (*pb.GetDetail
 	if err != nil {
 		return nil, err
 	}
-	if base.Version.Number == 0 || base.Version.Void {
+	if base.Version.Number == 0 || base.Version.Void || repeatsNothing(base.Version) {
 		return nil, fmt.Errorf("version %d: %w", number, ErrNotFound)
 	}
 	var record *records.Run

@@ -50,6 +50,31 @@ func (l Ledger) Latest(ctx context.Context) (number uint64, err error) {
 	return number, err
 }
 
+// noScheduleKey has the last number that repeatsNothing.
+const noScheduleKey = "no-schedule-through"
+
+// numbering is how far the numbers have come.
+type numbering struct{ latest, noSchedule uint64 }
+
+func (n *numbering) with(others ...store.Query) []store.Query {
+	return append(others, store.Count(latestKey, &n.latest), store.Count(noScheduleKey, &n.noSchedule))
+}
+
+// published is the latest version as readers are told it: 0 while there is no schedule, even if a restore has used numbers up.
+func (n *numbering) published() uint64 {
+	if n.latest == n.noSchedule {
+		return 0
+	}
+	return n.latest
+}
+
+// LatestPublished is Latest for readers.
+func (l Ledger) LatestPublished(ctx context.Context) (uint64, error) {
+	var numbers numbering
+	err := store.Read(ctx, l.Store, numbers.with()...)
+	return numbers.published(), err
+}
+
 // Base reads a version that is known to exist.
 func (l Ledger) Base(ctx context.Context, number uint64) (Base, error) {
 	base := Base{Version: &pb.Version{}}
@@ -58,7 +83,8 @@ func (l Ledger) Base(ctx context.Context, number uint64) (Base, error) {
 }
 
 // Schedule reads a version, or for 0 the latest.
-func (l Ledger) Schedule(ctx context.Context, number uint64) (*pb.Schedule, error) {
+func (l Ledger) Schedule(ctx context.Context, asked uint64) (*pb.Schedule, error) {
+	number := asked
 	if number == 0 {
 		var err error
 		if number, err = l.Latest(ctx); err != nil {
@@ -72,7 +98,7 @@ func (l Ledger) Schedule(ctx context.Context, number uint64) (*pb.Schedule, erro
 			return nil, err
 		}
 	}
-	schedule, err := scheduleOf(number, version)
+	schedule, err := scheduleOf(asked, number, version)
 	if err == nil && shadowPriced {
 		var basis *records.Basis
 		err = store.Read(ctx, l.Store, store.One(basisKey(number), &basis))
@@ -85,14 +111,14 @@ func (l Ledger) Schedule(ctx context.Context, number uint64) (*pb.Schedule, erro
 const shadowPricedKey = "shadow-priced"
 
 // scheduleOf presents a version that has been read at the coordinator or in an area. A version is one record that
-// never changes, so no reader can see a mix of two.
-func scheduleOf(number uint64, version *pb.Version) (*pb.Schedule, error) {
+// never changes, so no reader can see a mix of two. `asked` is its number, or 0 if it was read as the latest.
+func scheduleOf(asked, number uint64, version *pb.Version) (*pb.Schedule, error) {
 	switch {
-	case number == 0:
+	case number == 0, asked == 0 && repeatsNothing(version):
 		return &pb.Schedule{}, nil
 	case version == nil:
 		return nil, fmt.Errorf("version %d: %w", number, ErrNotFound)
-	case version.Void:
+	case version.Void, repeatsNothing(version):
 		return nil, fmt.Errorf("version %d: %w", number, errVoid)
 	}
 	return &pb.Schedule{
