@@ -88,7 +88,7 @@ type Area struct {
 
 // Prepare stores a plan, and those of a standing vote unless `offer` is nil. Once it has returned nil, only the run's
 // outcome or a new version can remove them. A repeat changes nothing, even with another offer: see VoteGiven.
-func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, planGzip []byte, offer *records.StandingPlan, withOffer ...store.Entry) error {
+func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, planGzip []byte, offer *records.StandingPlan) error {
 	key, base := preparedKey(order.Key), order.Key.BaseVersion
 	conditions := []store.Condition{Joined(brief.Run)}
 	if brief.WhatIf {
@@ -105,7 +105,7 @@ func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, p
 	vote := store.Entry{Key: lastVoteKey(brief.Run), Value: []byte(key)}
 	entries := []store.Entry{store.Record(key, &records.Prepared{Holding: holding, PlanGzip: planGzip}), store.Record(briefKey(order.Key), brief), vote}
 	if offer != nil {
-		entries = append(append(entries, store.Record(offerKey(order.Key), offer)), withOffer...)
+		entries = append(entries, store.Record(offerKey(order.Key), offer))
 	}
 	stored, err := a.Store.Write(ctx, store.Change{If: append(conditions, store.Absent(key)), Put: entries})
 	if err != nil || stored {
