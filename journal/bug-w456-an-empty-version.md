@@ -10,4 +10,5 @@
 To let the latest be void would have changed the rule by which areas answer alone. It costs one more key in some reads, and one more read when a run is refused on arrival.
 The metrics still show the number.
 
-**Test.** `TestARestoreThatKnowsNoVersionPublishesNone` fails without it. The simulator's audit had an exception for such a version, which is gone. The original case needed a `--timeout`, since its follower now waits.
+**Test.** `TestARestoreThatKnowsNoVersionPublishesNone` fails without it. The simulator's audit had an exception for such a version, which is gone. Its readers can see a version that no area has, unlike real ones, so it now accepts
+"no version" where every number that was seen is void. `TestAnAreaOutsideTheGridDoesNotHideAVersionInDoubt` expected the empty version, and now checks the void and the next number. The original case needed a `--timeout`, since its follower now waits.

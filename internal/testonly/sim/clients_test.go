@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
+	"tieline/internal/host/store"
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/gateway"
 	"tieline/internal/protocol/publish"
@@ -134,12 +136,26 @@ func (w *world) await(s *submission) *pb.Run {
 	return s.run
 }
 
+func (g *group) voidThrough(last uint64) bool {
+	for number := uint64(1); number <= last; number++ {
+		var version pb.Version
+		found := g.read(store.Key(fmt.Sprintf("version/%012d", number)))
+		if len(found) == 0 || proto.Unmarshal(found[0].Value, &version) != nil || !version.Void {
+			return false
+		}
+	}
+	return true
+}
+
 // read asks one of a group's replicas for the latest version.
 func (w *world) read(g *group) (*pb.Schedule, error) {
 	atLeast := w.promises.newestSeen
 	schedule, err := w.schedule(g, 0)
 	if err == nil {
 		w.logf("a reader of %q sees version %d", g.area, schedule.Version)
+		if schedule.Version == 0 && amnesia(w.coordinator) && g.voidThrough(atLeast) { // No schedule is left to give.
+			atLeast = 0
+		}
 		w.promises.read(g.area, atLeast, schedule)
 	} else if errors.Is(err, publish.ErrNotFound) {
 		w.promises.broken(wholeVersions, "%q has lost its latest version: %v", g.area, err)

@@ -142,7 +142,9 @@ func TestAnAreaOutsideTheGridDoesNotHideAVersionInDoubt(t *testing.T) {
 			s.wantCommitted(run, before+1)
 			restore()
 			s.runFor(restoreTakes + 3*time.Second)
-			s.wantLatest(before+2, s.groups()...)
+			s.wantVoid(before + 1)
+			s.wantLatest([]uint64{0, 3}[before], s.groups()...) // With no version before, there is none to repeat.
+			s.wantCommitted(s.submit(dayAhead(time.Minute)), before+3)
 		})
 	}
 }
