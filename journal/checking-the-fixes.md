@@ -50,6 +50,8 @@ The same readers compared the changed tests with their earlier forms. They found
 | Three tests of engines and one of relief in `internal/method`, and one in `test_twins.py` | Their limits on calls and time now hold only without improving. By default a relief that is not answered holds a run back until 720 s. |
 | `TestAnEngineThatProvesBounds…` | A single attempt |
 | `test_an_area_without_costs_buys_dear_power…` | Its case with money in thousands is an expected failure since W350. |
+| `TestTheCountsOfWhatIfsThatEndTogetherAreExact` | It went with the counting of calls in advance, and has no replacement. |
+| `TestARunFromPeriodZeroOfARebuiltVersionNeedsNoArchive` | A rebuilt version that lacks its carried flows |
 
 Nobody but their authors has read the changes to the fault harness's *survives* and *carried* and to the chains' judge ([checks that see](checks-that-see.md)), to
 `TestAMemberThatHasJustStartedAnswersAloneUnlessTheCoordinatorRefusesIt`, or to the tests of W332 and of upgrades.
@@ -57,6 +59,8 @@ The same goes for the rest of `tests/chains`, `tests/differential` and `tests/fa
 
 ## Leads
 
+- After clocks that were ahead are corrected, the timetable is reported to stall while `status` passes.
+- A restore that finds no intact area could ask a person for the last number ([W335](bug-w335-leaving-witness.md)).
 - With one extra read in a draft, a simulated schedule broke "frozen flows fit their ties". That draft is lost. In today's code the deciding write makes a stricter test
   of the same flows and limits, with no I/O before it encodes them, and 3,254 more schedules did not show it. One of them gave a roll older files than the version before. That area had
   found no tail for its new files, and its revocation was unheard. The manual allows that, and so does the check now.

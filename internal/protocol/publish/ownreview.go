@@ -15,8 +15,8 @@ import (
 const onlyAtCoordinator = "only the coordinator has it"
 
 // VersionDetail reads what the area has of a version, or for 0 of the latest: no shared limits, and only its own ties.
-func (a Area) VersionDetail(ctx context.Context, number uint64) (*pb.GetDetailResponse, error) {
-	number, err := a.resolve(ctx, number)
+func (a Area) VersionDetail(ctx context.Context, asked uint64) (*pb.GetDetailResponse, error) {
+	number, err := a.resolve(ctx, asked)
 	if err != nil || number == 0 {
 		return &pb.GetDetailResponse{}, err
 	}
@@ -24,9 +24,9 @@ func (a Area) VersionDetail(ctx context.Context, number uint64) (*pb.GetDetailRe
 	if err != nil {
 		return nil, err
 	}
-	schedule, err := scheduleOf(number, version)
-	if err != nil {
-		return nil, err
+	schedule, err := scheduleOf(asked, number, version)
+	if err != nil || schedule.Version == 0 {
+		return &pb.GetDetailResponse{}, err
 	} else if schedule.Absent {
 		return nil, fmt.Errorf("the area's part in version %d: %w", number, ErrNotFound)
 	}

@@ -267,7 +267,7 @@ func (a Area) InForce(ctx context.Context) (*pb.Schedule, Standing, error) {
 	if err != nil {
 		return nil, standing, err
 	}
-	schedule, err := scheduleOf(installed, version)
+	schedule, err := scheduleOf(0, installed, version)
 	if err == nil {
 		schedule.Flows = version.GetFlows()
 	}

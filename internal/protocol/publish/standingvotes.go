@@ -104,7 +104,9 @@ type LatestVotes struct {
 // LatestVotes reads that. After a restore it has no votes.
 func (l Ledger) LatestVotes(ctx context.Context) (latest LatestVotes, err error) {
 	var listed *records.Basis
-	if err = store.Read(ctx, l.Store, store.Count(latestKey, &latest.Version), store.One(latestVotesKey, &listed)); err == nil {
+	var numbers numbering
+	if err = store.Read(ctx, l.Store, numbers.with(store.One(latestVotesKey, &listed))...); err == nil {
+		latest.Version = numbers.published()
 		latest.Votes, err = l.marked(ctx, listed.GetStandingVotes())
 	}
 	for _, vote := range latest.Votes {

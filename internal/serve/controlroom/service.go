@@ -102,7 +102,7 @@ func (s *Service) readDetail(ctx context.Context, request *pb.GetDetailRequest) 
 	}
 	number := request.GetVersion()
 	if number == 0 {
-		if number, err = s.Ledger.Latest(ctx); err != nil {
+		if number, err = s.Ledger.LatestPublished(ctx); err != nil {
 			return nil, err
 		}
 	}

@@ -275,7 +275,7 @@ func (p *promises) auditVersion(version uint64, members map[string]bool) {
 			continue
 		}
 		p.read(g.area, version, schedule)
-		if g == w.coordinator || len(whole.Flows) == 0 { // It repeats version 0.
+		if g == w.coordinator {
 			continue
 		}
 		if !tiedIn(g.area, whole.Flows) { // It had yet to join, or had left.
