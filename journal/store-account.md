@@ -39,3 +39,8 @@ The account belongs to a version, so `--back-to` lost a later measurement. So di
 
 The record has the measurement that was last stated for the first time. So a corrected time replaces a mistyped one, even if it is earlier,
 while an old file that is loaded again brings nothing back. The gateway needs neither a clock nor the length of a period for that.
+
+## Stories
+
+`test_store_stories.py` puts one store in six forms through outages, forecasts, passed hours and rolls, and `test_same_in_every_format.py` does the like for units.
+Both passed on seeds 7000 to 7199 without PyPSA's own model, which takes seconds to build. With it, 39 other stories of stores passed. No story has a measurement or a gap.
