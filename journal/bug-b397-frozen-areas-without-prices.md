@@ -25,3 +25,5 @@ In the same way, a version that an area of a60cfe41 had passed over unread had l
 absence. The migration now records the last version of that format, and those are read as they were.
 
 **Test.** `TestAFrozenEndHasThePricesThatItLastStated`, `test_frozen_figures.py`, `test_absence.py` and `TestAVersionThatWasPassedOverBeforeAnUpgradeKeepsItsPlan`.
+
+**Still open.** `TestAnAbsentAreaIsNotPublishedWithThePricesOfAnOlderPlan` is expected to fail: the version's plan has a price of 90, and 30 is published.

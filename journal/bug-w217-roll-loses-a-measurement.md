@@ -13,3 +13,7 @@ the same still happened after `--back-to`, or if a new file came before any run.
 
 **Cost and limits.** Leaving a measurement out withdraws it only if it is dated ahead of the present. Otherwise state another. While a file states one that lies ahead, a run that goes back is not given the one before it. One that only a scenario's patch states is not recorded.
 While a file lacks a recorded measurement, each read of it for a run decodes and compresses it again. That was not timed.
+
+**Still open.** Both tests in `tests/cluster/test_open_measurements.py` are expected to fail, with 500 MWh for 100. One goes back while the file states a measurement that lies ahead.
+In the other, a study has no times, and a new file drops a measurement before a run counts it. The gateway records none without a date, since nothing would tell it from the same period of the next day.
+Each gives 100 MWh with its trigger left out.

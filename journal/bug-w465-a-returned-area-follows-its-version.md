@@ -10,3 +10,5 @@
 although nobody could read it then. Only a measured level corrects a store for those.
 
 **Test.** `TestAnAreaThatHasReturnedFollowsItsLatestVersion`.
+
+**Still open.** `TestAMissedVersionIsNotFollowedBeforeTheAreaReturns` is expected to fail: a period that ended before the return counts as followed.

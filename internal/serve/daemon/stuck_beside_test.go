@@ -1,0 +1,42 @@
+package daemon_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method"
+	"tieline/internal/protocol/coordinator"
+	"tieline/internal/testonly/toy"
+)
+
+func TestACalculationThatIsStuckPausesNoOtherRun(t *testing.T) {
+	t.Parallel()
+	stuck, release := context.WithCancel(t.Context())
+	defer release()
+	began := make(chan struct{})
+	hang := sync.OnceFunc(func() { close(began); <-stuck.Done() })
+	sound, planted := toy.Method(3), toy.Method(3)
+	planted.New = func(problem method.Problem) coordinator.Negotiation {
+		if problem.FromPeriod > 0 {
+			return hooked{sound.New(problem), hang}
+		}
+		return sound.New(problem)
+	}
+	c := startCluster(t, planted, 1, toy.Grid("north", "south"))
+	c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: fiveMinutes}))
+	c.submit(&pb.SubmitRunRequest{Key: "stuck", Deadline: fiveMinutes, FromPeriod: 1})
+	<-began
+
+	defer time.AfterFunc(3*time.Second, release).Stop()
+	beside := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "beside", Deadline: fiveMinutes, WhatIf: true}))
+	if beside.Outcome != pb.Run_OUTCOME_EVALUATED {
+		t.Fatalf("got %v", beside)
+	}
+	if stuck.Err() != nil {
+		t.Skip("known issue KH26: a run waits for as long as another's calculation is stuck")
+	}
+	t.Error("known issue KH26 is gone: the what-if ended first")
+}

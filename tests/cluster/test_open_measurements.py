@@ -1,0 +1,67 @@
+"""Measured levels that a run should still count, and does not."""
+
+import json
+
+import pytest
+from tieline.study import read_result
+
+from tests.cluster.rig import BASIN, NORTH, Rig, write_json
+from tests.cluster.test_measurements import AREA, LAKE, START
+
+
+class MeasurementLostError(Exception):
+    """The lake has its initial level, as if nobody had measured it."""
+
+
+class Lake:
+    def __init__(self, folder, **times):
+        self.rig = rig = Rig(folder, 1, "--replicas", 1)
+        self.revision = folder / "revision.json"
+        self.area = {field: value for field, value in AREA.items() if field != "start"} | times
+        for generated in rig.study.glob("scenarios/**/*.json"):
+            generated.unlink()
+        ties = {"east": {"from": NORTH, "to": BASIN, "limit_mw": 40}}
+        grid = {"periods": 8, "areas": [NORTH, BASIN], "ties": ties}
+        write_json(rig.study / "grid.json", grid | times)
+        write_json(rig.study / f"areas/{BASIN}.json", self.area)
+        write_json(rig.study / f"areas/{NORTH}.json", self.area | {"storage": {"lake": LAKE}})
+
+    def revise(self, **fields):
+        write_json(self.revision, self.area | {"storage": {"lake": LAKE | fields}})
+        self.rig("revise", self.revision, "--area", NORTH, "--json").json()
+
+    def assert_run_ends_at(self, level_mwh, *options):
+        self.rig.run(*options, "--out", out := self.rig.new_result()).json()
+        lake = json.loads(read_result(out).plan_json[NORTH])["storage"]["lake"]
+        if lake["level_mwh"][-1] == pytest.approx(LAKE["initial_mwh"]):
+            raise MeasurementLostError
+        assert lake["level_mwh"][-1] == pytest.approx(level_mwh)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=MeasurementLostError,
+    reason="known issue W217: a measurement without a date is not recorded",
+)
+def test_without_times_a_measurement_outlasts_a_file_that_lacks_it(tmp_path):
+    lake = Lake(tmp_path)
+    with lake.rig.running():
+        lake.rig.commit()
+        lake.revise(measured={"at": 2, "level_mwh": 100})
+        lake.revise()
+        lake.assert_run_ends_at(100, "--from-period", 2)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=MeasurementLostError,
+    reason="known issue W217: a run is given only a store's latest measurement",
+)
+def test_going_back_counts_the_measurement_before_one_that_lies_ahead(tmp_path):
+    lake = Lake(tmp_path, start=START)
+    with lake.rig.running():
+        lake.rig.commit()
+        lake.revise(measured={"at": 2, "level_mwh": 100})
+        lake.rig.run("--from-period", 2).json()
+        lake.revise(measured={"at": 6, "level_mwh": 900})
+        lake.assert_run_ends_at(100, "--back-to", 1, "--from-period", 3)
