@@ -207,7 +207,10 @@ func (m *market) recordPlan(a *area, task *pb.Task, answer *pb.Answer) {
 
 // dearestOwnCost leaves out the periods in which an area is at a step in its costs, where its marginal costs only repeat the premium.
 func dearestOwnCost(marginalCosts table.Table, task *pb.ConfirmTask, periods int) (dearest float64) {
-	const likeShare = 0.01
+	likeShare := 0.01
+	if task.GetAfresh() { // Its answer has only two digits.
+		likeShare = 0.05
+	}
 	for t := 0; task != nil && t < periods; t++ {
 		largest, atStep := 0.0, false
 		for i, row := range marginalCosts {
