@@ -305,7 +305,8 @@ class NetworkFile(Model):
         if abs(file.snapshot_hours - area.period_hours) > 1e-6:
             reason = f"is {file.snapshot_hours:g}, but a period has {area.period_hours:g} hours"
             raise FieldError(reason, "snapshot_hours")
-        anywhere = dict.fromkeys(area.closed_ties, next(iter(file.buses)))
+        unplaced = (tie for tie in area.closed_ties if file.tie_bus.get(tie) not in file.buses)
+        anywhere = dict.fromkeys(unplaced, next(iter(file.buses)))
         file = file.model_copy(update={"tie_bus": file.tie_bus | anywhere})
         for tie in area.ties:
             if file.tie_bus.get(tie) not in file.buses:

@@ -7,13 +7,14 @@ one period than on either side. area/model/level_price.py says when they give wa
 import math
 import re
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 
 from tieline.adapter import Area
 from tieline.adapter.pypsa.allowances import Aim
 from tieline.adapter.pypsa.file import Generator, NetworkFile, StorageUnit
-from tieline.area.model.level_price import level_price, without_peaks
+from tieline.area.model.level_price import level_price, stored_price, without_peaks
 from tieline.common.arrays import Floats
 
 # How PyPSA, PyPSA-Eur and their users name a generator that stands for load shedding.
@@ -32,7 +33,8 @@ def giving_way(
     file: NetworkFile, area: Area, typical_per_mwh: float | None
 ) -> tuple[NetworkFile, dict[str, Aim]]:
     """Return the network with its stores' physical limits alone, and the aims, by series."""
-    if (price := _price(file, typical_per_mwh)) is None:
+    costs, shedding = _costs(file)
+    if level_price(costs, typical_per_mwh, shedding) is None:
         return file, {}
     stores = {}
     for name, stated in file.stores.items():
@@ -49,16 +51,18 @@ def giving_way(
         low, high = np.where(np.equal(store.range_mwh, wide.range_mwh), np.nan, store.range_mwh)
         low, high = (np.where(np.isnan(store.set_mwh), mwh, store.set_mwh) for mwh in (low, high))
         if not np.isnan([low, high]).all():
-            aims[series] = Aim(low, high, price * _efficiency(file, series))
+            price = stored_price(_shares(file, series), costs, typical_per_mwh, shedding)
+            aims[series] = Aim(low, high, price)
     return eased, aims
 
 
-def _price(file: NetworkFile, typical_per_mwh: float | None) -> float | None:
+def _costs(file: NetworkFile) -> tuple[list[float], float]:
+    """Those of all generators, and the lowest of any that is named as load shedding."""
     costs = {name: float(np.abs(g.marginal_cost).max()) for name, g in file.generators.items()}
     named = {name for name, g in file.generators.items() if _named_as_shedding(name, g)}
     dearest = max((costs[name] for name in costs.keys() - named), default=0)
     shedding = min((costs[name] for name in named if costs[name] > dearest), default=math.inf)
-    return level_price(costs.values(), typical_per_mwh, shedding)
+    return [*costs.values()], shedding
 
 
 def _named_as_shedding(name: str, generator: Generator) -> bool:
@@ -71,17 +75,40 @@ def _words(name: str) -> set[str]:
     return set(re.findall(r"[^\W\d_]+", name.lower()))
 
 
-def _efficiency(file: NetworkFile, series: str) -> float:
-    """The share of a stored MWh that reaches the grid. A store discharges by its best links."""
-    store = file.levels()[series]
+def _shares(file: NetworkFile, series: str) -> list[float]:
+    """The share of a stored MWh that reaches the grid, by the best way through each link."""
+    store, grid = file.levels()[series], file.grid_buses()
     if isinstance(store, StorageUnit):
-        return float(store.efficiency_dispatch.min())
-    shares = dict.fromkeys(file.grid_buses(), 1.0)
-    while store.bus not in shares:
-        nearer: dict[str, float] = {}
-        for link in file.links.values():
-            if link.bus1 in shares and link.bus0 not in shares and link.efficiency.max() > 0:
-                share = float(link.efficiency.max()) * shares[link.bus1]
-                nearer[link.bus0] = max(share, nearer.get(link.bus0, 0))
-        shares |= nearer or {store.bus: 1}
-    return shares[store.bus]
+        return [float(store.efficiency_dispatch.min())]
+    steps = [
+        (link.bus0, link.bus1, float(link.efficiency.max()))
+        for link in file.links.values()
+        if link.bus0 not in grid and link.efficiency.max() > 0
+    ]
+    above = _best_ways({store.bus}, steps)
+    below = _best_ways(grid, [(to, origin, share) for origin, to, share in steps])
+    return [
+        above[origin].share * share * below[to].share
+        for origin, to, share in steps
+        if origin in above and to in below and above[origin].buses.isdisjoint(below[to].buses)
+    ] or [1]
+
+
+class _Way(NamedTuple):
+    share: float
+    buses: set[str]
+
+
+def _best_ways(starts: set[str], steps: list[tuple[str, str, float]]) -> dict[str, _Way]:
+    """To each bus that the steps reach. No way visits a bus twice, since a loop may gain."""
+    ways = {bus: _Way(1, {bus}) for bus in starts}
+    for _ in steps:
+        before = dict(ways)
+        for origin, to, share in steps:
+            way = before.get(origin)
+            if way and to not in way.buses:
+                further = _Way(way.share * share, way.buses | {to})
+                ways[to] = max(ways.get(to, further), further, key=lambda each: each.share)
+        if ways == before:
+            break
+    return ways

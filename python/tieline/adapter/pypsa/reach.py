@@ -8,7 +8,11 @@ from tieline.adapter.pypsa.file import Generator, Link, NetworkFile, StorageUnit
 from tieline.adapter.pypsa.history import History
 from tieline.adapter.pypsa.outages import out_periods
 from tieline.area.model.level_reach import Powers, within_reach
-from tieline.common.arrays import Floats
+from tieline.common.arrays import Bools, Floats
+
+# Models give free sources a token cost, to break ties. It is at most so much a MWh, and, since the
+# unit of money may be large, at most this share of the cost of the grid's dearest generator.
+_TOKEN_PER_MWH, _TOKEN_SHARE = 0.5, 0.01
 
 
 def level_limits(file: NetworkFile, area: Area, history: History) -> dict[str, Range]:
@@ -54,9 +58,22 @@ def with_reachable_set_points(file: NetworkFile, area: Area, history: History) -
     return file.model_copy(update={"storage_units": units})
 
 
+def _is_paid_for(generator: Generator, file: NetworkFile) -> Bools:
+    """By period, whether its output has more than a token cost."""
+    cost = generator.marginal_cost
+    if generator.committable or not ((cost > 0) & (cost <= _TOKEN_PER_MWH)).any():
+        return cost > 0
+    grid = file.grid_buses()
+    costs = (float(g.marginal_cost.max()) for g in file.generators.values() if g.bus in grid)
+    dearest = max((each for each in costs if each > 0), default=np.inf)
+    return cost > min(_TOKEN_PER_MWH, _TOKEN_SHARE * dearest)
+
+
 def _chargeable_buses(file: NetworkFile) -> set[str]:
     """Those that power can reach which had to be planned: the grid's, or any that has a cost."""
-    buses = file.grid_buses() | {g.bus for g in file.generators.values() if g.marginal_cost.any()}
+    buses = file.grid_buses()
+    off_grid = [g for g in file.generators.values() if g.bus not in buses]
+    buses |= {g.bus for g in off_grid if _is_paid_for(g, file).any()}
     ways = [(link.bus0, link.bus1) for link in file.links.values()]
     ways += [(link.bus1, link.bus0) for link in file.links.values() if link.p_min_pu.min() < 0]
     while further := {to for origin, to in ways if origin in buses} - buses:
@@ -73,7 +90,7 @@ def _inflow_mw(store: StorageUnit | Store, file: NetworkFile) -> Floats:
         if each.bus == store.bus:
             least_mw = np.fmax(each.p_nom * each.p_min_pu * (not each.committable), each.p_set)
             inflow_mw += np.where(
-                each.marginal_cost > 0, least_mw, each.p_nom * each.p_max_pu
+                _is_paid_for(each, file), least_mw, each.p_nom * each.p_max_pu
             ).clip(0)
     return inflow_mw
 

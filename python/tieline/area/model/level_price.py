@@ -6,7 +6,7 @@ Nobody pays that price. Solvers and the gap count it, and reports of cost leave 
 """
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from statistics import median
 from typing import NamedTuple, Protocol, runtime_checkable
 
@@ -33,13 +33,7 @@ def level_price(
 
     All are for a MWh: the generators' `costs`, the run's `typical` price, and that of `shedding`.
     """
-    ordinary: list[float] = []
-    for cost in sorted(abs(cost) for cost in costs if cost):
-        below = max([typical or 0, *ordinary[-1:]])
-        if cost >= _LEAST_SHEDDING_PER_MWH and 0 < _SHEDDING_STEP * below < cost:
-            shedding = min(shedding, cost)
-        if cost < shedding:
-            ordinary.append(cost)
+    ordinary, shedding = _apart_from_shedding(costs, typical, shedding)
     if scale := typical or median(ordinary or [0]):
         dearest = _IN_DEAREST_COSTS * max(ordinary, default=0)
         price = max(_USUAL_PER_MWH, _IN_TYPICAL_PRICES * scale, dearest)
@@ -47,6 +41,37 @@ def level_price(
         price = math.inf
     price = min(price, _IN_SHEDDING_PRICES * shedding)
     return price if 0 < price < math.inf else None
+
+
+def stored_price(
+    shares: Collection[float], costs: Collection[float], typical: float | None, shedding: float
+) -> float:
+    """The price of a missing MWh in a store whose outlets bring these `shares` of it to the grid.
+
+    The best must not run to save generation, and the others are to run before load is shed. One
+    price cannot do both for an outlet that is far poorer than the best, so that one is left out.
+    """
+    price, best = level_price(costs, typical, shedding), max(shares)
+    assert price, "levels give way only where the scale of money is known"
+    ordinary, shedding = _apart_from_shedding(costs, typical, shedding)
+    dearest = max([typical or 0, *ordinary])
+    least = best * min(_IN_DEAREST_COSTS * dearest, (dearest + price) / 2)
+    caps = (_IN_SHEDDING_PRICES * shedding * share for share in shares)
+    return min([best * price, *(cap for cap in caps if cap >= least)])
+
+
+def _apart_from_shedding(
+    costs: Iterable[float], typical: float | None, shedding: float
+) -> tuple[list[float], float]:
+    """The costs of ordinary generation, and the lowest price of shedding."""
+    ordinary: list[float] = []
+    for cost in sorted(abs(cost) for cost in costs if cost):
+        below = max([typical or 0, *ordinary[-1:]])
+        if cost >= _LEAST_SHEDDING_PER_MWH and 0 < _SHEDDING_STEP * below < cost:
+            shedding = min(shedding, cost)
+        if cost < shedding:
+            ordinary.append(cost)
+    return ordinary, shedding
 
 
 def write_off_price(typical: float | None) -> float:

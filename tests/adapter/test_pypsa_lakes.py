@@ -1,0 +1,75 @@
+"""A PyPSA lake with several outlets, or with a river that has a cost."""
+
+import pytest
+
+from tests.adapter.price_taker import by_built_in_solver, by_own_model, inputs
+
+pytest.importorskip("pypsa", reason="`make test` installs it")
+pytestmark = [
+    pytest.mark.xdist_group("pypsa"),
+    pytest.mark.parametrize("solve", [by_built_in_solver, by_own_model]),
+]
+
+
+def link(origin, to, efficiency=1, p_nom=100):
+    return {"bus0": origin, "bus1": to, "p_nom": p_nom, "efficiency": efficiency}
+
+
+def valley(links, gas_mw=500):
+    return {
+        "solver": "pypsa",
+        "tie_bus": {"t": "x"},
+        "buses": {"x": {}} | {each[end]: {} for each in links for end in ("bus0", "bus1")},
+        "loads": {"town": {"bus": "x", "p_set": 200}},
+        "generators": {
+            "gas": {"bus": "x", "p_nom": gas_mw, "marginal_cost": 80},
+            "load shedding": {"bus": "x", "p_nom": 500, "marginal_cost": 1000},
+        },
+        "links": {f"l{n}": each for n, each in enumerate(links)},
+        "stores": {
+            "lake": {"bus": "water", "e_nom": 4000, "e_initial": 3000, "e_set": [None] * 7 + [3000]}
+        },
+    }
+
+
+def replanned(solve, links, gas_mw):
+    base = solve(inputs(valley(links), limit_mw=0))
+    return solve(inputs(valley(links, gas_mw), base, 4, limit_mw=0)).series
+
+
+def test_a_plant_behind_a_tunnel_keeps_its_lake_from_being_drained(solve):
+    links = [link("water", "x", 0.05), link("water", "forebay"), link("forebay", "x")]
+    assert replanned(solve, links, 500)["stores/lake/e"][-1] == pytest.approx(3000)
+
+
+FAR_POORER = pytest.mark.xfail(
+    strict=True, reason="known issue W478: load is shed beside a far poorer second outlet"
+)
+
+
+@pytest.mark.parametrize(
+    ("bus", "poor"),
+    [("water", 0.8), ("forebay", 0.5), pytest.param("water", 0.2, marks=FAR_POORER)],
+)
+def test_both_turbines_run_before_load_is_shed(solve, bus, poor):
+    links = [link("water", "forebay", p_nom=200), link(bus, "x", 0.92), link(bus, "x", poor)]
+    series = replanned(solve, links, 200 - 92 - 100 * poor)
+    assert series["generators/load shedding/p"].sum() == pytest.approx(0, abs=1e-3)
+    assert series["stores/lake/e"][-1] == pytest.approx(3000 - 4 * 200)
+
+
+@pytest.mark.parametrize(("cost", "least_pu", "mwh"), [(0.01, 0, 15), (0.01, -1, 15), (20, 0, 0)])
+def test_a_river_flows_in_hours_that_have_passed_but_no_fuel_is_bought(solve, cost, least_pu, mwh):
+    file = valley([link("water", "x") | {"p_min_pu": least_pu, "p_max_pu": [0] * 3 + [1] * 5}])
+    file["stores"] = {"lake": {"bus": "water", "e_nom": 4000}}
+    file["generators"]["source"] = {"bus": "water", "p_nom": 5, "marginal_cost": cost}
+    plan = solve(inputs(file, hour=0, limit_mw=0, passed=3))
+    assert plan.series["stores/lake/e"][2] == pytest.approx(mwh, abs=1e-3)
+
+
+def test_a_closed_tie_does_not_put_a_lake_on_the_grid(solve):
+    links = [link("water", "x", 0.8)]
+    first: dict[str, object] = {"buses": {"water": {}, "x": {}}}
+    base = solve(inputs(valley(links) | first, limit_mw=0))
+    plan = solve(inputs(valley(links, 200 - 80) | first, base, 4, limit_mw=0))
+    assert plan.series["generators/load shedding/p"].sum() == pytest.approx(0, abs=1e-3)
