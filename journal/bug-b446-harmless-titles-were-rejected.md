@@ -6,6 +6,6 @@
 
 **Cause.** Units were matched in any case, and a time of issue by a short list of verbs.
 
-**Fix.** Units must be spelt as units, and any past participle may introduce a time of issue. This costs nothing.
+**Fix.** `KW` before a number is a week, and any past participle may introduce a time of issue. One with more words, as in `Issued by Meteo at 08:00 UTC`, still needs the zone in the header.
 
 **Test.** `test_other_sentences_are_skipped`

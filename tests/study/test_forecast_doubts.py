@@ -82,6 +82,7 @@ AROUND = pytest.mark.parametrize("form", ["{note}\n{table}", "{table}\n{note},"]
         ("Times in Z", "Z.*Berlin"),
         ("Expected load from 2030-01-31 00:00 UTC", "UTC.*Berlin"),
         ("Wind in MW and load in kW", "kW"),
+        ("ALL VALUES IN KW", "KW"),
         ("All values in MWh", "MWh"),
         ("Load forecast (GW)", "GW"),
         ("Hours are hour-ending", "each row begins"),

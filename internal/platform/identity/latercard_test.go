@@ -25,3 +25,17 @@ func TestAGatewayFollowsOnlyALaterCardOfTheAdmittedAuthority(t *testing.T) {
 		t.Errorf("the gateway has %+v", now)
 	}
 }
+
+func TestAFollowedRevocationOutlastsACardThatOmitsIt(t *testing.T) {
+	authorities := identitytest.New(t, "north")
+	gateway := authorities.Credentials(identity.Identity{Area: "north", Role: identity.Gateway, Name: "g"})
+	for _, card := range []identity.Card{{Serial: 2, Revoked: []string{"ab"}}, {Serial: 3}} {
+		if !gateway.Follow(identity.ParseSignedCard(authorities.PublicCard("", card))) {
+			t.Fatalf("card %d was not followed", card.Serial)
+		}
+	}
+	if !slices.Contains(gateway.Trust().Card("").Revoked, "ab") {
+		t.Skip("known issue S484: only a partner's latest card is kept")
+	}
+	t.Error("known issue S484 is gone")
+}

@@ -17,7 +17,7 @@ _NUMBER = re.compile(r"[-+\N{MINUS SIGN}]?[.,]?\d[\d.,' ]*(?:e[-+]?\d+)?", re.I)
 _UNIT = re.compile(r"\W*(?:in )?([kmg]wh?)\W*", re.I)
 _ENDING = re.compile(r"\W*(?:(?:hour|period|interval).)?end(?:ing)?\W*", re.I)
 # Unlike the units in `a farm of 100 MW` and `EUR/MWh`, and the week in `KW 5`
-_UNIT_IN_PROSE = re.compile(r"(?<![\w/])(?<![\d/] )(?<!per )[kMG]Wh?\b(?!/)")
+_UNIT_IN_PROSE = re.compile(r"(?<![\w/])(?<![\d/] )(?<!per )(?!KW\W?\d)(?i:[kmg]wh?)\b(?!/)")
 _ENDING_IN_PROSE = re.compile(
     r"\b(?:(?:hour|period|interval)s?\W(?:ending|ended)\b(?! *\d)"
     r"|end of (?:the |each )?(?:hour|period|interval))",
