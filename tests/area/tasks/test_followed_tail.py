@@ -80,3 +80,13 @@ def test_a_unit_ramps_from_where_the_tail_has_left_it():
     file = FILE | {"thermal_generators": units}
     plan = after_the_tail(file | {"demand": 10}, file | {"demand": [*[10] * 6, 200, 200, 200]})
     assert plan["thermal"]["gas"]["mw"][-1] <= 30 + 40
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="known issue W486: a tail only caps a level"
+)
+def test_what_the_tail_has_stored_is_there(tmp_path):
+    battery = {"discharge_mw": 20, "charge_mw": 20, "capacity_mwh": 160, "initial_mwh": 0}
+    file = built_in([*[10] * 8, 100], tmp_path) | {"storage": {"battery": battery}}
+    if after_the_tail(file, file)["storage"]["battery"]["discharge_mw"][-1] < 19.99:
+        pytest.fail("the battery that the tail has charged is taken for empty")
