@@ -88,7 +88,7 @@ def test_a_unit_ramps_from_where_the_tail_has_left_it():
 def test_what_the_tail_has_stored_is_there(tmp_path):
     battery = {"discharge_mw": 20, "charge_mw": INFLOW_MW, "capacity_mwh": 160, "initial_mwh": 0}
     file = built_in([*[10] * 8, 100], tmp_path) | {"storage": {"battery": battery}}
-    plan = after_the_tail(file, file)
+    plan = after_the_tail(file, file | {"demand": 10})
     assert '"x-left_by_tail": {"battery": 160' in json.dumps(plan)
-    if plan["storage"]["battery"]["discharge_mw"][-1] < 19.99:
+    if plan["storage"]["battery"]["level_mwh"][-2] < 159.9:
         pytest.fail("the battery that the tail has charged is taken for empty")
