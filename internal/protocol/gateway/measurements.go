@@ -138,14 +138,16 @@ func (h heldFile) measurementsAfter(ctx context.Context, s store.Store, next []b
 		return nil, err
 	}
 	all.note(h.file)
-	stated := map[string]bool{}
+	stated := gauges{}
 	for name, g := range all {
-		stated[name] = g.Stated
+		if g.Stated {
+			stated[name] = g
+		}
 	}
 	all.note(next)
 	var latest *lastRun
-	for name, g := range all {
-		if !stated[name] || g.Stated {
+	for name, was := range stated { // A file that states another measurement leaves this one out too.
+		if g := all[name]; g == nil || g.Stated && g.Latest.moment() == was.Latest.moment() {
 			continue
 		}
 		if latest == nil {
@@ -153,11 +155,11 @@ func (h heldFile) measurementsAfter(ctx context.Context, s store.Store, next []b
 				return nil, err
 			}
 		}
-		if latest.isYetToCome(name, g.Latest, audit.CallerOf(ctx).At) {
-			all.withdraw(name)
+		for g := was; g != nil && latest.isYetToCome(name, g.Latest, audit.CallerOf(ctx).At); g = all[name] {
+			all.withdraw(name, g)
 		}
 	}
-	if latest != nil { // The file may state what a withdrawn one had replaced.
+	if latest != nil { // The file may state a new one in place of one that is withdrawn, or what that had replaced.
 		all.note(next)
 	}
 	if len(all) == 0 {
@@ -167,11 +169,13 @@ func (h heldFile) measurementsAfter(ctx context.Context, s store.Store, next []b
 	return compress(text), err
 }
 
-func (all gauges) withdraw(name string) {
-	if g := all[name]; g.Before == nil {
+// withdraw puts a store's record back to what it was before g.Latest.
+func (all gauges) withdraw(name string, g *gauge) {
+	if g.Before == nil {
 		delete(all, name)
 	} else {
 		g.Latest, g.Before, g.Earlier = *g.Before, nil, g.Earlier[:len(g.Earlier)-1]
+		all[name] = g
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/audit"
+	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
 )
 
@@ -69,6 +71,57 @@ func TestOnlyAMeasurementAheadOfTheClockCanBeWithdrawnInALiveService(t *testing.
 	for at, want := range map[float64]bool{5: false, 9: false, 10: false, 21: true, 33: true} {
 		if got := latest.isYetToCome("lake", measurement{At: at, CountedFrom: today}, hour(9)); got != want {
 			t.Errorf("at 09:00, one of hour %v is yet to come: %v, want %v", at, got, want)
+		}
+	}
+}
+
+func TestEveryMeasurementAheadOfTheClockIsWithdrawnByLeavingItOut(t *testing.T) {
+	const today, none, run = "2030-01-01T00:00Z", -1, -2
+	brief := &pb.Brief{StartUnixMs: timeOf(today).UnixMilli(), PeriodMs: 3_600_000, Periods: 24}
+	version := store.Change{Put: []store.Entry{
+		store.Counter("installed", 1), store.Record("sources/000000000001", &records.Inputs{Brief: brief}),
+	}}
+	// A step commits a run, or loads a file that has the measurement of that hour. It is 09:00.
+	for name, c := range map[string]struct {
+		steps    []int
+		wantHour any
+	}{
+		"two":                       {[]int{run, 29, 30, none}, nil},
+		"three after a true one":    {[]int{run, 8, 29, 30, 31, none}, 8.0},
+		"two before the first run":  {[]int{29, 30, run, none}, nil},
+		"the true one again":        {[]int{run, 8, 29, 30, 8, none}, 8.0},
+		"a true one between them":   {[]int{run, 29, 8, 30, none}, 8.0},
+		"true ones are not undone":  {[]int{run, 7, 8, 7, none}, 8.0},
+		"one that was loaded twice": {[]int{run, 8, 29, 29, none}, 8.0},
+	} {
+		s := storetest.Memory{}
+		ctx := audit.WithCaller(t.Context(), audit.Caller{At: timeOf(today).Add(9 * time.Hour)})
+		for _, step := range c.steps {
+			var err error
+			if step == run {
+				_, err = s.Write(ctx, version)
+			} else {
+				lake := "{}"
+				if step != none {
+					lake = fmt.Sprintf(`{"measured":{"at":%d,"level_mwh":900}}`, step)
+				}
+				file := fmt.Appendf(nil, `{"start":%q,"storage":{"lake":%s}}`, today, lake)
+				_, err = LoadArea(ctx, s, "north", &pb.LoadAreaRequest{Json: file})
+			}
+			if err != nil {
+				t.Fatalf("%s: %v", name, err)
+			}
+		}
+		var inputs records.Inputs
+		if err := readFiles(ctx, s, "", &inputs); err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		var given struct {
+			Recorded map[string]measurement `json:"x-recorded_measurements"`
+		}
+		text, _ := decompress(inputs.AreaGzip)
+		if err := json.Unmarshal(text, &given); err != nil || given.Recorded["lake"].At != c.wantHour {
+			t.Errorf("%s: the run is given %s, and should have the record of hour %v", name, text, c.wantHour)
 		}
 	}
 }
