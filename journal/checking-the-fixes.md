@@ -11,6 +11,9 @@
 | An update | 1.06, 1.07, 1.16 | 1.02, 1.25, 1.11 |
 | The whole command, with `up` and the checks | 35.9, 32.5, 32.9 | 36.0, 36.1, 34.7 |
 
+With the later fixes (e054e991), seed 52011 took 1.96, 1.73 and 1.60 s, against 2.37, 1.75 and 1.74 s at a60cfe41. Its updates took 0.76 to 0.90 s, against 0.86 to 0.94 s.
+Again every run had the same cost, rounds and bound.
+
 Runs beside slow areas and engines take much longer: see [when to stop](when-to-stop.md#what-it-costs).
 
 ## Runs
@@ -23,6 +26,11 @@ Runs beside slow areas and engines take much longer: see [when to stop](when-to-
 | The 119 cases that first showed the bugs up to 251 | fc5b4769 | 112 are gone. B212, H203 (twice), H204, H220 and H222 still show. W226's script does not expect the status with which its run is now refused. |
 | `make faults ARGS="--faults 120 --versions 40"`, on four cores | fc5b4769 | **Failed** on KB4 alone, after 347 faults and 245 versions. The 159 bits that were flipped under running replicas ended none. |
 | `make demo` | fc5b4769 | Passed. |
+| `.ci/run`, beside other work | e546cb3b | **Failed:** [S472](bug-s472-scouting-shows-idle-prices.md) twice, a measurement that was not recorded, two warm runs whose base a clock had cut short, two outdated expectations, and two lists. |
+| `make faults-absent-day`, shortened, three times | While the frozen plans were being fixed | One was interrupted, and **broke** *bounded*, which is unexplained. One was cut short, and kept every promise. One ran beside CI, and **broke** *prompt*, *once a slot* and *survives*, undiagnosed. |
+| The same, on six cores | 4e2af1b3 | **Interrupted** after 22 minutes and 220 versions, so six promises lacked their final reads. *Past* broke too, because it took `x-outages` for a series. It holds for that record now. |
+| Six chains with absences | While the frozen plans were being fixed | Seed 70010 **failed.** By reading, the judge lacks the rule for `--back-to` after an absent roll. |
+| The 64 first cases of lost data, security and most wrong answers | 4e2af1b3 | 63 are gone. W226's script does not expect its run's refusal. |
 
 etcd blamed a slow disk for the lost leaders, and at first so did we. But two such tests failed in memory too. KH1's watcher stops the process to read its stacks whenever
 memory grows, and each of a test process's many replicas had its own. They now share one.
@@ -36,7 +44,9 @@ and the suite on two cores were not run.
 ## Independent tests of the fixes
 
 Four tests each read a group of fixes, and tried to break them on real processes. All four succeeded, and about half of their finds had been caused by the fixes.
-Those are the bugs from 341 to 396. **The second round of fixes, for those finds, has had no such test.**
+Those are the bugs from 341 to 396. Three new searches and seven more tests of fixes found most of those from 398 to 486, and again none came back empty.
+Stores took three rounds, since each guess at a model's meaning met another ordinary model. The fixes of H203, W423 and KH28 caused worse bugs, and were undone.
+**The fixes of W477, W478 and W481 to W485 have had no such test.** Those of KW2, KW7, W428, W442, W443, L438, S430, S437, H431 to H433 and H435 were only read.
 
 The worst were of two kinds. A rule that was right for the reported case was made hard where it should have given way (H348, H385, H393), or a number that was chosen by
 judgement met an ordinary day that nobody had pictured (W350, W384). H349 reached them only because the tests of own solvers had not been run after a change to shared code.
@@ -52,10 +62,13 @@ The same readers compared the changed tests with their earlier forms. They found
 | `test_an_area_without_costs_buys_dear_power…` | Its case with money in thousands is an expected failure since W350. |
 | `TestTheCountsOfWhatIfsThatEndTogetherAreExact` | It went with the counting of calls in advance, and has no replacement. |
 | `TestARunFromPeriodZeroOfARebuiltVersionNeedsNoArchive` | A rebuilt version that lacks its carried flows |
+| `TestAMoveThatIsAlreadyTooDearIsNotFinished`, and the reference in `seeds_test.go` | They run without scouting. |
+| The tests of a model file's roll | A closed day whose inflow varies now needs `first_inflows`. |
+| The fault check's `keepsPlan` and `firstChange` | The plan of a version that reopens periods, and `x-end_prices` in kept periods |
+| Its `revokedItself`, `opensUnconfirmed` and `miscarried`, and the simulator's `hadNoPlanFor` | They believe the system's word, and would have excused W465 and H467. |
+| The chains' `giving_way` and `uncovered` | A final level beside a frozen area, and the reason for a refusal |
 
-Nobody but their authors has read the changes to the fault harness's *survives* and *carried* and to the chains' judge ([checks that see](checks-that-see.md)), to
-`TestAMemberThatHasJustStartedAnswersAloneUnlessTheCoordinatorRefusesIt`, or to the tests of W332 and of upgrades.
-The same goes for the rest of `tests/chains`, `tests/differential` and `tests/faults`, and for the simulator's `pool_stories_test.go`.
+Nobody but their authors has read the changes to `TestAMemberThatHasJustStartedAnswersAloneUnlessTheCoordinatorRefusesIt`, to the tests of upgrades, or to the simulator's `pool_stories_test.go`.
 
 ## Leads
 
@@ -66,3 +79,7 @@ The same goes for the rest of `tests/chains`, `tests/differential` and `tests/fa
   found no tail for its new files, and its revocation was unheard. The manual allows that, and so does the check now.
 - Under a planted build, a slot was refused with "solver keeps failing" although its calls succeeded.
 - `party status` after a blind `revoke` from a backup stores the revocation without the keys that it then learns of. Repeating `revoke` covers them.
+- Two areas of 45 like units each were refused at a deadline of 20 s, twice, on busy cores. Before scouting, that study committed with a bound of 0.46%.
+- A scouted plan may be published without end prices if its worker dies before the appraisal.
+- By reading: model files drop their units' state across a gap, and probably have W478. `revoke --superseded` cuts off a worker that has not accepted its grant.
+- The fault harness takes each seen certificate for a kind of record, so its story of flipped bits lasts over ten minutes.

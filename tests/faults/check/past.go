@@ -90,7 +90,7 @@ func (h *history) firstChange(read func(string, *run) map[string]any, area strin
 		thenParts, _ := then.(map[string]any)
 		nowParts, _ := now.(map[string]any)
 		for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(thenParts)), maps.Keys(nowParts)) {
-			if key != "initial" && key != "followed" && key != "x-end_prices" { // No dispatch is in those.
+			if !slices.Contains([]string{"initial", "followed", "x-end_prices", "x-outages"}, key) { // No dispatch is in those.
 				compare(thenParts[key], nowParts[key])
 			}
 		}
