@@ -29,6 +29,7 @@ Runs beside slow areas and engines take much longer: see [when to stop](when-to-
 | `.ci/run`, beside other work | e546cb3b | **Failed:** [S472](bug-s472-scouting-shows-idle-prices.md) twice, a measurement that was not recorded, two warm runs whose base a clock had cut short, two outdated expectations, and two lists. |
 | `make faults-absent-day`, shortened, three times | While the frozen plans were being fixed | One was interrupted, and **broke** *bounded*, which is unexplained. One was cut short, and kept every promise. One ran beside CI, and **broke** *prompt*, *once a slot* and *survives*, undiagnosed. |
 | The same, on six cores | 4e2af1b3 | **Interrupted** after 22 minutes and 220 versions, so six promises lacked their final reads. *Past* broke too, because it took `x-outages` for a series. It holds for that record now. |
+| `.ci/run` | e054e991 | **Failed** on the list of known issues alone. |
 | Six chains with absences | While the frozen plans were being fixed | Seed 70010 **failed.** By reading, the judge lacks the rule for `--back-to` after an absent roll. |
 | The 64 first cases of lost data, security and most wrong answers | 4e2af1b3 | 63 are gone. W226's script does not expect its run's refusal. |
 
@@ -79,7 +80,6 @@ Nobody but their authors has read the changes to `TestAMemberThatHasJustStartedA
   found no tail for its new files, and its revocation was unheard. The manual allows that, and so does the check now.
 - Under a planted build, a slot was refused with "solver keeps failing" although its calls succeeded.
 - `party status` after a blind `revoke` from a backup stores the revocation without the keys that it then learns of. Repeating `revoke` covers them.
-- Two areas of 45 like units each were refused at a deadline of 20 s, twice, on busy cores. Before scouting, that study committed with a bound of 0.46%.
 - A scouted plan may be published without end prices if its worker dies before the appraisal.
 - By reading: model files drop their units' state across a gap, and probably have W478. `revoke --superseded` cuts off a worker that has not accepted its grant.
 - The fault harness takes each seen certificate for a kind of record, so its story of flipped bits lasts over ten minutes.
