@@ -12,12 +12,13 @@ PERIODS = 8
 
 
 def area(draw):
-    units = {}
+    units = dict[str, object]()
     for kind in range(3):
         price, least, hours, start = map(
             draw.choice, ([20, 40, 60], [50, 80, 100], [1, 3], [0, 2000])
         )
         unit = unit_document(least, 100, price, time_up_minimum=hours, time_down_minimum=hours)
+        unit |= {"unit_on_t0": 1, "power_output_t0": 50, "time_up_t0": 5, "time_down_t0": 0}
         unit["startup"] = [{"lag": hours, "cost": start}]
         points = sorted({least, 100})
         unit["piecewise_production"] = [{"mw": mw, "cost": 1000 + mw * price} for mw in points]
