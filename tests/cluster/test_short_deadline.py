@@ -28,8 +28,10 @@ def area(draw):
 
 
 @pytest.mark.xfail(strict=False, reason="known issue H487: no attempt ends before the deadline")
-def test_ninety_like_units_commit_at_a_short_deadline(tmp_path):
-    rig, draw = Rig(tmp_path, 1, "--replicas", 1, "--improve-for", 120), random.Random("I2")
+def test_ninety_like_units_commit_at_a_short_deadline(tmp_path, monkeypatch):
+    rig, draw = Rig(tmp_path, 1), random.Random("I2")
+    # With an explicit --improve-for, the run would publish what it has.
+    monkeypatch.setattr(rig, "_up_options", ("--replicas", 1))
     shutil.rmtree(rig.study)
     ties = {"t": {"from": "a", "to": "b", "limit_mw": draw.choice([60, 300])}}
     write_json(rig.study / "grid.json", {"periods": PERIODS, "areas": ["a", "b"], "ties": ties})
