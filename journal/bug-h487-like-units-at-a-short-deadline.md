@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** `test_ninety_like_units_commit_at_a_short_deadline` is expected to fail. It depends on the machine's speed, so the mark is not strict.
+**Test.** `test_ninety_like_units_commit_at_a_short_deadline` is meant to repeat that study, but has passed each time so far. We have not found how the two differ. Its mark is not strict.
