@@ -30,6 +30,7 @@ Runs beside slow areas and engines take much longer: see [when to stop](when-to-
 | `make faults-absent-day`, shortened, three times | While the frozen plans were being fixed | One was interrupted, and **broke** *bounded*, which is unexplained. One was cut short, and kept every promise. One ran beside CI, and **broke** *prompt*, *once a slot* and *survives*, undiagnosed. |
 | The same, on six cores | 4e2af1b3 | **Interrupted** after 22 minutes and 220 versions, so six promises lacked their final reads. *Past* broke too, because it took `x-outages` for a series. It holds for that record now. |
 | `.ci/run` | e054e991 | **Failed** on the list of known issues alone. |
+| `.ci/run` | 6c15695e | **Failed** on [H488](bug-h488-garbage-condemns-a-sound-store.md). |
 | Six chains with absences | While the frozen plans were being fixed | Seed 70010 **failed.** By reading, the judge lacks the rule for `--back-to` after an absent roll. |
 | The 64 first cases of lost data, security and most wrong answers | 4e2af1b3 | 63 are gone. W226's script does not expect its run's refusal. |
 

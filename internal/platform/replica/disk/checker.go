@@ -77,17 +77,15 @@ func checkerHeapBytes(path string) uint64 {
 }
 
 func panicOverHeap(limitBytes uint64) {
-	isOver := func() bool {
-		var memory runtime.MemStats
-		runtime.ReadMemStats(&memory)
-		return memory.HeapAlloc > limitBytes+heapBytesForKeys.Load()
-	}
+	var before, after runtime.MemStats
 	for range time.Tick(10 * time.Millisecond) {
-		if !isOver() {
+		if runtime.ReadMemStats(&before); before.HeapAlloc <= limitBytes+heapBytesForKeys.Load() {
 			continue
 		}
-		// Garbage says nothing about the file, and how much gathers depends on the machine's load.
-		if runtime.GC(); isOver() {
+		// Garbage says nothing about the file, and how much gathers depends on the machine's load. A collection
+		// spares whatever is allocated while it runs, so that does not count either.
+		runtime.GC()
+		if runtime.ReadMemStats(&after); after.HeapAlloc > limitBytes+heapBytesForKeys.Load()+after.TotalAlloc-before.TotalAlloc {
 			panic("the pages never end")
 		}
 	}
