@@ -10,12 +10,13 @@ import (
 	"tieline/internal/platform/replica/disk/disktest"
 )
 
-// kindOf is the first part of a key. Each of the replica's own keys is a kind.
+// kindOf is the first part of a key, or the first two of one of the replica's own. An identifier may follow.
 func kindOf(key string) string {
-	if kind, _, _ := strings.Cut(key, "/"); kind != "replica" {
-		return kind
+	kind, rest, _ := strings.Cut(key, "/")
+	if kind == "replica" {
+		return kind + "/" + kindOf(rest)
 	}
-	return key
+	return kind
 }
 
 // RecordKinds lists the kinds of record in a running replica's database.
