@@ -10,4 +10,4 @@
 
 **Test.** `TestARunThatUndoesARollContinuesWhatACutOffAreaHadFollowed`.
 
-The chains' judge does not know this rule yet. Seed 70010 fails, because a run that goes back past an absent roll states `followed` where the judge expects the published past.
+Chain 70010 then failed, because the judge expected the published past. The judge was wrong: by the manual, the area that kept following that version followed the plan that its gateway had in force.

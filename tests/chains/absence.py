@@ -28,19 +28,20 @@ class Absence:
         self._chain, self._cluster, self._area = chain, chain.cluster, area
         self._base = self._in_force = chain.latest
         self.roll = (PERIODS - self._base.offset % PERIODS) * chain.system.timed
-        self._ended = ""  # why the vote covers no run
-        self._has_tail = self._cluster.own_vote(area).HasField("rolled_start")
+        self._ended: dict[str, str] = {}  # why the vote covers no run, as in Request.uncovered
+        self._vote = self._cluster.own_vote(area)
+        self._has_tail = self._vote.HasField("rolled_start")
         chain.counts["votes with a tail" if self._has_tail else "votes without a tail"] += 1
         if self.roll and not self._has_tail:
             has_data = not chain.system.lacks_limits(self._base.offset + self.roll)
             assert not (has_data and self._ties_follow_tail() and self._can_meet_tail()), (
-                f"the vote has no tail, although a plan exists: {self._cluster.own_vote(area)}"
+                f"the vote has no tail, although a plan exists: {self._vote}"
             )
 
     @property
     def has_departed(self) -> bool:
         """Whether the area's plan in force is in no version."""
-        return self._chain.latest is self._base and self._in_force != self._base
+        return self._chain.latest.version == self._base.version and self._in_force != self._base
 
     @contextmanager
     def changing_files(self, *, cut_off: bool) -> Iterator[None]:
@@ -56,32 +57,36 @@ class Absence:
         self._in_force = replace(base, periods=(*base.periods[: base.offset], *followed))
         opens = base.offset + base.first
         assert self._in_force.periods[:opens] == base.periods[:opens], "it planned its past again"
+        if cut_off:
+            self._chain.note_followed(self._in_force)
         if (vote := cluster.own_vote(area)).revoked:
             self._chain.counts["votes revoked"] += 1
             assert not self._has_a_plan(), f"the vote is revoked, although a plan exists: {vote}"
             eventually(lambda: cluster.is_revoked(area))
-            self.end("its vote is revoked")
+            self.end("its vote is revoked", "has been revoked|on other files")
 
-    def end(self, why: str) -> None:
-        self._ended = why
+    def end(self, why: str, refusal: str) -> None:
+        self._ended[why] = refusal
 
     def run(self, shift: int = 0, first: int = 0, *, held: bool = False) -> bool:
         """Says whether the run went on without the area, or else without its worker."""
         area, base, opens = self._area, self._base, self._base.offset + shift + first
-        excuses = {
-            self._ended: True,
-            "its vote has no tail": shift and not self._has_tail,
-            "it has not confirmed the first periods": shift + first < base.first,
-            "its new plan has another past": held
-            and self._in_force.periods[:opens] != base.periods[:opens],
-        }
-        uncovered = ", and ".join(why for why, applies in excuses.items() if why and applies)
+        uncovered = dict(self._ended)
+        if shift and not self._has_tail:
+            uncovered["its vote has no tail"] = "does not cover"
+        # A vote may reach back into kept periods, but a held area's plan for new files does not.
+        if shift + first < base.first and (held or shift + first < self._vote.from_period):
+            uncovered["it has not confirmed the first periods"] = "only from period|does not cover"
+        if held and self._in_force.periods[:opens] != base.periods[:opens]:
+            uncovered["its new plan has another past"] = "on other files"
         request = Request(base, shift, first, in_force=self._in_force, uncovered=uncovered)
         if held:
             self._cluster.kill_worker(area)
             went_on = self._chain.run(replace(request, held=area))
         else:
             went_on = self._chain.run(replace(request, base=self._in_force, absent=area))
+            if went_on:
+                self._chain.note_followed(self._in_force)
         self._cluster.up()
         self._chain.counts["frozen at a new plan"] += went_on and self._in_force != base
         return went_on

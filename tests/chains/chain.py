@@ -1,10 +1,12 @@
 """Runs on a real cluster, each judged against the history of the committed versions."""
 
 import json
+import re
 import shutil
 from collections import Counter
+from collections.abc import Mapping
 from contextlib import nullcontext
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -25,6 +27,8 @@ UNCOVERED_DEADLINE_S = 25
 WHAT_IF_DEADLINE_S, STALLED_ROUNDS = 30, 100
 # The worth of a plan's tolerance at the dearest price.
 COST_TOLERANCE = TOLERANCE_MW * SHEDDING_PRICE
+# No bound is stated for a plan that an area makes alone. It is allowed this share of the cost.
+UNSTATED_GAP = 0.01
 
 
 @dataclass(frozen=True)
@@ -38,7 +42,8 @@ class Request:
     absent: str = ""  # the area that is out of reach
     improve_for_s: int = 0
     in_force: History | None = None  # the base, with the plan that the frozen area's gateway serves
-    uncovered: str = ""  # why the run need not go on without that area
+    # Why the run need not go on without that area, and for each cause a pattern of its refusal.
+    uncovered: Mapping[str, str] = field(default_factory=dict)
 
     @property
     def frozen(self) -> str:
@@ -63,6 +68,10 @@ class Chain:
     @property
     def latest(self) -> History:
         return self.versions[-1]
+
+    def note_followed(self, history: History) -> None:
+        """Any run that builds on that version continues this, also one that goes back to it."""
+        self.versions = [history if v.version == history.version else v for v in self.versions]
 
     def load(self, system: System) -> None:
         self._write(system)
@@ -180,15 +189,18 @@ class Chain:
         return min(self._deadline_s, WHAT_IF_DEADLINE_S) if request.what_if else self._deadline_s
 
     def _judge_refusal(self, request: Request, report: Any, *, feasible: bool) -> None:
-        if request.uncovered:
-            self.counts[f"refused since {request.uncovered}"] += 1
-            return
         late = report["refusal"] == "deadline"
+        blamed = re.search(rf"{request.frozen} [a-z ]+, and cannot be held: (.*)", report["reason"])
+        if request.frozen and blamed and (late or report["refusal"] == "area_failed"):
+            causes = [why for why, said in request.uncovered.items() if re.search(said, blamed[1])]
+            assert causes or not feasible, f"the refusal gives a false reason: {report['reason']}"
+            self.counts.update(f"refused since {why}" for why in causes)
+            return
         if feasible and late and request.what_if and report["rounds"] < STALLED_ROUNDS:
             self.counts["what-ifs that got no processor time"] += 1
             return
         assert not feasible, f"a feasible run was refused: {report['reason']}"
-        assert late or report["refusal"] == "no_agreement" or request.frozen, report
+        assert late or report["refusal"] == "no_agreement", report
 
     def _judge(
         self,
@@ -201,8 +213,8 @@ class Chain:
         kept, planned = periods[: request.first], periods[request.first :]
         past = list(request.base.periods[request.offset : problem.periods.start])
         assert kept == past, f"the areas followed {past}, but are said to have followed {kept}"
-        problem, penalty = giving_way(problem, planned[-1])
-        broken = limits.violations(problem, planned)
+        relaxed, penalty = giving_way(problem, planned[-1], problem.system.areas)
+        broken = limits.violations(relaxed, planned)
         assert not broken, f"a limit is broken: {'; '.join(broken)}"
         trips = [each.trip for each in problem.units.values()]
         trips += [each.trip for each in problem.ties.values()]
@@ -211,20 +223,9 @@ class Chain:
         assert report["absent"] == [request.absent] * bool(request.absent), report
         if request.frozen:
             self._judge_frozen(request, problem, planned, report)
-            # With any slack, a neighbour that sheds load would gain in every period.
-            best = cheapest(problem, planned, request.frozen)
-            if best and (bound := report["frozen_gap_bound"]) is not None:
-                rival = [
-                    with_plan_of(request.frozen, problem.system, *pair)
-                    for pair in zip(planned, best, strict=True)
-                ]
-                saving = limits.cost(problem, planned) - limits.cost(problem, rival)
-                assert saving <= bound + COST_TOLERANCE, (
-                    f"the frozen bound {bound} is below {saving}"
-                )
-                self.counts["frozen bounds"] += 1
+            self._judge_costs_around(request.frozen, problem, planned, report["frozen_gap_bound"])
             return
-        best = best or cheapest(problem, slack_mw=TOLERANCE_MW)
+        best = best or cheapest(relaxed, slack_mw=TOLERANCE_MW)
         assert best, "the central solve found no schedule, but the run did"
         assert report["gap_bound"] is not None, f"there is no bound: {report['gap_note']}"
         saving = limits.cost(problem, planned) + penalty - limits.cost(problem, best)
@@ -234,16 +235,45 @@ class Chain:
         )
         self.counts["bounds"] += 1
 
+    def _judge_costs_around(
+        self, area: str, problem: Problem, planned: list[Period], bound: float | None
+    ) -> None:
+        """Each side of the frozen flows has a rival that keeps that side's final levels."""
+        system = problem.system
+        if_others_keep, own_penalty = giving_way(problem, planned[-1], [area])
+        if_area_keeps, others_penalty = giving_way(problem, planned[-1], {*system.areas} - {area})
+
+        def saving(own: list[Period], others: list[Period]) -> float:
+            rival = [with_plan_of(area, system, *pair) for pair in zip(own, others, strict=True)]
+            return limits.cost(problem, planned) - limits.cost(problem, rival)
+
+        # With any slack, a neighbour that sheds load would gain in every period.
+        if bound is not None:
+            if not (best := cheapest(if_others_keep, planned, area)):
+                relaxed, _ = giving_way(problem, planned[-1], system.areas)
+                best, others_penalty = cheapest(relaxed, planned, area), 0
+            if best:
+                saved = saving(planned, best) + others_penalty
+                assert saved <= bound + COST_TOLERANCE, f"the frozen bound {bound} is below {saved}"
+                self.counts["frozen bounds"] += 1
+        if own_penalty > COST_TOLERANCE and (best := cheapest(if_area_keeps, planned, area)):
+            saved = saving(best, planned) + own_penalty
+            assert saved <= UNSTATED_GAP * limits.cost(problem, planned), (
+                f"{area} misses a final level, although to keep it would save {saved}"
+            )
+
     def _judge_frozen(
         self, request: Request, problem: Problem, planned: list[Period], report: Any
     ) -> None:
         area, system = request.frozen, problem.system
         ties = [name for name, each in problem.ties.items() if area in each.tie.ends]
         units = [name for name, unit in system.units.items() if unit.area == area]
+        stores = [name for name, store in system.stores.items() if store.area == area]
         in_force = request.in_force or request.base
         for old, new in zip(in_force.periods[problem.periods.start :], planned, strict=False):
             assert all(new.flow_mw(tie) == old.flow_mw(tie) for tie in ties), "frozen flows moved"
             assert all(new.running.get(u) == old.running.get(u) for u in units), "its plan changed"
+            assert all(new.storing.get(s) == old.storing.get(s) for s in stores), "a store changed"
         assert report["gap_bound"] is None, report
         kind = "absent" if request.absent else "held"
         self.counts[f"{kind} across a roll" if request.shift else kind] += 1
@@ -251,7 +281,7 @@ class Chain:
     def _judge_prices(
         self, request: Request, problem: Problem, planned: list[Period], result: Path
     ) -> None:
-        problem, _ = giving_way(problem, planned[-1])
+        problem, _ = giving_way(problem, planned[-1], problem.system.areas)
         end_prices = json.loads((result / "schedule.json").read_bytes())["end_prices"]
         for area in problem.system.areas:
             prices = {

@@ -4,6 +4,7 @@ The allowances for a past that today's files contradict are those of docs/format
 trips are those of docs/daily-use.md. Periods in this file count from the first open one.
 """
 
+from collections.abc import Container
 from dataclasses import dataclass, replace
 
 from tests.chains.history import SCHEDULE, History, Period
@@ -88,8 +89,8 @@ def problem_of(system: System, past: History, offset: int, first: int) -> Proble
     return Problem(system, periods, units, ties, stores)
 
 
-def giving_way(problem: Problem, last: Period) -> tuple[Problem, float]:
-    """The problem without the final levels that a result misses, and the least price of that.
+def giving_way(problem: Problem, last: Period, areas: Container[str]) -> tuple[Problem, float]:
+    """The problem without the final levels that some areas miss, and the least price of that.
 
     They give way only in a run with a past. The central solve keeps them, so a needless miss
     shows as a false bound.
@@ -97,7 +98,7 @@ def giving_way(problem: Problem, last: Period) -> tuple[Problem, float]:
     stores, penalty = dict(problem.stores), 0.0
     for name, each in problem.stores.items():
         end, level_mwh = each.limits[-1], max(last.levels_mwh[name], 0)
-        if problem.periods.start and level_mwh < end.least_mwh:
+        if each.store.area in areas and problem.periods.start and level_mwh < end.least_mwh:
             units = (u.unit for u in problem.units.values() if u.unit.area == each.store.area)
             dearest = max(unit.price for unit in units if unit.maximum_mw and not unit.cost_factor)
             per_mwh = min(4 * dearest, 0.9 * SHEDDING_PRICE) / PERIOD_HOURS

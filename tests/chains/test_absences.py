@@ -72,7 +72,7 @@ def test_no_area_is_held_on_other_ties_after_a_restore(chain: Chain) -> None:
     absence = Absence(chain, "north")
     chain.cluster.restore(None)
     chain.load(chain.system.with_tie("link", replace(chain.system.ties["link"], loss_factor=0.1)))
-    absence.end("its tie has other losses")
+    absence.end("its tie has other losses", "for other tie")
     assert not absence.run(held=True)
 
 
