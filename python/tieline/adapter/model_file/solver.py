@@ -133,7 +133,8 @@ class ModelFileSolver(Solver):
                 yield f"row {named.rows[row]} is broken by {off_rows[row]:.4g} in period {period}"
             elif self._levels:
                 store = self._levels.capped[row - len(named.rows)]
-                yield f"{store} gains {off_rows[row]:.4g} by charging in periods that have passed"
+                verb = "gains" if sums[row] > matrix.row_upper[row] else "loses"
+                yield f"{store} {verb} {off_rows[row]:.4g} in periods that have passed"
 
     def cost(self, dispatch: Dispatch) -> float:
         penalty = sum(miss.penalty for miss in self.missed_levels(dispatch).values())

@@ -14,7 +14,7 @@ from tieline.adapter.pypsa.file import NetworkFile
 from tieline.adapter.pypsa.history import History
 from tieline.adapter.pypsa.levels import giving_way
 from tieline.adapter.pypsa.outages import taken_out
-from tieline.adapter.pypsa.reach import level_limits, with_reachable_set_points
+from tieline.adapter.pypsa.reach import known_levels, level_limits, with_reachable_set_points
 from tieline.adapter.pypsa.rules import Rules
 from tieline.adapter.pypsa.translation import PypsaTranslation
 from tieline.area.model.level_price import Miss, write_off_price
@@ -57,6 +57,7 @@ class PypsaSolver(Solver):
             aims={},
             passed_periods=area.passed_periods,
             write_off_price=write_off_price(self.typical_price / area.period_hours),
+            known_levels=known_levels(self._file, area),
         )
 
     def solve(self, request: Request) -> Solution | None:
