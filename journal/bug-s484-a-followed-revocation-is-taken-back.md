@@ -1,11 +1,17 @@
-# S484: a revocation that was only followed is taken back by a card from a backup (open)
+# S484: a revocation that was only followed was taken back by a card from a backup
 
-**Found by** an independent test of [S439's fix](bug-s439-a-later-card-takes-a-revocation-back.md). Its controls did not finish.
+**State:** fixed.
+
+**Found by** an independent test of [S439's fix](bug-s439-a-later-card-takes-a-revocation-back.md).
 
 **How it showed.** A revoked operator was served again, once the service had admitted a card from the area's older copy of `party/`.
 
-**Cause.** A node keeps only a partner's latest card. The service's own folder keeps what admitted cards revoked, but never sees those that are only followed.
+**Cause.** A node kept only a partner's latest card. The service's own folder keeps what admitted cards revoked, but never sees those that are only followed.
 
-**Fix.** None yet, for want of time. The replicas could keep each followed card whose revocations a later one omits. A revocation holds if its card has been admitted by hand.
+**Fix.** A revocation counts if an admitted authority has signed it, whatever its card's serial. Beside the latest card, a replica's file and its group's store keep each other one that revokes
+something more. They stay signed, so neither needs to be trusted. Replicas merge what they have, in any order. Addresses and retirements still come from the latest card alone.
 
-**Test.** `TestAFollowedRevocationOutlastsACardThatOmitsIt` is expected to fail.
+**Cost.** Only a card's owner can see which certificates have expired, so up to 128 KiB of earlier cards are kept for each partner. Beyond that the oldest go.
+
+**Tests.** `TestAFollowedRevocationOutlastsACardThatOmitsIt`, `TestAPartnersCardsTakeLimitedRoom` and `TestAGatewayRemembersTheCoordinatorsRevocationsThroughRestarts`.
+`test_a_followed_revocation_outlasts_the_admission_of_a_card_from_an_old_copy` has the first case on real processes, and failed first.

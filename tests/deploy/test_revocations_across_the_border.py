@@ -75,3 +75,22 @@ def test_a_card_from_an_old_copy_takes_no_revocation_back(tmp_path):
         service.admit(copy.card, cards.read_signatures(copy.folder / "card.json"))
     assert service.trust.still_revoked == {"north": (revoked.serial,)}
     assert service.trust.partners == (copy.card,)
+
+
+def test_a_followed_revocation_outlasts_the_admission_of_a_card_from_an_old_copy(parties, tmp_path):
+    service, north = parties
+    for party in parties:
+        party.open_for_business()
+    north.enrol("leaver", "operator")
+    leaver, copy = north.machines["leaver"], Party(shutil.copytree(north.folder, tmp_path / "copy"))
+    eventually(lambda: is_let_in(leaver))
+    north.party("revoke", "leaver")
+    eventually(lambda: not is_let_in(leaver) and is_let_in(north.folder))
+    north.stop(north.replicas[0])
+    copy.move(north.replicas[0], "127.0.0.1:1")
+    copy.rotate()
+    service.party("admit", copy.folder / "card.json", "--fingerprint", copy.card.fingerprint)
+    assert not is_let_in(leaver)
+    service.restart_as_systemd_would(service.replicas[0])
+    eventually(lambda: is_let_in(north.folder))
+    assert not is_let_in(leaver)

@@ -34,8 +34,8 @@ func (n *Node) loadCards() error {
 	return nil
 }
 
-// OfferCard takes a partner's card from anybody, if the admitted authority has signed it and it is later than the
-// node's. It holds at once, even if it cannot be saved. Reload tries that again, and says why it fails.
+// OfferCard takes a partner's card from anybody, if the admitted authority has signed it and it is news to the
+// node. It holds at once, even if it cannot be saved. Reload tries that again, and says why it fails.
 func (n *Node) OfferCard(document []byte) (taken bool) {
 	if taken = n.Credentials.Follow(identity.ParseSignedCard(document)); taken {
 		_ = n.saveCards()

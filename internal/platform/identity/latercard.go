@@ -2,6 +2,7 @@ package identity
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/x509"
 	"encoding/json"
 	"maps"
@@ -14,32 +15,97 @@ import (
 
 // SignedCard is a party's public card, as its trust file carries it.
 type SignedCard struct {
-	// Document is what crosses the border.
+	// Document is what crosses the border, or what a group keeps of a partner.
 	Document   []byte
 	card       *Card
 	signed     []byte
 	signatures [][]byte
+	// earlier has the cards whose revocations this one omits, as one from an old copy of the party's folder may.
+	earlier []*SignedCard
 }
+
+type cardEnvelope struct {
+	Signed     json.RawMessage `json:"signed"`
+	Signatures [][]byte        `json:"signatures"`
+}
+
+type cardDocument struct {
+	cardEnvelope
+	Earlier []cardEnvelope `json:"earlier,omitempty"`
+}
+
+const (
+	// mostAuthorities is how many a party has while one replaces the other.
+	mostAuthorities    = 2
+	mostSignatureBytes = 256
+	// Only a card's owner can see which revoked certificates have expired, so the oldest cards go for room.
+	mostEarlierBytes = 128 << 10
+)
 
 // ParseSignedCard returns nil if the document is not one. It does not check the signatures.
 func ParseSignedCard(document []byte) *SignedCard {
-	var envelope struct {
-		Signed     json.RawMessage `json:"signed"`
-		Signatures [][]byte        `json:"signatures"`
+	var parts cardDocument
+	if json.Unmarshal(document, &parts) != nil {
+		return nil
 	}
+	var cards []*SignedCard
+	for _, envelope := range slices.Insert(parts.Earlier, 0, parts.cardEnvelope) {
+		card := envelope.open()
+		if card == nil {
+			return nil
+		}
+		cards = append(cards, card)
+	}
+	cards[0].Document, cards[0].earlier = document, cards[1:]
+	return cards[0]
+}
+
+func (e cardEnvelope) open() *SignedCard {
 	var content struct {
 		Card *Card `json:"card"`
 	}
 	var signed bytes.Buffer
-	if json.Unmarshal(document, &envelope) != nil || json.Compact(&signed, envelope.Signed) != nil ||
-		json.Unmarshal(envelope.Signed, &content) != nil || content.Card == nil || len(envelope.Signatures) > mostAuthorities {
+	if json.Compact(&signed, e.Signed) != nil || json.Unmarshal(e.Signed, &content) != nil || content.Card == nil ||
+		len(e.Signatures) > mostAuthorities || slices.ContainsFunc(e.Signatures, func(s []byte) bool { return len(s) > mostSignatureBytes }) {
 		return nil
 	}
-	return &SignedCard{Document: document, card: content.Card, signed: signed.Bytes(), signatures: envelope.Signatures}
+	return &SignedCard{card: content.Card, signed: signed.Bytes(), signatures: e.Signatures}
 }
 
-// mostAuthorities is how many a party has while one replaces the other.
-const mostAuthorities = 2
+// bundle returns the first of the cards, with the others as its earlier ones.
+func bundle(cards []*SignedCard) *SignedCard {
+	var envelopes []cardEnvelope
+	var alone []*SignedCard // Or each bundle would keep all that came before it in memory.
+	for _, s := range cards {
+		envelopes = append(envelopes, cardEnvelope{s.signed, s.signatures})
+		alone = append(alone, &SignedCard{card: s.card, signed: s.signed, signatures: s.signatures})
+	}
+	var document bytes.Buffer
+	encoder := json.NewEncoder(&document)
+	encoder.SetEscapeHTML(false)                                  // That would change what is signed.
+	_ = encoder.Encode(cardDocument{envelopes[0], envelopes[1:]}) // Each part has been parsed.
+	alone[0].Document, alone[0].earlier = document.Bytes(), alone[1:]
+	return alone[0]
+}
+
+func (s *SignedCard) all() []*SignedCard {
+	if s == nil {
+		return nil
+	}
+	return append([]*SignedCard{s}, s.earlier...)
+}
+
+func (s *SignedCard) has(card *SignedCard) bool {
+	return slices.ContainsFunc(s.all(), func(own *SignedCard) bool { return bytes.Equal(own.signed, card.signed) })
+}
+
+// Includes reports whether another card, and each of its earlier ones, is among these.
+func (s *SignedCard) Includes(other *SignedCard) bool {
+	return !slices.ContainsFunc(other.all(), func(card *SignedCard) bool { return !s.has(card) })
+}
+
+// IsAlone reports whether a card has no earlier ones with it, as when its owner sends it.
+func (s *SignedCard) IsAlone() bool { return len(s.all()) == 1 }
 
 // Serial is 0 for nil.
 func (s *SignedCard) Serial() uint64 {
@@ -52,9 +118,9 @@ func (s *SignedCard) Serial() uint64 {
 // IsOf reports whether this is an area's card, or for "" the coordination service's.
 func (s *SignedCard) IsOf(area string) bool { return s != nil && s.card.Area == area }
 
-// follows reports whether the card is a later one of the party that was admitted.
-func (s *SignedCard) follows(admitted *Card) bool {
-	return admitted != nil && s.Serial() > admitted.Serial && s.IsOf(admitted.Area) &&
+// isFrom reports whether the party that was admitted has signed the card as its own.
+func (s *SignedCard) isFrom(admitted *Card) bool {
+	return s.IsOf(admitted.Area) &&
 		slices.ContainsFunc(s.signatures, func(signature []byte) bool { return admitted.hasSigned(s.signed, signature) })
 }
 
@@ -64,25 +130,70 @@ func (c *Card) hasSigned(message, signature []byte) bool {
 	})
 }
 
-// with returns a trust in which a partner has the addresses and revocations of a later card. It returns this trust
-// itself if the card is no such one.
-func (t *Trust) with(later *SignedCard) *Trust {
-	i := slices.IndexFunc(t.admitted, func(card *Card) bool { return later.IsOf(card.Area) })
-	if i < 0 || later.Serial() <= t.SerialOf(later.card.Area) || !later.follows(t.admitted[i]) {
+// worthKeeping returns, newest first, the latest of a party's cards if it is later than the admitted one, and each other
+// that revokes something more. Replicas that have seen the same cards in any order keep the same ones.
+func worthKeeping(admitted *Card, known, offered *SignedCard) (kept []*SignedCard, revoked map[string]bool) {
+	cards := slices.Concat(known.all(), offered.all())
+	slices.SortStableFunc(cards, func(a, b *SignedCard) int {
+		return cmp.Or(cmp.Compare(b.Serial(), a.Serial()), bytes.Compare(a.signed, b.signed))
+	})
+	revoked = map[string]bool{}
+	note := func(card *Card) {
+		for _, serial := range card.Revoked {
+			revoked[serial] = true
+		}
+	}
+	note(admitted)
+	room := mostEarlierBytes
+	for _, s := range cards {
+		isLatest := kept == nil && s.Serial() > admitted.Serial
+		revokesMore := slices.ContainsFunc(s.card.Revoked, func(serial string) bool { return !revoked[serial] })
+		if !isLatest && !revokesMore || !slices.Contains(known.all(), s) && !s.isFrom(admitted) {
+			continue
+		}
+		if kept != nil {
+			if room -= len(s.signed) + mostAuthorities*mostSignatureBytes; room < 0 {
+				break
+			}
+		}
+		kept = append(kept, s)
+		note(s.card)
+	}
+	return kept, revoked
+}
+
+// with returns a trust in which a partner has the addresses of its latest card, and the revocations of them all.
+// It returns this trust itself if the offered card adds nothing.
+func (t *Trust) with(offered *SignedCard) *Trust {
+	i := slices.IndexFunc(t.admitted, func(card *Card) bool { return offered.IsOf(card.Area) })
+	if i < 0 || t.later[offered.card.Area].Includes(offered) {
 		return t
 	}
-	next, card := *t, *t.admitted[i]
-	card.Replicas, card.Revoked = later.card.Replicas, slices.Compact(slices.Sorted(slices.Values(slices.Concat(card.Revoked, later.card.Revoked))))
-	if card.Area != "" { // Its card omits what it had revoked under a retired authority, so that must end here too.
-		card.Authorities = slices.DeleteFunc(slices.Clone(card.Authorities), func(pem string) bool { return !slices.Contains(later.card.Authorities, pem) })
-		if card.authorities = nil; card.parseAuthorities() != nil || len(card.Authorities) == 0 {
-			return t
-		}
+	next, card, known := *t, *t.admitted[i], t.later[offered.card.Area]
+	kept, revoked := worthKeeping(&card, known, offered)
+	if !slices.ContainsFunc(kept, func(s *SignedCard) bool { return !known.has(s) }) {
+		return t
+	}
+	later := bundle(kept)
+	card.Revoked = slices.Sorted(maps.Keys(revoked))
+	if later.Serial() > card.Serial && !card.moveOnTo(later.card) {
+		return t
 	}
 	next.later, next.Partners = map[string]*SignedCard{}, slices.Clone(t.Partners)
 	maps.Copy(next.later, t.later)
 	next.later[card.Area], next.Partners[i] = later, &card
 	return &next
+}
+
+// moveOnTo takes a later card's addresses, and an area's retirement of an authority. It reports whether one is left.
+func (c *Card) moveOnTo(later *Card) bool {
+	if c.Replicas = later.Replicas; c.Area == "" {
+		return true
+	}
+	// An area's card omits what it had revoked under a retired authority, so that must end here too.
+	c.Authorities = slices.DeleteFunc(slices.Clone(c.Authorities), func(pem string) bool { return !slices.Contains(later.Authorities, pem) })
+	c.authorities = nil
+	return c.parseAuthorities() == nil && len(c.Authorities) > 0
 }
 
 // SerialOf returns the serial of a party's latest card that is known here.
@@ -93,10 +204,10 @@ func (t *Trust) SerialOf(area string) uint64 {
 	return 0
 }
 
-// LaterCard returns a partner's card that has been followed past the admitted one, or nil.
+// LaterCard returns what has been followed of a partner beyond its admitted card, or nil.
 func (t *Trust) LaterCard(area string) *SignedCard { return t.later[area] }
 
-// Follow takes up a partner's later card, and reports whether it was one.
+// Follow takes up a partner's card, and reports whether it was a later one or revoked more.
 func (c *Credentials) Follow(later *SignedCard) bool {
 	c.adopting.Lock()
 	defer c.adopting.Unlock()

@@ -1,7 +1,9 @@
 package identity_test
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"tieline/internal/platform/identity"
@@ -28,14 +30,35 @@ func TestAGatewayFollowsOnlyALaterCardOfTheAdmittedAuthority(t *testing.T) {
 
 func TestAFollowedRevocationOutlastsACardThatOmitsIt(t *testing.T) {
 	authorities := identitytest.New(t, "north")
-	gateway := authorities.Credentials(identity.Identity{Area: "north", Role: identity.Gateway, Name: "g"})
-	for _, card := range []identity.Card{{Serial: 2, Revoked: []string{"ab"}}, {Serial: 3}} {
-		if !gateway.Follow(identity.ParseSignedCard(authorities.PublicCard("", card))) {
-			t.Fatalf("card %d was not followed", card.Serial)
+	revoking := identity.Card{Serial: 2, Revoked: []string{"ab"}, Replicas: []identity.Member{{API: "old"}}}
+	omitting := identity.Card{Serial: 3, Revoked: []string{"cd"}, Replicas: []identity.Member{{API: "new"}}}
+	rival := identity.Card{Serial: 3, Revoked: []string{"ab"}, Replicas: omitting.Replicas}
+	for _, cards := range [][]identity.Card{{revoking, omitting}, {omitting, revoking}, {rival, omitting}, {omitting, rival}} {
+		gateway := authorities.Credentials(identity.Identity{Area: "north", Role: identity.Gateway, Name: "g"})
+		for _, card := range cards {
+			if !gateway.Follow(identity.ParseSignedCard(authorities.PublicCard("", card))) {
+				t.Fatalf("card %d was not followed", card.Serial)
+			}
+		}
+		gateway.Follow(identity.ParseSignedCard(authorities.PublicCard("north", identity.Card{Serial: 2, Revoked: []string{"forged"}})))
+		peer, kept := authorities.Credentials(gateway.Self), identity.ParseSignedCard(gateway.Trust().LaterCard("").Document)
+		if !peer.Follow(kept) || peer.Follow(kept) {
+			t.Error("what one replica keeps must be news to another, once")
+		}
+		if now := peer.Trust().Card(""); !slices.Equal(now.Revoked, []string{"ab", "cd"}) || now.Replicas[0].API != "new" {
+			t.Errorf("it has the revocations %v and the replicas %v", now.Revoked, now.Replicas)
 		}
 	}
-	if !slices.Contains(gateway.Trust().Card("").Revoked, "ab") {
-		t.Skip("known issue S484: only a partner's latest card is kept")
+}
+
+func TestAPartnersCardsTakeLimitedRoom(t *testing.T) {
+	authorities := identitytest.New(t, "north")
+	gateway := authorities.Credentials(identity.Identity{Area: "north", Role: identity.Gateway, Name: "g"})
+	for serial := range uint64(100) {
+		card := identity.Card{Serial: serial + 2, Revoked: []string{fmt.Sprint(serial), strings.Repeat("f", 10_000)}}
+		gateway.Follow(identity.ParseSignedCard(authorities.PublicCard("", card)))
 	}
-	t.Error("known issue S484 is gone")
+	if size := len(gateway.Trust().LaterCard("").Document); size > 200_000 || !slices.Contains(gateway.Trust().Card("").Revoked, "90") {
+		t.Errorf("%d bytes are kept, which must have the newest cards", size)
+	}
 }

@@ -36,6 +36,10 @@ func TestAGatewayRemembersTheCoordinatorsRevocationsThroughRestarts(t *testing.T
 	// One replica learns of it while its group has no majority, and restarts.
 	first := g.members[0]
 	first.OfferCard(g.authorities.PublicCard("", identity.Card{Serial: 2, Revoked: []string{"ab"}}))
+	// Neither it nor another may forget that for a later card, from an old copy of the service's folder.
+	for _, m := range g.members {
+		m.OfferCard(g.authorities.PublicCard("", identity.Card{Serial: 3}))
+	}
 	reload(first)
 	must(t, knows(first))
 

@@ -156,7 +156,7 @@ func (r *Replica) FollowCard(ctx context.Context, area string, document []byte) 
 	// Each costs a write and an audit entry. Only true ones count, or else a stolen key could hold up its revocation.
 	found, _ := r.cardPace.LoadOrStore(area, rate.NewLimiter(rate.Every(time.Minute), cardsAtOnce))
 	pace := found.(*rate.Limiter)
-	if pace.Tokens() < 1 || !identity.ParseSignedCard(document).IsOf(area) || !r.node.OfferCard(document) {
+	if card := identity.ParseSignedCard(document); pace.Tokens() < 1 || !card.IsOf(area) || !card.IsAlone() || !r.node.OfferCard(document) {
 		return false
 	}
 	pace.Reserve()
@@ -169,13 +169,13 @@ func (r *Replica) ShareCard(ctx context.Context, area string) error {
 	return r.share(ctx, cardKey(area), func(ctx context.Context, stored []byte) error { return r.shareCard(ctx, area, stored) })
 }
 
-// shareCard leaves the node and the store with the later of their cards. A stored one that the node cannot
+// shareCard leaves the node and the store with the cards of both. A stored one that the node cannot
 // follow is from an authority that has been expelled, and is replaced even by a lower serial.
 func (r *Replica) shareCard(ctx context.Context, area string, stored []byte) error {
 	r.node.OfferCard(stored)
 	trust, earlier := r.node.Credentials.Trust(), identity.ParseSignedCard(stored)
 	own := trust.LaterCard(area)
-	if own == nil || own.Serial() == earlier.Serial() {
+	if earlier.Includes(own) {
 		return nil
 	}
 	file, err := identity.ParseTrust(trust.Document) // It has the card as it was admitted.
