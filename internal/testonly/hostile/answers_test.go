@@ -135,7 +135,7 @@ func (n *negotiation) answerHonestly(request method.Call) {
 }
 
 func (n *negotiation) trick(request method.Call, trick int, number float64, shape int) {
-	answer := obliging(request.Task)
+	answer := proto.CloneOf(obliging(request.Task)) // As over the wire, it must share no list with the task.
 	switch trick %= overwrite + answerFields().Len(); trick {
 	case beHonest:
 		n.answerHonestly(request)
