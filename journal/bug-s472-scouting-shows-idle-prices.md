@@ -1,14 +1,21 @@
 # S472: scouting showed the exact price of an idle unit
 
-**State:** fixed for quick areas. A slow area, an engine, or any area late in a run still states exact end prices with each plan, since it may not be called again.
+**State:** fixed.
 
 **Found by** `test_no_marker_crosses_the_border`, as soon as [scouting](scouting.md) had been added.
 
 **Cause.** Scouting tries flows at the edge of an area's reach, where a unit that no good schedule uses is at the margin. Its price crossed as a multiplier and as an end price.
 
-**Fix.** In an answer to a task with `afresh`, a multiplier has two digits of its distance from the offered one. End prices are left out unless the task asks for them, and the appraisal fetches those of the plan that wins.
-Scouting's steps need to know which area is cheaper, so the multipliers cannot be left out. The worker does this, as it rounds the residuals, and the gateway does not check it.
+**A first fix** had the worker round the multipliers, and leave out the end prices unless the task asked for them. That left three faults. A slow area, an engine, or any area late in a run is always asked, since it may
+not be called again. The gateway checked nothing. And a quick area whose worker died before the appraisal was published with no prices at all.
 
-**Tests.** That one, unchanged, and `test_a_plan_that_is_made_afresh_shows_two_digits_of_its_marginal_cost`.
+**Fix.** The worker answers exactly, and the gateway stores that as it does any answer. For a task with `afresh`, it sends only two digits of each price's distance from the offered one, and says that it has kept the end prices back.
+The appraisal begins by recalling those of the plan that has won. The gateway answers that from its store, so it takes no worker and no solver call, and is waited for even in the reserve.
+A rounded price can raise doubt about an agreement, but is never published. Package `tryout` has the rule, and rehearsals use it too.
 
-**Cost.** The coordinator still learns such a price to two digits. Scouting's figures on 1,000 seeds were measured before this change.
+Scouting's steps need to know which area is cheaper, so the multipliers cannot be left out.
+
+**Tests.** That one, unchanged, `TestAGatewayKeepsBackTheExactPricesOfAPlanThatIsOnlyTriedOut`, which replaces a test of the worker's rounding,
+`TestAScoutedPlanIsPublishedWithItsExactPricesThoughItsWorkersHaveDied` and `TestARoundedPriceIsNeverPublished`.
+
+**Cost.** One more round trip, if a scouted or consulted plan wins. The coordinator still learns an idle unit's price to two digits. One that departs from the method can recall any plan's prices, as it could always have any plan appraised.

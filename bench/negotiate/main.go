@@ -16,6 +16,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method"
+	"tieline/internal/protocol/tryout"
 )
 
 // Protobuf messages travel in their binary form.
@@ -94,8 +95,11 @@ func negotiate(in *json.Decoder, out *json.Encoder) error {
 		return err
 	}
 	run := method.New(method.Problem{Grid: grid, FromPeriod: first.FromPeriod, Base: first.Base, WarmStart: first.WarmStart, Settings: first.Settings})
-	listed := map[method.CallName]bool{}
+	listed, border := map[method.CallName]bool{}, gateways{}
 	for {
+		if err := border.answerRecalls(run); err != nil {
+			return err
+		}
 		now := standing{Progress: run.Progress()}
 		now.Progress.History = run.TakeTrace()
 		agreed, failure := run.Outcome()
@@ -118,13 +122,25 @@ func negotiate(in *json.Decoder, out *json.Encoder) error {
 		if err := in.Decode(&next); err != nil {
 			return err
 		}
-		if err := apply(run, next); err != nil {
+		if err := border.apply(run, next); err != nil {
 			return err
 		}
 	}
 }
 
-func apply(run *method.Run, next event) error {
+// gateways does what they do to the workers' answers. It has those whose prices were kept back, by state.
+type gateways map[uint64]*pb.Answer
+
+func (g gateways) answerRecalls(run *method.Run) (err error) {
+	for _, open := range run.Calls() {
+		if open.Task.GetAppraise().GetRecall() {
+			err = errors.Join(err, run.Receive(open.CallName, tryout.Recalled(g[open.Task.FromState]), run.Budget.Left))
+		}
+	}
+	return err
+}
+
+func (g gateways) apply(run *method.Run, next event) error {
 	left := time.Duration(next.SecondsLeft * float64(time.Second))
 	if next.Area == "" {
 		run.Tick(left)
@@ -134,5 +150,14 @@ func apply(run *method.Run, next event) error {
 	if err := proto.Unmarshal(next.Answer, answer); err != nil {
 		return err
 	}
-	return run.Receive(next.CallName, answer, left)
+	sent := answer
+	for _, open := range run.Calls() {
+		if open.CallName == next.CallName {
+			sent = tryout.Blurred(open.Task, answer)
+		}
+	}
+	if sent.PricesKeptBack {
+		g[answer.State] = answer
+	}
+	return run.Receive(next.CallName, sent, left)
 }

@@ -25,6 +25,8 @@ type agreement struct {
 	// EndPrices has the last that each area has stated for its plan. Appraised says that the stage for that has begun.
 	EndPrices []table.Table
 	Appraised bool
+	// KeptBack lists the areas whose exact prices have yet to be recalled.
+	KeptBack []int
 }
 
 // consider reads an agreement off the confirmed answers in a market, and makes it the run's best unless
@@ -40,7 +42,11 @@ func (r *Run) consider(b *branch, m *market) bool {
 		return false
 	}
 	for _, a := range m.Areas {
-		found.States, found.EndPrices = append(found.States, a.confirmedState()), append(found.EndPrices, m.endPrices(a))
+		stated := m.statementOf(a)
+		found.States, found.EndPrices = append(found.States, stated.State), append(found.EndPrices, stated.Prices)
+		if stated.KeptBack {
+			found.KeptBack = append(found.KeptBack, a.Index)
+		}
 	}
 	if holding(b) {
 		// The base's flows yield only for a saving that is worth it, whatever the rounding of the residuals.

@@ -25,17 +25,26 @@ const (
 type statement struct {
 	State  uint64
 	Prices table.Table
+	// KeptBack says that these are rounded at best, since the plan was only tried out. Its gateway has the exact ones.
+	KeptBack bool
 }
 
 func (m *market) readEndPrices(a *area, answer *pb.Answer) table.Table {
+	if answer.GetStatus() != pb.Answer_STATUS_SOLVED || len(answer.GetEndPrices()) == 0 {
+		return m.unknownPrices(a)
+	}
 	return table.Unflatten(answer.GetEndPrices(), len(a.Ends), m.coupling.Periods)[:a.Ties]
 }
 
-// endPrices are those of the area's confirmed plan.
-func (m *market) endPrices(a *area) table.Table {
+// statementOf is for the area's confirmed plan.
+func (m *market) statementOf(a *area) statement {
 	if a.Stated.Prices != nil && a.Stated.State == a.confirmedState() {
-		return a.Stated.Prices
+		return a.Stated
 	}
+	return statement{State: a.confirmedState(), Prices: m.unknownPrices(a)}
+}
+
+func (m *market) unknownPrices(a *area) table.Table {
 	return everywhere(a.Ties, m.coupling.Periods, math.NaN())
 }
 
@@ -82,9 +91,6 @@ func (r *Run) appraise(main *branch) {
 		a.State, a.Sketched = r.Best.States[i], false
 		s.Lowest = append(s.Lowest, everywhere(a.Ties, r.Coupling.Periods, math.Inf(-1)))
 		s.Highest = append(s.Highest, everywhere(a.Ties, r.Coupling.Periods, math.Inf(1)))
-		if a.Ties == 0 || r.isHeld(i) || (r.Budget.slowToAppraise(i) || r.twinned(a)) && r.Best.hasPrices(i) {
-			s.settle(r, i)
-		}
 	}
 	main.Stage, main.StageRounds, main.Round, main.Attempt = s, 0, r.Round, attempt{}
 	if main.advance(); main.Stage != nil {
@@ -118,8 +124,34 @@ func (s *appraising) bound(area int, prices table.Table, sides func(i, t int) (l
 	}
 }
 
+// recallsPrices asks for those that were kept back, and reports whether it has opened a round. That takes no worker, but
+// only the gateways, without which nothing can be published either. So it is waited for however late it is.
+func (b *branch) recallsPrices() bool {
+	b.askAside(func(a *area) *pb.Task {
+		if !slices.Contains(b.run.Best.KeptBack, a.Index) {
+			return nil
+		}
+		return &pb.Task{Kind: &pb.Task_Appraise{Appraise: &pb.AppraiseTask{Recall: true}}}
+	})
+	return len(b.Calls) > 0
+}
+
+// noteRecall replaces the rounded prices whatever the answer is, since they are no marginal costs.
+func (g *agreement) noteRecall(m *market, a *area, answer *pb.Answer) {
+	g.EndPrices[a.Index] = m.readEndPrices(a, answer)
+	g.KeptBack = slices.DeleteFunc(g.KeptBack, func(area int) bool { return area == a.Index })
+}
+
 func (s *appraising) step(b *branch) event {
 	r := b.run
+	if b.recallsPrices() {
+		return pending
+	}
+	for i, a := range b.Market.Areas {
+		if b.StageRounds == 0 && (a.Ties == 0 || r.isHeld(i) || (r.Budget.slowToAppraise(i) || r.twinned(a)) && r.Best.hasPrices(i)) {
+			s.settle(r, i)
+		}
+	}
 	if b.StageRounds == 0 || b.StageRounds < mostAppraisals && !(r.Budget.anySlow() && r.Budget.roundTime() >= r.Settings.Time.DearRound) {
 		proposals := s.proposals(b)
 		b.ask(func(a *area) *pb.Task {

@@ -71,10 +71,12 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 func (b *branch) receive(a *area, open *call, answer *pb.Answer) {
 	r, task, status, name := b.run, open.Task.task, answer.GetStatus(), b.run.Names[a.Index]
 	solved := status == pb.Answer_STATUS_SOLVED
-	if solved && len(answer.GetEndPrices()) > 0 {
-		a.Stated = statement{answer.GetState(), b.Market.readEndPrices(a, answer)}
+	if solved && (len(answer.GetEndPrices()) > 0 || answer.GetPricesKeptBack()) {
+		a.Stated = statement{answer.GetState(), b.Market.readEndPrices(a, answer), answer.GetPricesKeptBack()}
 	}
 	switch {
+	case task.GetAppraise().GetRecall():
+		r.Best.noteRecall(b.Market, a, answer)
 	case task.GetAppraise() != nil:
 		b.Stage.learn(b, a, task, answer)
 	case tightens(task):

@@ -24,6 +24,8 @@ type trial struct {
 	watch func()
 	// answers, if set, chooses the calls that are answered at all.
 	answers func(Call) bool
+	// border, if set, does to each answer what a gateway would.
+	border func(Call, *pb.Answer) *pb.Answer
 }
 
 const (
@@ -174,6 +176,9 @@ func (m *trial) serve(request Call) {
 	}
 	delete(m.due, request.CallName)
 	answer := area.reply(request.Task)
+	if m.border != nil {
+		answer = m.border(request, answer)
+	}
 	if err := m.run.Receive(request.CallName, answer, trialDeadline-m.now); err != nil {
 		m.t.Fatal(err)
 	}

@@ -10,6 +10,7 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/tryout"
 )
 
 // consent is what an area's files allow to leave besides tie values, multipliers and residuals.
@@ -55,6 +56,7 @@ func consentOf(inputs *records.Inputs) (given consent) {
 // it as that to market flows is: each offer needs that of the files in force.
 func (l *Leader) sendAnswer(r *run, b *branch, answer *pb.Answer) {
 	instruction, given := b.order, r.consent
+	answer = tryout.Blurred(instruction.GetOrder().GetTask(), answer)
 	send := func() {
 		l.respond(b, instruction, &pb.Report{Body: &pb.Report_Answer{Answer: given.allowed(answer)}})
 	}

@@ -17,6 +17,7 @@ import (
 	"tieline/internal/protocol/acceptance"
 	"tieline/internal/protocol/pool"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/tryout"
 )
 
 // mostWhatIfEffects keeps what-ifs from filling the store's queue ahead of a publishing run.
@@ -222,6 +223,9 @@ func (l *Leader) solve(r *run, b *branch) {
 	from := order.GetTask().FromState
 	holder := slices.IndexFunc(r.branches, func(other *branch) bool { return other.lastState.id == from })
 	switch {
+	case order.GetTask().GetAppraise().GetRecall() && r.indexOf(from) >= 0:
+		l.stopSolving(b)
+		l.sendAnswer(r, b, tryout.Recalled(r.results[r.indexOf(from)].Answer))
 	case b.solving.GetJob() == wanted.Job:
 		b.solving = wanted
 	case from == 0:

@@ -800,7 +800,9 @@ class ConfirmTask(_message.Message):
     at these multipliers, as for a BoundTask.
     """
     afresh: _builtins.bool
-    """The area decides all its units again, even if its latest unit commitment could meet the targets."""
+    """The area decides all its units again, even if its latest unit commitment could meet the targets. Those are only
+    tried out, so the gateway gives each price in the answer just two digits of its distance from the one in the task.
+    """
     @_builtins.property
     def targets_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """Tables. A premium is the price of a MW off target, in either direction."""
@@ -952,12 +954,17 @@ class AppraiseTask(_message.Message):
 
     DESCRIPTOR: _descriptor.Descriptor
 
+    RECALL_FIELD_NUMBER: _builtins.int
+    recall: _builtins.bool
+    """Nothing is proposed. The gateway itself answers, with the prices that it has kept back: see Answer.prices_kept_back."""
     def __init__(
         self,
+        *,
+        recall: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["recall", b"recall"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1103,6 +1110,7 @@ class Answer(_message.Message):
     OFFERED_MW_FIELD_NUMBER: _builtins.int
     RESIDUAL_CHANGE_FIELD_NUMBER: _builtins.int
     END_PRICES_FIELD_NUMBER: _builtins.int
+    PRICES_KEPT_BACK_FIELD_NUMBER: _builtins.int
     SOURCE_FIELD_NUMBER: _builtins.int
     status: Global___Answer.Status.ValueType
     state: _builtins.int
@@ -1130,6 +1138,8 @@ class Answer(_message.Message):
     """With a validated plan, from an area that makes offers: its optimality residual less that of the last such plan
     on the way to this state, rounded to two digits. Two similar plans often have the same rounded residual.
     """
+    prices_kept_back: _builtins.bool
+    """For a ConfirmTask with `afresh`: the gateway has rounded the end prices or left them out, and has the exact ones."""
     source: Global___Answer.Source.ValueType
     @_builtins.property
     def exports_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
@@ -1184,11 +1194,12 @@ class Answer(_message.Message):
         offered_mw: _abc.Iterable[_builtins.float] | None = ...,
         residual_change: _builtins.float | None = ...,
         end_prices: _abc.Iterable[_builtins.float] | None = ...,
+        prices_kept_back: _builtins.bool = ...,
         source: Global___Answer.Source.ValueType = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change", "residual_change", b"residual_change"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change", "bounded", b"bounded", "end_prices", b"end_prices", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shortfall", b"shortfall", "source", b"source", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change", "bounded", b"bounded", "end_prices", b"end_prices", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "prices_kept_back", b"prices_kept_back", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shortfall", b"shortfall", "source", b"source", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__residual_change: _TypeAlias = _typing.Literal["residual_change"]  # noqa: Y015
     _WhichOneofArgType__residual_change: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change"]  # noqa: Y015

@@ -1923,7 +1923,8 @@ type ConfirmTask struct {
 	// If given, the area first searches under these lower premiums. That finds the periods in which its
 	// unit commitment could still meet the targets, but only at a high price.
 	TrialPremiums []float64 `protobuf:"fixed64,42,rep,packed,name=trial_premiums,json=trialPremiums,proto3" json:"trial_premiums,omitempty"`
-	// The area decides all its units again, even if its latest unit commitment could meet the targets.
+	// The area decides all its units again, even if its latest unit commitment could meet the targets. Those are only
+	// tried out, so the gateway gives each price in the answer just two digits of its distance from the one in the task.
 	Afresh        bool `protobuf:"varint,43,opt,name=afresh,proto3" json:"afresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2226,7 +2227,9 @@ func (x *TransitTask) GetTargetsMw() []float64 {
 // AppraiseTask asks for Answer.end_prices of the plan that the area validated in `from_state`. With that plan's unit
 // commitment, it may trade half a MW more or less on each tie at the proposed prices. The plan stays as it is.
 type AppraiseTask struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Nothing is proposed. The gateway itself answers, with the prices that it has kept back: see Answer.prices_kept_back.
+	Recall        bool `protobuf:"varint,1,opt,name=recall,proto3" json:"recall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2259,6 +2262,13 @@ func (x *AppraiseTask) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AppraiseTask.ProtoReflect.Descriptor instead.
 func (*AppraiseTask) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *AppraiseTask) GetRecall() bool {
+	if x != nil {
+		return x.Recall
+	}
+	return false
 }
 
 // SurveyTask asks a meshed area for Answer.thevenin. It takes no solver call.
@@ -2396,10 +2406,12 @@ type Answer struct {
 	ResidualChange *float64 `protobuf:"fixed64,52,opt,name=residual_change,json=residualChange,proto3,oneof" json:"residual_change,omitempty"`
 	// With a validated plan, or for an AppraiseTask: the area's marginal costs at its ties, with that plan's unit
 	// commitment, at some exports within 1 MW of the plan's. A table, or empty. NaN stands for one that is not known.
-	EndPrices     []float64     `protobuf:"fixed64,60,rep,packed,name=end_prices,json=endPrices,proto3" json:"end_prices,omitempty"`
-	Source        Answer_Source `protobuf:"varint,80,opt,name=source,proto3,enum=tieline.v1.Answer_Source" json:"source,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndPrices []float64 `protobuf:"fixed64,60,rep,packed,name=end_prices,json=endPrices,proto3" json:"end_prices,omitempty"`
+	// For a ConfirmTask with `afresh`: the gateway has rounded the end prices or left them out, and has the exact ones.
+	PricesKeptBack bool          `protobuf:"varint,61,opt,name=prices_kept_back,json=pricesKeptBack,proto3" json:"prices_kept_back,omitempty"`
+	Source         Answer_Source `protobuf:"varint,80,opt,name=source,proto3,enum=tieline.v1.Answer_Source" json:"source,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -2549,6 +2561,13 @@ func (x *Answer) GetEndPrices() []float64 {
 		return x.EndPrices
 	}
 	return nil
+}
+
+func (x *Answer) GetPricesKeptBack() bool {
+	if x != nil {
+		return x.PricesKeptBack
+	}
+	return false
 }
 
 func (x *Answer) GetSource() Answer_Source {
@@ -5599,15 +5618,16 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x05probe\x18\x05 \x01(\bR\x05probeJ\x04\b\x04\x10\x05\",\n" +
 	"\vTransitTask\x12\x1d\n" +
 	"\n" +
-	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\"\x0e\n" +
-	"\fAppraiseTask\"\f\n" +
+	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\"&\n" +
+	"\fAppraiseTask\x12\x16\n" +
+	"\x06recall\x18\x01 \x01(\bR\x06recall\"\f\n" +
 	"\n" +
 	"SurveyTask\"I\n" +
 	"\tCheckTask\x12\x1d\n" +
 	"\n" +
 	"exports_mw\x18\x01 \x03(\x01R\texportsMw\x12\x1d\n" +
 	"\n" +
-	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xe7\a\n" +
+	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\x91\b\n" +
 	"\x06Answer\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
@@ -5630,7 +5650,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"offered_mw\x182 \x03(\x01R\tofferedMw\x12,\n" +
 	"\x0fresidual_change\x184 \x01(\x01H\x00R\x0eresidualChange\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"end_prices\x18< \x03(\x01R\tendPrices\x121\n" +
+	"end_prices\x18< \x03(\x01R\tendPrices\x12(\n" +
+	"\x10prices_kept_back\x18= \x01(\bR\x0epricesKeptBack\x121\n" +
 	"\x06source\x18P \x01(\x0e2\x19.tieline.v1.Answer.SourceR\x06source\"\xef\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x11\n" +

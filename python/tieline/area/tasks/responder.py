@@ -20,7 +20,6 @@ from tieline.area.tasks.frozen import FrozenJob
 from tieline.area.tasks.meshed import MeshedTasks, check_bids_suffice
 from tieline.area.tasks.numbers import check_task
 from tieline.area.tasks.plans_only import PlansOnlyTasks
-from tieline.area.tasks.trial_answers import keep_prices_back
 from tieline.area.tasks.twinned import TwinnedTasks
 from tieline.common.engine_error import EngineError
 from tieline.solvers.problem import InfeasibleAreaError
@@ -78,8 +77,6 @@ class Responder:
             self._builtin = None
         if reply.answer.status == Answer.STATUS_SOLVER_FAILED:  # nothing of a faulty plan may leave
             reply = _failure(Answer.STATUS_SOLVER_FAILED, reply.failure)
-        if job.task.confirm.afresh:
-            keep_prices_back(job.task, reply.answer)
         reply.job = job.id
         return reply
 

@@ -1,0 +1,36 @@
+// Package tryout says how much of a plan's prices crosses the border while the coordinator is only trying out its flows.
+// Such flows put units at the margin that no good schedule would use. See journal/bug-s472-scouting-shows-idle-prices.md.
+package tryout
+
+import (
+	"strconv"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// Blurred returns what may leave of the answer to a task. End prices leave only if the task asks for them.
+func Blurred(task *pb.Task, answer *pb.Answer) *pb.Answer {
+	if !task.GetConfirm().GetAfresh() {
+		return answer
+	}
+	blurred := proto.CloneOf(answer)
+	blurred.Multipliers = twoDigitsFrom(task.GetConfirm().GetMultipliers(), answer.Multipliers)
+	blurred.EndPrices, blurred.PricesKeptBack = twoDigitsFrom(task.ProposedPrices, answer.EndPrices), len(answer.EndPrices) > 0
+	return blurred
+}
+
+// Recalled answers a recall of the plan that came with an earlier answer.
+func Recalled(earlier *pb.Answer) *pb.Answer {
+	return &pb.Answer{Status: pb.Answer_STATUS_SOLVED, State: earlier.GetState(), EndPrices: earlier.GetEndPrices(), NoSolverCall: true}
+}
+
+// twoDigitsFrom rounds each price's distance from the one that was offered.
+func twoDigitsFrom(offered, prices []float64) (rounded []float64) {
+	for n := range min(len(offered), len(prices)) {
+		distance, _ := strconv.ParseFloat(strconv.FormatFloat(prices[n]-offered[n], 'e', 1, 64), 64) // An overflow gives infinity.
+		rounded = append(rounded, offered[n]+distance)
+	}
+	return rounded
+}
