@@ -54,7 +54,7 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 		r.advance()
 		return nil
 	}
-	if answer.GetStatus() != pb.Answer_STATUS_STATE_LOST && !answer.GetNoSolverCall() {
+	if answer.GetStatus() != pb.Answer_STATUS_STATE_LOST && !answer.GetNoSolverCall() && !open.Task.task.GetAppraise().GetRecall() {
 		r.Solves[a.Index]++
 		// A side branch's call may have waited for a worker, and an offer is as much work as dozens of other calls.
 		// An appraisal must not change the pace that the next run inherits.

@@ -23,7 +23,7 @@ func Blurred(task *pb.Task, answer *pb.Answer) *pb.Answer {
 
 // Recalled answers a recall of the plan that came with an earlier answer.
 func Recalled(earlier *pb.Answer) *pb.Answer {
-	return &pb.Answer{Status: pb.Answer_STATUS_SOLVED, State: earlier.GetState(), EndPrices: earlier.GetEndPrices(), NoSolverCall: true}
+	return &pb.Answer{Status: pb.Answer_STATUS_SOLVED, State: earlier.GetState(), EndPrices: earlier.GetEndPrices()}
 }
 
 // twoDigitsFrom rounds each price's distance from the one that was offered.
