@@ -12,7 +12,7 @@ from tieline.study import Study, load_study
 
 from bench.rehearsal import Rehearsal, Setting, rehearse
 from tests.differential.lumpy import LumpyDraw
-from tests.differential.shadow_prices import prices_unlike_savings
+from tests.differential.shadow_prices import prices_unlike_savings, wrong_shadow_prices
 from tests.differential.studies import Document
 from tests.differential.trial import Finding, central_cost
 
@@ -85,7 +85,8 @@ def price_trial(seed: int, folder: Path, negotiator: Path) -> Iterator[Finding]:
     limit: Document = {"ties": {limited: draw.pick(1, -1)}, "limit_mw": draw.series(5, 80)}
     draw.grid["limits"] = {"cut": limit}
     setting = Setting(negotiator, floor=lambda *_: QUICK_CALL_S, floors_only=True)
-    run = rehearse(_written(draw, folder / "priced"), setting)
+    study = _written(draw, folder / "priced")
+    run = rehearse(study, setting)
     yield "published" if run.result else "unfinished", f"{run.reason}, priced"
     limit_mw = limit["limit_mw"]
 
@@ -93,8 +94,10 @@ def price_trial(seed: int, folder: Path, negotiator: Path) -> Iterator[Finding]:
         limit["limit_mw"] = [mw + more_mw * (t == period) for t, mw in enumerate(limit_mw)]
         return central_cost(_written(draw, folder / "repriced")) or np.inf
 
-    for text in prices_unlike_savings(run.result, cost_with) if run.result else ():
-        yield "wrong price", text
+    if run.result:
+        unexplained = wrong_shadow_prices(study.grid, run.result, 0)
+        for text in *unexplained, *prices_unlike_savings(run.result, cost_with):
+            yield "wrong price", text
 
 
 def _is_scarce(seed: int) -> bool:

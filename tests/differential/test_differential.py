@@ -58,6 +58,21 @@ def test_the_judge_knows_a_wrong_shadow_price(flow_mw, price, is_right):
     assert any(wrong_shadow_prices(grid, result, 0)) != is_right
 
 
+@pytest.mark.parametrize("price", [-1, 3, 9.9, 10, 10.1])
+def test_the_judge_knows_a_wrong_shadow_price_at_a_ramp(price):
+    """One more MW in the first hour saves 3, and lets the second have one more, which saves 7."""
+    document = {
+        "periods": 2,
+        "areas": ["a", "b"],
+        "ties": {"t": {"from": "a", "to": "b", "limit_mw": 50, "ramp_mw": 20}},
+        "limits": {"cut": {"ties": {"t": 1}, "limit_mw": [10, 50]}},
+    }
+    grid = parse_grid(Source("grid.json", json.dumps(document).encode()))
+    ends = {"t": {"from": [20.0, 20.0], "to": [23.0, 27.0]}}
+    result = Result(1, {"t": [10, 30]}, {}, end_prices=ends, shadow_prices={"cut": [price, 0]})
+    assert any(wrong_shadow_prices(grid, result, 0)) == (price != 10)
+
+
 @pytest.mark.parametrize("seed", [12029, 12064, 12368, 12423])
 def test_a_loop_with_losses_that_relieves_a_full_line_is_priced(seed, tmp_path, negotiator):
     Draw(seed).write(tmp_path)
