@@ -72,6 +72,7 @@ class Setting:
     deadline_s: float = 900
     floor: Floor = _no_floor
     floors_only: bool = False  # no answer takes longer, so that the machine has no say in the run
+    extra_s: Callable[[int, Task], float] = lambda *_: 0  # added to a call, by branch and task
     base: Rehearsal | None = None
     from_period: int = 0
     bids_only: tuple[str, ...] = ()  # the areas whose solver is reached as an integer-only engine
@@ -197,8 +198,8 @@ class _Stage:
         for call in (call for call in calls if call["Task"]):
             name, task = _CallName.of(call), Task.FromString(base64.b64decode(call["Task"]))
             job = Job(task=task, state=self._states[task.from_state].state).SerializeToString()
-            futures[name] = self._workers[name.area].submit(_answer, name.branch, job)
-        for name, future in futures.items():
+            futures[name] = task, self._workers[name.area].submit(_answer, name.branch, job)
+        for name, (task, future) in futures.items():
             data, seconds = future.result()
             reply = FinishJobRequest.FromString(data)
             reply.answer.state = len(self._states)
@@ -210,6 +211,7 @@ class _Stage:
             share = share_of_floor(reply.answer)
             least_s = share * floor_s if share else TICK_S
             due_s = self._now_s + (least_s if self._setting.floors_only else max(seconds, least_s))
+            due_s += self._setting.extra_s(name.branch, task)
             heapq.heappush(self._arrivals, (due_s, name, reply.answer.state))
 
     def _next_event(self) -> dict[str, Any]:

@@ -124,6 +124,12 @@ func (b *budget) affordsRelief() bool {
 	return b.spare() > b.dearCall()/2 && b.elapsed() < b.FirstAgreement+calls*max(b.slowestCall(), b.settings.SlowAreas.OverdueCall)
 }
 
+// scoutingDrags reports whether its last round took as long as many others, and it has had its share of the time.
+func (b *budget) scoutingDrags() bool {
+	s := b.settings.Scout
+	return b.lastRound() > time.Duration(s.DraggingRounds)*b.roundTime() && b.elapsed() > b.FirstAgreement+b.part(s.FirstShare)
+}
+
 // userTimeEndsIn reports whether a time for improving that the user has set would be over by then.
 func (b *budget) userTimeEndsIn(wait time.Duration) bool {
 	most := b.settings.Improve.MostTime

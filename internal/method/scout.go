@@ -44,8 +44,11 @@ func (r *Run) scouts() bool {
 		most = min(most, 1)
 	}
 	hopeful := r.Search.VainScouts < len(r.Names)*r.Settings.Offers.FailuresAnArea
-	return r.canScout() && r.Search.ScoutsInARow < most && (r.Best == nil || hopeful && (r.doubtful() || !r.hasBound()))
+	return r.canScout() && !r.scoutingWaits() && r.Search.ScoutsInARow < most && (r.Best == nil || hopeful && (r.doubtful() || !r.hasBound()))
 }
+
+// scoutingWaits lets the moves go first where they are far quicker, since a run whose attempts do not end is refused.
+func (r *Run) scoutingWaits() bool { return r.Search.ScoutingDrags && r.Withholds() }
 
 // canScout is false if ties have reactances, since a reach knows nothing of the loop law.
 func (r *Run) canScout() bool {
@@ -132,6 +135,11 @@ func (s *scouting) step(b *branch) event {
 		case agreed && (last || slices.Max(s.Steps) == 0 || r.goodEnough()):
 			return finished
 		case last:
+			return stuck
+		}
+		r.Search.ScoutingDrags = r.Search.ScoutingDrags || r.Withholds() && r.Budget.scoutingDrags()
+		if r.scoutingWaits() {
+			b.Attempt.Improving = b.Attempt.Improving && b.Attempt.Gained // To be cut short shows nothing.
 			return stuck
 		}
 		s.descend(m, s.Says >= mostSays*2/3)

@@ -26,6 +26,8 @@ type search struct {
 	Asked []uint64
 	// Scouts counts the attempts of that kind: in all, since the last of another kind, and since the last gain.
 	Scouts, ScoutsInARow, VainScouts int
+	// ScoutingDrags says that they have proved slow while the run had not converged.
+	ScoutingDrags bool
 	// LargestPlanMW is the largest net export to which an area has gone past a target in those.
 	LargestPlanMW float64
 }

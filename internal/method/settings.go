@@ -148,6 +148,8 @@ type Settings struct {
 		SettledGaps    float64 `is:"1.5"` // best gaps, within which quick areas then settle the flows
 		MostSays       int     `is:"18"`  // calls to each area
 		MostSlowSays   int     `is:"7"`   // or to a slow one
+		DraggingRounds int     `is:"10"`  // of pricing, which one such call outlasts if it drags
+		FirstShare     float64 `is:"0.1"` // of the run's time, after which it then waits until the run has converged
 	}
 
 	// Offers is for trading in turns. See journal/offers.md.

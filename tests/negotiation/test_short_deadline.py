@@ -1,12 +1,15 @@
 """A feasible study of many like units, whose first agreement has a wide gap."""
 
+import math
 import random
-import shutil
+from dataclasses import replace
 
-import pytest
+from tieline.reference.audit import audit
+from tieline.study import load_study
+from tieline.study.documents import write_json
 
+from bench.rehearsal import Setting, rehearse
 from tests.catalogue.handmade import unit_document
-from tests.cluster.rig import Rig, write_json
 
 PERIODS = 8
 
@@ -27,16 +30,18 @@ def area(draw):
     return {"time_periods": PERIODS, "demand": demand, "reserves": 0, "thermal_generators": units}
 
 
-@pytest.mark.xfail(strict=False, reason="known issue H487: no attempt ends before the deadline")
-def test_ninety_like_units_commit_at_a_short_deadline(tmp_path, monkeypatch):
-    rig, draw = Rig(tmp_path, 1), random.Random("I2")
-    # With an explicit --improve-for, the run would publish what it has.
-    monkeypatch.setattr(rig, "_up_options", ("--replicas", 1))
-    shutil.rmtree(rig.study)
+def on_one_worker(branch, task):
+    """Side branches get no turn, and a busy core takes 2 s to decide 45 like units afresh."""
+    return math.inf if branch else 2 * task.confirm.afresh
+
+
+def test_ninety_like_units_commit_at_a_short_deadline(tmp_path, negotiator):
+    draw = random.Random("I2")
     ties = {"t": {"from": "a", "to": "b", "limit_mw": draw.choice([60, 300])}}
-    write_json(rig.study / "grid.json", {"periods": PERIODS, "areas": ["a", "b"], "ties": ties})
+    write_json(tmp_path / "grid.json", {"periods": PERIODS, "areas": ["a", "b"], "ties": ties})
     for name in "ab":
-        write_json(rig.study / f"areas/{name}.json", area(draw))
-    with rig.running():
-        done = rig("run", "--deadline", "20s")
-    assert done.status == 0, done.stdout + done.stderr
+        write_json(tmp_path / f"areas/{name}.json", area(draw))
+    study, setting = load_study(tmp_path), Setting(negotiator, deadline_s=20, floors_only=True)
+    run = rehearse(study, replace(setting, floor=lambda *_: 0.05, extra_s=on_one_worker))
+    assert run.result, run.reason
+    assert audit(study, run.result).valid
