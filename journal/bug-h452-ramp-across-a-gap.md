@@ -6,7 +6,7 @@
 
 **Cause.** The last output was held through it.
 
-**Fix.** A unit that has had the time to switch is as its file states. PyPSA's outputs are unknown after a gap, and a model file carries only its levels across.
+**Fix.** At first a unit that had had the time to switch was as its file stated. That caused H475 and [W476](bug-w476-gap-starts-a-cold-unit.md), whose rule has replaced it.
 
 **Test.** `test_no_ramp_reaches_across_a_gap_of_days` and `test_a_model_files_units_begin_as_it_states`. The fault was seen on a real cluster, whose case now passes.
 

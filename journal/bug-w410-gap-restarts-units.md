@@ -6,7 +6,7 @@
 
 **Cause.** A horizon that began after the latest version had ended took nothing from it but the built-in stores.
 
-**Fix.** `gap.py` has one rule for every format: all stays as the last plan left it, unless the file begins after that ended. The gap counts towards minimum times, and a unit that has [had the time](bug-h452-ramp-across-a-gap.md) is as its file states.
+**Fix.** `gap.py` has one rule for every format: all stays as the last plan left it, unless the file begins after that ended. The gap counts towards minimum times, and a unit may have [moved as far as it allows](bug-w476-gap-starts-a-cold-unit.md).
 
 **Test.** `test_a_unit_rests_out_its_time_of_which_the_gap_is_a_part`. It fails on the old code. The original case passes on a real cluster.
 

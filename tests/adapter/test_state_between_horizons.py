@@ -36,9 +36,6 @@ OFF = {"unit_on_t0": 0, "power_output_t0": 0, "time_up_t0": 0, "time_down_t0": 1
 ON = {"unit_on_t0": 1, "power_output_t0": 9, "time_up_t0": 5, "time_down_t0": 0}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue H475: it has the file's old down time"
-)
 @pytest.mark.parametrize(
     "file",
     [
@@ -51,9 +48,6 @@ def test_a_short_gap_does_not_bar_a_running_unit(file):
     assert mw_around_a_gap(file, 50) == pytest.approx((10, 10))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue W476: no start-up limit holds in a gap"
-)
 @pytest.mark.parametrize(
     "file",
     [

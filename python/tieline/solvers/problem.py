@@ -65,8 +65,16 @@ class Unit:
     # `must_be_off` covers the periods in which less is available.
     available_mw: Floats | None = None
     cost_factor: Floats | None = None  # [period]: multiplies `curve_cost`, and is not negative
-    # If not, its initial output may be anything in its range, and `initial_mw` is its maximum.
-    is_initial_mw_known: bool = True
+    # If set, period 0 may follow on any running output from `initial_mw` up to this. If it is
+    # off, a start in period 0 then stands for an earlier one, and has no start-up limit.
+    initial_most_mw: float | None = None
+
+    @property
+    def initial_above_mw(self) -> tuple[float, float]:
+        """The least and the most output above the minimum in the period before 0."""
+        least = self.initial_mw - self.minimum_mw if self.initially_on else 0.0
+        most_mw = self.initial_most_mw
+        return least, least if most_mw is None else most_mw - self.minimum_mw
 
 
 @dataclass(frozen=True)

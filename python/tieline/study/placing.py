@@ -55,6 +55,23 @@ def place(
     return file
 
 
+def outages_before(
+    area: str, unit: str, file: AreaFile, brief: border_pb2.Brief, periods: int
+) -> list[range]:
+    """Those of so many periods before the horizon that its outages touch. The first is 0."""
+    earlier = border_pb2.Brief(
+        period_ms=brief.period_ms, start_unix_ms=brief.start_unix_ms - periods * brief.period_ms
+    )
+    touched = []
+    for outage in _dated(file.outages_of(unit), file, brief, began_earlier=False):
+        if isinstance(outage.since, datetime) or outage.counted_from or file.start:
+            placed = _by_period(f"areas/{area}.json", unit, outage, file, earlier)
+            assert isinstance(placed.since, int)
+            assert isinstance(placed.until, int | None)
+            touched.append(range(periods)[placed.since : placed.until])
+    return touched
+
+
 def _periods(source: str, file: AreaFile, brief: border_pb2.Brief) -> Ints:
     """Which of the file's periods each of the run's is."""
     start, period = start_of(brief), brief.period_ms * MS

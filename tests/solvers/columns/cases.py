@@ -50,6 +50,12 @@ def random_unit(rng: Generator, periods: int, *, odd_startups: bool = False, bus
     )
 
 
+def after_a_gap(rng: Generator, unit: Unit) -> Unit:
+    """It may have risen before period 0, or have started."""
+    least_mw = max(unit.initial_mw, unit.minimum_mw)
+    return replace(unit, initial_most_mw=least_mw + rng.random() * (unit.maximum_mw - least_mw))
+
+
 def _startups(rng: Generator, periods: int, min_down: int, odd: bool) -> tuple[Startup, ...]:
     first_lag = min_down + odd * rng.integers(4)
     lags = (first_lag + np.cumsum([0, *rng.integers(1, 5, rng.integers(3))])).tolist()

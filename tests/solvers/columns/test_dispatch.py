@@ -10,10 +10,11 @@ from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
 from tieline.solvers.problem import AreaProblem, Unit
 from tieline.solvers.relaxation import ImpossibleFixingsError, Solution, prices_only
 
-from tests.solvers.columns.cases import random_area, random_terms
+from tests.solvers.columns.cases import after_a_gap, random_area, random_terms
 from tests.solvers.columns.test_relaxation import LARGE_SEED, assert_obeys_the_system, nothing_fixed
 
 SEEDS = range(60)
+GAP_SEEDS = [*range(60, 80), 556]  # In the last, reserve has no price at first.
 
 
 def varying(rng: np.random.Generator, unit: Unit) -> Unit:
@@ -38,12 +39,14 @@ def assert_keeps_the_ramps(problem: AreaProblem, plan: Solution) -> None:
         assert set(too_steep + 1) <= {unit.trips_at}
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", [*SEEDS, *GAP_SEEDS])
 def test_a_dive_ends_at_the_exact_dispatch_of_its_commitment(seed: int) -> None:
     rng = np.random.default_rng(seed)
     problem = random_area(rng, odd_startups=seed % 3 == 0)
     if seed % 2:
         problem = replace(problem, units=tuple(varying(rng, unit) for unit in problem.units))
+    if seed in GAP_SEEDS:
+        problem = replace(problem, units=tuple(after_a_gap(rng, unit) for unit in problem.units))
     solver = Dispatcher(problem)
     for _ in range(3):
         terms = random_terms(rng, problem)

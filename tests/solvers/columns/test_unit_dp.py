@@ -22,7 +22,7 @@ from tieline.solvers.system import System
 from tieline.study import parse_area
 from tieline.v1 import border_pb2
 
-from tests.solvers.columns.cases import random_unit
+from tests.solvers.columns.cases import after_a_gap, random_unit
 
 UNITS_A_SEED = 60
 REAL_UNITS = 20  # of each instance
@@ -63,9 +63,12 @@ def random_masks(rng: Generator, unit: Unit) -> Masks:
 
 def assert_feasible(unit: Unit, found: Schedules, masks: Masks) -> None:
     on, output_mw, reserve_mw = found.on[0], found.output_mw[0], found.reserve_mw[0]
-    was_on = np.append(unit.initially_on, on[:-1])
+    was_on, before_mw = np.append(unit.initially_on, on[:-1]), unit.initial_mw
+    if unit.initial_most_mw is not None and on[0]:
+        suits_mw = output_mw[0] + unit.ramp_down_mw
+        was_on[0], before_mw = True, np.clip(suits_mw, unit.initial_mw, unit.initial_most_mw)
     above_mw = output_mw - unit.minimum_mw * on
-    rise_mw = np.diff(above_mw, prepend=(unit.initial_mw - unit.minimum_mw) * unit.initially_on)
+    rise_mw = np.diff(above_mw, prepend=(before_mw - unit.minimum_mw) * was_on[0])
     loaded_mw = output_mw + reserve_mw - 1e-6
     assert np.where(on, masks.may_be_on, masks.may_be_off).all()
     assert (above_mw > -1e-6).all() and (reserve_mw >= 0).all()
@@ -126,6 +129,13 @@ def test_finds_the_optimum_where_a_spell_must_outlast_a_peak(seed: int) -> None:
         unit = replace(random_unit(rng, 40), min_up_periods=int(rng.integers(8, 20)))
         shares = rng.uniform(0, 0.5, (1, 40)) + 10 * (rng.random(40) < 0.1)
         assert_exact(unit, rng, Prices((typical_price([unit]) or 30) * shares, np.zeros(40)))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_finds_the_optimum_after_a_gap(seed: int) -> None:
+    rng = np.random.default_rng(seed)
+    for _ in range(UNITS_A_SEED):
+        assert_exact(after_a_gap(rng, random_unit(rng, int(rng.choice([1, 2, 9])))), rng)
 
 
 def test_brackets_the_optimum_where_an_earlier_stop_can_matter() -> None:

@@ -14,9 +14,9 @@ from tieline.adapter import Area
 from tieline.adapter.matrix import ABSENT, Matrix
 from tieline.adapter.model_file.shape import Shape
 from tieline.adapter.model_file.stores import HISTORY, LACKED
+from tieline.area.model.gap_rules import SKIPPED_DAY
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Bools, Floats
-from tieline.common.solver_interface import GAP
 from tieline.study.errors import FieldError
 from tieline.study.own_file import repeats_daily
 
@@ -83,12 +83,14 @@ class Openings:
         A model with a start takes over only the levels that it leaves free.
         """
         carried, repeats = Carried(), repeats_daily(area)
-        follows_gap = area.past.get(GAP, np.zeros(0))[: -area.from_period or None][-1:].any()
+        skips_a_day = area.past.get(SKIPPED_DAY, np.zeros(0))[: -area.from_period or None][
+            -1:
+        ].any()
         for name, variables in self._shape.series.items():
             if (left := self._left(name, area)) is None:
                 continue
             is_level = name in levels or name in first_inflows
-            if follows_gap and not is_level:  # Its units have had time to come to what it states.
+            if skips_a_day and not is_level:  # Its units have had time to come to what it states.
                 continue
             if (opening := self._opening(name, is_level=is_level)) is not None:
                 # Once periods are past, they say where the first level or a cycle began.

@@ -165,7 +165,8 @@ class ComponentDraft:
         self._set(series, item.p_set)
         up, down = item.ramps_pu()
         before_mw = np.where(self._first, self._history.output_before(series, item), 0)
-        limits_mw = before_mw - item.p_nom * down, before_mw + item.p_nom * up
+        leeway_mw = self._first * self._history.leeway_mw.get(series, 0)
+        limits_mw = before_mw - item.p_nom * down, before_mw + leeway_mw + item.p_nom * up
         self._add_rule({series: 1}, {series: -1}, *limits_mw)
 
     def _add_energy(

@@ -39,6 +39,15 @@ def as_unit(
             raise UntranslatableError(f"{item} begins outside its range")
         initial_mw = min(max(initial_mw, low), high)
 
+    most_mw = high if initial_mw is None else None
+    if (
+        initial_mw is not None
+        and held
+        and (after := history.after_gap.get(name))
+        and after.reach_mw
+    ):
+        most_mw = min(max(after.reach_mw[1], low), high)
+
     least = generator.min_up_time if held > 0 else generator.min_down_time
     is_kept = np.arange(periods) < least - abs(held)
     is_kept[0] |= (initial_mw or 0) > stop + 1e-6
@@ -61,12 +70,12 @@ def as_unit(
         curve_cost=hours * (standing_cost + price * (low + curve_mw)),
         startups=(Startup(float(generator.start_up_cost[0]), 1, 1, always, ~always),),
         initially_on=held > 0,
-        initial_mw=high if initial_mw is None else initial_mw,
+        initial_mw=low if initial_mw is None else initial_mw,
         must_be_on=is_kept & (held > 0) if outage.trips_at is None else outage.must_be_on,
         must_be_off=(is_kept & (held < 0)) | is_unavailable,
         trips_at=outage.trips_at or None,
         cost_factor=factor,
-        is_initial_mw_known=initial_mw is not None,
+        initial_most_mw=most_mw,
     )
     try:
         return derated(unit, generator.p_nom * generator.p_max_pu, 0)

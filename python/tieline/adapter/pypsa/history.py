@@ -19,7 +19,10 @@ from tieline.adapter.pypsa.file import (
     NetworkFile,
     Store,
 )
+from tieline.adapter.pypsa.gap import limits_of, unavailable
+from tieline.adapter.pypsa.outage_periods import outages_before
 from tieline.area.model.assemble import DECIMALS
+from tieline.area.model.gap_rules import SKIPPED_DAY, Standing, across_gap, periods_in_service
 from tieline.common.arrays import Bools, Floats
 from tieline.common.pypsa_plans import PLANNED
 from tieline.common.solver_interface import GAP
@@ -52,14 +55,42 @@ class History:
             else set()
         )
         self.latest |= {f"generators/{name}/p": 0 for name in self._new}
-        if self._last(GAP):  # No ramp reaches across it.
-            self.latest |= {f"links/{name}/p": np.nan for name in file.links}
-            for name, generator in file.generators.items():
-                is_on = self.periods_on(name, generator) > 0
-                self.latest[f"generators/{name}/p"] = np.nan if is_on else 0
+        # After a gap, `latest` has the least output that each can have reached. Its first step up
+        # may be longer by so much, since it can also have reached more.
+        self.leeway_mw: dict[str, float] = {}
+        self.after_gap: dict[str, Standing] = {}  # by committable generator
+        if gap := int(self._last(GAP)):
+            self._cross_gap(gap)
         self._planned = self._last(PLANNED) or self._length
         # How much of each budget the file's periods before the open ones have used.
         self.spent = {name: self._spent(name) for name in file.global_constraints}
+
+    def _cross_gap(self, gap: int) -> None:
+        for kind, name, item in self._file.components():
+            series = f"{kind}/{name}/p"
+            if not (isinstance(item, Generator | Link) and series in self.latest):
+                continue
+            limits, outages = limits_of(item), outages_before(self._file, self._area, name, gap)
+            if isinstance(item, Generator) and item.committable:
+                unit = self.after_gap[name] = self._across_gap(name, item, gap, outages)
+                low, high = unit.reach_mw or (unit.mw, unit.mw)
+                if unit.reach_mw and not unit.on:  # A ramp takes the place of its start-up limit.
+                    low, high = (
+                        0,
+                        max(min(high + limits.up_mw, limits.maximum_mw) - limits.start_mw, 0),
+                    )
+            else:
+                low, high = limits.reach_mw(self.latest[series], periods_in_service(gap, outages))
+            self.latest[series], self.leeway_mw[series] = low, high - low
+
+    def _across_gap(self, name: str, unit: Generator, gap: int, outages: list[range]) -> Standing:
+        held, stated = self.periods_on(name, unit), None
+        left = Standing(held > 0, abs(held), self.latest[f"generators/{name}/p"])
+        if self._last(SKIPPED_DAY):
+            held = _stated_periods_on(unit)
+            stated = Standing(held > 0, abs(held), np.nan if unit.p_init is None else unit.p_init)
+        outages = outages + unavailable(self._area, name, unit, gap)
+        return across_gap(left, limits_of(unit), gap, outages, stated)
 
     def level_before(self, series: str, store: Component) -> float:
         return self.latest.get(series, _stated_level(store))
@@ -98,10 +129,9 @@ class History:
         counted = int(self._last(counter_name("periods_on", item)))
         if not generator.committable:
             return max(counted, 1)
-        stated = -generator.down_time_before or generator.up_time_before or -_FOR_EVER
-        least = generator.min_up_time if counted > 0 else generator.min_down_time
-        if self._last(GAP) and counted * stated < 0 and abs(counted) > least:
-            return stated  # It has had the time to switch.
+        if unit := self.after_gap.get(name):
+            return unit.periods if unit.on else -unit.periods
+        stated = _stated_periods_on(generator)
         if counted:
             return counted
         if name in self._new:
@@ -217,6 +247,10 @@ class History:
 def counter_name(kind: str, item: str) -> str:
     """Its name omits the component's, so that whoever picks series by name gets PyPSA's alone."""
     return f"history/{kind}/{sha256(item.encode()).hexdigest()[:16]}"
+
+
+def _stated_periods_on(generator: Generator) -> int:
+    return -generator.down_time_before or generator.up_time_before or -_FOR_EVER
 
 
 def _stated_level(store: Component) -> float:

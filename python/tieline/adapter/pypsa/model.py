@@ -52,13 +52,15 @@ def matrix_area(
         lower[series[level]], upper[series[level]] = limits
     replaced = [*_ramps_at_trips(model, allowances), *_labels(model, _LEVEL_LIMITS, area.periods)]
     lifted = np.isin(matrices.clabels, replaced)
+    by_row = dict(_first_rises(model, history))
+    leeway_mw = [by_row.get(label, 0) for label in matrices.clabels.tolist()]
     matrix = Matrix(
         costs=matrices.c,
         lower=lower,
         upper=upper,
         rows=sparse.csr_array(matrices.A),
         row_lower=np.where(lifted | (matrices.sense == "<"), -np.inf, matrices.b),
-        row_upper=np.where(lifted | (matrices.sense == ">"), np.inf, matrices.b),
+        row_upper=np.where(lifted | (matrices.sense == ">"), np.inf, matrices.b + leeway_mw),
         integers=np.array(statuses, dtype=np.int64).ravel(),
     )
     for level, (low, high, price) in allowances.aims.items():
@@ -98,6 +100,14 @@ def _ramps_at_trips(model: Any, allowances: Allowances) -> Iterator[int]:
         for name, outage in allowances.courses.items():
             if outage.trips_at is not None and rows in model.constraints:
                 yield int(model.constraints[rows].labels.sel(snapshot=outage.trips_at, name=name))
+
+
+def _first_rises(model: Any, history: History) -> Iterator[tuple[int, float]]:
+    """The label of each row that a gap eases, and by how much."""
+    for series, mw in history.leeway_mw.items():
+        kind, _, name = series.removesuffix("/p").partition("/")
+        if mw and (rows := f"{COMPONENTS[kind]}-p-ramp_limit_up") in model.constraints:
+            yield int(model.constraints[rows].labels.sel(snapshot=0, name=name)), mw
 
 
 def _exporter(tie: str) -> str:

@@ -1,7 +1,6 @@
 """Recorded outages in PyPSA's terms. area/model/outage_rules.py has the rules."""
 
 from collections.abc import Iterator
-from datetime import datetime, timedelta
 from functools import partial
 from typing import Any
 
@@ -10,38 +9,16 @@ import numpy as np
 from tieline.adapter import Area
 from tieline.adapter.pypsa.file import Generator, Link, NetworkFile, StorageUnit, Store
 from tieline.adapter.pypsa.history import History
+from tieline.adapter.pypsa.outage_periods import out_periods
 from tieline.area.model.outage_rules import Course, course
 from tieline.area.model.stretch import windows
 from tieline.common.arrays import Bools, Floats
 from tieline.common.forgotten_outages import FORGOTTEN
 from tieline.common.pypsa_outages import LISTS_WITH_OUTAGES
 from tieline.solvers.problem import NOISE_MW
-from tieline.study.area_file import Outage
 from tieline.study.errors import FieldError
 
 _EXACT_MW = 1e-7
-
-
-def out_periods(file: NetworkFile, area: Area, name: str) -> Bools:
-    """The open periods that a component's outages touch."""
-    out, period = np.zeros(area.periods, bool), np.arange(area.periods)
-    for outage in file.recorded_outages.get(name, ()):
-        since, until = (_periods_to(m, outage, file, area) for m in (outage.since, outage.until))
-        out |= (period + 1 > since) & (period < until)
-    return out
-
-
-def _periods_to(
-    moment: int | datetime | None, outage: Outage, file: NetworkFile, area: Area
-) -> float:
-    """From the first open period. A run without times goes by the file's, if that has any."""
-    length = timedelta(hours=area.period_hours)
-    start = area.start or (file.start and file.start + area.from_period * length)
-    if isinstance(moment, int):
-        if not (start and (counted_from := outage.counted_from or file.start)):
-            return moment - area.from_period
-        moment = counted_from + moment * length
-    return (moment - start) / length if moment and start else np.inf
 
 
 def taken_out(
@@ -83,24 +60,25 @@ def _idle(item: Generator | Link | StorageUnit, out: Bools) -> dict[str, Any]:
 def _course(name: str, generator: Generator, history: History, out: Bools) -> Course:
     held = history.periods_on(name, generator)
     before_mw = history.output_before(f"generators/{name}/p", generator)
+    leeway_mw = history.leeway_mw.get(f"generators/{name}/p", 0)
     is_lost = not np.any(_range_mw(generator)[1] > 0)
     if is_lost and history.latest.get(f"generators/{name}/p", 0) > NOISE_MW:
         out = np.ones_like(out)  # A unit whose maximum has become 0 has tripped.
     return course(
         out,
         running=held > 0,
-        can_shut_down=partial(_can_shut_down, generator, before_mw),
+        can_shut_down=partial(_can_shut_down, generator, before_mw, leeway_mw),
         periods_to_run=generator.min_up_time - held,
         min_down_periods=generator.min_down_time,
     )
 
 
-def _can_shut_down(generator: Generator, before_mw: float, stops: range) -> bool:
-    reach = _reach_mw(generator, range(stops[-1]), before_mw)
+def _can_shut_down(generator: Generator, before_mw: float, leeway_mw: float, stops: range) -> bool:
+    reach = _reach_mw(generator, range(stops[-1]), before_mw, leeway_mw)
     is_set_to_run = np.nan_to_num(generator.p_set[: stops[-1]]) != 0
     return any(
         stop in stops and not is_set_to_run[stop:].any() and _may_stop(generator, stop, *range_mw)
-        for stop, range_mw in enumerate([(before_mw, before_mw), *reach])
+        for stop, range_mw in enumerate([(before_mw, before_mw + leeway_mw), *reach])
     )
 
 
@@ -180,21 +158,23 @@ def _ramps(series: str, item: Generator | Link, history: History, out: Bools) ->
         allow(0, -np.nan_to_num(before_mw))
     for service in windows(~out):
         periods, last = range(service.start, service.stop), service.stop - 1
-        from_mw = 0 if service.start else before_mw
+        from_mw = (0, 0) if service.start else (before_mw, history.leeway_mw.get(series, 0))
         if service.start:
             allow(service.start, _nearest_start_mw(item, periods, 0))
         if service.stop < len(out):
             allow(service.stop, -np.clip(0, low_mw[last], high_mw[last]))
             eased = item.model_copy(update={"ramp_limit_up": up, "ramp_limit_down": down})
-            can_stop = partial(_can_ramp_to_zero, eased, service.start, from_mw)
+            can_stop = partial(_can_ramp_to_zero, eased, service.start, *from_mw)
             if course(out[service.start :], running=True, can_shut_down=can_stop).trips_at:
                 allow(service.stop, -low_mw[last], -high_mw[last])
     return {"ramp_limit_up": up, "ramp_limit_down": down}
 
 
-def _can_ramp_to_zero(item: Generator | Link, first: int, before_mw: float, stops: range) -> bool:
+def _can_ramp_to_zero(
+    item: Generator | Link, first: int, before_mw: float, leeway_mw: float, stops: range
+) -> bool:
     stop = first + stops[-1]
-    *_, (low_mw, high_mw) = _reach_mw(item, range(first, stop), before_mw)
+    *_, (low_mw, high_mw) = _reach_mw(item, range(first, stop), before_mw, leeway_mw)
     up_mw, down_mw = (item.p_nom * ramp_pu[stop] for ramp_pu in item.ramps_pu())
     return not (low_mw > down_mw + _EXACT_MW or high_mw < -up_mw - _EXACT_MW)
 
@@ -210,11 +190,11 @@ def _nearest_start_mw(item: Generator | Link, periods: range, before_mw: float) 
 
 
 def _reach_mw(
-    item: Generator | Link, periods: range, before_mw: float
+    item: Generator | Link, periods: range, before_mw: float, leeway_mw: float
 ) -> Iterator[tuple[float, float]]:
     """The outputs that it can have in each, if it runs throughout. NaN is no limit."""
     (low_mw, high_mw), (up, down) = _range_mw(item), item.ramps_pu()
-    low = high = before_mw
+    low, high = before_mw, before_mw + leeway_mw
     for period in periods:
         low = np.fmax(low - item.p_nom * down[period], low_mw[period])
         high = np.fmin(high + item.p_nom * up[period], high_mw[period])

@@ -6,7 +6,7 @@ from tieline.adapter import Area
 from tieline.adapter.pypsa.allowances import Range
 from tieline.adapter.pypsa.file import Generator, Link, NetworkFile, StorageUnit, Store
 from tieline.adapter.pypsa.history import History
-from tieline.adapter.pypsa.outages import out_periods
+from tieline.adapter.pypsa.outage_periods import out_periods
 from tieline.area.model.level_reach import Powers, within_reach
 from tieline.common.arrays import Bools, Floats
 

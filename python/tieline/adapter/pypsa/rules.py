@@ -157,7 +157,7 @@ class Rules:
         rise_mw[trips] = np.nan
         up = _ramp(generator.ramp_limit_up, generator.ramp_limit_start_up, was_on, on)
         down = _ramp(generator.ramp_limit_down, generator.ramp_limit_shut_down, on, was_on)
-        yield f"{item} exceeds its ramp up", rise_mw - up * generator.p_nom
+        yield f"{item} exceeds its ramp up", rise_mw - up * generator.p_nom - self._leeway_mw(item)
         yield f"{item} exceeds its ramp down", -rise_mw - down * generator.p_nom
 
         early = np.zeros(len(status))
@@ -181,8 +181,13 @@ class Rules:
         yield from self._within(f"{item}/p", link.p_min_pu, link.p_max_pu, link.p_nom)
         yield f"{item} misses its p_set", np.abs(mw - link.p_set)
         rise_mw = mw - self._previous(f"{item}/p", first_mw)
-        yield f"{item} exceeds its ramp up", rise_mw - link.ramp_limit_up * link.p_nom
+        up_mw = link.ramp_limit_up * link.p_nom + self._leeway_mw(item)
+        yield f"{item} exceeds its ramp up", rise_mw - up_mw
         yield f"{item} exceeds its ramp down", -rise_mw - link.ramp_limit_down * link.p_nom
+
+    def _leeway_mw(self, item: str) -> Floats:
+        """What a gap before the horizon adds to each period's ramp up."""
+        return np.pad([self._history.leeway_mw.get(f"{item}/p", 0.0)], (0, self._area.periods - 1))
 
     def _storage_unit(self, item: str, unit: StorageUnit) -> Excesses:
         yield from self._within(f"{item}/p_dispatch", 0, unit.p_max_pu, unit.p_nom)

@@ -38,6 +38,8 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
     low, high = generator.power_output_minimum, generator.power_output_maximum
     periods = len(past.on) - from_period
     state = state_at(generator, past, from_period)
+    if (reach_mw := inputs.reach_mw(name)) and state.on:
+        state = replace(state, output_mw=_denoised(generator, reach_mw[0]))
     if from_period > 0:
         if high == 0 and _stays_off(generator, state):
             return None
@@ -51,7 +53,7 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
         min_down_periods=generator.time_down_minimum,
     )
     if (trips_at := outage.trips_at) == 0:
-        state = _State(False, 0, 0.0, 0.0)
+        state, reach_mw = _State(False, 0, 0.0, 0.0), None
     elif trips_at is None and out.any():  # Rounding must not keep it from stopping in time.
         highest_mw = _highest_to_stop_mw(generator, int(out.argmax()))
         state = replace(state, output_mw=min(state.output_mw, highest_mw))
@@ -79,12 +81,13 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
         return None
 
     curve_mw, curve_cost = _cost_curve(generator.piecewise_production, low, high)
+    lowered_mw = 0 if reach_mw else _lowered_mw(generator, past, from_period, state)
     unit = Unit(
         name=name,
         bus=bus,
         minimum_mw=low,
         maximum_mw=high,
-        ramp_up_mw=generator.ramp_up_limit + _lowered_mw(generator, past, from_period, state),
+        ramp_up_mw=generator.ramp_up_limit + lowered_mw,
         ramp_down_mw=generator.ramp_down_limit,
         startup_limit_mw=generator.ramp_startup_limit,
         shutdown_limit_mw=generator.ramp_shutdown_limit,
@@ -99,6 +102,7 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
         must_be_on=must_be_on,
         must_be_off=must_be_off,
         trips_at=trips_at or None,
+        initial_most_mw=max(reach_mw[1], state.output_mw) if reach_mw else None,
     )
     if (factor := generator.cost_factor) is not None:
         # The curve takes the mean, so that whatever judges a unit by its curve is about right.
@@ -124,8 +128,7 @@ def _clash(name: str, generator: ThermalGenerator, period: int) -> str:
 
 def derated(unit: Unit, available_mw: Floats, from_period: int) -> Unit:
     """Follow the unit's quickest way down, and raise if even that passes what is available."""
-    low = unit.minimum_mw
-    lowest_mw = unit.initial_mw if unit.is_initial_mw_known else low
+    low, lowest_mw = unit.minimum_mw, unit.initial_mw
     most_mw = available_mw.clip(low, unit.maximum_mw)
     stops_from_mw = min(unit.shutdown_limit_mw, low + unit.ramp_down_mw)
     for period in range((unit.trips_at or len(most_mw)) * unit.initially_on):

@@ -1,12 +1,13 @@
 """A horizon that begins after the latest version has ended.
 
-Nothing was committed in between, so stores have stayed as that version left them. Units have come
-as near to what their file states as the time allowed. A file that begins after that version ended
-knows better, and so does a later measurement.
+Nothing was committed in between, so stores have stayed as that version left them. gap_rules.py has
+the rules for units. A file that begins after that version ended knows better, and so does a later
+measurement.
 """
 
 from copy import deepcopy
 
+from tieline.area.model.gap_rules import SKIPPED_DAY, Limits, Standing, across_gap, in_gap
 from tieline.area.model.plan import Initial, Plan, UnitState
 from tieline.area.model.rolling import roll
 from tieline.area.model.store_account import accounts_after_a_gap
@@ -15,7 +16,9 @@ from tieline.common.solver_interface import GAP
 from tieline.study import AreaFile, OwnFile
 from tieline.study.area_file import ThermalGenerator
 from tieline.study.fields import LARGEST_COUNT
-from tieline.study.times import unix_ms
+from tieline.study.placing import outages_before
+from tieline.study.timeline import since_midnight_ms
+from tieline.study.times import DAY_MS, unix_ms
 from tieline.v1.border_pb2 import Brief
 
 
@@ -39,33 +42,57 @@ def after_a_gap(plan: Plan, file: AreaFile | OwnFile, brief: Brief) -> Initial:
         last = row[-1] + sign * gap * name.startswith(PERIODS_ON)
         return [*row, *[last] * known][-brief.periods :]
 
-    generators, accounts = {}, {}
+    skips_a_day = gap * brief.period_ms >= (brief.day_ms or DAY_MS)
+    restates = skips_a_day and not (file.start or since_midnight_ms(brief))
+    series = {name: held(name, row) for name, row in left.initial.series.items()}
+    for name, value in ((GAP, gap), (SKIPPED_DAY, restates)) if series else ():
+        if value:
+            series[name] = [0.0] * (brief.periods - 1) + [float(value)]
+    accounts = {}
+    units = {
+        name: Standing(state.on, min(state.periods + gap, LARGEST_COUNT), state.mw)
+        for name, state in left.initial.thermal.items()
+    }
     if isinstance(file, AreaFile):
-        generators, accounts = (
-            file.thermal_generators,
-            accounts_after_a_gap(plan, file, brief, known),
-        )
+        accounts = accounts_after_a_gap(plan, file, brief, known)
+        for name in units.keys() & file.thermal_generators.keys():
+            unit = file.thermal_generators[name]
+            outages = outages_before(plan.area, name, file, brief, gap)
+            outages += _unavailable(unit, file, brief, gap)
+            stated = _stated(unit) if restates else None
+            units[name] = across_gap(units[name], _limits(unit), gap, outages, stated)
     return Initial(
         carried=True,
         flows={},
-        thermal={n: _after(s, generators.get(n), gap) for n, s in left.initial.thermal.items()},
+        thermal={
+            name: UnitState(on=on, periods=min(periods, LARGEST_COUNT), mw=mw, reserve_mw=0)
+            for name, (on, periods, mw, _) in units.items()
+        },
+        reach_mw={name: [*unit.reach_mw] for name, unit in units.items() if unit.reach_mw},
         storage=left.initial.storage,
         accounts=accounts if left.initial.storage else {},
-        series={name: held(name, row) for name, row in left.initial.series.items()}
-        | ({GAP: [0.0] * (brief.periods - 1) + [float(gap)]} if left.initial.series else {}),
+        series=series,
     )
 
 
-def _after(state: UnitState, unit: ThermalGenerator | None, gap: int) -> UnitState:
-    """It is as its file states if it has had the time to switch, and otherwise on its way there."""
-    mw, periods = state.mw, min(state.periods + gap, LARGEST_COUNT)
-    if unit and unit.unit_on_t0 != state.on:
-        held = unit.time_up_t0 if unit.unit_on_t0 else unit.time_down_t0
-        if periods > (unit.time_up_minimum if state.on else unit.time_down_minimum):
-            return UnitState(
-                on=unit.unit_on_t0, periods=held, mw=unit.power_output_t0, reserve_mw=0
-            )
-    if unit and state.on:
-        lowest, highest = mw - gap * unit.ramp_down_limit, mw + gap * unit.ramp_up_limit
-        mw = min(max(unit.power_output_t0, unit.power_output_minimum, lowest), highest)
-    return UnitState(on=state.on, periods=periods, mw=mw, reserve_mw=0)
+def _limits(unit: ThermalGenerator) -> Limits:
+    low, up, down = unit.power_output_minimum, unit.ramp_up_limit, unit.ramp_down_limit
+    start, stop = min(unit.ramp_startup_limit, low + up), min(unit.ramp_shutdown_limit, low + down)
+    times = unit.time_up_minimum, unit.time_down_minimum
+    return Limits(low, unit.power_output_maximum, up, down, start, stop, *times)
+
+
+def _stated(unit: ThermalGenerator) -> Standing:
+    periods = unit.time_up_t0 if unit.unit_on_t0 else unit.time_down_t0
+    return Standing(unit.unit_on_t0, periods, unit.power_output_t0)
+
+
+def _unavailable(unit: ThermalGenerator, file: AreaFile, brief: Brief, gap: int) -> list[range]:
+    """The gap's periods in which its file leaves it less than its minimum."""
+    if unit.available_mw is None:
+        return []
+    before_ms = (
+        brief.start_unix_ms - unix_ms(file.start) if file.start else since_midnight_ms(brief)
+    )
+    first = before_ms // brief.period_ms
+    return in_gap(unit.available_mw[:first] < unit.power_output_minimum, gap)

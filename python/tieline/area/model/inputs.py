@@ -241,6 +241,20 @@ class AreaInputs:
         """Whether the run continues an earlier version, which the files may now contradict."""
         return self.brief.from_period > 0 or self.rolled or self.brief.rolled
 
+    def reach_mw(self, unit: str) -> tuple[float, float] | None:
+        """After a gap, the least and the most that a unit may give before the first open period."""
+        generator = self.file.thermal_generators[unit]
+        low, high = generator.power_output_minimum, generator.power_output_maximum
+        reach_mw = self.initial.reach_mw.get(unit) if self.initial else None
+        if self.brief.from_period or not (reach_mw and high):
+            return None
+        # Today's data may contradict the record, as they may a known output.
+        lowest, highest = low - generator.ramp_up_limit, high + generator.ramp_down_limit
+        least, most = (min(max(mw, lowest), highest) for mw in reach_mw)
+        if generator.unit_on_t0:
+            return min(max(low, least), most), min(max(high, least), most)
+        return (low, min(most, high)) if min(most, generator.ramp_startup_limit) >= low else None
+
     def flow_before_mw(self, tie: border_pb2.Tie) -> float | None:
         """The area's own flow on a tie in the period before the first open one, if it is known."""
         if (start := self.brief.from_period) == 0:

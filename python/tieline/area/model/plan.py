@@ -102,7 +102,13 @@ class StoreAccount(Model):
 # A plan has these fields of `Initial` only if they are set, and as notes that readers may skip.
 _NOTES = {
     name: f"x-{name}"
-    for name in ("aligned_to_day", "accounts", "unplanned_until_unix_ms", "left_by_tail")
+    for name in (
+        "aligned_to_day",
+        "accounts",
+        "unplanned_until_unix_ms",
+        "left_by_tail",
+        "reach_mw",
+    )
 }
 # The kept periods of the series in which an area that was cut off did otherwise than published.
 FOLLOWED = "followed"
@@ -114,6 +120,10 @@ class Initial(Model):
     carried: bool  # from an earlier horizon, and not just as the files stated it
     flows: dict[str, Number]
     thermal: dict[str, UnitState]
+    # After a gap: the least and the most output that each unit can have reached. See gap_rules.py.
+    reach_mw: dict[str, Annotated[list[Number], Field(min_length=2, max_length=2)]] = Field(
+        default_factory=dict
+    )
     storage: dict[str, Number] = Field(default_factory=dict)  # levels, in MWh
     accounts: dict[str, StoreAccount] = Field(default_factory=dict)  # by store
     # From an area's own solver: up to a horizon's length of each series, oldest first.

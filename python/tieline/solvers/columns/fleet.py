@@ -27,6 +27,7 @@ class Fleet(NamedTuple):
     min_down_periods: Ints
     trips_at: Ints  # 0 if it does not
     initially_on: Bools
+    has_head_start: Bools  # A start in period 0 has no start-up limit.
     initial_mw: Floats  # above the minimum
     initial_low_mw: Floats  # the same, unless it is only known to lie between these two
     curve: Floats  # [unit, knot, (MW, cost, slope to the right)], padded with knots at infinity
@@ -56,6 +57,7 @@ class Fleet(NamedTuple):
 
         categories = (len(units), max((len(unit.startups) for unit in units), default=1))
         minimum_mw, maximum_mw = floats("minimum_mw"), floats("maximum_mw")
+        initial_mw = np.reshape([unit.initial_above_mw for unit in units], (-1, 2)).astype(float)
         fleet = cls(
             bus=floats("bus").astype(np.int64),
             minimum_mw=minimum_mw,
@@ -70,8 +72,9 @@ class Fleet(NamedTuple):
             min_down_periods=floats("min_down_periods").astype(np.int64),
             trips_at=np.array([unit.trips_at or 0 for unit in units], np.int64),
             initially_on=floats("initially_on").astype(np.bool_),
-            initial_mw=floats("initial_mw") - minimum_mw,
-            initial_low_mw=(floats("initial_mw") - minimum_mw) * floats("is_initial_mw_known"),
+            has_head_start=np.array([unit.initial_most_mw is not None for unit in units], np.bool_),
+            initial_mw=initial_mw[:, 1].copy(),
+            initial_low_mw=initial_mw[:, 0].copy(),
             curve=_pack_curves(units),
             startup_cost=np.full(categories, np.inf),
             min_lag=np.zeros(categories, np.int64),

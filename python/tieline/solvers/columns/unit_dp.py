@@ -77,7 +77,9 @@ class _Unit(NamedTuple):
     ramp_down_mw: float
     startup_cap_mw: float
     shutdown_cap_mw: float
+    initial_low_mw: float
     initial_mw: float
+    has_head_start: bool
     min_up_periods: int
     min_down_periods: int
     trips_at: int
@@ -174,7 +176,9 @@ def _schedule_fleet(
             fleet.ramp_down_mw[u],
             fleet.startup_cap_mw[u],
             fleet.shutdown_cap_mw[u],
+            fleet.initial_low_mw[u],
             fleet.initial_mw[u],
+            fleet.has_head_start[u],
             fleet.min_up_periods[u],
             fleet.min_down_periods[u],
             fleet.trips_at[u],
@@ -225,12 +229,9 @@ def _search(
     idle_value, idle_since = 0.0, BEFORE
     if fleet.initially_on[u]:
         idle_value = np.inf
-        if -unit.ramp_up_mw <= fleet.initial_low_mw[u] <= unit.ramp_down_mw + ROUNDING_MW:
+        if -unit.ramp_up_mw <= unit.initial_low_mw <= unit.ramp_down_mw + ROUNDING_MW:
             stop_value[0] = 0.0
-        live = _begin_spell(scratch, live, BEFORE, fleet.initial_low_mw[u], 0.0)
-        if fleet.initial_low_mw[u] < unit.initial_mw:
-            _set_knot(scratch.functions[scratch.slots[0]], 1, unit.initial_mw, 0.0, 0.0)
-            scratch.knots[scratch.slots[0]] = 2
+        live = _begin_spell(unit, scratch, live, BEFORE, 0.0)
 
     earliest_stop = 0
     for t in range(periods):
@@ -242,7 +243,7 @@ def _search(
                 fleet, u, t, idle_value, idle_since, earliest_stop, stop_value
             )
             if value + scratch.rest_if_started[t] < cutoff:
-                live = _begin_spell(scratch, live, t, 0.0, value)
+                live = _begin_spell(unit, scratch, live, t, value)
         if not unit.may_be_off[t]:
             idle_value, earliest_stop = np.inf, t + 1
         live = _advance_spells(unit, t, live, cutoff, scratch) if unit.may_be_on[t] else 0
@@ -274,7 +275,7 @@ def _bound_periods(unit: _Unit, scratch: _Scratch) -> None:
             pays = factor[t] * slope < energy[t] - reserve[t] + reserve[t + 1]
             middle[t] = end_mw if pays else middle[t]
         pieces += 1
-    first_mw = max(min(unit.startup_cap_mw, unit.ramp_up_mw), 0.0)
+    first_mw = _first_mw(unit, 1)
     last_mw = max(min(unit.shutdown_cap_mw, unit.ramp_down_mw), 0.0)
     for t in range(periods - 1):
         credited_mw = min(cap_mw[t + 1] - unit.ramp_up_mw, middle[t])
@@ -282,6 +283,7 @@ def _bound_periods(unit: _Unit, scratch: _Scratch) -> None:
     for t in range(periods):
         first[t] = min(middle[t], first_mw)
         last[t] = min(last[t], cap_mw[t], last_mw if _shuts_down(unit, t + 1, periods) else np.inf)
+    first[0] = min(middle[0], _first_mw(unit, 0))
 
     for place in range(3):
         mw, least = scratch.best_mw[place], scratch.least[place]
@@ -304,7 +306,7 @@ def _bound_rest(unit: _Unit, scratch: _Scratch) -> None:
     on, off, always_on = scratch.rest_if_on, scratch.rest_if_off, scratch.rest_if_always_on
     started, stopped, periods = scratch.rest_if_started, scratch.rest_if_stopped, len(unit.cap_mw)
     on[periods] = off[periods] = started[periods] = stopped[periods] = always_on[periods] = 0.0
-    least, first_mw = scratch.least, max(min(unit.startup_cap_mw, unit.ramp_up_mw), 0.0)
+    least, earliest_mw, later_mw = scratch.least, _first_mw(unit, 0), _first_mw(unit, 1)
     least[_FIRST, -1] = least[_MIDDLE, -1] = least[_LAST, -1]
     for t in range(periods - 1, -1, -1):
         always_on[t] = least[_MIDDLE, t] + always_on[t + 1]
@@ -316,7 +318,7 @@ def _bound_rest(unit: _Unit, scratch: _Scratch) -> None:
             if unit.min_up_periods > 1:
                 up = min(t + unit.min_up_periods - 1, periods)
                 rest = least[_FIRST, t] + max(on[t + 1], always_on[t + 1] - always_on[up] + on[up])
-            started[t] = rest - unit.reserve_price[t] * first_mw
+            started[t] = rest - unit.reserve_price[t] * (later_mw if t else earliest_mw)
         if unit.may_be_off[t]:
             off[t] = min(off[t + 1], unit.cheapest_start + started[t + 1])
         stopped[t] = max(off[t], off[min(t + unit.min_down_periods, periods) - 1])
@@ -349,12 +351,16 @@ def _start(
 
 
 @helper
-def _begin_spell(scratch: _Scratch, live: int, start: int, mw: float, value: float) -> int:
+def _begin_spell(unit: _Unit, scratch: _Scratch, live: int, start: int, value: float) -> int:
     slot = scratch.slots[live]
     scratch.start[slot], scratch.knots[slot] = start, 1
     scratch.eldest[slot], scratch.premium[slot] = start, 0.0
     scratch.carried_from[start] = len(scratch.slots)
-    _set_knot(scratch.functions[slot], 0, mw, value, 0.0)
+    low_mw, high_mw = (unit.initial_low_mw, unit.initial_mw) if start <= 0 else (0.0, 0.0)
+    _set_knot(scratch.functions[slot], 0, low_mw, value, 0.0)
+    if low_mw < high_mw:
+        _set_knot(scratch.functions[slot], 1, high_mw, value, 0.0)
+        scratch.knots[slot] = 2
     return live + 1
 
 
@@ -486,9 +492,18 @@ def _shuts_down(unit: _Unit, stop: int, periods: int) -> bool:
 
 
 @helper
+def _first_mw(unit: _Unit, start: int) -> float:
+    """Return the most output plus reserve that a start in this period allows."""
+    if start == 0 and unit.has_head_start:
+        return min(unit.initial_mw + unit.ramp_up_mw, float(unit.cap_mw[0]))
+    return max(min(unit.startup_cap_mw, unit.ramp_up_mw), 0.0)
+
+
+@helper
 def _cap_mw(unit: _Unit, t: int, start: int, stopping: bool) -> float:
     """Return the cap on output plus reserve."""
-    cap_mw: float = min(unit.cap_mw[t], unit.startup_cap_mw if t == start else np.inf)
+    starts = t == start and (t > 0 or not unit.has_head_start)
+    cap_mw: float = min(unit.cap_mw[t], unit.startup_cap_mw if starts else np.inf)
     return min(cap_mw, unit.shutdown_cap_mw) if stopping else cap_mw
 
 
@@ -563,6 +578,8 @@ def _trace_spell(
         while scratch.carried_from[carrier] <= t:
             carrier = scratch.carrier[carrier]
         before_mw = scratch.last_mw[stop, 0] if is_last else scratch.best_before_mw[carrier, t]
+        if t == 0:  # Of the initial outputs that it may have had, the highest leaves most reserve.
+            before_mw = unit.initial_mw
         before_mw = min(max(before_mw, mw - unit.ramp_up_mw), mw + unit.ramp_down_mw)
         cap_mw = _cap_mw(unit, t, start, is_last and _shuts_down(unit, stop, len(on)))
         on[t], output_mw[t] = True, unit.minimum_mw + mw

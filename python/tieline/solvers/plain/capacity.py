@@ -47,8 +47,9 @@ def _limit_segments(builder: Builder, unit: Unit, status: Status, output: Output
     bounds_mw = zip(unit.curve_mw[:-1], unit.curve_mw[1:], strict=True)
     for segment, (low_mw, high_mw) in zip(output.segments, bounds_mw, strict=True):
         first_mw, last_mw = np.clip([room.first_mw, room.last_output_mw], low_mw, high_mw)
+        eased_mw = np.clip(room.first_mw + room.head_start_mw, low_mw, high_mw) - first_mw
         for cuts_mw in _cuts(unit, high_mw - first_mw, high_mw - last_mw):
-            _limit(builder, status, segment, high_mw - low_mw, *cuts_mw)
+            _limit(builder, status, segment, high_mw - low_mw, *cuts_mw, eased_mw)
 
 
 def _limit_output_plus_reserve(
@@ -60,7 +61,9 @@ def _limit_output_plus_reserve(
         unit, room.full_mw - room.first_mw, room.full_mw - room.last_mw
     ):
         start_cuts_mw = _fading(start_cut_mw, unit.ramp_up_mw, max(unit.min_up_periods - 1, 1))
-        _limit(builder, status, loaded, room.full_mw, start_cuts_mw, stop_cut_mw)
+        _limit(
+            builder, status, loaded, room.full_mw, start_cuts_mw, stop_cut_mw, room.head_start_mw
+        )
     if unit.available_mw is not None:
         derated = unit.available_mw < unit.maximum_mw
         rows = builder.rows(int(derated.sum()), upper=0)
@@ -79,7 +82,15 @@ def _limit_output_before_a_stop(
     if len(stop_cuts_mw) > 1:
         periods_left = unit.min_up_periods - len(stop_cuts_mw)
         start_cuts_mw = _fading(room.full_mw - room.first_mw, unit.ramp_up_mw, periods_left)
-        _limit(builder, status, output.segments, room.full_mw, start_cuts_mw, stop_cuts_mw)
+        _limit(
+            builder,
+            status,
+            output.segments,
+            room.full_mw,
+            start_cuts_mw,
+            stop_cuts_mw,
+            room.head_start_mw,
+        )
 
 
 def _limit(
@@ -89,17 +100,21 @@ def _limit(
     full_mw: float,
     start_cuts_mw: Floats | float,
     stop_cuts_mw: Floats | float,
+    head_start_mw: float,
 ) -> None:
     """sum(amounts[t]) <= full * on[t] - start_cuts[i] * start[t-i] - stop_cuts[j] * stop[t+1+j]
 
     Cuts may add up like this only if no two apply at once, as when there are at most as many of
-    them as the minimum up time has periods.
+    them as the minimum up time has periods. Those of a start in period 0 are less by a head start.
     """
     rows = builder.rows(len(status.on), upper=0)
     builder.add(rows, amounts)
     builder.add(rows, status.on, -full_mw)
     builder.add_lagged(rows, status.start, np.arange(np.size(start_cuts_mw)), start_cuts_mw)
     builder.add_lagged(rows, status.stop, -1 - np.arange(np.size(stop_cuts_mw)), stop_cuts_mw)
+    if head_start_mw:
+        eased_mw = np.atleast_1d(np.minimum(start_cuts_mw, head_start_mw))
+        builder.add_lagged(rows, status.start[:1], np.arange(len(eased_mw)), -eased_mw)
 
 
 def _cuts(unit: Unit, start_cut_mw: float, stop_cut_mw: float) -> list[tuple[float, float]]:

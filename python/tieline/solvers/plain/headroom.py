@@ -16,6 +16,7 @@ class Headroom:
 
     full_mw: float
     first_mw: float  # on output plus reserve in the first period on
+    head_start_mw: float  # by how much that is higher for a start in period 0
     last_mw: float  # on output plus reserve in the last period on
     last_output_mw: float  # on output alone then, which must also ramp down to nothing
 
@@ -25,14 +26,13 @@ def headroom(unit: Unit) -> Headroom:
     full_mw = unit.maximum_mw - unit.minimum_mw
     first_mw = float(np.clip(unit.startup_limit_mw - unit.minimum_mw, 0, full_mw))
     last_mw = float(np.clip(unit.shutdown_limit_mw - unit.minimum_mw, 0, full_mw))
+    first_mw, head_start_mw = min(first_mw, unit.ramp_up_mw), 0.0
+    if unit.initial_most_mw is not None and not unit.initially_on:
+        head_start_mw = min(unit.initial_above_mw[1] + unit.ramp_up_mw, full_mw) - first_mw
     return Headroom(
         full_mw=full_mw,
-        first_mw=min(first_mw, unit.ramp_up_mw),
+        first_mw=first_mw,
+        head_start_mw=head_start_mw,
         last_mw=last_mw,
         last_output_mw=min(last_mw, unit.ramp_down_mw),
     )
-
-
-def initial_above_mw(unit: Unit) -> float:
-    """Return the output above the minimum in the period before 0."""
-    return unit.initial_mw - unit.minimum_mw if unit.initially_on else 0

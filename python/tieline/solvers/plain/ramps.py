@@ -6,7 +6,7 @@ A polyhedral study of production ramping, 2016, doi:10.1007/s10107-015-0919-9.
 
 from tieline.solvers.builder import Builder
 from tieline.solvers.plain.capacity import Output
-from tieline.solvers.plain.headroom import headroom, initial_above_mw
+from tieline.solvers.plain.headroom import headroom
 from tieline.solvers.plain.status import Status, trip
 from tieline.solvers.problem import Unit
 
@@ -18,8 +18,12 @@ def add_ramps(builder: Builder, unit: Unit, status: Status, output: Output) -> N
         _add_ramp_up(builder, unit, status, output)
     if unit.ramp_down_mw < full_mw:
         _add_ramp_down(builder, unit, status, output)
-    if unit.initially_on and unit.is_initial_mw_known:
+    if unit.initially_on:
         _add_initial_ramps(builder, unit, status, output)
+    if unit.initial_most_mw is not None:  # Its rise and its fall count from the same output.
+        row = builder.rows((), upper=0)
+        builder.add(row, output.reserve[0])
+        builder.add(row, status.on[0], -min(unit.ramp_up_mw + unit.ramp_down_mw, full_mw))
 
 
 def _add_ramp_up(builder: Builder, unit: Unit, status: Status, output: Output) -> None:
@@ -43,11 +47,12 @@ def _add_ramp_down(builder: Builder, unit: Unit, status: Status, output: Output)
 
 def _add_initial_ramps(builder: Builder, unit: Unit, status: Status, output: Output) -> None:
     """A unit that stays on in period 0 is within a ramp of its initial output."""
+    least_mw, most_mw = unit.initial_above_mw
     rise = builder.rows((), upper=0)
     builder.add(rise, output.segments[:, 0])
     builder.add(rise, output.reserve[0])
-    builder.add(rise, status.on[0], -(initial_above_mw(unit) + unit.ramp_up_mw))
+    builder.add(rise, status.on[0], -(most_mw + unit.ramp_up_mw))
 
     fall = builder.rows((), lower=0)
     builder.add(fall, output.segments[:, 0])
-    builder.add(fall, status.on[0], -(initial_above_mw(unit) - unit.ramp_down_mw))
+    builder.add(fall, status.on[0], -(least_mw - unit.ramp_down_mw))

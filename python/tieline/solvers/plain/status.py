@@ -10,7 +10,7 @@ import numpy as np
 
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.builder import Builder
-from tieline.solvers.plain.headroom import ROUNDING_MW, headroom, initial_above_mw
+from tieline.solvers.plain.headroom import ROUNDING_MW, headroom
 from tieline.solvers.problem import Unit
 
 
@@ -42,7 +42,7 @@ def add_status(builder: Builder, unit: Unit, start_costs: Floats) -> Status:
 def must_be_on(unit: Unit) -> Bools:
     """Add to `unit.must_be_on` the periods that it takes to ramp down from the initial output."""
     periods = np.arange(len(unit.must_be_on))
-    lowest_mw = initial_above_mw(unit) * unit.is_initial_mw_known - periods * unit.ramp_down_mw
+    lowest_mw = unit.initial_above_mw[0] - periods * unit.ramp_down_mw
     stoppable_mw = np.where(periods == 0, unit.ramp_down_mw, headroom(unit).last_output_mw)
     is_stuck = unit.must_be_on | (lowest_mw > stoppable_mw + ROUNDING_MW)
     return unit.must_be_on | np.logical_and.accumulate(is_stuck & ~trip(unit))

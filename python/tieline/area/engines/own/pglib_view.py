@@ -81,7 +81,10 @@ class PglibView:
         """The most by which the file can charge a plan more than its true cost.
 
         A program may overlook `in_service`. Its plans are checked, but its bound is then void.
+        So it is after a gap, since the file can give only one of a unit's possible initial outputs.
         """
+        if any(unit.initial_most_mw is not None for unit in self.problem.units):
+            return np.inf
         if any(closed.any() and not closed.all() for closed in self._in_service()):
             return np.inf
         return sum(_overcharge(unit, self._held_periods(unit)) for unit in self.problem.units)
@@ -128,7 +131,7 @@ class PglibView:
             "name": unit.name,
             "must_run": int(unit.must_be_on.all()),
             "unit_on_t0": int(on),
-            "power_output_t0": unit.initial_mw,
+            "power_output_t0": _initial_mw(unit, generator.power_output_t0),
             "ramp_up_limit": unit.ramp_up_mw,
             "time_up_t0": held * on,
             "time_down_t0": held * (not on),
@@ -158,6 +161,13 @@ class PglibView:
             "generator_bus": network.generator_bus,
             "tie_bus": network.tie_bus,
         }
+
+
+def _initial_mw(unit: Unit, last_mw: float) -> float:
+    """After a gap it has stayed where it was, unless it has had to come down for an outage."""
+    if unit.initial_most_mw is None or not unit.initially_on or unit.must_be_off.any():
+        return unit.initial_mw
+    return min(max(last_mw, unit.initial_mw), unit.initial_most_mw)
 
 
 def _check_expressible(inputs: AreaInputs) -> None:

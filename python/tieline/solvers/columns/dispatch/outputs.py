@@ -42,6 +42,15 @@ class _Ramps(NamedTuple):
     watched: Bools
 
 
+class _Forgone(NamedTuple):
+    """By unit whose initial output is a range. Its first reserve is counted from the top of that,
+    so it forgoes some if its first output lies more than a ramp below."""
+
+    mw: Floats
+    price: Floats
+    basic: Bools
+
+
 class Outputs:
     """All outputs and ramps, where the last programme left them. Its tables change in place."""
 
@@ -54,12 +63,17 @@ class Outputs:
         by_ramp = units, periods + 1
         self._ramps = _Ramps(np.zeros(by_ramp), *np.zeros((2, *by_ramp), np.bool_))
         self._chosen = self._watched = np.zeros(0, np.int64)  # of the last selection
+        is_slow = fleet.ramp_up_mw + fleet.ramp_down_mw < fleet.range_mw
+        self._ranged = ranged = np.flatnonzero(is_slow & (fleet.initial_low_mw < fleet.initial_mw))
+        self._forgone = _Forgone._make([*np.zeros((2, len(ranged))), np.zeros(len(ranged), bool)])
+        self._ramps.watched[ranged, 0] = True
 
     def copy(self) -> Self:
         twin = copy(self)
         twin._ranges = Ranges._make(map(np.copy, self._ranges))
         twin._parts = _Parts._make(map(np.copy, self._parts))
         twin._ramps = _Ramps._make(map(np.copy, self._ramps))
+        twin._forgone = _Forgone._make(map(np.copy, self._forgone))
         return twin
 
     @property
@@ -80,6 +94,7 @@ class Outputs:
     def forget(self) -> None:
         """Keep only what the basis needs, and the ramps that are in use."""
         self._parts.chosen[:], self._ramps.watched[:] = self._parts.basic, self._ramps.binds
+        self._ramps.watched[self._ranged, 0] = True
         _watch_ramps(self._fleet, self._ranges, self._parts.mw, self._ramps.watched, _KEPT_SHARE)
 
     def watch_broken_ramps(self) -> bool:
@@ -90,6 +105,7 @@ class Outputs:
     def choose(self, prices: Prices, near: float) -> float:
         """Add the parts whose price is this near their cost, or past it, or on a watched ramp.
         Return the most that one of the new ones could gain for a MW."""
+        self._forgone.price[:] = self._ramps.dual[self._ranged, 0] - prices.reserve[0]
         return _choose(self._fleet, self._ranges, self._parts, self._ramps, prices, near)
 
     def counted_mw(self) -> Floats:
@@ -97,6 +113,7 @@ class Outputs:
         above the knee may fill before the one below, and there is then more reserve than this."""
         supply_mw = np.zeros((self._sites + 1, self._periods))
         _count_supply(self._fleet, self._ranges, self._parts.mw, supply_mw)
+        supply_mw[-1, 0] -= self._forgone.mw.sum()
         return supply_mw.ravel()
 
     def schedules(self, units: Ints) -> Schedules:
@@ -112,39 +129,55 @@ class Outputs:
         return kept
 
     def section(self) -> Section:
-        """Its variables are the chosen parts, then the levels of the watched ramps."""
+        """Its variables are the chosen parts, forgone reserves and the watched ramps' levels."""
         fleet, parts, ramps, periods = self._fleet, self._parts, self._ramps, self._periods
         self._chosen = chosen = np.flatnonzero(parts.chosen)
         self._watched = watched = np.flatnonzero(ramps.watched)
-        column, rows = np.arange(len(chosen)), np.arange(len(watched))
+        column, rows, forgone = np.arange(len(chosen)), np.arange(len(watched)), self._forgone
+        forgoes = len(chosen) + np.arange(len(self._ranged))
         unit, period = np.divmod(chosen >> 1, periods)
-        reserve = self._sites * periods + period
         lifts = np.flatnonzero((chosen & 1 == 0) & (period + 1 < periods))
+        reserves = self._sites * periods + np.concatenate([period, period[lifts] + 1, 0 * forgoes])
         feeds = Block(
-            np.concatenate([fleet.bus[unit] * periods + period, reserve, reserve[lifts] + 1]),
-            np.concatenate([column, column, lifts]),
-            np.repeat([1.0, -1.0, 1.0], [len(column), len(column), len(lifts)]),
+            np.append(fleet.bus[unit] * periods + period, reserves),
+            np.concatenate([column, column, lifts, forgoes]),
+            np.repeat([1.0, -1.0, 1.0, -1.0], [len(column), len(column), len(lifts), len(forgoes)]),
         )
 
-        ramped = watched // (periods + 1)
-        cell, mw = watched - ramped, parts.mw.ravel()[chosen]
-        # The four parts on either side of a ramp are all chosen, and so are neighbours.
-        first = np.searchsorted(chosen, 2 * cell - 2)
-        blocks = [Block.filled(rows, first + k, sign) for k, sign in enumerate((-1, -1, 1, 1))]
+        ramped, into = np.divmod(watched, periods + 1)
+        cell, mw, later = watched - ramped, parts.mw.ravel()[chosen], into > 0
+        # The parts on either side of a ramp are all chosen, and so are neighbours.
+        after = np.searchsorted(chosen, 2 * cell)
+        before = after[later] - 2
+        blocks = [
+            *(Block.filled(rows[later], before + part, -1) for part in range(2)),
+            *(Block.filled(rows, after + part, 1) for part in range(2)),
+            Block.filled(rows[~later], forgoes, 1),
+            Block.filled(rows, len(chosen) + len(forgoes) + rows, -1),
+        ]
         knees_mw = self._ranges.edges_mw.reshape(-1, 3)[:, KNEE]
-        rhs = knees_mw[cell] - knees_mw[cell - 1]
-        levels = mw[first + 2] + mw[first + 3] - mw[first] - mw[first + 1] - rhs
-        limits = Curves.linear(-fleet.ramp_down_mw[ramped], fleet.ramp_up_mw[ramped])
+        rhs = knees_mw[cell] - knees_mw[cell - 1] * later
+        levels = mw[after] + mw[after + 1]
+        levels[later] = levels[later] - mw[before] - mw[before + 1]
+        levels[~later] += forgone.mw
+        up, down = fleet.ramp_up_mw[ramped], fleet.ramp_down_mw[ramped]
+        top_mw = np.minimum(self._ranges.cap_mw[ramped, 0] - up, fleet.initial_mw[ramped])
+        limits = Curves.linear(
+            np.append(np.zeros(len(forgoes)), np.where(later, 0, top_mw) - down),
+            np.append(
+                fleet.range_mw[self._ranged], np.where(later, up, 2 * fleet.range_mw[ramped])
+            ),
+        )
         duals = ramps.dual.ravel()[watched]
-        basic = np.append(parts.basic.ravel()[chosen], ~ramps.binds.ravel()[watched])
+        basic = [parts.basic.ravel()[chosen], forgone.basic, ~ramps.binds.ravel()[watched]]
         return Section(
             Curves.stack(self._curves(), limits),
             feeds,
-            [*blocks, Block.filled(rows, len(chosen) + rows, -1)],
+            blocks,
             rhs,
             _METRIC,
-            Vertex(np.append(mw, levels), basic, duals),
-            np.append(parts.price.ravel()[chosen], -duals),
+            Vertex(np.concatenate([mw, forgone.mw, levels - rhs]), np.concatenate(basic), duals),
+            np.concatenate([parts.price.ravel()[chosen], forgone.price, -duals]),
         )
 
     def move_to(self, vertex: Vertex) -> None:
@@ -152,8 +185,11 @@ class Outputs:
         chosen, watched, count = self._chosen, self._watched, len(self._chosen)
         self._parts.mw.ravel()[chosen] = vertex.values[:count]
         self._parts.basic.ravel()[chosen] = vertex.basic[:count]
-        self._ramps.binds.ravel()[watched] = ~vertex.basic[count:]
-        self._ramps.dual.ravel()[watched] = vertex.duals * ~vertex.basic[count:]
+        levels = count + len(self._ranged)
+        self._forgone.mw[:] = vertex.values[count:levels]
+        self._forgone.basic[:] = vertex.basic[count:levels]
+        self._ramps.binds.ravel()[watched] = ~vertex.basic[levels:]
+        self._ramps.dual.ravel()[watched] = vertex.duals * ~vertex.basic[levels:]
 
     def _curves(self) -> Curves:
         most = len(self._chosen) * self._fleet.curve.shape[1]
@@ -262,7 +298,7 @@ def _list_segments(fleet: Fleet, ranges: Ranges, chosen: Ints, variable: Ints, o
 @compiled
 def _count_supply(fleet: Fleet, ranges: Ranges, mw: Floats, supply_mw: Floats) -> None:
     for u in range(len(mw)):
-        before = fleet.initial_mw[u] if fleet.initially_on[u] else 0.0
+        before = fleet.initial_mw[u]
         for t in range(mw.shape[1]):
             if ranges.on[u, t]:
                 output = _output(mw, ranges, u, t)
@@ -274,7 +310,7 @@ def _count_supply(fleet: Fleet, ranges: Ranges, mw: Floats, supply_mw: Floats) -
 @compiled
 def _read_schedules(fleet: Fleet, ranges: Ranges, mw: Floats, out: Schedules) -> None:
     for row, u in enumerate(out.unit):
-        curve, before = fleet.curve[u], fleet.initial_mw[u] if fleet.initially_on[u] else 0.0
+        curve, before = fleet.curve[u], fleet.initial_mw[u]
         for t in range(mw.shape[1]):
             output = _output(mw, ranges, u, t)
             if ranges.on[u, t]:

@@ -51,8 +51,9 @@ def _find_edges(fleet: Fleet, units: Ints, is_on: Bools, edges_mw: Floats, cap_m
     periods = is_on.shape[1]
     for row, u in enumerate(units):
         on, edges, cap = is_on[row], edges_mw[row], cap_mw[row]
-        up, down, was_on = fleet.ramp_up_mw[u], fleet.ramp_down_mw[u], fleet.initially_on[u]
-        low, high = (fleet.initial_low_mw[u], fleet.initial_mw[u]) if was_on else (0.0, 0.0)
+        up, down = fleet.ramp_up_mw[u], fleet.ramp_down_mw[u]
+        was_on = fleet.initially_on[u] or fleet.has_head_start[u]
+        low, high = fleet.initial_low_mw[u], fleet.initial_mw[u]
         for t in range(periods):
             shuts_down = t + 1 < periods and not on[t + 1] and t + 1 != fleet.trips_at[u]
             cap[t] = min(
