@@ -141,7 +141,7 @@ func Discard(ctx context.Context, node *config.Node, replaced bool, view func(fu
 		return false, nil
 	}
 	waiting := string(Folder(node.Archive.Dir).restoring())
-	if _, err := patiently(waiting, func() (fs.FileInfo, error) { return os.Stat(waiting) }); err != nil {
+	if _, err := patiently(waiting, func(fetch) (fs.FileInfo, error) { return os.Stat(waiting) }); err != nil {
 		return false, nil // The archive may be out of reach.
 	}
 	var ours bool

@@ -45,15 +45,15 @@ const writable = 2
 
 // Get reads a file. The error is fs.ErrNotExist if there is none.
 func (f Folder) Get(key string) (publish.File, error) {
-	return patiently(f.path(key), func() (publish.File, error) {
-		file, err := f.read(key)
+	return patiently(f.path(key), func(readFile fetch) (publish.File, error) {
+		file, err := f.read(key, readFile)
 		if !errors.Is(err, fs.ErrNotExist) {
 			return file, err
 		}
-		if file, err := f.restoring().read(key); !errors.Is(err, fs.ErrNotExist) {
+		if file, err := f.restoring().read(key, readFile); !errors.Is(err, fs.ErrNotExist) {
 			return file, err
 		}
-		return f.read(key) // It may have moved between the two.
+		return f.read(key, readFile) // It may have moved between the two.
 	})
 }
 
@@ -80,7 +80,7 @@ func (f Folder) keys() (keys []string, err error) {
 
 // check says why the folder itself cannot be written to.
 func (f Folder) check() error {
-	_, err := patiently(string(f), func() (struct{}, error) {
+	_, err := patiently(string(f), func(fetch) (struct{}, error) {
 		if err := syscall.Access(string(f)+"/.", writable); err != nil {
 			return struct{}{}, fmt.Errorf("%s: %w", f, err)
 		}
@@ -89,33 +89,12 @@ func (f Folder) check() error {
 	return err
 }
 
-// patiently gives up on a folder that hangs, as a network mount does when its server is gone.
-func patiently[T any](path string, read func() (T, error)) (T, error) {
-	var value, none T
-	timeout, done := time.After(readPatience), make(chan error, 1)
-	if giveBack := takeTurn(path, timeout); giveBack != nil {
-		go func() {
-			defer giveBack()
-			var err error
-			value, err = read()
-			done <- err
-		}()
-		select {
-		case err := <-done:
-			return value, err
-		case <-timeout:
-		}
-	}
-	return none, fmt.Errorf("%s could not be read within %s: %w", path, readPatience, publish.ErrShelfHangs)
-}
-
-func (f Folder) read(key string) (publish.File, error) {
-	file, err := os.Open(f.path(key))
+func (f Folder) read(key string, readFile fetch) (publish.File, error) {
+	packed, err := readFile(f.path(key))
 	if err != nil {
 		return publish.File{}, err
 	}
-	defer file.Close()
-	reader, err := gzip.NewReader(file)
+	reader, err := gzip.NewReader(bytes.NewReader(packed))
 	var found publish.File
 	if err == nil {
 		found.Value, err = io.ReadAll(reader)
@@ -127,7 +106,7 @@ func (f Folder) read(key string) (publish.File, error) {
 		_, err = fmt.Sscanf(reader.Comment, "%s %q", &found.Serial, &found.Owner)
 	}
 	if err != nil {
-		return publish.File{}, fmt.Errorf("%s is %w: %w", file.Name(), errDamaged, err)
+		return publish.File{}, damaged(f.path(key), err)
 	}
 	return found, nil
 }

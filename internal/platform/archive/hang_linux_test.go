@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+
+	"tieline/internal/protocol/publish"
 )
 
 // Opening a pipe that nobody writes to blocks, as opening any file does on a network mount that is gone.
@@ -37,11 +39,18 @@ func readBesideHangs(t *testing.T, files, triesEach int) error {
 			t.Fatal("cannot make a pipe at ", paths[i])
 		}
 		for range triesEach {
-			tries.Go(func() { _, _ = folder.Get(key) })
+			tries.Go(func() {
+				if _, err := folder.Get(key); !errors.Is(err, publish.ErrShelfHangs) {
+					t.Errorf("a file that hangs gives %v", err)
+				}
+			})
 		}
 	}
 	tries.Wait()
-	_, meanwhile := folder.Get("plan/sound")
+	sound, meanwhile := folder.Get("plan/sound")
+	if _, err := folder.Get("plan/missing"); meanwhile == nil && (!errors.Is(err, fs.ErrNotExist) || string(sound.Value) != "a plan") {
+		t.Errorf("the sound file has %q, and a missing one gives %v", sound.Value, err)
+	}
 
 	for _, path := range paths {
 		pipe, err := os.OpenFile(path, os.O_RDWR, 0)
@@ -67,9 +76,8 @@ func TestAFewFilesThatHangLeaveTheOthersReadable(t *testing.T) {
 	}
 }
 
-// Each file that hangs holds a thread, so there must be a limit. Beyond it a sound file is unavailable, but not missing.
-func TestTooManyFilesThatHangMakeTheOthersUnavailableUntilTheyAnswer(t *testing.T) {
-	if err := readBesideHangs(t, 4*cap(reading), 1); err == nil || errors.Is(err, fs.ErrNotExist) {
-		t.Errorf("meanwhile the sound file gives %v", err)
+func TestAnyNumberOfFilesThatHangLeaveTheOthersReadable(t *testing.T) {
+	if err := readBesideHangs(t, 256, 1); err != nil {
+		t.Error("the files that hang hold every turn to read: ", err)
 	}
 }

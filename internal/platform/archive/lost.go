@@ -17,7 +17,7 @@ import (
 func (f Folder) lostThrough() uint64 { return max(f.ownMark(), f.restoring().ownMark()) }
 
 func (f Folder) ownMark() (through uint64) {
-	files, _ := patiently(string(f), func() ([]os.DirEntry, error) { return os.ReadDir(string(f)) })
+	files, _ := patiently(string(f), func(fetch) ([]os.DirEntry, error) { return os.ReadDir(string(f)) })
 	for _, file := range files {
 		digits, named := strings.CutPrefix(file.Name(), publish.LostMark)
 		if number, err := strconv.ParseUint(digits, 10, 64); named && err == nil {
@@ -37,7 +37,7 @@ func (f Folder) markLost(through uint64) error {
 
 // oldest returns the first version that can be read, or 1 if there is none.
 func (f Folder) oldest() uint64 {
-	keys, _ := patiently(string(f), f.keys) // Whoever reads version 1 gets the error.
+	keys, _ := patiently(string(f), func(fetch) ([]string, error) { return f.keys() }) // Whoever reads version 1 gets the error.
 	for _, key := range keys {
 		digits, isVersion := strings.CutPrefix(key, "version/")
 		if number, err := strconv.ParseUint(digits, 10, 64); isVersion && err == nil {

@@ -21,7 +21,7 @@ func (f Folder) restoring() Folder { return Folder(filepath.Join(string(f), "res
 
 // getAdmitted is Get without those files.
 func (f Folder) getAdmitted(key string) (publish.File, error) {
-	return patiently(f.path(key), func() (publish.File, error) { return f.read(key) })
+	return patiently(f.path(key), func(readFile fetch) (publish.File, error) { return f.read(key, readFile) })
 }
 
 // checkWaiting says why those files are not of the group that has this store.

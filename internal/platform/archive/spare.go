@@ -34,11 +34,11 @@ func sparesOf(node *config.Node) spares {
 
 // Get stands in for a file that a mount hides. No mount makes the folder itself go away.
 func (s spares) Get(key string) (publish.File, error) {
-	return patiently(s.folder.path(key), func() (publish.File, error) {
+	return patiently(s.folder.path(key), func(readFile fetch) (publish.File, error) {
 		if _, err := os.Stat(string(s.archive)); err != nil {
 			return publish.File{}, err
 		}
-		return s.folder.read(key)
+		return s.folder.read(key, readFile)
 	})
 }
 
@@ -105,7 +105,7 @@ func (s spares) stands(key string, source fs.FileInfo) bool {
 	if spare.Size() == source.Size() && !spare.ModTime().Before(source.ModTime()) {
 		return true
 	}
-	_, err = s.archive.read(key)
+	_, err = s.archive.read(key, readHere)
 	return errors.Is(err, errDamaged) // The spare may be the last good copy.
 }
 

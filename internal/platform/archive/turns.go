@@ -1,15 +1,23 @@
 package archive
 
 import (
+	"context"
+	"fmt"
 	"sync"
 	"time"
+
+	"tieline/internal/protocol/publish"
 )
 
 // reading bounds the threads that a folder which hangs can hold, since a read cannot be interrupted.
 var reading = make(chan struct{}, 64)
 
-// spareTurns are for when a few files that hang have used up those. A path holds at most one of them.
-var spareTurns = make(chan struct{}, 64)
+// spareTurns are for when files that hang have used up those. A path holds at most one of them, and a file is
+// then read by a child process, so that the turn comes back even if that file hangs too.
+var spareTurns = make(chan struct{}, 32)
+
+// spareAfter keeps a mere crowd of readers from starting processes.
+const spareAfter = 100 * time.Millisecond
 
 // turnsOfAPath leaves turns for the other files if one hangs, however often it is tried.
 const turnsOfAPath = 16
@@ -25,8 +33,33 @@ type busyPath struct {
 	readers      int
 }
 
-// takeTurn waits for a turn to read a path. It returns nil at the timeout, and otherwise what gives the turn back.
-func takeTurn(path string, timeout <-chan time.Time) (giveBack func()) {
+// patiently gives up on a folder that hangs, as a network mount does when its server is gone.
+func patiently[T any](path string, read func(fetch) (T, error)) (T, error) {
+	var value, none T
+	ctx, cancel := context.WithTimeout(context.Background(), readPatience)
+	defer cancel()
+	if giveBack, isSpare := takeTurn(ctx, path); giveBack != nil {
+		done, readFile := make(chan error, 1), readHere
+		if isSpare {
+			readFile = func(path string) ([]byte, error) { return readInChild(ctx, path) }
+		}
+		go func() {
+			defer giveBack()
+			var err error
+			value, err = read(readFile)
+			done <- err
+		}()
+		select {
+		case err := <-done:
+			return value, err
+		case <-ctx.Done():
+		}
+	}
+	return none, fmt.Errorf("%s could not be read within %s: %w", path, readPatience, publish.ErrShelfHangs)
+}
+
+// takeTurn waits for a turn to read a path. It returns nil if the context ends, and otherwise what gives the turn back.
+func takeTurn(ctx context.Context, path string) (giveBack func(), isSpare bool) {
 	own := countReaders(path, +1)
 	var held []chan struct{}
 	giveBack = func() {
@@ -35,30 +68,34 @@ func takeTurn(path string, timeout <-chan time.Time) (giveBack func()) {
 		}
 		countReaders(path, -1)
 	}
-	takeEither := func(one, other chan struct{}) (taken chan struct{}) {
+	takeEither := func(ctx context.Context, one, other chan struct{}) (taken chan struct{}) {
 		select {
 		case one <- struct{}{}:
 			taken = one
 		case other <- struct{}{}:
 			taken = other
-		case <-timeout:
+		case <-ctx.Done():
 			return nil
 		}
 		held = append(held, taken)
 		return taken
 	}
-	taken := takeEither(own.turns, nil)
+	taken := takeEither(ctx, own.turns, nil)
 	if taken != nil {
-		taken = takeEither(reading, own.spare)
+		briefly, cancel := context.WithTimeout(ctx, spareAfter)
+		defer cancel()
+		if taken = takeEither(briefly, reading, nil); taken == nil {
+			taken = takeEither(ctx, reading, own.spare)
+		}
 	}
 	if taken == own.spare {
-		taken = takeEither(reading, spareTurns)
+		taken = takeEither(ctx, reading, spareTurns)
 	}
 	if taken == nil {
 		giveBack()
-		return nil
+		return nil, false
 	}
-	return giveBack
+	return giveBack, taken == spareTurns
 }
 
 // countReaders returns the path's turns, and forgets a path that has no reader left.
