@@ -11,16 +11,20 @@ import (
 	"tieline/internal/platform/identity"
 	"tieline/internal/platform/replica"
 	"tieline/internal/protocol/placement"
+	"tieline/internal/serve/rpc"
 )
 
 // probe measures the routes to the coordinator's leader until the context ends. A follower does so
 // too, or nobody would know whether it is better placed than its leader.
+//
+// Probes have their own connections. Behind the orders and answers, which only a leader has, they would make
+// whoever leads seem the worst placed.
 func (g *coordinatorGroup) probe(ctx context.Context, own *replica.Replica) {
 	var probing sync.WaitGroup
-	for i, coordinator := range g.replicas {
+	for i, client := range g.probeClients {
 		probing.Go(func() { g.followCard(ctx, own, g.clients[i], strconv.Itoa(i)) })
 		probing.Go(func() {
-			stream := locator{replica: coordinator, life: ctx}
+			stream := locator{replica: newBorderClient(client, rpc.CoordinatorURL), life: ctx}
 			g.links.Keep(ctx, strconv.Itoa(i), func(ctx context.Context) (*pb.LeaderDistance, error) {
 				if err := own.Ready(); err != nil {
 					return nil, err // The coordinator must not take it for a working replica.

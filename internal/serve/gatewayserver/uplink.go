@@ -34,13 +34,13 @@ const (
 // coordinatorGroup is the coordinator's replicas as a gateway sees them. Its methods make the only
 // calls that leave the area, and the gateway is their client: no error of its own can cross.
 type coordinatorGroup struct {
-	replicas    []api.BorderServiceClient
-	clients     []*http.Client
-	node        *config.Node
-	credentials *identity.Credentials
-	links       *probe.Links[*pb.LeaderDistance]
-	reception   *reception
-	log         *slog.Logger
+	replicas              []api.BorderServiceClient
+	clients, probeClients []*http.Client
+	node                  *config.Node
+	credentials           *identity.Credentials
+	links                 *probe.Links[*pb.LeaderDistance]
+	reception             *reception
+	log                   *slog.Logger
 	// mismatches has an error for each replica that turns this gateway away for its protocol.
 	mismatches sync.Map
 	// unconfirmedAt is when this replica, as the leader, last failed to catch up for want of a majority.
@@ -58,7 +58,7 @@ func dialCoordinator(node *config.Node, standing func(link string) placement.Sta
 	if node.Credentials.Trust().Card("") == nil {
 		log.Warn("the coordination service has not been admitted: see `tieline party admit`")
 	}
-	group.clients = rpc.CoordinatorClients(node)
+	group.clients, group.probeClients = rpc.CoordinatorClients(node), rpc.CoordinatorClients(node)
 	for _, client := range group.clients {
 		group.replicas = append(group.replicas, newBorderClient(client, rpc.CoordinatorURL))
 	}
