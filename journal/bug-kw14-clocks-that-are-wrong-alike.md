@@ -17,8 +17,8 @@ a slot with right clocks. So such readings only hold the decision back, and fres
 | Open no slot while the clocks differ. | Nothing would be listed, and `status` would stay green. A refused slot says why. |
 | Allow only a few seconds. | A coordinator that is two minutes off publishes right schedules. |
 
-**Cost.** After clocks that were ahead have been corrected, the timetable must be set again, as before. The refusal says so. If it is most of the areas whose clocks are wrong alike, their slots are now refused too.
+**Cost.** If it is most of the areas whose clocks are wrong alike, their slots are now refused too.
 
 **Limit.** An error of less than a period can roll that much early. If half of the parties or more share an error, nothing tells them from the others.
 
-**Test.** `TestASlotCommitsUnlessMostPartiesSayThatItIsNotTime`. Its two refusals failed first. `TestACoordinatorWhoseClockIsAheadPublishesNoSlot` has real replicas.
+**Test.** `TestASlotCommitsUnlessMostPartiesSayThatItIsNotTime`. Its two refusals failed first. `TestACoordinatorWhoseClockIsAheadPublishesNoSlotUntilItIsCorrected` has real replicas.

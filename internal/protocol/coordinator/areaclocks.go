@@ -2,11 +2,14 @@ package coordinator
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/audit"
+	"tieline/internal/protocol/publish"
 )
 
 // From inside the group, most clocks being wrong alike looks like one being wrong. So the areas' clocks have a vote on
@@ -20,6 +23,9 @@ type areaClock struct {
 	read, heard time.Time
 	sequence    uint64
 }
+
+// at carries the reading on to a time of the Host's.
+func (c areaClock) at(now time.Time) time.Time { return c.read.Add(now.Sub(c.heard)) }
 
 func (l *Leader) noteClock(area string, report *pb.Report) {
 	if seconds := report.GetReceipt().TimeUnixS; seconds != 0 {
@@ -53,7 +59,7 @@ func (l *Leader) clocksObject(r *run, after uint64) string {
 		}
 		parties++
 		if clock := l.clocks[area]; clock.sequence > after {
-			switch present := clock.read.Add(now.Sub(clock.heard)); {
+			switch present := clock.at(now); {
 			case present.Before(r.Slot.Opens.AsTime().Add(-allowed)):
 				early++
 			case present.After(r.Slot.Closes.AsTime().Add(allowed)):
@@ -64,9 +70,52 @@ func (l *Leader) clocksObject(r *run, after uint64) string {
 	const reason = "the coordinator's clocks are over %v %s those of %d areas: correct them"
 	switch {
 	case 2*early > parties:
-		return fmt.Sprintf(reason+", and then set the timetable again", allowed, "ahead of", early)
+		return fmt.Sprintf(reason, allowed, "ahead of", early)
 	case 2*late > parties:
 		return fmt.Sprintf(reason, allowed, "behind", late)
 	}
 	return ""
+}
+
+// takeBackSlots lets the timetable go on once clocks that were ahead have been corrected. Clocks that have just
+// fallen behind look the same from inside the group, so most parties must say that the slots are yet to come.
+func (l *Leader) takeBackSlots() {
+	presents := map[string]time.Time{}
+	for area, clock := range l.clocks {
+		presents[area] = clock.at(l.Host.Now())
+	}
+	l.takingBack.Start(l.Host, refreshInterval, func(ctx context.Context) func() {
+		if err := (Frontend{Ledger: l.Ledger, Clock: l.Clock}).takeBackSlots(ctx, presents); err != nil {
+			l.warn("cannot take back the slots that opened too early", err)
+		}
+		return func() {}
+	})
+}
+
+func (d Frontend) takeBackSlots(ctx context.Context, presents map[string]time.Time) error {
+	read, err := d.Ledger.Timetable(ctx)
+	if err != nil {
+		return err
+	}
+	grid, err := d.Grid(ctx)
+	if err != nil {
+		return err
+	}
+	own, err := d.Clock(ctx)
+	if err != nil {
+		return err
+	}
+	readings := []time.Time{own.Latest}
+	for _, area := range grid.GetAreas() {
+		if present, heard := presents[area]; heard {
+			readings = append(readings, slices.MaxFunc([]time.Time{present, own.Latest}, time.Time.Compare))
+		}
+	}
+	slices.SortFunc(readings, time.Time.Compare)
+	// Neither the coordinator nor most parties have passed this one.
+	decisive := (len(grid.GetAreas()) + 1) / 2
+	if decisive >= len(readings) || !publish.RanAhead(read, readings[decisive]) {
+		return nil
+	}
+	return d.Ledger.TakeBackSlots(audit.WithCaller(ctx, theTimetable), read, readings[decisive])
 }

@@ -90,8 +90,8 @@ type Leader struct {
 	// confirmed is zero until the group has confirmed a time in this term. See timeOfDay.
 	confirmed, confirmedAt time.Time
 
-	refreshing, pruning, following machine.Periodic
-	announcedAt, nextSlot          time.Time
+	refreshing, pruning, following, takingBack machine.Periodic
+	announcedAt, nextSlot                      time.Time
 
 	// For the what-ifs.
 	admitting       machine.Periodic

@@ -32,6 +32,8 @@ const (
 	missedForRestore = "the coordinator was restored from a backup that is older than the slot, so it may have had a run"
 )
 
+var theTimetable = audit.Caller{Name: "the timetable"}
+
 // errSlotInDoubt lasts until the slowest of the agreeing clocks has reached the slot too. Clients try again.
 var errSlotInDoubt = errors.New("a slot is opening just now, and the replicas' clocks differ on whether it has")
 
@@ -126,7 +128,7 @@ func (d Frontend) FollowTimetable(ctx context.Context) (followed Followed, err e
 	now := confirmed.Earliest // So that no wrong clock can open a slot early.
 	slots := opened(read, now, missedForOutage)
 	if len(slots) == 0 {
-		return Followed{Next: nextSlot(read).Opens.AsTime()}, nil
+		return Followed{Next: nextSlot(read).Opens.AsTime(), RanAhead: publish.RanAhead(read, now)}, nil
 	}
 	var work *publish.Work
 	last := slots[len(slots)-1]
@@ -155,6 +157,8 @@ func (d Frontend) FollowTimetable(ctx context.Context) (followed Followed, err e
 type Followed struct {
 	Slots []*pb.Slot
 	Next  time.Time
+	// RanAhead says that the clocks have been put back since the timetable was last followed.
+	RanAhead bool
 }
 
 func (d Frontend) draftSlot(ctx context.Context, rules *pb.Timetable, slot *pb.Slot, now time.Time) (*publish.Work, error) {
@@ -177,7 +181,7 @@ func (d Frontend) draftSlot(ctx context.Context, rules *pb.Timetable, slot *pb.S
 	start, from := t.Plan(slot, horizon)
 	request.Start, request.FromPeriod = timestamppb.New(start), uint32(from)
 	request.RewritePast = true // The timetable has chosen what to keep, by the slot's closing time.
-	work, err := d.draft(audit.WithCaller(ctx, audit.Caller{Name: "the timetable"}), request, now)
+	work, err := d.draft(audit.WithCaller(ctx, theTimetable), request, now)
 	if err == nil && work.GridReadAfter != latest.Version {
 		// The run would not know that it has been overtaken, and so would keep a horizon that this version may have taken back.
 		return d.draftSlot(ctx, rules, slot, now)
@@ -222,6 +226,9 @@ func (l *Leader) followTimetable() {
 			l.nextSlot = followed.Next
 			for _, slot := range followed.Slots {
 				l.noteSlot(slot)
+			}
+			if followed.RanAhead {
+				l.takeBackSlots()
 			}
 		}
 	})

@@ -71,17 +71,44 @@ func (l Ledger) SetTimetable(ctx context.Context, read *records.Timetable, timet
 		change.Put = append(change.Put, store.Record(stoppedKey, read.Timetable))
 	}
 	if ranAhead {
-		var names []string
-		if err := store.Read(ctx, l.Store, store.Names(slotPrefix, &names)); err != nil {
+		var err error
+		if change.Delete, err = l.slotsAfter(ctx, now); err != nil {
 			return false, err
-		}
-		for _, name := range names {
-			if key := slotPrefix + name; key > slotKey(now) {
-				change.Delete = append(change.Delete, store.Key(key))
-			}
 		}
 	}
 	return audit.Write(ctx, l.Store, change, audit.Note{Subject: pb.AuditEntry_SUBJECT_TIMETABLE, Text: inWords})
+}
+
+// TakeBackSlots forgets the slots after now, so that they open at their right times. It goes no further back than
+// the last one that may have published, since only a person can undo that one's roll.
+func (l Ledger) TakeBackSlots(ctx context.Context, read *records.Timetable, now time.Time) error {
+	slots, err := l.Slots(ctx, "", 0)
+	if err != nil {
+		return err
+	}
+	for _, slot := range slots {
+		if opens := slot.Opens.AsTime(); opens.After(now) && slot.State != pb.Slot_STATE_MISSED && slot.State != pb.Slot_STATE_REFUSED {
+			now = opens
+		}
+	}
+	change := replacing(read, &records.Timetable{Timetable: read.Timetable, Followed: timestamppb.New(now)})
+	if change.Delete, err = l.slotsAfter(ctx, now); err != nil || !now.Before(read.Followed.AsTime()) {
+		return err
+	}
+	text := "took back the slots after " + now.UTC().Format(time.RFC3339) + ", which clocks that were ahead had used up"
+	_, err = audit.Write(ctx, l.Store, change, audit.Note{Subject: pb.AuditEntry_SUBJECT_TIMETABLE, Text: text})
+	return err
+}
+
+func (l Ledger) slotsAfter(ctx context.Context, now time.Time) (spans []store.Span, err error) {
+	var names []string
+	err = store.Read(ctx, l.Store, store.Names(slotPrefix, &names))
+	for _, name := range names {
+		if key := slotPrefix + name; key > slotKey(now) {
+			spans = append(spans, store.Key(key))
+		}
+	}
+	return spans, err
 }
 
 // Follow records the timetable's next slots, and accepts the last one's run unless that is nil. All

@@ -17,6 +17,8 @@ _PATIENCE_S = 5.0
 # A round trip that is worth an operator's attention.
 _SLOW_MS = 200
 _IS_SLOW = "has round trips of"
+# More than replicas can differ by while they agree.
+_CLOCKS_DIFFER_S = 10
 _LINK_ENDS = {"coordinator": "the coordinator", "workers": "its workers"}
 
 _Replica, _Area = GetHealthResponse.Replica, GetHealthResponse.Area
@@ -103,6 +105,20 @@ class Health:
             self.obstacles.append(f"{area} has no file: run `tieline load`")
         if status.no_accepted_ties:
             self.obstacles.append(f"{area} has accepted no ties: run `tieline load`")
+
+    def review_timetable(self, coordinator: Endpoint) -> None:
+        """The slots are read before the time, so none can have opened in between."""
+        with Coordinator(coordinator, _PATIENCE_S) as client:
+            listed = client.timetable(limit=1)
+        if not (listed.HasField("timetable") and listed.slots):
+            return
+        with ControlRoom(coordinator, _PATIENCE_S) as room:
+            early_s = listed.slots[0].opens.seconds - room.overview().now.seconds
+        if early_s > _CLOCKS_DIFFER_S:
+            self.obstacles.append(
+                f"the timetable is idle until {listed.next.opens.ToJsonString()}, since the clocks "
+                "have gone back: check them, undo any mistaken roll, and set the timetable again"
+            )
 
     def review_grid(self, coordinator: Endpoint, gateways: Mapping[str, Endpoint]) -> None:
         """An area's own gateway gives the fuller reason, so the coordinator asks only the rest."""
@@ -192,6 +208,7 @@ def of_local(cluster: Cluster) -> Health:
             if not any(seen.obstacles()):  # The answer may need an area.
                 members = [] if health.obstacles else cluster.members
                 health.review_grid(leader, {area: cluster.endpoint(area) for area in members})
+            health.review_timetable(leader)
     return health
 
 
@@ -220,6 +237,9 @@ def of_remote(access: Access) -> Health:
             health.warnings.append(
                 f"the grid could not be compared with the accepted ties: {error}"
             )
+    if overview and overview.HasField("next_slot"):
+        with suppress(UnavailableError):
+            health.review_timetable(access.endpoint())
     return health
 
 
