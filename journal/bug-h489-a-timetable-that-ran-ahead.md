@@ -13,3 +13,4 @@ and would erase true slots. So most parties must agree, as for KW14. The leader 
 Whenever slots stay used up, `status` fails and says until when.
 
 **Tests.** `TestACoordinatorWhoseClockIsAheadPublishesNoSlotUntilItIsCorrected`, `TestSlotsThatOpenedEarlyAreTakenBackIfMostPartiesSaySo` and `test_a_timetable_that_has_run_ahead_is_an_obstacle`.
+The second fails without the fix. In a real cluster whose coordinator had been an hour ahead, the first slot after the correction committed.

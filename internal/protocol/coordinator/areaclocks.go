@@ -117,5 +117,6 @@ func (d Frontend) takeBackSlots(ctx context.Context, presents map[string]time.Ti
 	if decisive >= len(readings) || !publish.RanAhead(read, readings[decisive]) {
 		return nil
 	}
-	return d.Ledger.TakeBackSlots(audit.WithCaller(ctx, theTimetable), read, readings[decisive])
+	ctx = audit.WithCaller(ctx, audit.Caller{Name: theTimetable, At: own.Latest})
+	return d.Ledger.TakeBackSlots(ctx, read, readings[decisive])
 }

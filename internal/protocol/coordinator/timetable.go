@@ -32,7 +32,7 @@ const (
 	missedForRestore = "the coordinator was restored from a backup that is older than the slot, so it may have had a run"
 )
 
-var theTimetable = audit.Caller{Name: "the timetable"}
+const theTimetable = "the timetable"
 
 // errSlotInDoubt lasts until the slowest of the agreeing clocks has reached the slot too. Clients try again.
 var errSlotInDoubt = errors.New("a slot is opening just now, and the replicas' clocks differ on whether it has")
@@ -181,7 +181,7 @@ func (d Frontend) draftSlot(ctx context.Context, rules *pb.Timetable, slot *pb.S
 	start, from := t.Plan(slot, horizon)
 	request.Start, request.FromPeriod = timestamppb.New(start), uint32(from)
 	request.RewritePast = true // The timetable has chosen what to keep, by the slot's closing time.
-	work, err := d.draft(audit.WithCaller(ctx, theTimetable), request, now)
+	work, err := d.draft(audit.WithCaller(ctx, audit.Caller{Name: theTimetable}), request, now)
 	if err == nil && work.GridReadAfter != latest.Version {
 		// The run would not know that it has been overtaken, and so would keep a horizon that this version may have taken back.
 		return d.draftSlot(ctx, rules, slot, now)
