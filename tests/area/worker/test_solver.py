@@ -99,6 +99,7 @@ def test_an_unwanted_call_keeps_its_solver_if_it_only_waits_for_a_processor(
 ) -> None:
     """It needs less than its grace. A new solver would need far more, and be kept waiting too."""
     monkeypatch.setattr(solving, "LONGEST_GRACE_S", PATIENCE_S)
+    monkeypatch.setattr(solver_process, "shares_its_session", lambda: False)  # like the rival
     solver = "tests.area.worker.scripted:Scripted"
     slowed = solving.Solver(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
     call = slowed.start(

@@ -118,7 +118,12 @@ def settings() -> dict[str, object]:
 
 
 @pytest.fixture
-def rig(tmp_path: Path, settings: dict[str, object]) -> Iterator[Rig]:
+def own_session() -> bool:
+    return True
+
+
+@pytest.fixture
+def rig(tmp_path: Path, settings: dict[str, object], own_session: bool) -> Iterator[Rig]:
     gateway = ScriptedGateway()
     with closing(Servers(tmp_path)) as servers:
         address = servers.start(lambda s: add_WorkerServiceServicer_to_server(gateway, s))
@@ -129,7 +134,8 @@ def rig(tmp_path: Path, settings: dict[str, object]) -> Iterator[Rig]:
         }
         (tmp_path / "worker.json").write_text(json.dumps(config | settings))
         command = [sys.executable, "-c", WORKER, "worker", str(tmp_path / "worker.json")]
-        with subprocess.Popen(command, env=os.environ | {"PYTHONPATH": str(ROOT)}) as worker:
+        environment = os.environ | {"PYTHONPATH": str(ROOT)}
+        with subprocess.Popen(command, env=environment, start_new_session=own_session) as worker:
             try:
                 eventually(lambda: gateway.asked)
                 yield Rig(gateway, psutil.Process(worker.pid))
@@ -240,6 +246,25 @@ def test_the_solver_yields_to_its_worker_and_dies_with_it(rig: Rig) -> None:
     solver.suspend()
     rig.worker.kill()
     eventually(lambda: not processes.is_alive(solver))
+
+
+@pytest.fixture
+def replica() -> Iterator[None]:
+    """Stands in for a node that the same script has started."""
+    with subprocess.Popen(["sleep", "3600"]) as process:
+        yield
+        process.kill()
+
+
+@pytest.mark.parametrize("own_session", [True, False])
+def test_a_solver_does_not_leave_a_session_that_has_replicas(
+    replica: None, rig: Rig, own_session: bool
+) -> None:
+    """Its niceness would no longer count against them: see "autogroup" in sched(7)."""
+    solver = rig.solver()
+    assert os.getsid(solver.pid) == (solver.pid if own_session else os.getsid(0))
+    assert os.getpgid(solver.pid) == solver.pid
+    assert solver.nice() > rig.worker.nice()
 
 
 def used_s(process: psutil.Process) -> float:

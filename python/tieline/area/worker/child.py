@@ -70,6 +70,7 @@ if __name__ == "__main__":
     # An interrupt ends the process, since nothing is known of a solver's state after one, but by
     # an exception, so that the solver can give back its licence.
     signal.signal(signal.SIGINT, signal.default_int_handler)
+    signal.signal(signal.SIGTTOU, signal.SIG_IGN)  # The log may go to the worker's terminal.
     # If the worker died before we could ask to die with it, the pipe is closed or reset.
     with suppress(EOFError, ConnectionError, KeyboardInterrupt):
         main(int(sys.argv[1]), sys.argv[2], Priority(sys.argv[3]))

@@ -11,6 +11,8 @@ from contextlib import suppress
 from enum import StrEnum
 from pathlib import Path
 
+import psutil
+
 
 class Priority(StrEnum):
     FOREGROUND = "foreground"  # for the publishing run that has reserved the worker
@@ -25,6 +27,22 @@ _BELOW_REPLICAS = 5
 _BELOW_PUBLISHING = 12
 LOWEST = 19
 _one_writer = threading.Lock()
+
+
+def shares_its_session() -> bool:
+    """Whether our session has a process that neither started us nor was started by us.
+
+    Linux may share the processors among sessions first. Nodes that one script has started then
+    have one share between them, and every solver that left their session would get another.
+    """
+    us = psutil.Process()
+    others = set(psutil.pids())
+    others -= {kin.pid for kin in [*us.parents(), us, *us.children(recursive=True)]}
+    for other in others:
+        with suppress(OSError):  # It has ended.
+            if os.getsid(other) == os.getsid(0):
+                return True
+    return False
 
 
 def yield_to_replicas() -> None:
@@ -46,12 +64,13 @@ def _go_to_background(steps: int) -> None:
 
 
 def _lower(steps: int) -> None:
-    """Lowers this process, which must have a session to itself, and all that it starts."""
+    """Lowers this process, all that it starts, and its session if that is its own."""
     niceness = os.nice(steps)
     for thread in Path("/proc/self/task").iterdir():  # On Linux each has its own.
         with suppress(OSError):  # It has just ended, or is lower already.
             os.setpriority(os.PRIO_PROCESS, int(thread.name), niceness)
-    threading.Thread(target=_lower_session, daemon=True).start()
+    if os.getsid(0) == os.getpid():
+        threading.Thread(target=_lower_session, daemon=True).start()
 
 
 def _lower_session() -> None:

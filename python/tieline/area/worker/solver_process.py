@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 import psutil
 
 from tieline.area.worker import child, monitor
-from tieline.area.worker.priority import Priority
+from tieline.area.worker.priority import Priority, shares_its_session
 from tieline.area.worker.watchdog import LOOK_S, Watchdog, processor_seconds, threads_of
 from tieline.common.time_limit import HUNG_STATUS
 from tieline.v1 import worker_pb2 as pb
@@ -57,12 +57,15 @@ class SolverProcess:
 
     def __init__(self, solver: str, priority: Priority) -> None:
         self._pipe, theirs = Pipe()
+        stays = shares_its_session()
         with theirs:
             self._process = subprocess.Popen(
                 [sys.executable, "-Pm", child.__name__, str(theirs.fileno()), solver, priority],
                 pass_fds=[theirs.fileno()],
                 env=_KEEP_FREED_MEMORY | dict(os.environ) | ONE_THREAD,
-                start_new_session=True,
+                stdin=subprocess.DEVNULL,  # To read our terminal would stop it.
+                start_new_session=not stays,
+                process_group=0 if stays else None,
             )
         self._socket = socket.socket(fileno=os.dup(self._pipe.fileno()))
         threading.Thread(target=self._clear_up_when_ended, daemon=True).start()
