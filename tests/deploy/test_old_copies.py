@@ -1,6 +1,7 @@
 """The running replicas are believed over a party's folder, which may be an old copy."""
 
 import shutil
+import time
 from contextlib import closing
 from datetime import timedelta
 
@@ -97,6 +98,41 @@ def test_changes_made_blind_with_an_old_copy_do_not_undo_an_expulsion(service):
     service.await_ready()
     assert not is_let_in(north)
     eventually(lambda: is_let_in(service.root / "south") and is_let_in(service.root / "west"))
+
+
+@pytest.mark.parametrize("options", [["desk"], ["--superseded"]])
+def test_a_blind_revocation_covers_the_keys_that_come_to_light_later(service, options):
+    def new_key():
+        service.machines["desk"] = service.root / new_host()
+        service.enrol("desk", "reader")
+        return service.machines["desk"]
+
+    service.begin(1)
+    first = new_key()
+    service.back_up()
+    unknown = new_key()
+    eventually(lambda: is_let_in(unknown))
+    pem = Party(service.folder).register.of("desk")[-1].certificate.public_bytes(authority.PEM)
+    seen = service.machines["coordinator-0"] / "trust.json.seen"
+    eventually(lambda: pem in seen.read_bytes())
+    service.lose_folder()
+    service.stop("coordinator-0")
+    time.sleep(1)  # Certificates are ordered by the second of their issue.
+    wanted = new_key()
+    service.party("revoke", *options, status=4)
+    since = new_key()
+    service.start("coordinator-0")
+    service.await_ready()
+    assert is_let_in(since) and is_let_in(wanted) == ("--superseded" in options)
+    assert not is_let_in(first) and not is_let_in(unknown)
+
+
+@pytest.mark.xfail(strict=True, reason="known issue H495: a drill's copy looks like a backup")
+def test_a_drills_copy_of_the_folder_leaves_the_real_group_alone(service):
+    drill = Service(service.begin(1).root / "drill", None)
+    shutil.copytree(service.folder, drill.folder)
+    drill.party("move", "coordinator-0", new_host(), status=None)
+    assert not Trust.read(service.machines["coordinator-0"]).own.revoked
 
 
 def test_a_rotation_made_blind_with_an_old_copy_must_be_repeated(service):

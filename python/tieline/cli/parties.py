@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
@@ -55,6 +56,8 @@ Settings = Annotated[
 
 # A change may cut a leader off, and then waits for an election.
 _PUBLISH_S = 10.0
+# A worker looks for a new certificate every three seconds.
+_TAKE_UP_S = 6.0
 
 
 @party_app.command()
@@ -203,10 +206,11 @@ def revoke(
     """Revoke a holder's certificates, and end the connections that were made with them."""
     if not name and not superseded:
         raise BadRequestError("give a NAME, --superseded or both")
-    group, revoked = _revoke(folder, name, superseded)
-    party, was_blind = group.party, not exchange.is_stored(group.replies)
-    if was_blind and exchange.is_stored(exchange.publish(folder, _PUBLISH_S, wait_for_all=False)):
-        revoked += _revoke(folder, name, superseded)[1]  # The replicas may have seen further keys.
+    if superseded:
+        _await_new_keys(folder, name)
+    with _changing(folder, wait_for_all=superseded) as group:
+        party, revoked = group.party, _revoke(group, name, superseded)
+        group.note_if_blind(name, superseded=superseded)
     lines = _revocation_lines(revoked) or ["There was nothing to revoke."]
     if party.trust.changes[-1] == "revoke" and party.card.serial == party.trust.own.serial:
         lines.append(card_line(party))
@@ -225,6 +229,7 @@ def move(
         party = group.party
         former = Access.open(folder).endpoint(party.trust.own.area)
         lines = [*_revocation_lines(party.move(name, address)), f"Now enrol {name} at {address}."]
+        group.note_if_blind(name)
     if group.may_run() and not party.register.of(name):
         lines.append("No certificate of the old machine is known: to end it, rotate the authority.")
     # Workers learn of a move from the group's other replicas, or else from the old machine.
@@ -417,17 +422,24 @@ def _check_sender(group: Group, card: Card, area: str) -> None:
         )
 
 
-def _revoke(folder: Path, name: str, superseded: bool) -> tuple[Group, list[Issued]]:
-    with _changing(folder, wait_for_all=superseded) as group:
-        if superseded:
-            names = [name] if name else group.party.register.names()
-            group.check_renewed(names)
-            return group, group.party.revoke_superseded(names)
-        if group.party.publishes_as(name):
-            raise BadRequestError(
-                f"this command uses the certificate of {name}: renew it, then use --superseded"
-            )
-        return group, group.party.revoke(name)
+def _await_new_keys(folder: Path, name: str) -> None:
+    give_up = time.monotonic() + _TAKE_UP_S
+    while time.monotonic() < give_up:
+        with _changing(folder) as group:
+            if not group.unrenewed(group.holders(name)):
+                return
+        time.sleep(0.5)
+
+
+def _revoke(group: Group, name: str, superseded: bool) -> list[Issued]:
+    if superseded:
+        group.check_renewed(group.holders(name))
+        return group.party.revoke_superseded(group.holders(name))
+    if group.party.publishes_as(name):
+        raise BadRequestError(
+            f"this command uses the certificate of {name}: renew it, then use --superseded"
+        )
+    return group.party.revoke(name)
 
 
 def _revocation_lines(revoked: list[Issued]) -> list[str]:
@@ -444,7 +456,14 @@ def _publish(party: Party, as_json: bool, *lines: str, may_wait: bool = False) -
 
     With `may_wait` no replica need be running, since each will get the change when it is enrolled.
     """
+    from tieline.operations.party import blind
+
     replies = exchange.publish(party.folder, _PUBLISH_S, wait_for_all=False)
+    if exchange.is_stored(replies) and blind.unfinished(party.folder):  # They are back just now.
+        outdated = card_line(party)
+        with _changing(party.folder) as group:
+            replies = group.replies
+        lines = tuple(card_line(party) if line == outdated else line for line in lines)
     stored, waits = exchange.is_stored(replies), may_wait and not exchange.is_anybody_there(replies)
     troubles = [f"{name}: {reply.trouble}" for name, reply in replies.items() if reply.trouble]
     if stored:

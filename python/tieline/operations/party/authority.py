@@ -111,9 +111,13 @@ class Authority:
         return Trust.parse(f"{document}\n".encode(), "the new trust file")
 
 
+def issued_at(certificate: x509.Certificate) -> datetime:
+    return certificate.not_valid_before_utc + _CLOCK_SLACK
+
+
 def term(certificate: x509.Certificate) -> timedelta:
     """For how long a certificate was issued."""
-    return certificate.not_valid_after_utc - certificate.not_valid_before_utc - _CLOCK_SLACK
+    return certificate.not_valid_after_utc - issued_at(certificate)
 
 
 def common_name(text: str) -> x509.Name:

@@ -1,5 +1,6 @@
 """What a party's running replicas know. They are believed over its folder, which may be old."""
 
+import logging
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -12,10 +13,12 @@ from tieline.client.renewals import take_up_personal
 from tieline.client.signatures import is_signed
 from tieline.client.trust import FILE, Trust
 from tieline.common import changed, files
-from tieline.operations.party import origin
+from tieline.operations.party import blind, origin
 from tieline.operations.party.merging import can_merge
 from tieline.operations.party.party import Party
 from tieline.operations.party.register import Issued
+
+log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -48,14 +51,36 @@ class Group:
             if (reply := self.replies.get(issued.name)) and reply.machine
         }
 
-    def check_renewed(self, names: list[str]) -> None:
-        """Keeps a replica from being cut off before it has taken up its new key."""
-        for used in self.in_use():
+    def holders(self, name: str) -> list[str]:
+        """That one, or for "" all."""
+        return [name] if name else self.party.register.names()
+
+    def note_if_blind(self, name: str, *, superseded: bool = False) -> None:
+        """Has a revocation finished later, unless the replicas have said which keys they know."""
+        if not exchange.is_stored(self.replies):
+            blind.note(self.party.folder, name, superseded=superseded)
+
+    def unrenewed(self, names: list[str]) -> list[str]:
+        """Those of these running nodes that have yet to take up their new keys.
+
+        Once a worker's new key has been seen, whoever still uses the old one may be a thief.
+        """
+        ders = {seen.der for reply in self.replies.values() for seen in reply.seen}
+        seen = [x509.load_der_x509_certificate(der).public_key() for der in ders]
+
+        def is_renewed(used: Issued) -> bool:
             key = self.party.register.of(used.name)[-1].certificate.public_key()
-            if used.name in {*names} & {*self.replies} and used.certificate.public_key() != key:
-                raise BadRequestError(
-                    f"{used.name} still uses an older certificate: run `tieline enrol accept` there"
-                )
+            return key in seen if used.role == "worker" else key == used.certificate.public_key()
+
+        return [used.name for used in self.in_use() if used.name in names and not is_renewed(used)]
+
+    def check_renewed(self, names: list[str]) -> None:
+        """Keeps a node from being cut off before it has taken up its new key."""
+        for name in self.unrenewed(names):
+            raise BadRequestError(
+                f"{name} still uses an older certificate: run `tieline enrol accept` there, "
+                "or shut it out by revoking it without --superseded"
+            )
 
     def check_retirement(self) -> None:
         """A node fetches its renewal with its old certificate, which must still be trusted."""
@@ -93,11 +118,38 @@ def consulted(folder: Path, *, wait_for_all: bool = False) -> Iterator[Group]:
     """The same, once it has the replicas' trust file and the certificates that they have seen."""
     with locked(folder) as party:
         with changed.unnoted():
-            replies = catch_up(folder, wait_for_all=wait_for_all)
-            seen = {each.der for reply in replies.values() for each in reply.seen}
-            party.learn(map(x509.load_der_x509_certificate, seen))
-            party.write_card()
-        yield Group(party, replies)
+            group = _consult(party, wait_for_all=wait_for_all)
+            if _finish_revocations(group):
+                group = _consult(party, wait_for_all=wait_for_all)
+        yield group
+
+
+def _consult(party: Party, *, wait_for_all: bool) -> Group:
+    replies = catch_up(party.folder, wait_for_all=wait_for_all)
+    seen = {each.der for reply in replies.values() for each in reply.seen}
+    party.learn(map(x509.load_der_x509_certificate, seen))
+    party.write_card()
+    return Group(party, replies)
+
+
+def _finish_revocations(group: Group) -> bool:
+    """Extends those that were made blind to the keys that are known now. True if there were any."""
+    party, revoked = group.party, list[Issued]()
+    for each in blind.unfinished(party.folder) if exchange.is_stored(group.replies) else ():
+        if not each.superseded:
+            is_known = each.name in party.register.names() or party.workers_at(each.name)
+            revoked += party.revoke(each.name, each.spares(party.register)) if is_known else ()
+        else:
+            waiting = group.unrenewed(group.holders(each.name))
+            ready = [name for name in group.holders(each.name) if name not in waiting]
+            revoked += party.revoke_superseded(ready, each.spares(party.register))
+            if waiting:
+                continue
+        blind.finish(party.folder, each)
+    for issued in revoked:
+        text = "revoked certificate %d of %s too, which only the replicas knew of"
+        log.warning(text, issued.generation, issued.name)
+    return bool(revoked)
 
 
 def catch_up(folder: Path, *, wait_for_all: bool = True) -> exchange.Replies:

@@ -271,21 +271,22 @@ class Party:
         enrolment.check_folder(folder, self.trust, role, name)
         enrolment.accept(folder, self.sign(enrolment.request(folder), role, name, days), **settings)
 
-    def revoke(self, name: str) -> list[Issued]:
+    def revoke(self, name: str, spared: Sequence[Issued] = ()) -> list[Issued]:
         """Revokes all of a holder's certificates. It may be given a new one.
 
         A replica's name, or the host of a machine with only workers, stands for the whole machine.
         """
-        held, workers = self.register.of(name), self._workers_at(name)
+        held, workers = self.register.of(name), self.workers_at(name)
         if not held and not workers:
             raise self._unknown(name)
-        return self._revoke("revoke", self.trust.own, held, workers)
+        return self._revoke("revoke", self.trust.own, held, workers, spared)
 
-    def revoke_superseded(self, names: list[str]) -> list[Issued]:
+    def revoke_superseded(self, names: list[str], spared: Sequence[Issued] = ()) -> list[Issued]:
         """Revokes the certificates of all but the newest key of each of these holders."""
+        held = ([i for i in self._issued_to(name) if i not in spared] for name in names)
         superseded = [
             issued
-            for *earlier, newest in map(self._issued_to, names)
+            for *earlier, newest in filter(None, held)
             for issued in earlier
             if issued.certificate.public_key() != newest.certificate.public_key()
         ]
@@ -301,7 +302,7 @@ class Party:
         )
         _check_apart(replicas)
         moved, held = replace(own, replicas=replicas), self.register.of(name)
-        return self._revoke(f"move {name}", moved, held, self._workers_at(name))
+        return self._revoke(f"move {name}", moved, held, self.workers_at(name))
 
     def merge(self, stored: Trust) -> None:
         """Makes a file that has the changes of this folder's, and of the group's rival one."""
@@ -382,7 +383,7 @@ class Party:
     def _unknown(self, name: str) -> BadRequestError:
         return BadRequestError(f"{self.register.folder}: has no certificate for {name!r}")
 
-    def _workers_at(self, place: str) -> list[Issued]:
+    def workers_at(self, place: str) -> list[Issued]:
         """Those that have joined with a replica, or on a host of their own."""
         if any(issued.role not in REPLICA_ROLES for issued in self.register.of(place)):
             return []
@@ -390,10 +391,19 @@ class Party:
         return [worker for worker in workers if origin.is_worker_at(place, worker.name)]
 
     def _revoke(
-        self, change: str, own: Card, held: list[Issued], workers: Sequence[Issued] = ()
+        self,
+        change: str,
+        own: Card,
+        held: list[Issued],
+        workers: Sequence[Issued] = (),
+        spared: Sequence[Issued] = (),
     ) -> list[Issued]:
-        """A replica's key takes its machine's others with it, and so do those of `workers`."""
-        unrevoked = [issued for issued in self.register.all() if issued.serial not in own.revoked]
+        """A replica's key takes its machine's others with it, and so do those of `workers`.
+
+        Those in `spared` count as not yet issued.
+        """
+        every = [issued for issued in self.register.all() if issued.serial not in own.revoked]
+        unrevoked = [issued for issued in every if issued not in spared]
         replicas = [issued for issued in unrevoked if issued.role in REPLICA_ROLES]
         machines = {i.machine for i in unrevoked if i in workers or (i in replicas and i in held)}
         # A machine that keeps a replica is not being shut out. Nor is one that has a whole trial.
@@ -402,6 +412,8 @@ class Party:
             machines.discard(origin.this_machine())
         fresh = [i for i in unrevoked if i in held or i in workers or i.machine in machines]
         after = {issued.name: issued.generation + 1 for issued in held}
+        for issued in (issued for issued in every if issued in spared and issued.name in after):
+            after[issued.name] = min(after[issued.name], issued.generation)  # Clients ask for it.
         members = tuple(
             replace(r, generation=max(r.generation, after.get(r.name, 1))) for r in own.replicas
         )
