@@ -6,6 +6,6 @@
 
 **Cause.** Units were matched in any case, and a time of issue by a short list of verbs.
 
-**Fix.** `KW` before a number is a week, and any past participle may introduce a time of issue. One with more words, as in `Issued by Meteo at 08:00 UTC`, still needs the zone in the header.
+**Fix.** `KW` before a number is a week, and any past participle may introduce a time of issue. One with more words, as in `Issued by Meteo at 08:00 UTC`, was [B497](bug-b497-a-title-with-an-issuer.md).
 
 **Test.** `test_other_sentences_are_skipped`

@@ -30,6 +30,13 @@ _TIME_OF_ISSUE = re.compile(
     r"\d:\d\d(?::\d\d)?(?: ?[ap]m)? ?[(a-z]\S*",
     re.I,
 )
+# A name of up to four words, none of which could make the time that of the rows
+_ISSUER = re.compile(
+    r"(?i:\b(?:issued|created|prepared|produced|published|generated|exported|downloaded|updated"
+    r"|sent|erstellt))\b(?:[\W\d]|on|am){0,20}? (?P<by>(?i:by|von|vom)(?: the)?"
+    r"(?: (?!(?i:start|begin|end|valid|from|first|hour|time))\d*[^\W\da-z_](?:[\w&'-]|\.\w)*){1,4})"
+    r"(?= (?i:on|at|am|um) )"
+)
 
 
 def check_titles(titles: Titles, when: list[int], series: Mapping[int, Path], names: Names) -> None:
@@ -71,13 +78,20 @@ def _fits(unit: str, path: Path) -> bool:
     return False
 
 
+def _without_times_of_issue(text: str) -> str:
+    def unsigned(match: re.Match[str]) -> str:
+        return match[0] if zones_mentioned(match["by"]) else match[0].removesuffix(match["by"])
+
+    return _TIME_OF_ISSUE.sub("", _ISSUER.sub(unsigned, text))
+
+
 def check_zones(
     notes: Titles, header: TimeHeader, zone: tzinfo | None, local: Sequence[datetime]
 ) -> None:
     """`local` has the times that were read in `zone`. A header's zone overrides a sentence's."""
     for line, row in notes.items():
         cells = filter(is_time_name, row) if header.zone else row
-        named = zones_mentioned(_TIME_OF_ISSUE.sub("", " ".join(cells)))
+        named = zones_mentioned(_without_times_of_issue(" ".join(cells)))
         named += (z for cell in row if is_time_name(cell) and (z := TimeHeader.read([cell])).zone)
         # It may name both summer's and winter's.
         others = [
