@@ -2,9 +2,13 @@
 
 import json
 
+from tieline.api.client import Client
+from tieline.cli import reader
 from tieline.operations.cluster import Cluster
+from tieline.operations.party.party import Party
 
 from tests.cluster.rig import tieline, write_json
+from tests.deploy.parties import new_host
 from tests.page.pair import area, grid
 from tests.page.room import Room
 
@@ -38,3 +42,12 @@ def test_an_area_that_has_been_expelled_reads_its_versions_as_before(tmp_path):
         after = read()
         assert all("your gateway's copy" in done.stderr for done in after), after
         assert [json.loads(done.stdout) for done in after] == before
+
+
+def test_a_reader_says_why_it_waits_before_it_does(tmp_path, monkeypatch, caplog):
+    north = Party.found(tmp_path / "north", "north", [new_host()])
+    north.admit(Party.found(tmp_path / "service", None, [new_host()]).card)
+    monkeypatch.setattr(reader, "_PATIENCE_S", 0.1)
+    monkeypatch.setattr(Client, "schedule", lambda *_, run: caplog.text)
+    said = str(reader.Reader(north.folder).schedule())
+    assert "waiting for the coordinator" in said and "by number" in said

@@ -15,6 +15,7 @@ log = logging.getLogger(__name__)
 _PATIENCE_S = 5.0
 _PAGE = 100
 _ALONE = "the coordinator does not answer, so this is your gateway's copy, without shadow prices"
+_WAITING = "waiting for the coordinator, which does not answer. Nor can your gateway: %s.%s"
 
 
 class Reader(Client):
@@ -37,17 +38,22 @@ class Reader(Client):
 
     def _only_at_the_gateway(self, version: int) -> int:
         """Its number, or 0 if the coordinator answers, or must be waited for."""
-        for area in None, self.access.own_area():
-            with (
-                suppress(UnavailableError),
-                ControlRoom(self.access.endpoint(area), _PATIENCE_S) as room,
-            ):
-                runs = room.versions(before=version and version + 1, limit=1)
-                if area is None or not runs:
-                    return 0
-                log.warning(_ALONE)
-                return runs[0].version
-        return 0
+        with suppress(UnavailableError):
+            self._newest(None, version)
+            return 0
+        try:
+            number = self._newest(self.access.own_area(), version)
+        except UnavailableError as error:
+            hint = "" if version else " A gateway that is cut off still gives versions by number."
+            log.warning(_WAITING, error, hint)
+            return 0
+        log.warning(_ALONE if number else "waiting for the coordinator, which does not answer")
+        return number
+
+    def _newest(self, area: str | None, through: int) -> int:
+        with ControlRoom(self.access.endpoint(area), _PATIENCE_S) as room:
+            runs = room.versions(before=through and through + 1, limit=1)
+        return runs[0].version if runs else 0
 
     def _versions_room(self) -> ControlRoom:
         if not self._alone_through:
