@@ -21,7 +21,10 @@ const longestStatusWait = 500 * time.Millisecond
 // withhold holds back any response that shows a version which no area has yet: see publish.UnheardKey. So it does
 // with one that an older copy of the disk would make false: see doubt.
 func (s *Service) withhold(ctx context.Context, names rpc.Versions, request, response any, err error) error {
-	if names == rpc.NoVersion || names == rpc.AreasVersions {
+	if names == rpc.AreasVersions {
+		return err
+	}
+	if err = s.withholdTexts(ctx, response, err); names == rpc.NoVersion {
 		return err
 	}
 	doubt, newest := s.border.doubt, newestVersionIn(response)

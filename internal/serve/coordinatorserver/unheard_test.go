@@ -51,3 +51,19 @@ func TestEveryResponseThatCanNameAVersionIsCheckedForAnUnheardOne(t *testing.T) 
 		}
 	}
 }
+
+func TestATextLosesOnlyTheNumberOfTheUnheardVersion(t *testing.T) {
+	const text, without = "version 7 follows version 6, not version 70", "the newest version follows version 6, not version 70"
+	run := &pb.Run{Warnings: []string{text}, Request: &pb.SubmitRunRequest{Key: text}}
+	slot, next := &pb.Slot{Reason: text}, &pb.ListTieOutagesResponse{Uncovered: text}
+	for _, response := range []any{&pb.GetRunResponse{Run: run}, &pb.GetTimetableResponse{Slots: []*pb.Slot{slot}}, next} {
+		unname(remarksIn(response), 7)
+	}
+	if got := []string{run.Warnings[0], slot.Reason, next.Uncovered, run.Request.Key}; !slices.Equal(got, []string{without, without, without, text}) {
+		t.Errorf("%q", got)
+	}
+	log := &pb.ListAuditResponse{Entries: []*pb.AuditEntry{{Text: text}}}
+	if got := versionsNamedIn(recordsIn(log, nil)); !slices.Equal(got, []uint64{7, 6, 70}) {
+		t.Errorf("the log names %v", got)
+	}
+}

@@ -1,10 +1,13 @@
 package daemon_test
 
 import (
+	"fmt"
 	"log/slog"
 	"strings"
 	"testing"
 	"time"
+
+	"connectrpc.com/connect"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
@@ -42,8 +45,17 @@ func TestNoErrorNamesAVersionThatNoAreaHas(t *testing.T) {
 		}
 	}
 	_, err := client.SubmitRun(t.Context(), &pb.SubmitRunRequest{Key: "back", Deadline: fiveMinutes, BackToVersion: 1})
-	if err != nil && strings.Contains(err.Error(), "version 1 has no start time") {
-		t.Skip("known issue B473: only a reply's fields are searched for a version, and not its texts")
+	if connect.CodeOf(err) != connect.CodeUnavailable || strings.Contains(err.Error(), "version 1") {
+		t.Errorf("while no area has the version, a run that goes back to it gets: %v", err)
 	}
-	t.Errorf("known issue B473 is gone, if this does not tell of version 1: %v", err)
+	if _, err := client.ListAudit(t.Context(), &pb.ListAuditRequest{}); err != nil {
+		t.Errorf("a log that names no version is withheld: %v", err)
+	}
+	c.serve([]replicatest.Member{members["north"], members["south"]}, coordinator.ADMM, func(replicatest.Member) {})
+	for connect.CodeOf(err) == connect.CodeUnavailable {
+		_, err = client.SubmitRun(t.Context(), &pb.SubmitRunRequest{Key: "back", Deadline: fiveMinutes, BackToVersion: 1})
+	}
+	if !strings.Contains(fmt.Sprint(err), "version 1 has no start time") {
+		t.Errorf("once an area has it, the run gets: %v", err)
+	}
 }
