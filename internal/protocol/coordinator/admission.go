@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/audit"
 	"tieline/internal/protocol/publish"
 )
 
@@ -24,6 +25,10 @@ func (l Limits) OrDefaults() Limits {
 	return Limits{cmp.Or(l.RunningWhatIfs, 40), cmp.Or(l.QueuedWhatIfs, 160), cmp.Or(l.PublishingRuns, 32), l.ImproveForS}
 }
 
+// Beyond a limit there are a few places for dispatchers who have less than a fiftieth of it, so that one cannot shut the
+// others out. They are not taken from within the limit, all of which one dispatcher's batch may need.
+const sparePlaces, spareShares = 16, 50
+
 // checkRoom turns a request away if its kind of run is at its limit. Requests that are under way at
 // the same moment do not see one another, so each can exceed the limit by one.
 func (d Frontend) checkRoom(ctx context.Context, request *pb.SubmitRunRequest) error {
@@ -37,13 +42,17 @@ func (d Frontend) checkRoom(ctx context.Context, request *pb.SubmitRunRequest) e
 		return err
 	}
 	runs, err := d.Ledger.Undecided(ctx, agenda.OpenRuns)
-	open := 0
+	open, own, caller := 0, 0, audit.CallerOf(ctx).Name
 	for _, other := range runs {
 		if other.Request.WhatIf == request.WhatIf {
 			open++
+			if other.SubmittedBy == caller && other.OperatorOf == "" {
+				own++
+			}
 		}
 	}
-	if err == nil && open >= limit {
+	hasSpare := d.operator == "" && own*spareShares < limit && open < limit+sparePlaces
+	if err == nil && open >= limit && !hasSpare {
 		err = fmt.Errorf("%w: %d %s, and the limit is %d. Submit again when one has ended, or cancel one",
 			publish.ErrNoRoom, open, kind, limit)
 	}

@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -11,11 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/host/audit"
 	"tieline/internal/protocol/acceptance"
-	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/gateway"
-	"tieline/internal/protocol/publish"
 )
 
 func TestCancelledRunsDoNotGetRoundACapOnWhatIfs(t *testing.T) {
@@ -62,29 +57,6 @@ func TestARunCommitsBesideASlowClockAndADeadReplica(t *testing.T) {
 		t.Skip("known issue KH22: nothing is decided unless a majority of the clocks agree")
 	}
 	t.Errorf("known issue KH22 is gone, if this run committed: %v", submitted.run)
-}
-
-func TestOneDispatcherLeavesRoomInTheQueueForAnother(t *testing.T) {
-	s := newPools(t, 5, 1, time.Second)
-	s.limit(coordinator.Limits{RunningWhatIfs: 2, QueuedWhatIfs: 6})
-	submitAs := func(dispatcher string, count int) (err error) {
-		request := whatIf(time.Minute)
-		request.Key = fmt.Sprint(dispatcher, count)
-		s.do(func() {
-			_, err = s.frontend(&process{}).Submit(audit.WithCaller(ctx, audit.Caller{Name: dispatcher}), request)
-		})
-		return err
-	}
-	for count := range 8 {
-		if err := submitAs("eager", count); err != nil && !errors.Is(err, publish.ErrNoRoom) {
-			t.Fatal(err)
-		}
-	}
-	err := submitAs("modest", 0)
-	if s.runFor(2 * time.Minute); errors.Is(err, publish.ErrNoRoom) {
-		t.Skip("known issue KH25: the queue is not shared out among dispatchers")
-	}
-	t.Errorf("known issue KH25 is gone, if there is no error: %v", err)
 }
 
 func TestAnAreaAnswersThoughOneReplicaReachesTheCoordinatorAndAnotherTheWorkers(t *testing.T) {
