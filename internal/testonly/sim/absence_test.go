@@ -38,8 +38,8 @@ type voter struct {
 	// failedOn is the last file for which its worker found no plan. revoking has that for each of its own revocations, and
 	// revokedFor for the last that the coordinator has recorded.
 	failedOn, revokedFor string
-	// failures has every such file.
-	failures []string
+	// failures has every job of that kind.
+	failures []failedReplan
 	revoking map[uint64]string
 }
 

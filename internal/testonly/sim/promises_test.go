@@ -159,7 +159,7 @@ func (p *promises) shown(area, tie string) {
 	}
 }
 
-func (p *promises) solved(inputs *pb.GetInputsResponse, result *pb.FinishJobRequest) {
+func (p *promises) solved(inputs *pb.GetInputsResponse, job *pb.Job, result *pb.FinishJobRequest) {
 	for _, beside := range [][]byte{result.EvePlanJson, result.PreparedPlanJson} {
 		if len(beside) > 0 {
 			p.confirmed[inputs.Area+string(beside)] = true
@@ -168,7 +168,8 @@ func (p *promises) solved(inputs *pb.GetInputsResponse, result *pb.FinishJobRequ
 	if p.confirmed[inputs.Area+string(result.PlanJson)] = true; inputs.Brief.Run == "standing" {
 		if result.PlanJson == nil {
 			g := p.world.area(inputs.Area)
-			g.failedOn, g.failures = string(inputs.AreaJson), append(g.failures, string(inputs.AreaJson))
+			g.failedOn = string(inputs.AreaJson)
+			g.failures = append(g.failures, failedReplan{g.failedOn, job.Frozen.Brief})
 		}
 		return
 	}

@@ -153,11 +153,21 @@ func (p *promises) auditFiles() {
 	}
 }
 
-// hadNoPlanFor reports whether a version went on without an area whose worker had failed on some files. The manual gives it
-// the last plan that was confirmed before them, although a version that asked for less may have one for those files.
+type failedReplan struct {
+	file  string
+	brief *pb.Brief
+}
+
+// hadNoPlanFor reports whether a version went on without an area whose files say that it has tripped, and whose worker had
+// failed on them for that very vote, and for periods that the version needs. The manual gives it the last plan that was
+// confirmed before them, although a version that asked for less may have one for those files.
 func (p *promises) hadNoPlanFor(g *group, version uint64, files []string) bool {
 	base, _ := p.world.ledger().Base(ctx, version)
-	return slices.Contains(base.Version.GetKey().GetAbsent(), g.area) && slices.Contains(g.failures, strings.TrimPrefix(files[0], "area"))
+	key := base.Version.GetKey()
+	return slices.Contains(key.GetAbsent(), g.area) && strings.Contains(files[0], toy.Tripped) && slices.ContainsFunc(g.failures, func(f failedReplan) bool {
+		vote := base.StandingVote(g.area) // A restore loses it.
+		return "area"+f.file == files[0] && f.brief.StartUnixMs <= key.StartUnixMs && (vote == nil || vote.Version == f.brief.BaseVersion)
+	})
 }
 
 // filesBehind returns nil if a restore has lost them, or the area had yet to join.

@@ -189,7 +189,7 @@ func (k *worker) solve(in *lane, job *pb.Job) {
 		return
 	}
 	result := k.result(inputs, job)
-	w.promises.solved(inputs, result)
+	w.promises.solved(inputs, job, result)
 	for l := k.dial(); l == nil || l.Finish(pool.Lane(k.name, in.whatIf), result) != nil; l = k.dial() {
 		w.sleep(100 * ms)
 	}

@@ -38,8 +38,37 @@ func absent(h *history, complain complain) {
 			if r.Outcome == record.Committed && !h.keepsPlan(area, r, h.byVersion[r.Version-1]) {
 				complain("%s did not keep %s at its plan and flows of the version before", r, area)
 			}
+			if r.Outcome == record.Committed && h.followsAnUnreadPlan(area, r) {
+				complain("%s says that %s followed a plan which its gateway never served", r, area)
+			}
 		}
 	}
+}
+
+// followsAnUnreadPlan reports whether a version keeps another past than that of the area's vote, although nobody could read another.
+func (h *history) followsAnUnreadPlan(area string, r *run) bool {
+	given := h.lastVote(area, r.Version)
+	return given != nil && h.servedNothing(area, record.Span{Start: given.Decided.Add(record.CutOffAfter / 2), End: r.known.End}) &&
+		h.firstChange(h.asFollowed, area, given, r) < min(int(r.FromPeriod), h.Setup.Periods-h.shift(given, r), h.periodsEnded(r))
+}
+
+func (h *history) periodsEnded(r *run) int {
+	if h.Setup.Day == nil {
+		return 0
+	}
+	return int(r.Decided.Sub(r.Start) / h.period())
+}
+
+// servedNothing reports whether an area's gateway was asked what is in force during some time, and never said.
+func (h *history) servedNothing(area string, during record.Span) (asked bool) {
+	for _, call := range h.Calls {
+		if call.Op == record.ReadInForce && h.group(call) == area && call.Overlaps(during) {
+			if asked = during.Start.Before(during.End); call.Code == "" {
+				return false
+			}
+		}
+	}
+	return asked
 }
 
 // lastVote is the run of the last version up to this one for which the area voted in person, or nil.
@@ -97,20 +126,22 @@ func (h *history) noVoteCovers(r *run) bool {
 	for tie := range h.mayBeClosed(r) { // The others may need any tie to meet its flows.
 		otherTies = otherTies || r.Refusal == "no agreement" || strings.Contains(r.Reason, " "+tie+" ")
 	}
+	tooEarly := r.request.WhatIf && !h.seenBefore(1, r.known.Start) && strings.HasSuffix(r.Reason, "it has no standing vote") // It keeps its base.
 	return revoked || h.revokedItself(area, given) || r.Latest >= given.Version+record.VoteLasts || unfit && otherTies ||
-		h.opensUnconfirmed(area, given, r)
+		h.opensUnconfirmed(area, given, r) || tooEarly
 }
 
 // opensUnconfirmed reports whether a run plans periods beyond the end of an area's vote, or before its beginning.
 func (h *history) opensUnconfirmed(area string, given, r *run) bool {
 	shift := h.shift(given, r)
-	if shift+int(r.FromPeriod) < int(given.FromPeriod) {
+	if shift+int(r.FromPeriod) < int(given.FromPeriod) && strings.Contains(r.Reason, "is confirmed only from period") {
 		return true
 	}
 	if h.Setup.Day == nil {
 		return false
 	}
-	noTail := h.sawVote(area, given, func(_ record.Call, v record.Vote) bool { return !v.CoversRoll })
+	noTail := h.sawVote(area, given, func(_ record.Call, v record.Vote) bool { return !v.CoversRoll }) &&
+		!h.sawVote(area, given, func(c record.Call, v record.Vote) bool { return v.CoversRoll && h.group(c) == record.Coordinator })
 	return shift > h.Setup.Periods/2 || h.shift(h.byVersion[r.Latest], r) > 0 && noTail
 }
 
@@ -121,14 +152,25 @@ func (h *history) sawVote(area string, given *run, such func(record.Call, record
 	})
 }
 
-// revokedItself reports whether an area found no plan for new files. The chains judge whether there was one.
+// revokedItself reports whether an area found no plan for files that somebody had changed. The chains judge whether there was one.
 func (h *history) revokedItself(area string, given *run) bool {
-	return h.sawVote(area, given, func(_ record.Call, v record.Vote) bool { return v.Revoked })
+	return h.sawVote(area, given, func(read record.Call, v record.Vote) bool {
+		return v.Revoked && h.mayHaveChangedFiles(area, given, record.Span{Start: given.known.Start, End: read.End})
+	})
+}
+
+// mayHaveChangedFiles reports whether a client touched those that an area had in a run. A call that failed may land later.
+func (h *history) mayHaveChangedFiles(area string, r *run, during record.Span) bool {
+	return slices.ContainsFunc(h.Calls, func(c record.Call) bool {
+		ofScenario := (c.Op == record.LoadScenario || c.Op == record.DeleteScenario) && c.Scenario == r.request.Scenario
+		touches := c.Op == record.Revise && h.group(c) == area || c.Outage.Area == area || ofScenario
+		return touches && (c.Overlaps(during) || c.Code != "" && c.Start.Before(during.End) && c.End.Add(aftermath).After(during.Start))
+	})
 }
 
 // mayKeepOldFiles reports whether a version was committed on a vote that its area had revoked, unheard.
 func (h *history) mayKeepOldFiles(area string, r *run) bool {
-	return r.lacks(area) && h.revokedItself(area, h.lastVote(area, r.Version))
+	return r.lacks(area) && h.revokedItself(area, h.lastVote(area, r.Version)) && !h.hadPlanned(area, r, h.Calls[len(h.Calls)-1].End)
 }
 
 // hadPlanned reports whether an absent area was seen to have a plan for its files, between a version's commit and some time.

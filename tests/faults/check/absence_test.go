@@ -1,8 +1,11 @@
 package check_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
+	"tieline/tests/faults/check"
 	"tieline/tests/faults/record"
 )
 
@@ -42,8 +45,9 @@ func TestDoctoredAbsencesBreakExactlyTheirPromises(t *testing.T) {
 			})
 		}
 	}
-	revokeItself := func(version uint64) func(*story) {
+	revokeItself := func(version uint64, revisedAt string) func(*story) {
 		return func(s *story) {
+			s.add(record.Call{Span: span(25, 26), Op: record.Revise, Node: revisedAt})
 			s.add(record.Call{Span: span(26, 27), Op: record.ReadVotes, Node: "n", Votes: []record.Vote{{Area: "north", Version: version, Revoked: true}}})
 			refuse(s)
 		}
@@ -61,12 +65,53 @@ func TestDoctoredAbsencesBreakExactlyTheirPromises(t *testing.T) {
 		{"it voted again after a revocation", revoke(5), nil},
 		{"a run is refused although its vote stands", refuse, []string{"survives"}},
 		{"a run is refused after a revocation", func(s *story) { revoke(26)(s); refuse(s) }, nil},
-		{"a run is refused after the area has revoked its vote itself", revokeItself(1), nil},
-		{"that was another vote", revokeItself(3), []string{"survives"}},
+		{"a run is refused after the area has revoked its vote itself", revokeItself(1, "n"), nil},
+		{"its files had not changed", revokeItself(1, "s"), []string{"survives"}},
+		{"that was another vote", revokeItself(3, "n"), []string{"survives"}},
 		{"a plan changes an open period", southPlans(`{"flows": {"ns": [10.2, 5]}, "shed_mw": [0, 1]}`), nil},
 		{"it changes a kept period", southPlans(`{"flows": {"ns": [10.2, 5]}, "shed_mw": [1, 0]}`), []string{"past"}},
+		{"it notes an outage", southPlans(`{"flows": {"ns": [10.2, 5]}, "x-outages": {"ties": {"ns": {"periods": [1]}}}}`), nil},
+		{"a unit of that name changes", southPlans(`{"flows": {"ns": [10.2, 5]}, "thermal": {"x-outages": {"mw": [1, 0]}}}`), []string{"past"}},
+		{"a run's own plan has prices", southPlans(`{"flows": {"ns": [10.2, 5]}, "x-end_prices": {"ns": [1, 1]}}`), []string{"past"}},
 		{"an area that was never cut off has followed another", southPlans(`{"flows": {"ns": [10.2, 5]}, "followed": {}}`), []string{"past"}},
 		{"its flows in force have an old number", serve("flows 1"), nil},
 		{"they are older flows", serve("flows 0"), []string{"in force"}},
 	})
+}
+
+// Periods last 10 s. The north votes for version 1, gets new files, and misses versions 2 and 3, which open periods 1 and 3.
+func TestAnAbsentAreaGetsAnotherPlanOnlyIfNobodyCouldReadItsLast(t *testing.T) {
+	const second = `{"mw": [0, 7, 7, 7], "x-end_prices": {"ns": [5, 5, 5, 5]}}`
+	for _, c := range []struct {
+		third        string
+		serves, kept bool
+	}{
+		{second, true, true},
+		{second, false, false},
+		{`{"mw": [0, 7, 7, 7], "x-end_prices": {"ns": [5, 6, 5, 5]}}`, true, false},
+		{`{"mw": [0, 7, 7, 6], "followed": {"mw": [0, 0, 0]}}`, false, true},
+		{`{"mw": [0, 7, 7, 6], "followed": {"mw": [0, 0, 0]}}`, true, false},
+		{`{"mw": [0, 7, 7, 6], "followed": {"mw": [1, 0, 0]}}`, false, false},
+	} {
+		s := lacking()
+		s.Calls, s.Faults[0].Span = nil, span(3, 40)
+		s.Setup.Periods, s.Setup.Day = 4, &record.Day{Length: 20 * time.Second}
+		for i, plan := range []string{`{"mw": [0, 0, 0, 0]}`, second, c.third} {
+			version, decided := uint64(i+1), []float64{1, 9, 29}[i]
+			request := record.Request{Key: fmt.Sprint(version), AllowHold: true}
+			run := record.Run{ID: request.Key, Decision: committed(version)}
+			run.Start, run.Decided, run.Flows, run.FromPeriod = at(0), at(decided), "flows 1", []uint32{0, 1, 3}[i]
+			if s.Bodies[plan] = []byte(plan); i > 0 {
+				run.Absent, run.GapBound = "north", -1
+			}
+			during := span(decided, decided+0.1)
+			s.add(record.Call{Span: during, Op: record.Follow, Node: "c", Request: request, Run: run})
+			s.add(record.Call{Span: during, Op: record.ReadPlan, Node: "n", Version: version, Body: plan})
+			s.add(record.Call{Span: during, Op: record.ReadInputs, Node: "n", Request: request, Body: fmt.Sprint("file ", min(i, 1))})
+		}
+		s.add(record.Call{Span: span(15, 16), Op: record.ReadInForce, Node: "n", Code: map[bool]string{false: record.NoReply}[c.serves]})
+		if evidence := check.Evidence(&s.Record, "absent"); (evidence == nil) != c.kept {
+			t.Errorf("%+v: %q", c, evidence)
+		}
+	}
 }

@@ -143,6 +143,12 @@ def is_false_proof(folder: Path, spool: Path, read: Read) -> bool:
     return True
 
 
+def overlaid(published: Any, followed: Any) -> Any:
+    if isinstance(followed, list):
+        return followed + published[len(followed) :]
+    return published | {key: overlaid(published[key], part) for key, part in followed.items()}
+
+
 def miscarried(study: Study, spool: Path, read: Read) -> Iterator[str]:
     """Where a plan's `initial` is not what was committed for the period before its horizon."""
     last: Read | None = read
@@ -155,8 +161,7 @@ def miscarried(study: Study, spool: Path, read: Read) -> Iterator[str]:
         return
     for area, plan in read["plans"].items():
         then, initial = last["plans"][area], plan["initial"]
-        if area in departed or "followed" in then:
-            continue  # `feasible` judges its start from what it followed.
+        then = overlaid(then, then.get("followed", {}))
         committed = {tie: mw[period] for tie, mw in then["flows"].items()}
         committed |= {name: unit["mw"][period] for name, unit in then["thermal"].items()}
         recorded = initial["flows"] | {
@@ -164,7 +169,9 @@ def miscarried(study: Study, spool: Path, read: Read) -> Iterator[str]:
         }
         committed |= {n: store["level_mwh"][period] for n, store in then.get("storage", {}).items()}
         recorded |= initial.get("storage", {})
-        for name in sorted(committed.keys() & recorded.keys()):
+        # A plan of its own may have left its units anywhere, but not its ties.
+        judged = then["flows"] if area in departed else committed
+        for name in sorted(judged.keys() & recorded.keys()):
             if abs(recorded[name] - committed[name]) > 0.005:
                 yield (
                     f"carried: {read['name']}: {area} starts {name} from {recorded[name]}, "

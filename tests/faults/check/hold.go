@@ -43,20 +43,33 @@ func (h *history) keepsPlan(area string, r, before *run) bool {
 	shift := h.shift(before, r)
 	samePlan := h.plans[r][area] == h.plans[before][area]
 	if h.Setup.Day != nil { // On new files it has planned again, which feasible, revisions and past judge.
-		samePlan = h.fileOf(area, r) != h.fileOf(area, before) || h.reopens(area, r, before) || h.reopens(area, before, r) ||
-			h.firstChange(h.asFollowed, area, before, r) == h.Setup.Periods-shift
+		samePlan = h.fileOf(area, r) != h.fileOf(area, before) || h.keepsPlanOnSameFiles(area, r, before)
 	}
 	return samePlan && maps.EqualFunc(h.share(h.flows(r.Flows), area), h.share(h.flows(before.Flows), area), func(now, then []float64) bool {
 		return len(now) == len(then) && slices.Equal(now[:len(now)-shift], then[shift:])
 	})
 }
 
+// keepsPlanOnSameFiles allows another plan only where one of the two was never followed. Until that opens, they must agree.
+func (h *history) keepsPlanOnSameFiles(area string, r, before *run) bool {
+	shift, first := h.shift(before, r), h.firstChange(h.asFollowed, area, before, r)
+	wasUnread := h.hasNewPlan(area, before) && h.servedNothing(area, record.Span{Start: h.plansFrom(before), End: r.Decided})
+	if wasUnread || h.reopens(area, r, before) || h.reopens(area, before, r) {
+		return first >= min(int(r.FromPeriod), int(before.FromPeriod)-shift)
+	}
+	return min(first, h.firstChange(h.ownPrices, area, before, r)) == h.Setup.Periods-shift
+}
+
+// hasNewPlan reports whether a version went on without an area whose files had changed since its vote.
+func (h *history) hasNewPlan(area string, r *run) bool {
+	given := h.lastVote(area, r.Version)
+	return r.lacks(area) && given != nil && h.fileOf(area, r) != h.fileOf(area, given)
+}
+
 // reopens reports whether a version went on without an area that had new files, and opened an earlier period than another
 // version, which had already begun. The area's own plan may not reach back so far, so that version may get one of its own.
 func (h *history) reopens(area string, r, other *run) bool {
-	opens := func(r *run) time.Time { return r.Start.Add(time.Duration(r.FromPeriod) * h.period()) }
-	given := h.lastVote(area, r.Version)
-	return r.lacks(area) && given != nil && h.fileOf(area, r) != h.fileOf(area, given) && opens(r).Before(opens(other)) && opens(r).Before(r.Decided)
+	return h.hasNewPlan(area, r) && h.plansFrom(r).Before(h.plansFrom(other)) && h.plansFrom(r).Before(r.Decided)
 }
 
 func (h *history) isWorker(node string) bool { return h.Setup.Groups[node] == "" }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 
 	"tieline/tests/faults/record"
 )
@@ -22,6 +23,9 @@ func past(h *history, complain complain) {
 			}
 			if _, departed := h.document(area, r)["followed"]; departed && !h.mayHaveDeparted(area, r) {
 				complain("%s says that %s followed a plan of its own, though it was never cut off with a standing vote", r, area)
+			}
+			if h.ownPrices(area, r) != nil && !slices.Contains(strings.Fields(r.Held+" "+r.Absent), area) {
+				complain("%s has made the plan of %s, which has the prices of another", r, area)
 			}
 		}
 	}
@@ -54,6 +58,12 @@ func (h *history) fileOf(area string, r *run) string {
 func (h *history) document(area string, r *run) (plan map[string]any) {
 	_ = json.Unmarshal(h.Bodies[h.plans[r][area]], &plan) // feasible reports a plan that is unreadable.
 	return plan
+}
+
+// ownPrices are those of a plan that an area has made outside any run, by tie.
+func (h *history) ownPrices(area string, r *run) map[string]any {
+	prices, _ := h.document(area, r)["x-end_prices"].(map[string]any)
+	return prices
 }
 
 // asFollowed is a plan with the past that the area says it followed.
@@ -90,12 +100,15 @@ func (h *history) firstChange(read func(string, *run) map[string]any, area strin
 		thenParts, _ := then.(map[string]any)
 		nowParts, _ := now.(map[string]any)
 		for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(thenParts)), maps.Keys(nowParts)) {
-			if !slices.Contains([]string{"initial", "followed", "x-end_prices", "x-outages"}, key) { // No dispatch is in those.
-				compare(thenParts[key], nowParts[key])
-			}
+			compare(thenParts[key], nowParts[key])
 		}
 	}
-	compare(read(area, earlier), read(area, later))
+	then, now := read(area, earlier), read(area, later)
+	for _, key := range []string{"initial", "followed", "x-end_prices", "x-outages"} { // No dispatch is in those.
+		delete(then, key)
+		delete(now, key)
+	}
+	compare(then, now)
 	return first
 }
 

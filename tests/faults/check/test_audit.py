@@ -70,6 +70,18 @@ def test_a_proof_is_refuted_only_if_a_schedule_exists(spool: Spool) -> None:
     assert spool.broken("proofs", claim | {"scenario": "short"}) == []
 
 
+def test_an_area_that_followed_its_own_plan_is_still_judged(spool: Spool) -> None:
+    first = spool.optimum(1)
+    north = first["plans"]["north"]
+    north["followed"] = {"thermal": {name: {"mw": [0, 77]} for name in north["thermal"]}}
+    spool.broken("", first)
+    rolled: dict[str, Any] = spool.optimum(2) | {"start": ROLLED}
+    assert any(line.endswith("left it at 77") for line in spool.broken("carried", rolled))
+    for plan in rolled["plans"].values():
+        plan["followed"], plan["initial"]["flows"] = {}, {spool.ties[0]: 999}
+    assert len(spool.broken("carried", rolled)) == len(rolled["plans"])
+
+
 def test_a_rolled_plan_must_start_from_what_was_committed(spool: Spool) -> None:
     assert spool.broken("", spool.optimum(1)) == []
     assert spool.broken("carried", spool.optimum(2)) == []

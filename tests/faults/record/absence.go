@@ -23,6 +23,7 @@ type Vote struct {
 const (
 	VoteLasts   = 96
 	AbsentAfter = 15 * time.Second
+	CutOffAfter = 5 * time.Second
 	CatchUpTime = 30 * time.Second
 )
 
