@@ -107,6 +107,22 @@ def test_a_budget_remembers_a_unit_that_has_tripped(tmp_path: Path) -> None:
     assert used == pytest.approx(250)
 
 
+def test_a_budget_that_now_limits_another_fuel_is_not_charged_with_the_old_one(tmp_path):
+    def limiting(fuel, mwh):
+        limit = {"type": "operational_limit", "carrier_attribute": fuel, "sense": "<="}
+        coal = COAL | {"marginal_cost": [10, 10, 70, 70]}
+        generators = {"coal": coal, "gas": COAL | {"carrier": "gas"}}
+        return network(
+            generators=generators, global_constraints={"fuel": limit | {"constant": mwh}}
+        )
+
+    days = Days(tmp_path)
+    days.run(limiting("coal", 400))
+    for from_period in (2, 3):
+        days.run(limiting("gas", 150), 0, from_period)
+        assert days.committed("generators/gas/p").sum() == pytest.approx(150)
+
+
 def test_a_budget_outlasts_the_horizon_and_begins_again_with_its_file(tmp_path: Path) -> None:
     days = Days(tmp_path)
     file = network(generators={"coal": COAL}, global_constraints=budget(400))

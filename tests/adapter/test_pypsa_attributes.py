@@ -48,6 +48,16 @@ def infinite_capacity(n):
     n.add("Generator", "slack", bus="x", p_nom=np.inf, marginal_cost=70)
 
 
+def bottomless_lake(n):
+    n.add("StorageUnit", "lake", bus="x", p_nom=50, max_hours=np.inf, inflow=20)
+
+
+def removed_link_with_three_ends(n):
+    n.add("Link", "cable", bus0="y", bus1="x", p_nom=50)
+    n.add("Link", "chp", bus0="y", bus1="x", bus2="y", p_nom=50, efficiency2=0.4)
+    n.remove("Link", "chp")
+
+
 def shedding_behind_a_line_without_capacity(n):
     n.lines["s_nom"], n.generators["p_nom"] = 0.0, 390.0
     n.optimize.add_load_shedding()
@@ -63,6 +73,8 @@ def forecast_with_other_hours(n):
         harmless,
         taps_and_angles,
         infinite_capacity,
+        bottomless_lake,
+        removed_link_with_three_ends,
         shedding_behind_a_line_without_capacity,
         forecast_with_other_hours,
     ],

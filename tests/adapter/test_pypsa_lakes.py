@@ -73,3 +73,26 @@ def test_a_closed_tie_does_not_put_a_lake_on_the_grid(solve):
     base = solve(inputs(valley(links) | first, limit_mw=0))
     plan = solve(inputs(valley(links, 200 - 80) | first, base, 4, limit_mw=0))
     assert plan.series["generators/load shedding/p"].sum() == pytest.approx(0, abs=1e-3)
+
+
+@pytest.mark.parametrize(("out", "kept_mw"), [(["lake"], 130 - 100), (["lake", "l0"], 130)])
+def test_a_lake_that_is_out_keeps_the_inflow_that_its_turbine_cannot_take(solve, out, kept_mw):
+    file = valley([link("water", "x")])
+    file["stores"] = {"lake": {"bus": "water", "e_nom": 4000}}
+    file["generators"]["river"] = {"bus": "water", "p_nom": 130, "p_min_pu": 1}
+    file["recorded_outages"] = {name: {"from": 0, "until": 3} for name in out}
+    assert solve(inputs(file)).series["stores/lake/e"][2] == pytest.approx(3 * kept_mw)
+
+
+def test_a_battery_that_is_out_is_not_charged_by_the_sun_beside_it(solve):
+    file = valley([link("cells", "x")])
+    file["stores"] = {"battery": {"bus": "cells", "e_nom": 4000}}
+    file["generators"]["sun"] = {"bus": "cells", "p_nom": 130, "p_max_pu": [1] * 3 + [0] * 5}
+    file["recorded_outages"] = {"battery": {"from": 0, "until": 3}}
+    assert solve(inputs(file)).series["stores/battery/e"][2] == pytest.approx(0, abs=1e-3)
+
+
+def test_a_leaking_cyclic_store_may_be_out_all_day(solve):
+    tank = {"bus": "x", "e_nom": 100, "e_min_pu": 0.1, "standing_loss": 0.001, "e_cyclic": True}
+    file = valley([]) | {"stores": {"tank": tank}, "recorded_outages": {"tank": {"from": 0}}}
+    assert solve(inputs(file)).series["generators/gas/p"] == pytest.approx([200] * 8)

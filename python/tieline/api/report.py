@@ -15,7 +15,9 @@ from tieline.area.explain.account import Account
 from tieline.area.explain.congestion import Congestion, congestion
 from tieline.area.explain.published import Published
 from tieline.area.validator.cost import shortage_cost
+from tieline.common.solver_interface import HISTORY
 from tieline.study import AreaFile, parse_area
+from tieline.study.own_file import OwnFile
 from tieline.v1.border_pb2 import EndPrices
 from tieline.v1.explanation_pb2 import OwnVersion
 from tieline.v1.gateway_pb2 import GetPlanResponse
@@ -49,15 +51,19 @@ class Report(Account):
         plan = self.plan.published or self.plan
         thermal = {name: unit.output_mw for name, unit in plan.thermal.items()}
         stores = {name: store.output_mw for name, store in plan.storage.items()}
-        series = {**thermal, **plan.renewable_mw, **stores, **plan.series}
+        own = {name: mw for name, mw in plan.series.items() if not name.startswith(HISTORY)}
+        series = {**thermal, **plan.renewable_mw, **stores, **own}
         return self.schedule.table({name: mw.tolist() for name, mw in series.items()}, "generator")
 
     @property
     def levels(self) -> DataFrame:
         """MWh by store, at the end of each period."""
-        stores = (self.plan.published or self.plan).storage
-        levels = {name: store.level_mwh.tolist() for name, store in stores.items()}
-        return self.schedule.table(levels, "store")
+        plan, file = self.plan.published or self.plan, self._inputs.content
+        levels = {name: store.level_mwh for name, store in plan.storage.items()}
+        if isinstance(file, OwnFile):
+            named = file.level_series().items()
+            levels |= {name: plan.series[each] for name, each in named if each in plan.series}
+        return self.schedule.table({name: mwh.tolist() for name, mwh in levels.items()}, "store")
 
     @cached_property
     def missed_final_mwh(self) -> dict[str, float]:

@@ -17,6 +17,8 @@ from numpy.typing import ArrayLike
 
 from tieline.common.arrays import Floats
 
+# Begins the name of each series that a plan has only so that later runs can go on from it.
+HISTORY = "history/"
 # After a gap between two horizons, each series of `Area.past` has kept its last value. This further
 # one then ends with the gap's length in periods, so that no ramp need reach across it.
 GAP = "history/periods/gap"

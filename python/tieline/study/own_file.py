@@ -97,6 +97,15 @@ class OwnFile:
     def budgets(self) -> list[str]:
         return list(self.document.get("global_constraints") or ()) * (self.solver == "pypsa")
 
+    def level_series(self) -> dict[str, str]:
+        """By store that the file lists, the series of a plan that has its level."""
+        stores = self.document.get("stores") or ()
+        if self.solver != "pypsa":
+            return {name: name for name in stores} if self.solver == "model-file" else {}
+        units = self.document.get("storage_units") or ()
+        levels = {name: f"storage_units/{name}/state_of_charge" for name in units}
+        return levels | {f"stores/{n}" if n in units else n: f"stores/{n}/e" for n in stores}
+
     def stores_with_stated_levels(self, brief: border_pb2.Brief) -> list[str]:
         """Those whose level the file gives for its own start, in the formats that Tieline knows."""
         if self.solver == "model-file" and isinstance(engine := self.open(brief, {}), ListsStores):

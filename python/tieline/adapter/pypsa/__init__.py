@@ -16,8 +16,9 @@ you pass `tie_v_nom`. Per unit on 100 MVA is the same as ohms at 10 kV, so for t
 
 Budgets. A global constraint covers the time from the file's first period to the horizon's end. An
 intraday run can therefore use only what the past has left, however far the horizon has rolled. If
-you add one or change the file's `start`, that start must lie within the last horizon, since the use
-before it is not known. Cyclic storage does not count.
+you add one, or change what it limits or the file's `start`, that start must lie within the last
+horizon, since the use before it is not known. New efficiencies and emission factors apply to the
+open periods alone: to count the past again, rename the constraint. Cyclic storage does not count.
 
 Storage. Cyclic storage chooses its level in the first run. Later runs start from the published
 level, and end at the one that was chosen. Unlike PyPSA's rolling horizon, they apply the standing
@@ -32,7 +33,8 @@ own powers or its links allow.
 Outages. `tieline outage` takes a generator, a storage unit, a store or a link, if only one of them
 has that name. Do not just lower `p_max_pu`, since ramp limits and minimum times would still apply.
 What is not committable steps between zero and its minimum even if that passes its ramp limit. A
-network is refused while one of its lines or transformers has a recorded outage.
+network is refused while one of its lines or transformers has a recorded outage. A store's links
+stay in service while it is out, and it takes only the inflow that they cannot.
 
 The built-in solver cannot take a network in which:
 

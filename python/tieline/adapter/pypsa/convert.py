@@ -1,6 +1,7 @@
 """From a `pypsa.Network` to an area's file."""
 
 import json
+import re
 from collections.abc import Iterable, Iterator, Mapping
 from datetime import UTC, datetime, timedelta
 from itertools import pairwise
@@ -136,6 +137,7 @@ def _members(network: "pypsa.Network", kind: str, file: str) -> dict[str, dict[s
     ignored = list(
         {*attributes.IDLE, *attributes.ALSO_IDLE.get(kind, ()), *attributes.ABSORBED} - counted
     )
+    ignored += _of_unused_ends(static, inputs.index)
     unsupported = attributes.UNSUPPORTED.union(attributes.ALSO_UNSUPPORTED.get(kind, ()))
     members: dict[str, dict[str, Any]] = {
         name: {} for name in (static.index[static.active] if "active" in static else static.index)
@@ -152,3 +154,14 @@ def _members(network: "pypsa.Network", kind: str, file: str) -> dict[str, dict[s
                     raise InputError(file, f"{kind}.{name}.{attribute}", "is not supported")
                 member[attribute] = np.where(unset, np.array(None), values).tolist()
     return members
+
+
+def _of_unused_ends(static: Any, names: Iterable[str]) -> list[str]:
+    """Once one link has had a third end, all have its attributes, such as `efficiency2`."""
+    unused = {
+        end[1]
+        for column in static.columns
+        if (end := re.fullmatch(r"bus([2-9]|\d\d)", column))
+        and not static[column][static.active].fillna("").astype(bool).any()
+    }
+    return [name for name in names if re.sub(r"\D", "", name) in unused]

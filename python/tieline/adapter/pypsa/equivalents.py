@@ -22,6 +22,9 @@ def simplify(network: "pypsa.Network") -> None:
         for capacity in static.columns.intersection(list(_AMPLE)):
             _without_limits(network, kind, static.index[np.isinf(static[capacity])])
             static[capacity] = static[capacity].replace(np.inf, _AMPLE[capacity])
+    units = network.storage_units
+    ample_hours = _AMPLE["e_nom"] / units.p_nom.where(units.p_nom > 0, np.inf)
+    units["max_hours"] = units.max_hours.mask(np.isposinf(units.max_hours), ample_hours)
     for components in network.components:
         static = components.static  # Once they are built, modules matter only if each has a status.
         for size in static.columns.intersection([f"{capacity}_mod" for capacity in _AMPLE]):

@@ -6,6 +6,7 @@ and minimum times reach further back, so a plan has counters beside PyPSA's own 
 
 from collections.abc import Iterator, Mapping
 from hashlib import sha256
+from zlib import crc32
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -31,6 +32,8 @@ from tieline.study.errors import FieldError
 _LEVELS = {"storage_units": "state_of_charge", "stores": "e"}
 _CYCLIC = {"storage_units": "cyclic_state_of_charge", "stores": "e_cyclic"}
 _FOR_EVER = 1_000_000  # periods
+# The kind of counter that says what a budget limited. Plans that earlier releases stored lack it.
+SUBJECT = "subject"
 
 
 class History:
@@ -172,6 +175,7 @@ class History:
             counters[counter_name("use", item)] = use
             counters[counter_name("used", item)] = self.spent[name] + use.cumsum()
             counters[counter_name("counted", item)] = area.from_period + steps
+            counters[counter_name(SUBJECT, item)] = ones * _subject(constraint)
         return counters | dict(self._of_absent(counters))
 
     def _of_absent(self, present: Mapping[str, Floats]) -> Iterator[tuple[str, Floats]]:
@@ -188,12 +192,10 @@ class History:
 
     def _spent(self, name: str) -> float:
         item, count = f"global_constraints/{name}", self._area.from_period
-        periods = self._past(counter_name("counted", item))
-        use = np.where(
-            periods > 0,
-            self._past(counter_name("use", item)),
-            self._use(self._file.global_constraints[name]),
-        )
+        constraint = self._file.global_constraints[name]
+        is_same = np.isin(self._past(counter_name(SUBJECT, item)), (0, _subject(constraint)))
+        periods = self._past(counter_name("counted", item)) * is_same
+        use = np.where(periods > 0, self._past(counter_name("use", item)), self._use(constraint))
         # A total serves only if it was counted from the period at which today's file begins.
         in_file = np.arange(count - self._length, count) + 1
         if (totals := np.flatnonzero((periods == in_file) & (in_file > 0))).size:
@@ -247,6 +249,11 @@ class History:
 def counter_name(kind: str, item: str) -> str:
     """Its name omits the component's, so that whoever picks series by name gets PyPSA's alone."""
     return f"history/{kind}/{sha256(item.encode()).hexdigest()[:16]}"
+
+
+def _subject(constraint: GlobalConstraint) -> int:
+    """A positive number for what it limits, since a later file may use its name for another."""
+    return 1 + crc32(f"{constraint.type}/{constraint.carrier_attribute}".encode()) % 999_999
 
 
 def _stated_periods_on(generator: Generator) -> int:

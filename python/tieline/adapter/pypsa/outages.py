@@ -10,6 +10,7 @@ from tieline.adapter import Area
 from tieline.adapter.pypsa.file import Generator, Link, NetworkFile, StorageUnit, Store
 from tieline.adapter.pypsa.history import History
 from tieline.adapter.pypsa.outage_periods import out_periods
+from tieline.adapter.pypsa.reach import forced_inflow_mw
 from tieline.area.model.outage_rules import Course, course
 from tieline.area.model.stretch import windows
 from tieline.common.arrays import Bools, Floats
@@ -36,8 +37,8 @@ def taken_out(
         for name, item in members.items():
             out, before_mw = out_periods(file, area, name), history.latest.get(f"{kind}/{name}/p")
             if isinstance(item, Store):
-                update = {"p_set": np.where(out, 0, item.p_set)}
-            elif isinstance(item, StorageUnit):
+                continue
+            if isinstance(item, StorageUnit):
                 update = _idle(item, out)
             elif isinstance(item, Generator) and item.committable:
                 is_on = history.periods_on(name, item) > 0
@@ -49,7 +50,21 @@ def taken_out(
                 ramps = _ramps(f"{kind}/{name}/p", item.model_copy(update=update), history, out)
                 update |= _idle(item, out) | ramps
             members[name] = item.model_copy(update=update)
-    return file.model_copy(update=changes), courses
+    file = file.model_copy(update=changes)  # A store's inflow depends on the others' outages.
+    stores = {
+        name: _idle_store(store, file, out_periods(file, area, name))
+        for name, store in file.stores.items()
+    }
+    return file.model_copy(update={"stores": stores}), courses
+
+
+def _idle_store(store: Store, file: NetworkFile, out: Bools) -> Store:
+    if not out.any():
+        return store
+    update = {"p_set": np.where(out, -forced_inflow_mw(store, file), store.p_set)}
+    if store.is_cyclic and out.all() and store.standing_loss.any():
+        update["e_min_pu"] = store.e_min_pu.clip(max=0)  # Only an empty one can close its cycle.
+    return store.model_copy(update=update)
 
 
 def _idle(item: Generator | Link | StorageUnit, out: Bools) -> dict[str, Any]:

@@ -66,6 +66,13 @@ def with_reachable_set_points(file: NetworkFile, area: Area, history: History) -
     return file.model_copy(update={"storage_units": units})
 
 
+def forced_inflow_mw(store: Store, file: NetworkFile) -> Floats:
+    """What must reach a store's bus, and nothing else there can take."""
+    least_mw: Floats = _fed_mw(store, file)[0]
+    can_stop = (g for g in file.generators.values() if g.bus == store.bus and g.committable)
+    return (least_mw - sum(g.p_nom * g.p_min_pu.clip(0) for g in can_stop)).clip(0)
+
+
 def _is_paid_for(generator: Generator, file: NetworkFile) -> Bools:
     """By period, whether its output has more than a token cost."""
     cost = generator.marginal_cost

@@ -19,7 +19,7 @@ from tieline.adapter.pypsa.file import (
     StorageUnit,
     Store,
 )
-from tieline.adapter.pypsa.history import History, counter_name
+from tieline.adapter.pypsa.history import SUBJECT, History, counter_name
 from tieline.adapter.pypsa.levels import set_levels
 from tieline.area.model.level_price import Miss
 from tieline.area.validator.findings import TOLERANCE_MW
@@ -119,7 +119,10 @@ class Rules:
         tripped = (name for name, outage in self._courses.items() if outage.trips_at == 0)
         slack = {counter_name("periods_on", f"generators/{name}") for name in tripped}
         for name, counter in self._history.counters(self._plan).items():
-            error = np.abs(self._plan.get(name, 0) - counter)
+            stated = self._plan.get(name, 0)
+            if name.startswith(f"history/{SUBJECT}/") and not np.any(stated):
+                continue
+            error = np.abs(stated - counter)
             yield f"the counter {name} is wrong", error - (name in slack)
 
     def _over_budget(self, name: str, constraint: GlobalConstraint) -> float:
