@@ -10,4 +10,4 @@
 
 **Test.** `test_a_capacity_is_not_taken_for_the_opening`. The fault was seen on a real cluster, whose case now passes.
 
-**Cost and limits.** Any other counts towards the opening constant, which must then fit.
+**Cost and limits.** One with another coefficient counts towards the opening constant, which must then fit. [W480](bug-w480-dated-cycle-chooses-anew.md) has the rule for one with other uses.

@@ -4,10 +4,8 @@
 
 **How it showed.** With the row `lake_init - size <= 0`, one day left 0 MWh and the next opened at 1,000.
 
-**Cause.** `Openings._only_opens` rejects an opening that has any other row, and a dated model without a known opening is taken to state its own.
+**Cause.** An opening that had any other row was rejected, for fear of W451, and a dated model without a known opening is taken to state its own.
 
-**Still open.** No fix has been run. To drop the check brings back W451, since `lake_init` and `size` stand in the same row. To excuse rows of this one form is one more guess at which variable is the opening.
+**Fix.** What the variable is need not be known. Wherever it stands for the level before the first period, that level is what was left. If it has other uses, as a capacity does, only those rows get the level. Otherwise the variable takes it, and rows that merely set or limit it lapse.
 
-**Way around.** Limit the opening by a number, as in `lake_init <= 1000`.
-
-**Test.** `test_a_dated_cycle_takes_over_an_opening_that_its_capacity_limits` is expected to fail. It passes with such a number.
+**Test.** `test_a_dated_cycle_takes_over_an_opening_that_its_capacity_limits`, which failed before, and `test_model_new_days.py`. A lake that opens full now goes on from its level, where its roll was refused.

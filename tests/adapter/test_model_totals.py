@@ -44,11 +44,6 @@ def cost_of_the_second_period(folder, model, series):
     return Account(version).cost
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="known issue W423: a total beside other terms counts the kept periods too",
-)
 def test_a_total_beside_other_terms_counts_only_the_planned_periods(tmp_path):
     series = {"gas_{t}": [100] * 2, "shed_{t}": [0] * 2, "z": [16_000] * 2, "over": [50] * 2}
     assert cost_of_the_second_period(tmp_path, MODEL, series) == pytest.approx(8000 + 5 * 50)
@@ -57,3 +52,27 @@ def test_a_total_beside_other_terms_counts_only_the_planned_periods(tmp_path):
 def test_a_priced_slack_is_not_taken_for_a_total(tmp_path):
     series = {"gas_{t}": [150, 50], "shift_{t}": [50, -50], "short": [0, 0]}
     assert cost_of_the_second_period(tmp_path, SOFT_BALANCE, series) == pytest.approx(80 * 50)
+
+
+@pytest.mark.parametrize(
+    ("objective", "total"),
+    [("z + 1000 short", ""), ("z", "+ 1000 short")],
+    ids=["beside a total", "in a total"],
+)
+def test_nor_where_all_other_costs_are_in_a_total(tmp_path, objective, total):
+    rows = f"{objective}\nSubject To\n total: - z + 20 gas_1 + 80 gas_2 {total} = 0"
+    model = SOFT_BALANCE.replace("20 gas_1 + 80 gas_2 + 1000 short\nSubject To", rows)
+    series = {"gas_{t}": [150, 50], "shift_{t}": [50, -50], "short": [0, 0], "z": [7000] * 2}
+    assert cost_of_the_second_period(tmp_path, model, series) == pytest.approx(80 * 50)
+
+
+def test_nor_is_what_a_contract_lacks(tmp_path):
+    model = MODEL.replace("gas_1 + gas_2 - over = 150", "gas_1 + gas_2 + over = 230")
+    series = {"gas_{t}": [100] * 2, "shed_{t}": [0] * 2, "z": [16_000] * 2, "over": [30] * 2}
+    assert cost_of_the_second_period(tmp_path, model, series) == pytest.approx(8000 + 5 * 30)
+
+
+def test_a_free_total_may_have_earnings_in_it(tmp_path):
+    model = MODEL.replace("+ 80 gas_1", "- 10 gas_1").replace("End", "Bounds\n z free\nEnd")
+    series = {"gas_{t}": [100] * 2, "shed_{t}": [0] * 2, "z": [7000] * 2, "over": [50] * 2}
+    assert cost_of_the_second_period(tmp_path, model, series) == pytest.approx(8000 + 5 * 50)

@@ -236,8 +236,15 @@ def test_a_capacity_is_not_taken_for_the_opening(tmp_path, share, left):
         return model(tmp_path, f"- {share} size = 0", bounds, more=hourly("lake_{t} - size <= 0"))
 
     assert water_on_the_second_day(file(left)) == pytest.approx(0)
-    with pytest.raises(InputError, match="leaves 100"):
-        water_on_the_second_day(file(100))
+    if share < 1:
+        with pytest.raises(InputError, match="leaves 100"):
+            water_on_the_second_day(file(100))
+    else:  # The first balance takes over what was left, and the capacity stays.
+        plan = by_own_model(inputs(file(100), hour=0))
+        for first in 0, 3:
+            plan = by_own_model(inputs(file(40), plan, first, hour=PERIODS))
+            assert plan.series["hydro_{t}"].sum() == pytest.approx(100 - 40)
+            assert plan.series["size"] == pytest.approx(1000)
 
 
 def test_an_output_behind_an_angle_is_no_level(tmp_path):

@@ -42,14 +42,9 @@ def test_a_plant_behind_a_tunnel_keeps_its_lake_from_being_drained(solve):
     assert replanned(solve, links, 500)["stores/lake/e"][-1] == pytest.approx(3000)
 
 
-FAR_POORER = pytest.mark.xfail(
-    strict=True, reason="known issue W478: load is shed beside a far poorer second outlet"
-)
-
-
 @pytest.mark.parametrize(
     ("bus", "poor"),
-    [("water", 0.8), ("forebay", 0.5), pytest.param("water", 0.2, marks=FAR_POORER)],
+    [("water", 0.8), ("forebay", 0.5), ("water", 0.2), ("forebay", 0.05)],
 )
 def test_both_turbines_run_before_load_is_shed(solve, bus, poor):
     links = [link("water", "forebay", p_nom=200), link(bus, "x", 0.92), link(bus, "x", poor)]

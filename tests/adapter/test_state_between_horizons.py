@@ -62,11 +62,6 @@ def test_a_cold_unit_gives_no_more_than_it_can_reach_in_a_gap(file):
     assert after <= 2 + 1 * GAP_HOURS + 1e-3
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="known issue W479: levels in a sum pass for outputs",
-)
 def test_unlisted_lakes_are_not_refilled_because_a_row_adds_them_up(tmp_path):
     rows = ["u1: tarn_1 + feed_1 <= 300"]
     rows += [f"u{t}: tarn_{t} + feed_{t} - tarn_{t - 1} <= 0" for t in range(2, PERIODS + 1)]
@@ -75,9 +70,6 @@ def test_unlisted_lakes_are_not_refilled_because_a_row_adds_them_up(tmp_path):
         water_on_the_second_day(model(tmp_path, "<= 500", sense="<=", more=rows))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue W480: a limit hides the opening"
-)
 def test_a_dated_cycle_takes_over_an_opening_that_its_capacity_limits(tmp_path):
     first = by_own_model(inputs(model(tmp_path, "= 70", "lake_8 = 70", start=START), hour=0))
     rows = [*hourly("lake_{t} - size <= 0"), "cycle: lake_8 - lake_init = 0"]

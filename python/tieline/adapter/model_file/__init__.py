@@ -13,6 +13,8 @@ whose coefficients are all below 1. A big M is tightened to what the other varia
 Its row is rejected if it is then still a million times their coefficients for a MW.
 
 An objective that is only a total, as GAMS writes it, counts as the costs that its equation adds up.
+So does a total beside other costs, if it is a free variable or none of its parts can be negative.
+Any other may be a priced slack, whose whole cost counts in an intraday run too.
 
 Periods. Their numbers can start anywhere. `period_pattern` is a regular expression whose first
 group finds the number in a name. The file is rejected if the constraints on the exports, or those
@@ -33,10 +35,14 @@ docs/formats.md says, if it is tighter than those of the periods on either side.
 from each level to the next, and equations that convert its flows to MW. A variable with "shed",
 "unserved", "voll" or "ens" in its name counts as load shedding if it is the dearest source.
 
-New days. A model without a `start` begins again at midnight. A variable before its first period,
-such as `lake_0` before periods 1 to 24, or `lake_init`, then takes the published value of its
-series at that time. With a `start` only a level does, unless the model fixes it. If a store
-opens at a constant, that includes the first period's inflow. Say how much that is, as in
+New days. A model without a `start` begins again at midnight. Each variable before its first period,
+such as `lake_0` before periods 1 to 24, then takes the published value of its series at that time.
+So does one without a number, such as `coal_init`, if it stands where the next period's row has that
+series. If no row shows what it stands for, the run is refused. Write a unit's initial state as such
+variables, since a number is the same on every day, and Pyomo writes a fixed variable as a number.
+With a `start` only a level is taken over, unless the model fixes it.
+
+If a store opens at a constant, that includes the first period's inflow. Say how much that is, as in
 `"first_inflows": {"lake_{t}": 20}`, and the store goes on from its published level. Otherwise the
 run is refused, unless the constant is that level, or that and an inflow which all periods share.
 

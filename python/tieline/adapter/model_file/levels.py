@@ -6,17 +6,25 @@ Each limit that may give way is taken out of the matrix, and becomes an aim with
 import math
 import re
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 from scipy import sparse
 
-from tieline.adapter.matrix import Matrix
+from tieline.adapter.matrix import ABSENT, Matrix
 from tieline.adapter.model_file.shape import Shape, Terms
-from tieline.area.model.level_price import Miss, level_price, without_peaks
-from tieline.common.arrays import Floats
+from tieline.adapter.poor_outlets import Outlet, with_relief
+from tieline.area.model.level_price import (
+    Miss,
+    drawn_mwh,
+    outlet_price,
+    relief,
+    stored_price,
+    without_peaks,
+)
+from tieline.common.arrays import Floats, Ints
 
 _SHEDDING = re.compile(r"(?<![a-z])(shed|voll|ens(?![a-z]))|unserved|load_?shed|lost_?load", re.I)
 
@@ -32,8 +40,24 @@ class _Aim(NamedTuple):
     is_level: bool  # Otherwise a miss is energy that is written off.
 
 
-def price_of_a_mwh(shape: Shape, costs: Floats, typical_per_mwh: float, hours: float) -> float:
-    """For one that a final level lacks."""
+class _Drawn(NamedTuple):
+    """A store that has poor outlets, over the periods whose flows are open."""
+
+    levels: Ints
+    most: Floats
+    aims: Ints  # each level's place among the aims, or ABSENT
+    outlets: list[Outlet]
+
+
+class Costs(NamedTuple):
+    """For a MWh: what the price of a missed level goes by."""
+
+    sources: list[float]
+    typical: float
+    shedding: float
+
+
+def costs_of(shape: Shape, costs: Floats, typical_per_mwh: float, hours: float) -> Costs:
     per_mwh = {
         name: float(abs(costs[[*shape.named.numbered[name].values()]]).max()) / (mw * hours)
         for name, mw in shape.powers.items()
@@ -42,9 +66,7 @@ def price_of_a_mwh(shape: Shape, costs: Floats, typical_per_mwh: float, hours: f
     named = {name for name in per_mwh if _SHEDDING.search(name)}
     dearest = max((per_mwh[name] for name in per_mwh.keys() - named), default=0)
     shedding = min((per_mwh[name] for name in named if per_mwh[name] > dearest), default=math.inf)
-    price = level_price(per_mwh.values(), typical_per_mwh, shedding)
-    assert price, "a typical price gives the scale"
-    return price
+    return Costs([*per_mwh.values()], typical_per_mwh, shedding)
 
 
 class Levels:
@@ -57,6 +79,7 @@ class Levels:
         self._matrix = replace(matrix, **{name: getattr(matrix, name).copy() for name in limits})
         self._stated = shape.matrix.with_fewer_rows()
         self._caps: dict[str, tuple[Terms, float, float]] = {}
+        self._drawn: dict[str, _Drawn] = {}
 
     def hard(self) -> Matrix:
         """All that a plan must keep. Its last rows are those of `capped`."""
@@ -70,7 +93,11 @@ class Levels:
 
     def priced(self) -> Matrix:
         low, high, prices = np.reshape([aim[2:5] for aim in self._aims], (-1, 3)).T
-        return self.hard().with_aims(self._table(a.terms for a in self._aims), low, high, prices)
+        matrix = self.hard().with_aims(self._table(a.terms for a in self._aims), low, high, prices)
+        for levels, most, aims, outlets in self._drawn.values():
+            misses = np.where(aims == ABSENT, ABSENT, len(self._matrix.costs) + aims)
+            matrix = with_relief(matrix, levels, most, misses, outlets)
+        return matrix
 
     def missed(self, values: Floats, hours: float) -> dict[str, Miss]:
         missed: dict[str, Miss] = {}
@@ -82,24 +109,61 @@ class Levels:
             )
             off_mwh = off * self._shape.worth_mw(aim.store) * hours if aim.is_level else 0
             missed[aim.store] = Miss(max(before.mwh, off_mwh), before.penalty + off * aim.price)
+        for store, (levels, most, aims, outlets) in self._drawn.items():
+            least = [-np.inf if aim == ABSENT else self._aims[aim].low for aim in aims]
+            padded, room = np.append(values, 0), most - values[levels]
+            draws = [
+                (o.price, drawn_mwh(o.weight * (padded[o.flows] - o.least), room)) for o in outlets
+            ]
+            saved = relief(
+                (least - values[levels]).clip(min=0), self._aims[aims.max()].price, draws
+            )
+            missed[store] = Miss(missed[store].mwh, missed[store].penalty - saved)
         return missed
 
-    def let_give_way(self, store: str, price: float) -> None:
+    def let_give_way(self, store: str, costs: Costs, hours: float) -> None:
         """A final level is a limit that is tighter than those of the periods on either side."""
         matrix, numbered = self._matrix, self._shape.named.numbered[store]
         variables = [numbered[number] for number in sorted(numbered)]
-        is_cycle = self._open_cycle(variables)
+        price = stored_price([mw * hours for _, _, mw in self._shape.outlets(store)], *costs)
+        is_cycle, aims = self._open_cycle(variables), {}
+        limits = [self._limits(variable) for variable in variables]
+        if is_cycle:  # It is to end where it opened.
+            limits[-1] = limits[-1][0], matrix.lower[variables[-1]], matrix.upper[variables[-1]]
+        most = {variable: high for variable, (_, _, high) in zip(variables, limits, strict=True)}
         for place, variable in enumerate(variables[1:], 1):
             if variable in self._settled and not (is_cycle and variable == variables[-1]):
                 continue
-            near = variables[place - 1 : place + 2]
-            lows, highs = self._stated.lower[near], self._stated.upper[near]
-            rows, lows[1], highs[1] = self._limits(variable, near)
+            rows = limits[place][0]
+            lows, highs = np.array([each[1:] for each in limits[place - 1 : place + 2]]).T
             floor, ceiling = without_peaks(lows)[1], -without_peaks(-highs)[1]
             if floor < lows[1] or ceiling > highs[1]:
                 matrix.row_lower[rows], matrix.row_upper[rows] = -np.inf, np.inf
                 matrix.lower[variable], matrix.upper[variable] = floor, ceiling
+                aims[variable], most[variable] = len(self._aims), ceiling
                 self._aims.append(_Aim(store, {variable: 1}, lows[1], highs[1], price, True))
+        closing = self._shape.closing(store)
+        numbers = [n for n in self._shape.numbers if n in closing]
+        numbers = [n for n in numbers if closing[n] in aims or closing[n] not in self._settled]
+        outlets = [o for o in self._turbines(store, numbers, costs, hours) if o.price < price]
+        if aims and outlets:
+            levels = [closing[number] for number in numbers]
+            places = np.array([aims.get(level, ABSENT) for level in levels])
+            ceilings = np.array([most[level] for level in levels])
+            self._drawn[store] = _Drawn(np.array(levels), ceilings, places, outlets)
+
+    def _turbines(
+        self, store: str, numbers: list[int], costs: Costs, hours: float
+    ) -> Iterator[Outlet]:
+        """The flows out of a store that supply power themselves, and nothing further down."""
+        shape, matrix = self._shape, self._matrix
+        least = np.where(matrix.lower < matrix.upper, self._stated.lower, matrix.lower)
+        for flow, share, mw in dict.fromkeys(shape.outlets(store)):
+            series = shape.named.numbered.get(shape.names[flow], {})
+            flows = np.array([series.get(number, ABSENT) for number in numbers], np.int64)
+            lowest = np.append(least, 0)[flows]
+            if mw == share * shape.supply_mw(flow) and (lowest >= 0).all():
+                yield Outlet(flows, lowest, 1 / share, outlet_price(mw * hours, *costs))
 
     def _open_cycle(self, variables: list[int]) -> bool:
         """On a new day a cycle's last level stands for its opening too. That becomes a constant."""
@@ -112,23 +176,26 @@ class Levels:
             matrix.rows[row, last] = 0
         return True
 
-    def _limits(self, level: int, near: list[int]) -> tuple[list[int], float, float]:
-        """The rows that do nothing but limit a level in this run, and its range."""
-        shape, matrix, rows = self._shape, self._matrix, []
-        low, high = matrix.lower[level], matrix.upper[level]
+    def _limits(self, level: int) -> tuple[list[int], float, float]:
+        """The rows that do nothing but limit a level in this run, and its range.
+
+        A row that every period has with other periods' variables, as on a drawdown, is no such.
+        """
+        shape, matrix, stated, rows = self._shape, self._matrix, self._shape.matrix, []
+        low, high, number = stated.lower[level], stated.upper[level], shape.number_of[level]
+        near = {shape.named.numbered[shape.names[level]].get(number + step) for step in (-1, 1)}
         for row, weight in shape.rows(level).items():
             others = {v: x for v, x in shape.terms(row).items() if v != level}
-            if all(
-                matrix.lower[v] == matrix.upper[v]
-                and v not in near
-                and shape.number_of.get(v) != shape.number_of[level]
-                for v in others
-            ):
-                rest = sum(x * matrix.lower[v] for v, x in others.items())
-                limits = matrix.row_lower[row], matrix.row_upper[row]
-                ends = sorted((limit - rest) / weight for limit in limits)
-                low, high = max(low, ends[0]), min(high, ends[1])
-                rows.append(row)
+            numbers = {shape.number_of[v] for v in others if v in shape.number_of}
+            if any(matrix.lower[v] < matrix.upper[v] or v in near for v in others):
+                continue
+            if number in numbers or (numbers & {*shape.numbers} and shape.recurs(row)):
+                continue
+            rest = sum(x * matrix.lower[v] for v, x in others.items())
+            limits = stated.row_lower[row], stated.row_upper[row]
+            ends = sorted((limit - rest) / weight for limit in limits)
+            low, high = max(low, ends[0]), min(high, ends[1])
+            rows.append(row)
         return rows, low, max(low, high)
 
     def pass_unplanned(self, store: str, numbers: range, price: float, left: float | None) -> None:
@@ -164,7 +231,7 @@ class Levels:
                 self._aims.append(_Aim(store, terms, low, np.inf, price, False))
         if is_known and left is not None:
             level = closing[numbers[-1]]
-            _, _, highest = self._limits(level, [])
+            _, _, highest = self._limits(level)
             left = min(left, highest)
             self._caps[store] = {level: 1.0}, left, left
         else:

@@ -4,19 +4,22 @@ A model without a start begins again at each midnight. Its opening levels are th
 only, and to use them again would refill its stores.
 """
 
-from collections.abc import Callable, Collection, Mapping
-from dataclasses import dataclass, field
+from collections.abc import Callable, Collection, Iterator, Mapping
+from dataclasses import dataclass, field, replace
 from functools import cached_property
+from math import isclose
 
 import numpy as np
 
 from tieline.adapter import Area
 from tieline.adapter.matrix import ABSENT, Matrix
-from tieline.adapter.model_file.shape import Shape
+from tieline.adapter.model_file.named_openings import NamedOpenings
+from tieline.adapter.model_file.shape import Shape, Terms
 from tieline.adapter.model_file.stores import HISTORY, LACKED
 from tieline.area.model.gap_rules import SKIPPED_DAY
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Bools, Floats
+from tieline.common.solver_interface import GAP
 from tieline.study.errors import FieldError
 from tieline.study.own_file import repeats_daily
 
@@ -29,10 +32,25 @@ class Carried:
 
     values: dict[int, float] = field(default_factory=dict)  # by variable
     shifts: dict[int, float] = field(default_factory=dict)  # of the limits, by row
+    # By row and variable, where one that has other uses too stands for an opening.
+    terms: dict[tuple[int, int], float] = field(default_factory=dict)
     # What was left in each store that opens at a constant which is not known to fit that.
     refilled: dict[str, float] = field(default_factory=dict)
+    faults: list[str] = field(default_factory=list)  # of what else it cannot take over
+
+    def applied_to(self, matrix: Matrix) -> Matrix:
+        """The `shifts` and the `terms`."""
+        rows, shifts = matrix.rows.copy(), np.zeros(len(matrix.row_lower))
+        shifts[[*self.shifts]] = [*self.shifts.values()]
+        for (row, variable), value in self.terms.items():
+            shifts[row] -= rows[row, variable] * value
+            rows[row, variable] = 0
+        lower, upper = matrix.row_lower + shifts, matrix.row_upper + shifts
+        return replace(matrix, rows=rows, row_lower=lower, row_upper=upper)
 
     def check(self) -> None:
+        for fault in self.faults:
+            raise FieldError(fault, "model_file")
         for name, left in self.refilled.items():
             raise FieldError(
                 f"is missing, so the model would begin again at its stated level of {name}, and "
@@ -71,8 +89,8 @@ class Openings:
         shape = self._shape
         return {
             _CLOSING + name: [variables.get(number + 1, ABSENT) for number in self._numbers]
-            for name, variables in shape.series.items()
-            if shape.opens_periods(name)
+            for name, variables in shape.named.numbered.items()
+            if name in shape.series and shape.opens_periods(name)
         }
 
     def carried(
@@ -92,18 +110,122 @@ class Openings:
             is_level = name in levels or name in first_inflows
             if skips_a_day and not is_level:  # Its units have had time to come to what it states.
                 continue
+            if repeats:
+                self._carry_earlier(carried, name, area)
             if (opening := self._opening(name, is_level=is_level)) is not None:
                 # Once periods are past, they say where the first level or a cycle began.
                 is_known = area.from_period and self._shape.number_of.get(opening) in self._numbers
                 if not is_known and (repeats or (is_level and not self._is_stated(opening))):
-                    carried.values[opening] = left
-            elif not (repeats and is_level) or (area.from_period and not self._is_sum(variables)):
+                    self._carry(carried, opening, name, left)
+            elif not (repeats and is_level and self._opening_binds(name, area.from_period)):
                 continue
             elif name in first_inflows:
                 carried.shifts.update(self._shifts(name, left, first_inflows[name]))
             elif not self._opens_at(variables, left):
                 carried.refilled[name] = left
+        if repeats:
+            carried.faults.extend(self._late_levels(area, levels))
+        if repeats and not skips_a_day:
+            carried.faults.extend(self._unexplained(area, levels))
         return carried
+
+    def _opening_binds(self, name: str, kept: int) -> bool:
+        """Whether the number that opens a store reaches the open periods, or a kept level does."""
+        levels = self._shape.named.numbered[name]
+        return self._numbers[0] + kept <= max(min(levels), self._numbers[0]) or self._is_sum(levels)
+
+    def _late_levels(self, area: Area, levels: Collection[str]) -> Iterator[str]:
+        """The stores that would be refilled, since their first period's level is a number."""
+        for name, variables in self._shape.late.items():
+            left = self._left(name, area) if name in levels else None
+            binds = self._opening_binds(name, area.from_period)
+            if left is not None and binds and not self._opens_at(variables, left):
+                yield (
+                    f"has no variable for the first period's {name}, so it cannot go on from the "
+                    f"{left:g} that the latest plan leaves. Give that level a variable and a "
+                    "balance in every period. If it is no level, list those that are in `stores`"
+                )
+
+    def _unexplained(self, area: Area, levels: Collection[str]) -> Iterator[str]:
+        for variable, name in () if area.from_period else self._named.unexplained(levels):
+            if self._left(name, area) is not None:
+                yield (
+                    f"may mean {self._shape.names[variable]} as the state before a day's first "
+                    f"period, as of {name}, but no row shows that. Name it as its series, with the "
+                    "number before the first period's. If it is the same every day, write a number "
+                    "in its place"
+                )
+
+    def _carry_earlier(self, carried: Carried, name: str, area: Area) -> None:
+        """Those from before the opening, as for a minimum time or a river's delay."""
+        shape, first, kept = self._shape, self._numbers[0], slice(-area.from_period or None)
+        numbers = {v: n for v, (series, n) in self._named.places.items() if series == name}
+        numbers |= {v: n for n, v in shape.series[name].items()}
+        past = area.past[name][kept]
+        # A gap repeats the last value, but a stop or a release took place only once.
+        gap = int(area.past.get(GAP, np.zeros(0))[kept][-1:].sum())
+        for variable, number in numbers.items():
+            if (back := first - number) < 2:
+                continue
+            if back + gap <= len(past):
+                self._carry(carried, variable, name, float(past[-back - gap]))
+            elif back > len(self._numbers):
+                carried.faults.append(
+                    f"reaches back {back} periods with {shape.named.variables[variable]}, but a "
+                    "new day is given only one horizon of its past: give the file a `start`"
+                )
+
+    def _carry(self, carried: Carried, variable: int, name: str, value: float) -> None:
+        """One without a number may have other uses, as if a full lake opens at its capacity."""
+        shape = self._shape
+        if variable in shape.number_of:
+            carried.values[variable] = value
+            return
+        opens = self._rows_opened_by(variable, name)
+        others = {row: shape.terms(row).keys() - {variable} for row in shape.rows(variable)}
+        final = {shape.closing(name).get(self._numbers[-1])}
+        is_cycle = final in others.values() and not self._is_stated(variable)
+        if is_cycle or all(
+            row in opens or rest <= final or self._only_limits(row, variable)
+            for row, rest in others.items()
+        ):
+            carried.values[variable] = value
+        else:
+            carried.terms.update({(row, variable): value for row in opens})
+
+    def _rows_opened_by(self, named: int, name: str) -> set[int]:
+        shape, levels = self._shape, self._shape.series[name]
+        rows = {*self._named.opened_by(named), *self.rows(name), *self._sums(name)}
+        if self._is_sum(levels):  # With losses, its rows differ in their coefficients.
+            rows |= {
+                row for v in levels.values() for row in shape.rows(v) if shape.is_equation(row)
+            }
+        return rows & shape.rows(named).keys()
+
+    def _sums(self, name: str) -> Terms:
+        """Each row of a running sum that has the opening in it, and its level's coefficient."""
+        shape, levels = self._shape, self._shape.series[name]
+        if (last := shape.running_sum(levels)) is None:
+            return {}
+        total = shape.terms(last)
+        flows = {v: x / total[levels[max(levels)]] for v, x in total.items()}
+        return {
+            row: weight
+            for level in levels.values()
+            for row, weight in shape.rows(level).items()
+            if shape.is_equation(row) == shape.is_equation(last)
+            if len(terms := shape.terms(row)) > 1 or shape.is_equation(row)
+            if all(v == level or isclose(x / weight, flows.get(v, 0)) for v, x in terms.items())
+        }
+
+    def _only_limits(self, row: int, opening: int) -> bool:
+        """Whether the row has no period, and does not set anything else by the opening."""
+        shape, others = self._shape, self._shape.terms(row).keys() - {opening}
+        others -= self._named.places.keys()
+        if any(shape.number_of.get(v, -np.inf) >= self._numbers[0] for v in others):
+            return False
+        is_fixed = self._bounds.lower[[*others]] == self._bounds.upper[[*others]]
+        return bool(is_fixed.all()) or not shape.is_equation(row)
 
     def _left(self, name: str, area: Area) -> float | None:
         """A series' published value as the model's first period began."""
@@ -138,9 +260,12 @@ class Openings:
     def _opening(self, name: str, *, is_level: bool) -> int | None:
         """The variable that has a series' value before the first period, if there is one."""
         shape, variables, first = self._shape, self._shape.series[name], self._numbers[0]
-        if first - 1 in variables or not is_level:
-            return variables.get(first - 1)
-        if shape.opens_periods(name):
+        if first - 1 in variables:
+            return variables[first - 1]
+        if not is_level:
+            places = self._named.places
+            return next((v for v in places if places[v] == (name, first - 1)), None)
+        if shape.opens_periods(name) and first in shape.named.numbered[name]:
             return variables[first]
         if self._is_cyclic(variables):
             return variables[self._numbers[-1]]
@@ -154,30 +279,20 @@ class Openings:
         shape = self._shape
         first, second = (variables.get(self._numbers[0] + period) for period in range(2))
         later = {v for row in shape.balances(first, second) for v in shape.terms(row)}
+        name = shape.names[variables[self._numbers[0]]]
+        of_others = {v for v, place in self._named.places.items() if place.series != name}
         for row, weight in shape.rows(first).items():
             terms, is_sum = shape.terms(row), shape.is_equation(row) and self._is_sum(variables)
-            named = [v for v in terms.keys() - later if v not in shape.number_of]
+            named = [v for v in terms.keys() - later - of_others if v not in shape.number_of]
             if (
-                (is_sum or row in self.rows(shape.names[variables[self._numbers[0]]]))
+                (is_sum or row in self.rows(name))
                 and len(named) == 1
                 and (is_sum or len(terms) == len(later))
                 and np.isclose(-terms[named[0]] / weight, [1, self._kept(variables)]).any()
-                and self._only_opens(named[0], variables, is_sum=is_sum)
                 and abs(terms[named[0]] * self._bounds.upper[named[0]]) >= abs(shape.constant(row))
             ):
                 return named[0]
         return None
-
-    def _only_opens(self, named: int, variables: Mapping[int, int], *, is_sum: bool) -> bool:
-        """Whether it has no other use than in a final level. A full lake opens at its capacity."""
-        shape, final = self._shape, {named, variables.get(self._numbers[-1])}
-        first = self.rows(shape.names[variables[self._numbers[0]]])
-        return all(
-            row in first
-            or shape.terms(row).keys() <= final
-            or (is_sum and shape.is_equation(row) and {*variables.values()} & {*shape.terms(row)})
-            for row in shape.rows(named)
-        )
 
     def _is_stated(self, variable: int) -> bool:
         """Whether the model leaves it no choice."""
@@ -189,21 +304,29 @@ class Openings:
 
     def _is_sum(self, variables: Mapping[int, int]) -> bool:
         """Whether each level follows from the opening and all flows since, and not the last one."""
-        shape, last = self._shape, variables.get(self._numbers[-1])
-        numbers = ({*map(shape.number_of.get, shape.terms(row))} for row in shape.rows(last))
-        return len(self._numbers) > 2 and any(each >= {*self._numbers} for each in numbers)
+        return self._shape.running_sum(variables) is not None
 
     def setting(self, carried: Collection[int]) -> Bools:
-        """The rows that only state what these variables were on the first day."""
+        """The rows that have only these variables."""
         sizes = abs(self._matrix.rows)
         is_carried = np.isin(np.arange(len(self._matrix.costs)), list(carried))
         return np.asarray((sizes @ is_carried > 0) & (sizes @ ~is_carried == 0))
+
+    def outdated(self, carried: Collection[int]) -> Bools:
+        """The rows that only state or limit what these variables were on the first day."""
+        shape, outdated = self._shape, self.setting(carried)
+        for variable in carried:
+            if shape.number_of.get(variable) not in self._numbers:
+                outdated[[r for r in shape.rows(variable) if self._only_limits(r, variable)]] = True
+        return outdated
 
     def rows(self, name: str) -> list[int]:
         """Those whose constant has a store's opening level and its first inflow."""
         variables, first = self._shape.series.get(name, {}), self._numbers[0]
         if first + 1 not in variables:
             return []
+        if len(sums := self._sums(name)) >= len(variables):
+            return sorted(sums.keys() & self._shape.rows(variables[first]))
         return self._shape.first_balances(variables[first], variables[first + 1])
 
     def _shifts(self, name: str, left: float, inflow: float) -> dict[int, float]:
@@ -216,7 +339,8 @@ class Openings:
             if np.isfinite(limit)
         )
         change = self._kept(shape.series[name]) * left + inflow - stated
-        return {row: change * weights[row] for row in rows}
+        weights = self._sums(name) or {row: weights[row] for row in rows}
+        return {row: change * weight for row, weight in weights.items()}
 
     def _is_cyclic(self, variables: Mapping[int, int]) -> bool:
         """Whether the first period's balance of energy begins from the last level."""
@@ -264,6 +388,10 @@ class Openings:
                 ):
                     inflows.setdefault(shape.kind(row), []).append(limit / weights[row])
         return list(inflows.values())
+
+    @cached_property
+    def _named(self) -> NamedOpenings:
+        return NamedOpenings(self._shape)
 
     @cached_property
     def _bounds(self) -> Matrix:

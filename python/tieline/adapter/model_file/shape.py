@@ -1,6 +1,6 @@
 """What a model's rows show of its series: which are powers, and which are carried on as levels."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from functools import cached_property
 
 import numpy as np
@@ -16,12 +16,22 @@ class Shape:
 
     def __init__(self, named: NamedMatrix, numbers: range, exports: Collection[str]) -> None:
         self.named, self.matrix, self.numbers = named, named.matrix, numbers
-        self.series = {name: each for name, each in named.numbered.items() if numbers[0] in each}
+        self.series: dict[str, Mapping[int, int]] = {}
+        # Where a first value is fixed, Pyomo writes a number, and the series begins a period late.
+        self.late: dict[str, Mapping[int, int]] = {}  # numbered as if they did not
+        for name, each in named.numbered.items():
+            if numbers[0] in each:
+                self.series[name] = each
+            elif min(each) == numbers[0] + 1:
+                table = self.series if self.opens_periods(name) else self.late
+                table[name] = {number - 1: variable for number, variable in each.items()}
         self._columns, self._exports = named.matrix.rows.tocsc(), exports
 
     def levels(self, declared: Collection[str] | None) -> list[str]:
         """Unless the operator has listed them, whatever could be one."""
-        return [*filter(self._could_be_level, self.series)] if declared is None else [*declared]
+        if declared is None:
+            return [*filter(self._could_be_level, self.series | self.late)]
+        return [*declared]
 
     def opens_periods(self, name: str) -> bool:
         """Whether its values are those at the periods' beginnings, with one more at the end."""
@@ -55,18 +65,24 @@ class Shape:
     def worth_mw(self, name: str, upstream: Collection[str] = ()) -> float:
         """For how many MW a unit of a level lasts one period, by its best outlet. It is 0 if no
         power shows that, and for a count that grows with output, as of fuel that has been burnt."""
+        return max((mw for _, _, mw in self.outlets(name, upstream)), default=0)
+
+    def outlets(
+        self, name: str, upstream: Collection[str] = ()
+    ) -> Iterator[tuple[int, float, float]]:
+        """Each way out of a store in one period: a flow, how much of that a unit of the level
+        gives, and the MW that those supply."""
         closing, number = self.closing(name), self.numbers[len(self.numbers) // 2]
-        worths = [0.0]
         for row in self.balances(closing.get(number - 1), closing.get(number)):
             terms, exports = self.terms(row), self.exports_in(row)
             for flow in exports or [v for v in terms if self.names[v] != name]:
                 if (share := terms[closing[number]] / terms[flow]) > 0:
-                    worths += [share * (1 if exports else self._yield_mw(flow, {*upstream, name}))]
-        return max(worths)
+                    yields_mw = [1.0] if exports else self._yields_mw(flow, {*upstream, name})
+                    yield from ((flow, share, share * mw) for mw in yields_mw if mw > 0)
 
-    def _yield_mw(self, flow: int, upstream: Collection[str]) -> float:
-        """What a unit that leaves a store supplies, with the plants and the lakes below it."""
-        own_mw, below_mw = self.supply_mw(flow), 0.0
+    def _yields_mw(self, flow: int, upstream: Collection[str]) -> list[float]:
+        """What a unit that leaves a store supplies by each plant, with the lakes below."""
+        plants_mw, below_mw = {self.supply_mw(flow)}, 0.0
         for row, weight in self.rows(flow).items():
             terms = {} if self.exports_in(row) else self.terms(row)
             names = [self.names[v] for v in terms]
@@ -76,8 +92,8 @@ class Shape:
                 if before in terms and name not in upstream and name not in self.powers:
                     below_mw = max(below_mw, share * self.worth_mw(name, upstream))
                 elif self.is_equation(row) and len({*names}) == len(names):
-                    own_mw = max(own_mw, share * self.supply_mw(variable))
-        return own_mw + below_mw
+                    plants_mw.add(share * self.supply_mw(variable))
+        return [mw + below_mw for mw in plants_mw if mw > 0 or mw == max(plants_mw)]
 
     def supply_mw(self, variable: int) -> float:
         """What a unit of it lets the area export, or 0 if it is no power."""
@@ -109,23 +125,79 @@ class Shape:
 
     def _could_be_level(self, name: str) -> bool:
         """Whether a balance carries it on. One that lets it spill looks like an output's ramp."""
-        variables = [self.series[name].get(self.numbers[0] + period) for period in range(3)]
+        series = self.series.get(name) or self.late[name]
+        variables = [series.get(self.numbers[0] + period) for period in range(3)]
         first, second, third = map(self.rows, variables)
         is_used = any(len(self.terms(row)) > 1 for row in second.keys() - first - third.keys())
         is_status = self._is_switch[variables[0]]
-        is_power = name in self.powers or any(  # Angles may be all that joins its bus to a tie.
-            self.is_equation(row) and len(self.terms(row)) > 2
-            for row in second.keys() - first - third.keys()
-        )
-        for row in first.keys() & second:
+        for row in (row for row in first.keys() & second if first[row] * second[row] < 0):
+            is_drained = self._is_drained(row, name)
+            is_power = name in self.powers or (name in self._joined and not is_drained)
             spills = not is_power and row in self.balances(*variables[:2])
             if not np.isin([*self.terms(row)], self.matrix.integers).any():
                 if self.is_equation(row) or spills:
                     return True
             # With a whole number it is a pump of fixed speed, or else a status or a start's ramp.
-            elif spills and not is_status and (self.is_equation(row) or not is_used):
+            elif spills and not is_status and (self.is_equation(row) or is_drained or not is_used):
                 return True
+        total = None if is_status or name in self.powers else self.running_sum(series)
+        return total is not None and self._is_drained(total, name)
+
+    def running_sum(self, levels: Mapping[int, int]) -> int | None:
+        """The last level's row, if each follows from the opening and all flows since.
+
+        It then has all the flows of the row before it, and not that row's level.
+        """
+        before, last = (levels.get(max(levels) - back) for back in (1, 0))
+        earlier = [
+            flows
+            for row in self.rows(before).keys() - self.rows(last)
+            if len(flows := (self.terms(row).keys() - {before}) & self.number_of.keys()) > 1
+        ]
+        rows = sorted(self.rows(last).keys() - self.rows(before))
+        return next(
+            (r for r in rows if any(each <= self.terms(r).keys() for each in earlier)), None
+        )
+
+    def _is_drained(self, row: int, name: str) -> bool:
+        """Whether a series falls in the row by something that leads to the exports.
+
+        In a ramp that place has a reserve, which supplies nothing.
+        """
+        terms = self.terms(row)
+        level = max((v for v in terms if self.names[v] == name), key=self.number_of.__getitem__)
+        fills = {self.names[v] for v, x in terms.items() if x * terms[level] < 0}
+        drains = {self.names[v] for v in terms if not self._is_switch[v]} - {name, *fills}
+        return any(self.powers.get(flow, flow in self._joined) > 0 for flow in drains)
+
+    @cached_property
+    def _joined(self) -> set[str]:
+        """The series that equations within one period join to the exports, as by way of angles."""
+        last = self.numbers[-1]
+        queue = [self.named.numbered[name][last] for name in self._exports]
+        found = {*queue}
+        for known in queue:
+            for row in self.rows(known):
+                members = self.terms(row).keys() & self.number_of.keys()
+                is_balance = self.is_equation(row) or self.exports_in(row)
+                if is_balance and all(self.number_of[v] == last for v in members):
+                    queue += members - found
+                    found |= members
+        return {self.names[variable] for variable in found}
+
+    def recurs(self, row: int) -> bool:
+        """Whether the period before or the next has a row of the same variables, as far apart."""
+        for shift in -1, 1:
+            moved = {self._moved(variable, shift) for variable in self.terms(row)}
+            for variable in moved - self.terms(row).keys():
+                if any(self.terms(other).keys() == moved for other in self.rows(variable)):
+                    return True
         return False
+
+    def _moved(self, variable: int, shift: int) -> int | None:
+        if variable not in self.number_of:
+            return variable
+        return self.named.numbered[self.names[variable]].get(self.number_of[variable] + shift)
 
     def rows(self, variable: int | None) -> Terms:
         if variable is None:

@@ -11,7 +11,7 @@ from pydantic import Field
 from tieline.adapter import Area, Dispatch, Request, Solution, Solver
 from tieline.adapter.big_m import BigMs
 from tieline.adapter.matrix import ABSENT, Matrix, MatrixArea, MatrixModel
-from tieline.adapter.model_file.levels import Levels, price_of_a_mwh
+from tieline.adapter.model_file.levels import Levels, costs_of
 from tieline.adapter.model_file.lost_level import Past
 from tieline.adapter.model_file.misnumbered import by_longer_periods, misnumbered
 from tieline.adapter.model_file.objective import direct_costs
@@ -310,13 +310,13 @@ class ModelFileSolver(Solver):
             return None
         hours, past = area.period_hours, np.flatnonzero(self._periods < area.from_period).tolist()
         levels = Levels(shape, self._matrix, {*past, *self._carried.values})
-        missing = typical and price_of_a_mwh(shape, direct_costs(self._named), typical, hours)
+        costs = costs_of(shape, direct_costs(self._named), typical, hours) if typical else None
         lost = write_off_price(self.typical_price / hours)
         passed = shape.numbers[area.from_period :][: area.passed_periods]
         for store in self.stores:
             if mwh := shape.worth_mw(store) * hours:
-                if missing:
-                    levels.let_give_way(store, missing * mwh)
+                if costs:
+                    levels.let_give_way(store, costs, hours)
                 levels.pass_unplanned(store, passed, lost * mwh, area.left_by_tail.get(store))
         return levels
 
@@ -414,7 +414,8 @@ class ModelFileSolver(Solver):
     @cached_property
     def _matrix(self) -> Matrix:
         """The past is fixed and costs nothing, and rows of the past alone no longer bind."""
-        matrix, area, start = self._named.matrix, self._area, self._area.from_period
+        area, start = self._area, self._area.from_period
+        matrix = self._carried.applied_to(self._named.matrix)
         fixed, values = np.append(self._periods < start, False), self._published.copy()
         unknown = EngineError(f"no published plan covers the model's first {start} periods")
         if start and not self._known:
@@ -435,20 +436,18 @@ class ModelFileSolver(Solver):
             costs[[variables[n] for n in self._later_numbers if n in variables]] = 0
         is_opening[[v for v in self._carried.values if v not in self._shape.number_of]] = True
         is_open = (self._periods >= start) & ~is_opening
-        binds = ~self._openings.setting(self._carried.values)
+        binds = ~self._openings.outdated(self._carried.values)
         if start:  # A constant keeps no row open but its own.
             is_constant = self._openings.constants()
             own = self._openings.setting(np.flatnonzero(is_constant).tolist())
             binds &= own | (abs(matrix.rows) @ (is_open & ~is_constant) > 0)
-        shifts = np.zeros(len(binds))
-        shifts[[*self._carried.shifts]] = [*self._carried.shifts.values()]
         return replace(
             matrix,
             costs=costs,
             lower=np.where(fixed, values, matrix.lower),
             upper=np.where(fixed, values, matrix.upper),
-            row_lower=np.where(binds, matrix.row_lower + shifts, -np.inf),
-            row_upper=np.where(binds, matrix.row_upper + shifts, np.inf),
+            row_lower=np.where(binds, matrix.row_lower, -np.inf),
+            row_upper=np.where(binds, matrix.row_upper, np.inf),
             integers=matrix.integers[~fixed[matrix.integers]],
         )
 

@@ -12,9 +12,9 @@ from typing import NamedTuple
 import numpy as np
 
 from tieline.adapter import Area
-from tieline.adapter.pypsa.allowances import Aim
+from tieline.adapter.pypsa.allowances import Aim, PoorOutlet
 from tieline.adapter.pypsa.file import Generator, NetworkFile, StorageUnit
-from tieline.area.model.level_price import level_price, stored_price, without_peaks
+from tieline.area.model.level_price import level_price, outlet_price, stored_price, without_peaks
 from tieline.common.arrays import Floats
 
 # How PyPSA, PyPSA-Eur and their users name a generator that stands for load shedding.
@@ -52,7 +52,13 @@ def giving_way(
         low, high = (np.where(np.isnan(store.set_mwh), mwh, store.set_mwh) for mwh in (low, high))
         if not np.isnan([low, high]).all():
             price = stored_price(_shares(file, series), costs, typical_per_mwh, shedding)
-            aims[series] = Aim(low, high, price)
+            outlets = (
+                PoorOutlet(
+                    link, least_mw, mwh, outlet_price(share, costs, typical_per_mwh, shedding)
+                )
+                for link, least_mw, mwh, share in _last_links(file, series)
+            )
+            aims[series] = Aim(low, high, price, tuple(o for o in outlets if o.price < price))
     return eased, aims
 
 
@@ -80,11 +86,7 @@ def _shares(file: NetworkFile, series: str) -> list[float]:
     store, grid = file.levels()[series], file.grid_buses()
     if isinstance(store, StorageUnit):
         return [float(store.efficiency_dispatch.min())]
-    steps = [
-        (link.bus0, link.bus1, float(link.efficiency.max()))
-        for link in file.links.values()
-        if link.bus0 not in grid and link.efficiency.max() > 0
-    ]
+    steps = _steps(file)
     above = _best_ways({store.bus}, steps)
     below = _best_ways(grid, [(to, origin, share) for origin, to, share in steps])
     return [
@@ -92,6 +94,37 @@ def _shares(file: NetworkFile, series: str) -> list[float]:
         for origin, to, share in steps
         if origin in above and to in below and above[origin].buses.isdisjoint(below[to].buses)
     ] or [1]
+
+
+def _last_links(file: NetworkFile, series: str) -> Iterator[tuple[str, Floats, float, float]]:
+    """Each by which nothing but a store feeds the grid: its series and its least flow, what a MW
+    of that takes from the store, and the share that arrives."""
+    store, grid = file.levels()[series], file.grid_buses()
+    if isinstance(store, StorageUnit) or store.bus in grid:
+        return
+    above = _best_ways({store.bus}, _steps(file))
+    fed = {each.bus for each in (*file.generators.values(), *file.levels().values())}
+    fed |= {link.bus1 for link in file.links.values() if link.bus0 not in above}
+    for name, link in file.links.items():
+        way, share = above.get(link.bus0), float(link.efficiency.max())
+        if way and link.bus1 in grid and share > 0 and fed.isdisjoint(way.buses - {store.bus}):
+            least_mw = np.fmax(link.p_nom * link.p_min_pu, link.p_set)
+            if least_mw.min() >= 0:
+                yield (
+                    f"links/{name}/p",
+                    least_mw,
+                    file.snapshot_hours / way.share,
+                    way.share * share,
+                )
+
+
+def _steps(file: NetworkFile) -> list[tuple[str, str, float]]:
+    grid = file.grid_buses()
+    return [
+        (link.bus0, link.bus1, float(link.efficiency.max()))
+        for link in file.links.values()
+        if link.bus0 not in grid and link.efficiency.max() > 0
+    ]
 
 
 class _Way(NamedTuple):

@@ -1,0 +1,208 @@
+"""However a daily model writes its state, the next day goes on from it."""
+
+import numpy as np
+import pytest
+from tieline.study import InputError
+
+from tests.adapter.price_taker import PERIODS, START, by_own_model, inputs
+from tests.adapter.test_openings import (
+    DEAR_MORNING,
+    half_a_horizon_later,
+    hourly,
+    model,
+    packed,
+    water_on_the_second_day,
+)
+
+HOURS = range(3, 3 + PERIODS)
+
+
+def daily(folder, rows, bounds="", costs="20 coal_{t} + 200 oil_{t}", names=None, **fields):
+    """Each row with a {t} recurs in periods 3 to 10, where {s} and {r} are those before."""
+
+    def written(*texts):
+        lines = [text.format(t=t, s=t - 1, r=t - 2) + " " for text in texts for t in HOURS]
+        for number, name in (names or {}).items():
+            lines = [line.replace(f"{number} ", f"{name} ") for line in lines]
+        return list(dict.fromkeys(lines))
+
+    rows = [f"c{n}: {row}" for n, row in enumerate(written(*rows))]
+    bounds = "\n".join(written(*bounds.split(";")))
+    return packed(folder, " + ".join(written(costs)), rows, bounds, **fields)
+
+
+def two_days(file, series, before, after):
+    """A series on both, when the second has also been planned again from its fourth period."""
+    plan = first = by_own_model(inputs(file, hour=0, limit_mw=300), before)
+    for period in 0, 3:
+        plan = by_own_model(inputs(file, plan, period, hour=PERIODS, limit_mw=300), after)
+    return np.append(first.series[series], plan.series[series])
+
+
+BALANCE = "coal_{t} + oil_{t} - out_{t} = 0"
+RAMPS = {
+    "plain": ["coal_{t} - coal_{s} <= 10", "coal_{t} - coal_{s} >= -10"],
+    "turned round": ["coal_{s} - coal_{t} >= -10"],
+    "scaled": ["0.1 coal_{t} - 0.1 coal_{s} <= 1"],
+    "with a reserve": ["coal_{t} + reserve_{t} - coal_{s} <= 10"],
+    "by a parameter": ["coal_{t} - coal_{s} - ramp <= 0", "ramp = 10"],
+    "by steps": ["coal_{t} - coal_{s} - rise_{t} + fall_{t} = 0", "rise_{t} <= 10"],
+    "beside a peak": ["coal_{t} - coal_{s} <= 10", "coal_{t} - peak <= 0"],
+    "within a size": ["coal_{t} - coal_{s} <= 10", "coal_{s} - size <= 0", "size = 300"],
+    "set by a size": ["coal_{t} - coal_{s} <= 10", "coal_2 - 0.5 size = 0", "size = 200"],
+    "by status": ["coal_{t} - coal_{s} - 10 on_{s} <= 0", "on_{t} = 1", "on_2 = 1"],
+}
+
+
+@pytest.mark.parametrize("names", [{}, {"coal_2": "coal_init", "on_2": "u0"}], ids=str)
+@pytest.mark.parametrize("ramp", RAMPS)
+def test_a_ramp_holds_across_midnight(tmp_path, ramp, names):
+    file = daily(tmp_path, [BALANCE, *RAMPS[ramp]], "coal_2 = 100", names=names)
+    assert two_days(file, "coal_{t}", 50, 50) == pytest.approx(110 + 10 * np.arange(16))
+
+
+def test_a_unit_that_begins_at_its_capacity_keeps_that_capacity(tmp_path):
+    rows = [BALANCE, *RAMPS["plain"], "coal_{t} - size <= 0"]
+    file = daily(tmp_path, rows, "size = 200", names={"coal_2": "size"})
+    assert two_days(file, "coal_{t}", 1, 50)[7:] == pytest.approx(120 + 10 * np.arange(9))
+
+
+def test_a_parameter_of_every_period_is_no_earlier_output(tmp_path):
+    ramps = [f"coal_{t} - coal_{t - 1} <= 10" for t in HOURS[1:]]
+    file = daily(tmp_path, [BALANCE, *ramps, "coal_{t} - size <= 0"], "size = 200")
+    assert two_days(file, "coal_{t}", 1, 50)[-1] == pytest.approx(200)
+
+
+def resting_unit(folder, **fields):
+    rows = [BALANCE, "coal_{t} - 100 on_{t} = 0", "on_{s} - on_{t} - stop_{t} <= 0"]
+    rows += ["on_{t} + stop_{t} + stop_{s} + stop_{r} <= 1", "on_2 = 1"]
+    return daily(folder, rows, "stop_1 = 0;stop_2 = 0;Binary;on_{t}", **fields)
+
+
+@pytest.mark.parametrize("names", [{}, {"on_2": "was_on", "stop_2": "last", "stop_1": "earlier"}])
+@pytest.mark.parametrize("rested", [1, 2, 3])
+def test_a_minimum_down_time_holds_across_midnight(tmp_path, names, rested):
+    prices = [50] * (PERIODS - rested) + [1] * rested
+    on = two_days(resting_unit(tmp_path, names=names), "on_{t}", prices, 50)
+    assert np.flatnonzero(on < 0.5).tolist() == [PERIODS - rested + t for t in range(3)]
+
+
+def test_a_stop_before_a_short_gap_counts_once(tmp_path):
+    dated = resting_unit(tmp_path, start="2089-12-31T23:00Z")
+    plan = by_own_model(inputs(dated, hour=-1, limit_mw=300), [50] * 7 + [1])
+    plan = by_own_model(inputs(resting_unit(tmp_path), plan, hour=PERIODS, limit_mw=300), 50)
+    assert plan.series["on_{t}"][[0, 2]] == pytest.approx([0, 1])
+
+
+def test_only_the_water_that_was_released_arrives_below(tmp_path):
+    rows = ["upper_{t} + lower_{t} + oil_{t} - out_{t} = 0", "lower_{t} - upper_{r} = 0"]
+    bounds = "upper_1 = 100;upper_2 = 100;upper_{t} <= 30"
+    file = daily(tmp_path, rows, bounds, "20 upper_{t} + 200 oil_{t}", stores=[])
+    assert two_days(file, "lower_{t}", [1] * 6 + [50, 1], 1)[8:10] == pytest.approx([30, 0])
+
+
+def test_two_openings_in_one_balance_are_told_apart_by_their_names(tmp_path):
+    rows = [BALANCE, "pond_{t} - pond_{s} + coal_{t} - release_{s} = 0"]
+    names = {"pond_2": "pond_init", "release_2": "release_init"}
+    file = daily(tmp_path, rows, "pond_2 = 70;release_2 = 50;release_{t} = 5", names=names)
+    assert two_days(file, "coal_{t}", 1, 50).sum() == pytest.approx(70 + 50 + 15 * 5)
+
+
+def test_an_earlier_state_that_no_row_explains_is_refused_by_name(tmp_path):
+    rows = [BALANCE, *(f"coal_{t} - coal_{t - 1} <= 10" for t in HOURS[1:])]
+    file = daily(tmp_path, [*rows, "coal_3 - 300 loading <= 10"], "loading = 0.5")
+    with pytest.raises(InputError, match=r"model_file: may mean loading .* coal_\{t\}"):
+        two_days(file, "coal_{t}", 50, 50)
+
+
+@pytest.mark.parametrize("opening", ["lake_0", "lake_init"])
+@pytest.mark.parametrize("row", ["{} - 0.5 size = 0", "{} - 0.5 size >= 0"])
+def test_an_opening_that_its_capacity_sets_or_limits_is_taken_over(tmp_path, opening, row):
+    rows = [*hourly("lake_{t} - size <= 0"), f"init: {row.format(opening)}"]
+    file = model(tmp_path, f"- {opening} = 0", f"size = 4000\n{opening} <= 2000", more=rows)
+    assert water_on_the_second_day(file) == pytest.approx(2000 - 8 * 200)
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        ["f: lake_init - size <= 0", "e: lake_init - 0.01 size >= 0"],
+        hourly("2 lake_{t} - lake_init >= 0"),
+    ],
+    ids=["within a size that is chosen", "a floor by the opening"],
+)
+def test_a_dated_cycle_opens_at_what_was_left_whatever_else_uses_its_opening(tmp_path, rows):
+    first = by_own_model(inputs(model(tmp_path, "= 70", "lake_8 = 70", start=START), hour=0))
+    fields = {"more": [*rows, "cycle: lake_8 - lake_init = 0"], "start": "2090-01-01T08:00Z"}
+    tomorrow = model(tmp_path, "- lake_init = 0", **fields)
+    assert by_own_model(inputs(tomorrow, first, hour=8)).series["lake_{t}"] == pytest.approx(70)
+
+
+def test_an_unlisted_lake_is_not_refilled_because_its_head_adds_to_the_power(tmp_path):
+    rows = [BALANCE, "coal_{t} - 0.9 flow_{t} - 0.001 lake_{t} = 0", "lake_3 + flow_3 <= 500"]
+    rows += [f"lake_{t} + flow_{t} - lake_{t - 1} <= 0" for t in HOURS[1:]]
+    with pytest.raises(InputError, match="leaves 0"):
+        two_days(daily(tmp_path, rows), "coal_{t}", 50, 50)
+
+
+@pytest.mark.parametrize("size", [("size = 100", []), ("", ["size = 100"])], ids=["bound", "row"])
+@pytest.mark.parametrize(
+    ("limit", "least", "most"),
+    [
+        ("soc_{t} - 0.3 size >= 0", 30, 100),
+        ("soc_{t} - 0.4 soc_2 >= 0", 20, 100),
+        ("soc_{t} - soc_{r} >= -10", 20, 100),
+    ],
+)
+def test_a_limit_of_every_period_does_not_give_way(tmp_path, size, limit, least, most):
+    rows = [BALANCE, "soc_{t} - soc_{s} + coal_{t} = 0", "soc_{t} - size <= 0", limit, *size[1]]
+    bounds = f"soc_1 = 50;soc_2 = 50;coal_{{t}} free;out_{{t}} free;{size[0]}"
+    file = daily(tmp_path, rows, bounds, "9000 oil_{t}", stores=["soc_{t}"])
+    plan = by_own_model(inputs(file))
+    soc = by_own_model(inputs(file, plan, 3, limit_mw=900), [1] * 4 + [8000]).series["soc_{t}"]
+    assert (soc[-1], soc.max()) == pytest.approx((least, most))
+
+
+def valley(folder, rows, **fields):
+    rows = [*hourly("gas_{t} + hydro_{t} - out_{t} = 200"), *rows]
+    return packed(folder, DEAR_MORNING, rows, **fields)
+
+
+def running_sums(without=0):
+    flows = ["" if t == without else f"+ hydro_{t}" for t in range(1, 9)]
+    rows = [f"w{t}: lake_{t} {' '.join(flows[:t])} = 1500" for t in range(1, 9)]
+    return rows + [f"idle: hydro_{without} = 0"] * bool(without)
+
+
+FROM_THE_SECOND = [f"w{t}: lake_{t + 1} + hydro_{t} - lake_{t} = 0" for t in range(2, 9)]
+OPENED_BY_A_NUMBER = {
+    "a fixed first level": ["w1: lake_2 + hydro_1 = 1500", *FROM_THE_SECOND],
+    "running sums": running_sums(),
+    "running sums that lack an hour": running_sums(without=7),
+}
+
+
+@pytest.mark.parametrize("rows", OPENED_BY_A_NUMBER.values(), ids=OPENED_BY_A_NUMBER)
+@pytest.mark.parametrize("stores", [None, ["lake_{t}"]])
+def test_a_lake_that_a_number_opens_needs_its_first_inflow_and_goes_on(tmp_path, rows, stores):
+    """The first day takes 4 times 200 MWh."""
+    first = by_own_model(inputs(file := valley(tmp_path, rows, stores=stores), hour=0))
+    for kept in [0] if FROM_THE_SECOND[0] in rows else [0, 2]:
+        with pytest.raises(InputError, match=r"leaves 700.*first_inflows"):
+            half_a_horizon_later(file, first, kept)
+    file = valley(tmp_path, rows, stores=stores, first_inflows={"lake_{t}": 0})
+    for kept in 0, 1, 2:
+        plan = half_a_horizon_later(file, half_a_horizon_later(file, first, kept), 3)
+        assert plan.series["hydro_{t}"].sum() == pytest.approx(700)
+
+
+@pytest.mark.parametrize("stores", [None, ["lake_{t}"]])
+def test_a_lake_without_a_first_or_a_closing_level_is_not_refilled(tmp_path, stores):
+    file = valley(tmp_path, OPENED_BY_A_NUMBER["a fixed first level"][:-1], stores=stores)
+    with pytest.raises(InputError, match=r"no variable for the first period's lake_\{t\}"):
+        half_a_horizon_later(file, by_own_model(inputs(file, hour=0)))
+
+
+def test_a_days_fixed_energy_is_no_level(tmp_path):
+    file = valley(tmp_path, ["quota: " + " + ".join(f"hydro_{t}" for t in range(1, 9)) + " = 900"])
+    assert water_on_the_second_day(file) == pytest.approx(900)
