@@ -11,9 +11,10 @@ the same still happened after `--back-to`, or if a new file came before any run.
 
 **Test.** `test_store_account.py`, `TestARunIsGivenTheLatestMeasurementThatItsFileLacks`, and `tests/cluster/test_measurements.py`, which gave 500 MWh for 100 before.
 
-**Cost and limits.** Leaving a measurement out withdraws it only if it is dated ahead of the present. Otherwise state another. While a file states one that lies ahead, a run that goes back is not given the one before it. One that only a scenario's patch states is not recorded.
-While a file lacks a recorded measurement, each read of it for a run decodes and compresses it again. That was not timed.
+**Cost and limits.** Leaving a measurement out withdraws it only if it is dated ahead of the present. Otherwise state another. One that only a scenario's patch states is not recorded.
+While a file lacks a recorded measurement, as it does from a store's second on, each read of it for a run decodes and compresses it again. That was not timed.
 
-**Still open.** Both tests in `tests/cluster/test_open_measurements.py` are expected to fail, with 500 MWh for 100. One goes back while the file states a measurement that lies ahead.
-In the other, a study has no times, and a new file drops a measurement before a run counts it. The gateway records none without a date, since nothing would tell it from the same period of the next day.
-Each gives 100 MWh with its trigger left out.
+**Two further cases** gave 500 MWh for 100, and are in `tests/cluster/test_open_measurements.py`.
+
+- A run went back while the file stated a measurement that lay ahead. A run is now also given the one before the latest, and counts that if the latest is ahead of it. It is not given a third.
+- A study had no times, and a new file dropped a measurement before any run. Nothing tells that from the same period of the next day, which was [W454](bug-w454-yesterdays-measurement.md). So it is tied to the latest version, and only an intraday run that continues this version counts it. It is still lost if a run on older files commits in between.

@@ -6,8 +6,6 @@
 
 **Cause.** A held area's ties are pinned to their flows in the brief, so an idle one looked closed.
 
-**Fix.** A plan notes no tie with a held or absent end. `check` still names a unit whose recorded outages all lie outside the horizon, which changes no verdict.
+**Fix.** A plan notes no tie with a held or absent end. `check` names a unit only if one of its noted outages touches the horizon.
 
-**Test.** `test_an_idle_tie_to_a_held_area_is_not_noted_as_out`.
-
-**Still open.** `test_check_names_no_unit_whose_outage_is_after_the_horizon` is expected to fail.
+**Test.** `test_an_idle_tie_to_a_held_area_is_not_noted_as_out` and `test_check_names_no_unit_whose_outage_is_after_the_horizon`.

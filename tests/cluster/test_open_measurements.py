@@ -1,4 +1,4 @@
-"""Measured levels that a run should still count, and does not."""
+"""Measured levels that no version in a run's past has counted."""
 
 import json
 
@@ -7,10 +7,6 @@ from tieline.study import read_result
 
 from tests.cluster.rig import BASIN, NORTH, Rig, write_json
 from tests.cluster.test_measurements import AREA, LAKE, START
-
-
-class MeasurementLostError(Exception):
-    """The lake has its initial level, as if nobody had measured it."""
 
 
 class Lake:
@@ -33,16 +29,9 @@ class Lake:
     def assert_run_ends_at(self, level_mwh, *options):
         self.rig.run(*options, "--out", out := self.rig.new_result()).json()
         lake = json.loads(read_result(out).plan_json[NORTH])["storage"]["lake"]
-        if lake["level_mwh"][-1] == pytest.approx(LAKE["initial_mwh"]):
-            raise MeasurementLostError
         assert lake["level_mwh"][-1] == pytest.approx(level_mwh)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=MeasurementLostError,
-    reason="known issue W217: a measurement without a date is not recorded",
-)
 def test_without_times_a_measurement_outlasts_a_file_that_lacks_it(tmp_path):
     lake = Lake(tmp_path)
     with lake.rig.running():
@@ -50,13 +39,14 @@ def test_without_times_a_measurement_outlasts_a_file_that_lacks_it(tmp_path):
         lake.revise(measured={"at": 2, "level_mwh": 100})
         lake.revise()
         lake.assert_run_ends_at(100, "--from-period", 2)
+        for first in 0, 3:  # A run from period 0 begins another day.
+            lake.assert_run_ends_at(LAKE["initial_mwh"], "--from-period", first)
+        lake.revise(measured={"at": 5, "level_mwh": 200})
+        lake.rig.commit()
+        lake.revise()
+        lake.assert_run_ends_at(LAKE["initial_mwh"], "--from-period", 6)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=MeasurementLostError,
-    reason="known issue W217: a run is given only a store's latest measurement",
-)
 def test_going_back_counts_the_measurement_before_one_that_lies_ahead(tmp_path):
     lake = Lake(tmp_path, start=START)
     with lake.rig.running():

@@ -1,8 +1,11 @@
 """A study under the outages that a result's plans have noted."""
 
 import json
+import math
 from collections.abc import Mapping
 from dataclasses import replace
+from datetime import datetime
+from typing import Any
 
 import numpy as np
 from pydantic import Field
@@ -10,13 +13,20 @@ from pydantic import Field
 from tieline.area.model.outage_note import NOTE, ClosedTie, OutageNote
 from tieline.common.forgotten_outages import FORGOTTEN
 from tieline.study import Result, Study, parse_area
-from tieline.study.documents import Source, parse
+from tieline.study.area_file import Outage, Outages
+from tieline.study.documents import Source, parse, validated
 from tieline.study.fields import Model
 from tieline.study.grid_file import Tie
+from tieline.study.times import MS, start_of
+from tieline.v1.border_pb2 import Brief
 
 
 class _Noted(Model):
     note: OutageNote = Field(default_factory=OutageNote, alias="x-outages")
+
+
+class _Outages(Model):
+    by_name: dict[str, Outages] = Field(alias="x-outages")
 
 
 def noted_outages(result: Result) -> dict[str, OutageNote]:
@@ -39,12 +49,34 @@ def under_outages(
             content = json.dumps(document | {"recorded_outages": recorded}).encode()
             brief, patch = study.brief(area, from_period), study.patch_json.get(area, b"")
             areas[area] = parse_area(area, brief, content, patch, stored=True)
-            named += [f"{area}/{name}" for name in sorted(recorded) if name != FORGOTTEN]
+            start = areas[area].start
+            for name, outages in sorted(_readable(recorded).items()):
+                if name != FORGOTTEN and any(_touches(each, start, brief) for each in outages):
+                    named.append(f"{area}/{name}")
         for name in sorted(notes[area].ties.keys() & ties.keys()):
             if closed := _closed(ties[name], notes[area].ties[name]):
                 ties[name] = closed
                 named.append(name)
     return replace(study, areas=areas, grid=study.grid.model_copy(update={"ties": ties})), named
+
+
+def _readable(recorded: dict[str, Any]) -> dict[str, list[Outage]]:
+    return validated(_Outages.model_validate, {NOTE: recorded}, "dispatch").by_name
+
+
+def _touches(outage: Outage, file_start: datetime | None, brief: Brief) -> bool:
+    """Whether it may touch the horizon."""
+    start, length = start_of(brief) or file_start, brief.period_ms * MS
+    counted_from = outage.counted_from or file_start
+
+    def period(moment: int | datetime) -> float:
+        if isinstance(moment, datetime):
+            return (moment - start) / length if start else math.inf
+        return moment + ((counted_from - start) / length if start and counted_from else 0)
+
+    if start and isinstance(outage.since, int) and not counted_from:  # It recurs every day.
+        return True
+    return period(outage.since) < brief.periods and (not outage.until or period(outage.until) > 0)
 
 
 def _closed(tie: Tie, noted: ClosedTie) -> Tie | None:

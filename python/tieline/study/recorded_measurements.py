@@ -4,7 +4,7 @@ The gateway's measurements.go adds them to a run's copy of the file.
 """
 
 from datetime import datetime, timedelta
-from typing import Any
+from typing import Any, NamedTuple
 
 from pydantic import ValidationError
 
@@ -18,30 +18,50 @@ RECORDED_MEASUREMENTS = "x-recorded_measurements"
 
 class _Recorded(Measurement):
     counted_from: Time | None = None  # the start of the file that stated it
+    base_version: int | None = None  # if it has no date: the version whose periods it counts
 
 
 def with_recorded(store: Store, record: Any, file_start: datetime | None, brief: Brief) -> Store:
-    """The store with the later of its own measurement and the recorded one.
+    """The store with the latest measurement, of its own and the recorded ones, that is not ahead.
 
     No file can take a record back, so one that does not fit this store or run is passed over.
     """
+    if not isinstance(record, dict):
+        return store
+    start, length = start_of(brief) or file_start, brief.period_ms * MS
+    now, stated = brief.from_period + passed_periods(brief), None
+    if store.measured:
+        stated = _period(_dated(store.measured.at, file_start, length), start, length)
+        if stated is None:
+            return store
+    latest, before = (_placed(each, start, brief) for each in (record, record.get("before")))
+    known = [period for period in (stated, latest.period if latest else None) if period is not None]
+    if known and round(min(known)) > now:
+        latest = before
+    if not latest or round(latest.period) > now or not store.could_hold(latest.measured.level_mwh):
+        return store
+    if stated is not None and latest.period <= stated and round(stated) <= now:
+        return store
+    return store.model_copy(update={"measured": latest.measured})
+
+
+class _Placed(NamedTuple):
+    period: float
+    measured: Measurement
+
+
+def _placed(record: Any, start: datetime | None, brief: Brief) -> _Placed | None:
+    """None unless it is a measurement that has a place in this run's time."""
     try:
         recorded = _Recorded.model_validate(record)
     except ValidationError:
-        return store
-    start, length = start_of(brief) or file_start, brief.period_ms * MS
-    at = _dated(recorded.at, recorded.counted_from, length)
+        return None
+    continued = brief.from_period and (brief.back_to_version or brief.base_version)
+    at = _dated(recorded.at, recorded.counted_from, length := brief.period_ms * MS)
     period = _period(at, start, length)
-    if period is None or round(period) > brief.from_period + passed_periods(brief):
-        return store
-    if store.measured:
-        stated = _period(_dated(store.measured.at, file_start, length), start, length)
-        if stated is None or stated >= period:
-            return store
-    if not store.could_hold(recorded.level_mwh):
-        return store
-    measured = Measurement.model_construct(at=at, level_mwh=recorded.level_mwh)
-    return store.model_copy(update={"measured": measured})
+    if period is None or recorded.base_version not in (None, continued):
+        return None
+    return _Placed(period, Measurement.model_construct(at=at, level_mwh=recorded.level_mwh))
 
 
 def _dated(at: int | datetime, counted_from: datetime | None, length: timedelta) -> int | datetime:
