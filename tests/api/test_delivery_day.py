@@ -125,3 +125,27 @@ def test_a_day_is_whole_or_refused():
     for day, lacking in (("2030-01-02", "00:45"), ("2030-01-04", "23:45"), ("2030-01-01", "23:45")):
         with pytest.raises(BadRequestError, match=f"{lacking} on {day}"):
             room.day(day)
+
+
+def day_as_of(room, day, as_of):
+    return delivery_day(room, date.fromisoformat(day), BERLIN, as_of)
+
+
+@pytest.mark.parametrize(("day", "first"), [("2030-01-02", 1), ("2030-01-03", 2)])
+@pytest.mark.parametrize("other", ["2030-01-02", "2030-01-03"])
+def test_a_day_stands_for_the_version_as_of_which_it_was_read(day, first, other):
+    room = Room("2030-01-01", "2030-01-02", "2030-01-03", "2030-01-03")
+    found = day_as_of(room, day, room.day(other, 3))
+    assert found.revision == 2
+    assert found.flows_mw["t"] == [first] * 4 + [first + 1] * 92
+
+
+def test_a_day_of_one_areas_ties_shows_no_other_tie_as_idle():
+    room = Room("2030-01-01", "2030-01-02")
+    for version in room.details.values():
+        version.grid.areas.append("c")
+        version.grid.ties.add(name="far", from_area="b", to_area="c")
+        version.flows.add(tie="far", mw=[50] * 192)
+    for whole in Schedule.from_message(room.detail(2)), room.day("2030-01-03"):
+        found = day_as_of(room, "2030-01-02", whole.of_area("a"))
+        assert found.flows_mw == {"t": [1] * 4 + [2] * 92}

@@ -43,3 +43,19 @@ def test_a_negative_version(tmp_path, method, name):
     Party.found(tmp_path, None, ["127.0.0.1:1"])
     with pytest.raises(BadRequestError, match=f"{name}: must be a version"):
         getattr(Client(tmp_path), method)(**{name: -1})
+
+
+@pytest.mark.parametrize(
+    ("method", "name"),
+    [
+        ("run", "key"),
+        ("run", "scenario"),
+        ("schedule", "run"),
+        ("trace", "run"),
+        ("explain", "run"),
+    ],
+)
+def test_text_with_an_undecodable_byte(tmp_path, method, name):
+    Party.found(tmp_path, None, ["127.0.0.1:1"])
+    with pytest.raises(BadRequestError, match=f"{name}: .* is not UTF-8"):
+        getattr(Client(tmp_path), method)(**{name: "Z\udcfcrich"})

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from tieline.cli.app import app
+from tieline.operations.party.party import Party
 from typer.main import get_command
 from typer.testing import CliRunner
 
@@ -53,3 +54,10 @@ def test_a_relaxation_has_no_result_to_write(tmp_path: Path) -> None:
     relax = "central", study, "--relax"
     tieline(*relax, "--out", tmp_path / "result").assert_bad_input("--out", "--relax")
     assert tieline(*relax, "--json").json()["bound"] > 0
+
+
+@pytest.mark.parametrize("command", ["follow", "cancel", "trace", "timetable --date"])
+def test_an_argument_that_is_not_utf8_is_bad_input(tmp_path: Path, command: str) -> None:
+    Party.found(tmp_path, None, ["127.0.0.1:1"])
+    done = tieline(*command.split(), "Z\udcfcrich", "--dir", tmp_path)
+    done.assert_bad_input("rich", "is not UTF-8")

@@ -26,6 +26,7 @@ from tieline.client import (
 )
 from tieline.client.coordinator import what_is_in_force
 from tieline.client.improving import improvement
+from tieline.common.bad_request import not_utf8
 from tieline.operations.cluster import Cluster, Settings, loading
 from tieline.v1.coordinator_pb2 import Run
 
@@ -48,6 +49,13 @@ class RefusedError(Exception):
 def _check_version(name: str, number: int | None) -> None:
     if number is not None and not 0 <= number < 2**63:
         raise BadRequestError(f"{name}: must be a version's number, not {number}")
+
+
+def _check_text(name: str, text: str) -> None:
+    try:
+        str(text).encode()
+    except UnicodeEncodeError:
+        raise not_utf8(name, text) from None
 
 
 class Client:
@@ -89,6 +97,8 @@ class Client:
 
         `good_enough_gap` is an amount of money, or a share of the value traded such as "0.5%".
         """
+        _check_text("scenario", scenario)
+        _check_text("key", key)
         wanted = improvement(good_enough_gap, improve_for)
         with Coordinator(self.access.endpoint()) as coordinator:
             submit = partial(
@@ -115,6 +125,7 @@ class Client:
     def schedule(self, version: int = 0, *, run: str = "") -> Schedule:
         """A version, by default the latest, or the schedule of a run such as a what-if."""
         _check_version("version", version)
+        _check_text("run", run)
         with ControlRoom(self.access.endpoint()) if run else self._versions_room() as room:
             return Schedule.from_message(room.detail(version, run))
 
@@ -155,6 +166,7 @@ class Client:
 
     def trace(self, run: str) -> Trace:
         """The rounds that a run has finished, whether it is open, refused or has a schedule."""
+        _check_text("run", run)
         with Coordinator(self.access.endpoint()) as coordinator:
             return Trace.from_message(coordinator.trace(run))
 
@@ -166,6 +178,7 @@ class Client:
 
         _check_version("version", version)
         _check_version("since", since)
+        _check_text("run", run)
         return Explanations(self.access, self.access.own_area(area), version, run, since)
 
     def report(self, schedule: Schedule | None = None, area: str | None = None) -> Report:

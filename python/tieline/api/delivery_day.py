@@ -18,7 +18,8 @@ _Parts = list[tuple[Schedule, range]]
 
 
 def delivery_day(room: ControlRoom, day: date, zone: tzinfo, as_of: Schedule) -> Schedule:
-    """The day as it stood with a version or a what-if."""
+    """The day as it stood with a version or a what-if, which may be given by a part of it."""
+    area, as_of = as_of.only_area, as_of.as_of or as_of
     if not 2000 <= day.year < 2200:
         raise BadRequestError("--day: must be in the years 2000 to 2199")
     begin, end = (
@@ -50,10 +51,10 @@ def delivery_day(room: ControlRoom, day: date, zone: tzinfo, as_of: Schedule) ->
         lacking = f"{(until - period).astimezone(zone):%H:%M} on {day} in {zone}"
         raise BadRequestError(f"--day: neither {as_of.name} nor any before it has {lacking}")
     number = revision(versions, lambda run: start_of(run) < end <= start_of(run) + horizon)
-    whole = _joined(parts)
+    whole = _joined(parts).of_area(area) if area else _joined(parts)
     # Whichever run first plans all of a day is that day's day-ahead run.
     intraday = whole.intraday and (number != 1 or whole.from_period > 0)
-    return replace(whole, start=begin, day=day, revision=number, intraday=intraday)
+    return replace(whole, start=begin, day=day, revision=number, intraday=intraday, as_of=as_of)
 
 
 def _joined(parts: _Parts) -> Schedule:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -12,8 +13,12 @@ if TYPE_CHECKING:
     from matplotlib.figure import Figure
 
 
+@dataclass(frozen=True, repr=False)
 class Schedule(ScheduleData):
     """The agreed flows and their prices, which can be plotted and exported."""
+
+    # For a day: the whole version or what-if as of which it was read.
+    as_of: Schedule | None = field(default=None, compare=False)
 
     def plot(self) -> Figure:
         """Each area's net export, and the border prices."""

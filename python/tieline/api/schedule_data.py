@@ -47,6 +47,7 @@ class ScheduleData:
     day: date | None = None  # if it is one local delivery day
     revision: int = 1  # counts the versions that have planned that day
     limits_lost: bool = False  # a restore has lost any shared limits and their shadow prices
+    only_area: str | None = field(default=None, compare=False)  # as given to `of_area`
 
     @classmethod
     def from_message(cls, detail: GetDetailResponse) -> Self:
@@ -118,6 +119,7 @@ class ScheduleData:
         return replace(
             self,
             areas=[area],
+            only_area=area,
             ties=ties,
             flows_mw={name: self.flows_mw[name] for name in ties},
             prices_per_mwh={n: prices for n, prices in self.prices_per_mwh.items() if n in ties},

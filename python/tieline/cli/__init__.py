@@ -27,7 +27,8 @@ def main() -> None:
         time_limit.print_before_such_an_exit(exits.HUNG_AS_JSON)
     try:
         app()
-    except Exception as error:
+    except Exception as raised:
+        error = exits.traced_to(sys.argv, raised)
         status = exits.status_of(error)
         if status is None:
             raise

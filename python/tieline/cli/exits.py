@@ -2,11 +2,12 @@
 
 import json
 import logging
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from enum import IntEnum
 
 from tieline.client import BadRequestError, UnavailableError
 from tieline.common import changed
+from tieline.common.bad_request import not_utf8
 from tieline.common.engine_error import EngineError
 
 log = logging.getLogger(__name__)
@@ -22,6 +23,14 @@ class Status(IntEnum):
     BAD_INPUT = 2
     REFUSED = 3
     UNAVAILABLE = 4
+
+
+def traced_to(arguments: Sequence[str], error: Exception) -> Exception:
+    """A path need not be UTF-8, so an argument is at fault only once it is needed as text."""
+    if not isinstance(error, UnicodeEncodeError) or error.encoding != "utf-8":
+        return error
+    was_given = any(error.object in argument for argument in arguments)
+    return not_utf8("argument", error.object) if was_given else error
 
 
 def status_of(error: Exception) -> Status | None:
