@@ -8,4 +8,4 @@
 
 **Fix.** None has been tried. The flows after a loss could be limited, from the reactances that areas already share.
 
-**Test.** None, since no file has a field that could ask for it.
+**Test.** `test_a_schedule_survives_the_loss_of_a_tie` names a tie among the `contingencies`, and is expected to fail, because the file is refused.
