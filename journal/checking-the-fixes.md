@@ -62,8 +62,8 @@ The same readers compared the changed tests with their earlier forms. They found
 | Three tests of engines and one of relief in `internal/method`, and one in `test_twins.py` | Their limits on calls and time now hold only without improving. By default a relief that is not answered holds a run back until 720 s. |
 | `TestAnEngineThatProvesBounds…` | A single attempt |
 | `test_an_area_without_costs_buys_dear_power…` | Its case with money in thousands is an expected failure since W350. |
-| `TestTheCountsOfWhatIfsThatEndTogetherAreExact` | It went with the counting of calls in advance, and has no replacement. |
-| `TestARunFromPeriodZeroOfARebuiltVersionNeedsNoArchive` | A rebuilt version that lacks its carried flows |
+| `TestTheCountsOfWhatIfsThatEndTogetherAreExact` | It went with the counting of calls in advance. It has since been restored, and compares each count with the answers that left. |
+| `TestARunFromPeriodZeroOfARebuiltVersionNeedsNoArchive` | A rebuilt version that lacks its carried flows. [That case](bug-kh14-a-ramp-in-the-archive.md) has since got a test of its own. |
 | `TestAMoveThatIsAlreadyTooDearIsNotFinished`, and the reference in `seeds_test.go` | They run without scouting. |
 | The tests of a model file's roll | A closed day whose inflow varies now needs `first_inflows`. |
 | The fault check's `keepsPlan` and `firstChange` | The plan of a version that reopens periods, and `x-end_prices` in kept periods |
