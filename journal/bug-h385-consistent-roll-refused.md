@@ -13,6 +13,7 @@
 | A margin of four median changes of the inflow | Built first. It refused some consistent days, and made up water on others. |
 | Work it out from the plans | Impossible. Level 1,000 with inflow 20, and level 996 with inflow 24, are the same file with the same plans. |
 | Take the first inflow for zero | Refuses nothing, but silently loses that water every day. |
+| Go on if the plan ended at the model's final level | A model that opens at 2,000 and ends at 1,000 would be refilled. |
 | Declare the opening level | A new model beside the old declaration would make up the whole difference. |
 | Declare the first inflow | Chosen. An outdated one errs only by the change in one period's inflow. |
 

@@ -197,10 +197,33 @@ def test_a_lake_that_a_number_opens_needs_its_first_inflow_and_goes_on(tmp_path,
 
 
 @pytest.mark.parametrize("stores", [None, ["lake_{t}"]])
-def test_a_lake_without_a_first_or_a_closing_level_is_not_refilled(tmp_path, stores):
-    file = valley(tmp_path, OPENED_BY_A_NUMBER["a fixed first level"][:-1], stores=stores)
+def test_a_lake_without_a_balance_in_the_first_period_is_not_refilled(tmp_path, stores):
+    rows = [f"w{t}: lake_{t} + hydro_{t} - lake_{t - 1} = 0" for t in range(3, 9)]
+    file = valley(tmp_path, ["w2: lake_2 + hydro_2 = 1500", *rows], stores=stores)
     with pytest.raises(InputError, match=r"no variable for the first period's lake_\{t\}"):
         half_a_horizon_later(file, by_own_model(inputs(file, hour=0)))
+
+
+@pytest.mark.parametrize(
+    "first",
+    [["w0: lake_1 = 500", "w1: lake_2 + hydro_1 - lake_1 = 30"], ["w1: lake_2 + hydro_1 = 530"]],
+    ids=["a first level", "a number"],
+)
+def test_a_final_level_that_is_a_number_is_known_if_all_inflows_are_alike(tmp_path, first):
+    """The last period begins at 470 MWh, and ends at 500."""
+    rows = [*first, *(row.replace("= 0", "= 30") for row in FROM_THE_SECOND[:-1])]
+    last = "w8: hydro_8 - lake_8 = -470"
+    assert water_on_the_second_day(valley(tmp_path, [*rows, last])) == pytest.approx(8 * 30)
+    rows[-1] = rows[-1].replace("= 30", "= 31")
+    with pytest.raises(InputError, match=r"no variable for lake_\{t\} after its last period"):
+        water_on_the_second_day(valley(tmp_path, [*rows, last]))
+
+
+def test_a_cycle_of_levels_at_the_periods_beginnings_goes_on_from_its_first(tmp_path):
+    rows = [f"w{t}: lake_{t % 8 + 1} + hydro_{t} - lake_{t} = {10 * t}" for t in range(1, 9)]
+    first = by_own_model(inputs(valley(tmp_path, [*rows, "w0: lake_1 = 70"]), hour=0))
+    second = by_own_model(inputs(valley(tmp_path, rows), first, hour=PERIODS))
+    assert second.series["lake_{t}"][0] == pytest.approx(70)
 
 
 def test_a_days_fixed_energy_is_no_level(tmp_path):

@@ -7,7 +7,7 @@ only, and to use them again would refill its stores.
 from collections.abc import Callable, Collection, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from functools import cached_property
-from math import isclose
+from math import isclose, isnan, nan
 
 import numpy as np
 
@@ -15,11 +15,11 @@ from tieline.adapter import Area
 from tieline.adapter.matrix import ABSENT, Matrix
 from tieline.adapter.model_file.named_openings import NamedOpenings
 from tieline.adapter.model_file.shape import Shape, Terms
-from tieline.adapter.model_file.stores import HISTORY, LACKED
+from tieline.adapter.model_file.stores import LACKED
 from tieline.area.model.gap_rules import SKIPPED_DAY
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Bools, Floats
-from tieline.common.solver_interface import GAP
+from tieline.common.solver_interface import GAP, HISTORY
 from tieline.study.errors import FieldError
 from tieline.study.own_file import repeats_daily
 
@@ -87,11 +87,19 @@ class Openings:
         Plans carry these too, since a run is given only the periods that are over.
         """
         shape = self._shape
+        ends = {name: self._ends(name) for name in filter(shape.opens_periods, shape.series)}
         return {
-            _CLOSING + name: [variables.get(number + 1, ABSENT) for number in self._numbers]
-            for name, variables in shape.named.numbered.items()
-            if name in shape.series and shape.opens_periods(name)
+            _CLOSING + name: [variables.get(number, ABSENT) for number in self._numbers]
+            for name, variables in ends.items()
         }
+
+    def _ends(self, name: str) -> Mapping[int, int]:
+        """As `Shape.closing`, except that a cycle ends at its first level."""
+        closing, last = self._shape.closing(name), self._numbers[-1]
+        first = closing.get(self._numbers[0] - 1)
+        if first is not None and self._shape.balances(closing.get(last - 1), first):
+            return {last: first, **closing}
+        return closing
 
     def carried(
         self, area: Area, levels: Collection[str], first_inflows: Mapping[str, float]
@@ -112,13 +120,22 @@ class Openings:
                 continue
             if repeats:
                 self._carry_earlier(carried, name, area)
-            if (opening := self._opening(name, is_level=is_level)) is not None:
-                # Once periods are past, they say where the first level or a cycle began.
+            if (opening := self._opening(name, is_level=is_level)) is None:
+                is_needed = repeats and is_level and self._opening_binds(name, area.from_period)
+            else:  # Once periods are past, they say where the first level or a cycle began.
                 is_known = area.from_period and self._shape.number_of.get(opening) in self._numbers
-                if not is_known and (repeats or (is_level and not self._is_stated(opening))):
-                    self._carry(carried, opening, name, left)
-            elif not (repeats and is_level and self._opening_binds(name, area.from_period)):
+                is_needed = not is_known and (
+                    repeats or (is_level and not self._is_stated(opening))
+                )
+            if not is_needed:
                 continue
+            if isnan(left):
+                carried.faults.append(
+                    f"has no variable for {name} after its last period, so no plan says what is "
+                    "left. Add one, and state any final level in a constraint on it"
+                )
+            elif opening is not None:
+                self._carry(carried, opening, name, left)
             elif name in first_inflows:
                 carried.shifts.update(self._shifts(name, left, first_inflows[name]))
             elif not self._opens_at(variables, left):
@@ -246,16 +263,23 @@ class Openings:
         self, name: str, area: Area, value: Callable[[str], float | None]
     ) -> float | None:
         """For a plan that was stored without `closings`, where zeros may stand in for them."""
-        shape, closing = self._shape, self._shape.closing(name)
+        shape, closing = self._shape, self._ends(name)
         number = self._numbers[: max(round(24 / area.period_hours), 1)][-1]
-        if area.past.get(_CLOSING + name, np.zeros(0))[: -area.from_period or None].any():
+        before, level = closing.get(number - 1), closing.get(number)
+        is_noted = area.past.get(_CLOSING + name, np.zeros(0))[: -area.from_period or None].any()
+        if is_noted and self._numbers[-1] in closing:
             return 0
-        for row in shape.balances(closing.get(number - 1), closing.get(number)):
+        if level is None:
+            # The last balance has one number for the final level and the inflow, so use another's.
+            if any(np.ptp(inflows) > TOLERANCE_MW for inflows in self._inflows(closing)):
+                return nan
+            before, level = closing.get(max(closing) - 1), closing[max(closing)]
+        for row in shape.balances(before, level):
             terms = shape.terms(row)
-            weight = terms.pop(closing[number])
+            weight = terms.pop(level)
             rest = sum(x * (value(shape.names[v]) or 0) for v, x in terms.items())
             return (shape.constant(row) - rest) / weight
-        return value(shape.named.variables[closing[self._numbers[-1]]])
+        return value(shape.named.variables[closing[max(closing)]])
 
     def _opening(self, name: str, *, is_level: bool) -> int | None:
         """The variable that has a series' value before the first period, if there is one."""

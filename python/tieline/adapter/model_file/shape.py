@@ -16,6 +16,7 @@ class Shape:
 
     def __init__(self, named: NamedMatrix, numbers: range, exports: Collection[str]) -> None:
         self.named, self.matrix, self.numbers = named, named.matrix, numbers
+        self._columns, self._exports = named.matrix.rows.tocsc(), exports
         self.series: dict[str, Mapping[int, int]] = {}
         # Where a first value is fixed, Pyomo writes a number, and the series begins a period late.
         self.late: dict[str, Mapping[int, int]] = {}  # numbered as if they did not
@@ -25,7 +26,6 @@ class Shape:
             elif min(each) == numbers[0] + 1:
                 table = self.series if self.opens_periods(name) else self.late
                 table[name] = {number - 1: variable for number, variable in each.items()}
-        self._columns, self._exports = named.matrix.rows.tocsc(), exports
 
     def levels(self, declared: Collection[str] | None) -> list[str]:
         """Unless the operator has listed them, whatever could be one."""
@@ -34,9 +34,19 @@ class Shape:
         return [*declared]
 
     def opens_periods(self, name: str) -> bool:
-        """Whether its values are those at the periods' beginnings, with one more at the end."""
-        variables = self.named.numbered[name]
-        return self.numbers[-1] + 1 in variables and self.numbers[0] - 1 not in variables
+        """Whether its values are those at the periods' beginnings.
+
+        It then has one more at the end, or else a period's flows drain the next period's level.
+        """
+        variables, number = self.named.numbered[name], self.numbers[(len(self.numbers) - 1) // 2]
+        if self.numbers[0] - 1 in variables:
+            return False
+        following = variables.get(number + 1)
+        return self.numbers[-1] + 1 in variables or any(
+            all(self.number_of.get(v, number) <= number for v in self.terms(row) if v != following)
+            and self._is_drained(row, name)
+            for row in self.balances(variables.get(number), following)
+        )
 
     def closing(self, name: str) -> Mapping[int, int]:
         """A level's variable as each period ends."""

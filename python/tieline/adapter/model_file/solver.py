@@ -19,7 +19,7 @@ from tieline.adapter.model_file.openings import Carried, Openings
 from tieline.adapter.model_file.reading import PERIOD, read_model
 from tieline.adapter.model_file.row_prices import row_duals
 from tieline.adapter.model_file.shape import Shape
-from tieline.adapter.model_file.stores import HISTORY, LACKED, Unfollowed, vanished
+from tieline.adapter.model_file.stores import LACKED, Unfollowed, vanished
 from tieline.area.engines.own.model import INTEGER_TOLERANCE
 from tieline.area.explain.rows import PricedRow
 from tieline.area.model.assemble import DECIMALS
@@ -29,6 +29,7 @@ from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.common.engine_error import EngineError
 from tieline.common.known_fields import suggestion
+from tieline.common.solver_interface import HISTORY
 from tieline.study.errors import FieldError
 from tieline.study.fields import Amount, Model, Number, Positive, Time
 from tieline.study.times import time_text
@@ -117,6 +118,7 @@ class ModelFileSolver(Solver):
             absent = (self._open.get(name, ABSENT) == ABSENT) & (name not in now_placed)
             if not name.startswith(HISTORY) and np.any(absent & (abs(series) > TOLERANCE_MW)):
                 yield f"{name} is not zero where the model has no such variable"
+        yield from self._outdated_past(dispatch, values)
         off_bounds = np.maximum(matrix.lower - values, values - matrix.upper)
         for variable in np.flatnonzero(off_bounds > TOLERANCE_MW).tolist():
             yield f"{self._placed(variable)} is beyond its bound by {off_bounds[variable]:.4f}"
@@ -136,6 +138,15 @@ class ModelFileSolver(Solver):
                 store = self._levels.capped[row - len(named.rows)]
                 verb = "gains" if sums[row] > matrix.row_upper[row] else "loses"
                 yield f"{store} {verb} {off_rows[row]:.4g} in periods that have passed"
+
+    def _outdated_past(self, dispatch: Dispatch, values: Floats) -> Iterator[str]:
+        """Later runs rely on what a plan carries, and its end may come from an older plan."""
+        is_known = self._periods >= self._area.from_period - self._known
+        for variable in np.flatnonzero(is_known).tolist() if self._file.start else ():
+            series = dispatch.plan.get(self._past_folder + self._named.variables[variable])
+            last = 0 if series is None else series[-1]
+            if last and abs(last - values[variable]) > TOLERANCE_MW:
+                yield f"{self._placed(variable)} is carried on as {last:g}, which is out of date"
 
     def cost(self, dispatch: Dispatch) -> float:
         penalty = sum(miss.penalty for miss in self.missed_levels(dispatch).values())
@@ -407,9 +418,13 @@ class ModelFileSolver(Solver):
             return {}
         is_past = self._periods < start
         binding = is_past & (rows.T @ (rows @ ~is_past > 0) > 0)
-        # The same name in a model that starts at another time is another variable.
-        folder = f"{HISTORY}{time_text(self._file.start) if self._file.start else ''}"
-        return {f"{folder}/{self._named.variables[v]}": v for v in np.flatnonzero(binding).tolist()}
+        names = self._named.variables
+        return {self._past_folder + names[v]: v for v in np.flatnonzero(binding).tolist()}
+
+    @cached_property
+    def _past_folder(self) -> str:
+        """The same name in a model that starts at another time is another variable."""
+        return f"{HISTORY}{time_text(self._file.start) if self._file.start else ''}/"
 
     @cached_property
     def _matrix(self) -> Matrix:

@@ -13,9 +13,9 @@ from tieline.adapter.model_file.lost_level import Past
 from tieline.adapter.model_file.shape import Shape
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Bools, Floats, Ints
+from tieline.common.solver_interface import HISTORY
 
-HISTORY = "history/"  # begins the name of a series that carries a past variable
-LACKED = f"{HISTORY}lacked/"  # and of one that is 1 where the model lacked the series so named
+LACKED = f"{HISTORY}lacked/"  # begins a series that is 1 where the model lacked the one so named
 
 
 @dataclass(frozen=True)
