@@ -77,7 +77,7 @@ class _Search:
         while True:
             gains = cuts.max(axis=0, initial=0).sum() - costs
             gains -= (cuts - reliefs).max(axis=0, initial=0).sum(axis=1)
-            if gains[chosen := gains.argmax()] <= negligible:
+            if not gains[chosen := gains.argmax()] > negligible:  # A NaN ends it too.
                 return on
             on[units[chosen]], costs[units == units[chosen]] = states[chosen], np.inf
             cuts -= reliefs[:, [chosen]]

@@ -20,6 +20,7 @@ import numpy as np
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.compiled import compiled, helper
 from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
+from tieline.solvers.program import SolverError
 from tieline.solvers.relaxation import ImpossibleFixingsError
 
 MW, VALUE, SLOPE = 0, 1, 2
@@ -40,6 +41,8 @@ def cheapest_schedules(
     Tight cutoffs save most of the work. With an infinite one, an infinite value means that no
     schedule obeys the masks.
     """
+    if np.isnan(cutoffs).any() or not all(np.isfinite(each).all() for each in prices):
+        raise SolverError("a numerical failure has left the units without finite prices")
     shape = masks.may_be_on.shape
     on, output_mw, reserve_mw = np.empty(shape, np.bool_), np.empty(shape), np.empty(shape)
     values = cutoffs.copy()
@@ -212,7 +215,7 @@ def _schedule_unit(
     tried = bound + reach + 1e-6 if bound + 4 * reach + 1e-6 < cutoff else cutoff
     while True:
         value, stop = _search(fleet, u, unit, scratch, tried)
-        if value < tried or tried >= cutoff:
+        if value < tried or not tried < cutoff:  # A NaN ends it too.
             return value, stop
         tried = cutoff = min(cutoff, value + 1e-9 * abs(value) + 1e-6)
 
