@@ -109,7 +109,18 @@ func voteEnds(h *history, complain complain) {
 }
 
 // noVoteCovers reports whether a refused run names an area that was out of reach, and whose standing vote cannot have served.
+// A what-if may rest on any version that was the latest while it was open.
 func (h *history) noVoteCovers(r *run) bool {
+	for on := *r; !h.noVoteOfLatestCovers(&on); on.Latest-- {
+		if !r.request.WhatIf || on.Latest == 0 || h.seenBefore(on.Latest, r.known.Start) {
+			area, lacksOne := strings.CutSuffix(r.Reason, " is out of reach, and cannot be held: it has no standing vote")
+			return r.request.WhatIf && on.Latest == 0 && lacksOne && h.wasOutOfReach(area, r)
+		}
+	}
+	return true
+}
+
+func (h *history) noVoteOfLatestCovers(r *run) bool {
 	area, _, _ := strings.Cut(r.Reason, " is out of reach")
 	given, base := h.lastVote(area, r.Latest), h.byVersion[r.Latest]
 	if given == nil || !r.request.AllowHold || !slices.Contains(h.Setup.Voters, area) || !h.wasOutOfReach(area, r) {
@@ -126,9 +137,8 @@ func (h *history) noVoteCovers(r *run) bool {
 	for tie := range h.mayBeClosed(r) { // The others may need any tie to meet its flows.
 		otherTies = otherTies || r.Refusal == "no agreement" || strings.Contains(r.Reason, " "+tie+" ")
 	}
-	tooEarly := r.request.WhatIf && !h.seenBefore(1, r.known.Start) && strings.HasSuffix(r.Reason, "it has no standing vote") // It keeps its base.
 	return revoked || h.revokedItself(area, given) || r.Latest >= given.Version+record.VoteLasts || unfit && otherTies ||
-		h.opensUnconfirmed(area, given, r) || tooEarly
+		h.opensUnconfirmed(area, given, r)
 }
 
 // opensUnconfirmed reports whether a run plans periods beyond the end of an area's vote, or before its beginning.
