@@ -28,7 +28,13 @@ func (l *Leader) admit(r *run, b *branch) {
 	l.effect(r, &r.writing, func(ctx context.Context) (func(), error) {
 		var copied *records.Inputs
 		var departed *records.StandingPlan
-		if err := store.Read(ctx, l.Area.Store, store.One(publish.InputsKey(brief), &copied), store.One(followedKey(brief), &departed)); err != nil {
+		var hasVoted bool
+		err := store.Read(ctx, l.Area.Store,
+			store.One(publish.InputsKey(brief), &copied), store.One(followedKey(brief), &departed), publish.HasStandingPlans(&hasVoted))
+		if err == nil && brief.WhatIf && hasVoted && departed == nil {
+			departed, err = fixPastOfWhatIf(ctx, l.Area, brief)
+		}
+		if err != nil {
 			return nil, err
 		}
 		given, files := consentOf(copied), filesDigest(copied)

@@ -54,10 +54,10 @@ type heldFile struct {
 	hasMoved     bool
 }
 
-func readHeld(ctx context.Context, s store.Store) (held heldFile, err error) {
-	err = store.Read(ctx, s, store.Count(revisionKey, &held.revision), store.Bytes(areaKey, &held.file),
+func readHeld(ctx context.Context, s store.Store, also ...store.Query) (held heldFile, err error) {
+	err = store.Read(ctx, s, append(also, store.Count(revisionKey, &held.revision), store.Bytes(areaKey, &held.file),
 		store.Bytes(setAsideKey, &held.aside), store.Bytes(mixedKey, &held.mixed), store.Has(movedKey, &held.hasMoved),
-		store.Bytes(measurementsKey, &held.measurements))
+		store.Bytes(measurementsKey, &held.measurements))...)
 	if err == nil {
 		held.file, err = decompress(held.file)
 	}
@@ -104,7 +104,8 @@ func (h heldFile) next(ctx context.Context, s store.Store, path string, request 
 // call whose reply was lost can be repeated.
 func revise(ctx context.Context, s store.Store, file string, request *pb.LoadAreaRequest) (uint64, error) {
 	for {
-		held, err := readHeld(ctx, s)
+		var votes publish.Glance
+		held, err := readHeld(ctx, s, votes.Queries()...)
 		if err != nil {
 			return 0, err
 		}
@@ -117,11 +118,21 @@ func revise(ctx context.Context, s store.Store, file string, request *pb.LoadAre
 			return 0, machine.InputErrorf("%s: was made from revision %d, but the area now has revision %d", file, replaces, held.revision)
 		}
 		once.Answer(ctx, held.revision+1)
-		revised, err := audit.Write(ctx, s, store.Change{If: []store.Condition{store.CounterAt(revisionKey, held.revision)}, Put: next.entries}, next.note)
+		revised, err := changeFiles(ctx, s, &votes, store.Change{If: []store.Condition{store.CounterAt(revisionKey, held.revision)}, Put: next.entries}, next.note)
 		if err != nil || revised {
 			return held.revision + 1, err
 		}
 	}
+}
+
+// changeFiles is the only way to replace the area's file or a patch.
+func changeFiles(ctx context.Context, s store.Store, votes *publish.Glance, change store.Change, note audit.Note) (bool, error) {
+	if votes.MayHaveVote() {
+		if err := listOutgoingFiles(ctx, s); err != nil {
+			return false, err
+		}
+	}
+	return audit.Write(ctx, s, change, note)
 }
 
 // ReadArea reads the latest revision of an area's file.

@@ -141,6 +141,21 @@ func followedRecords(ctx context.Context, area publish.Area, brief *pb.Brief) (e
 	return entries, errors.Join(departedErr, tailErr)
 }
 
+// fixPastOfWhatIf stores those records once for each base version, since a what-if may begin again on a later one without
+// joining again. It returns the one under followedKey. No worker may get a job while it fails: the version's plan may need that worker.
+func fixPastOfWhatIf(ctx context.Context, area publish.Area, brief *pb.Brief) (departed *records.StandingPlan, err error) {
+	fixed := followedKey(brief) + "/fixed"
+	change := store.Change{If: []store.Condition{publish.Joined(brief.Run), store.Absent(fixed)}}
+	if change.Put, err = followedRecords(ctx, area, brief); err != nil {
+		return nil, err
+	}
+	change.Put = append(change.Put, store.Entry{Key: fixed})
+	if _, err = area.Store.Write(ctx, change); err == nil {
+		err = store.Read(ctx, area.Store, store.One(followedKey(brief), &departed))
+	}
+	return departed, err
+}
+
 // continuedPlan returns the plan that a run's workers continue, gzipped, or nil if a restore has lost it.
 func continuedPlan(ctx context.Context, area publish.Area, brief *pb.Brief, departed *records.StandingPlan) ([]byte, error) {
 	if departed != nil || brief.BaseVersion == 0 {

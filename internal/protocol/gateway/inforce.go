@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -116,7 +118,7 @@ func isGuessed(replan *records.Replans_Replan) bool   { return replan.GuessedBy 
 
 // updated returns a vote's list of replans as it must be now, with the files in force.
 func (m moment) updated(ctx context.Context, area publish.Area, s publish.Standing, files []byte) (*records.Replans, error) {
-	list, now := &records.Replans{}, m.now(s.Own)
+	list := &records.Replans{}
 	proto.Merge(list, s.Replans)
 	s.Replans = list
 	for _, replan := range list.Replans {
@@ -128,6 +130,43 @@ func (m moment) updated(ctx context.Context, area publish.Area, s publish.Standi
 		}
 	}
 	m.noteWhatIsFollowed(s)
+	return m.withReplanDue(ctx, area, s, files)
+}
+
+// listOutgoingFiles lists a replan for those in force, unless a leader has. While none was at work, they may have been
+// in force for a whole absence.
+func listOutgoingFiles(ctx context.Context, st store.Store) error {
+	const noLeader = 1
+	area, m := publish.Area{Store: st}, moment{timeOfDay: audit.CallerOf(ctx).At, leader: noLeader}
+	list := func(s publish.Standing) error {
+		var files records.Inputs
+		if err := readFiles(ctx, st, s.Own.Brief.GetScenario(), &files); err != nil || bytes.Equal(s.Files(), filesDigest(&files)) {
+			return err
+		}
+		next := s
+		next.Replans = cmp.Or(proto.CloneOf(s.Replans), &records.Replans{})
+		list, err := m.withReplanDue(ctx, area, next, filesDigest(&files))
+		if err != nil {
+			return err
+		}
+		return area.ListReplans(ctx, s, list, &files)
+	}
+	for {
+		votes, err := allVotes(ctx, area)
+		for _, s := range votes {
+			if err == nil && s.Own != nil {
+				err = list(s)
+			}
+		}
+		if !errors.Is(err, publish.ErrRaced) {
+			return err
+		}
+	}
+}
+
+// withReplanDue adds one to a vote's list if the files have changed, or their last plan is outdated.
+func (m moment) withReplanDue(ctx context.Context, area publish.Area, s publish.Standing, files []byte) (*records.Replans, error) {
+	list, now := s.Replans, m.now(s.Own)
 	newest, revised := s.Newest(), !bytes.Equal(s.Files(), files)
 	if revised && s.AwaitsPlan() {
 		newest.State = publish.Overtaken

@@ -131,6 +131,11 @@ func (l *Leader) replaceReplan(next *replan) {
 	if old != nil && next != nil && publish.ReplansKey(old.standing.Own) == publish.ReplansKey(next.standing.Own) {
 		if old.listed.Number == next.listed.Number && old.reopens.GetNumber() == next.reopens.GetNumber() && old.continues == next.continues {
 			next.standing.Last = old.standing.Last // The attempt keeps its horizon.
+			if next.urgent != old.urgent && !old.ended && old.job.isOpen() {
+				l.pool.Close(old.pooled)
+				old.pooled = l.pool.OpenOwn(replanRun, l.agenda.GetAgenda(), next.urgent)
+				l.pool.Offer(old.pooled, old.job.Job)
+			}
 			old.standing, old.listed, old.urgent = next.standing, next.listed, next.urgent
 			return
 		} else if !old.ended {
@@ -162,7 +167,7 @@ func (l *Leader) advanceReplan() {
 	}
 	switch waited := now.Sub(p.since); {
 	case p.job == nil && waited >= wait:
-		p.pooled = l.pool.OpenOwn(replanRun, l.agenda.GetAgenda())
+		p.pooled = l.pool.OpenOwn(replanRun, l.agenda.GetAgenda(), p.urgent)
 		l.beginReplan(p)
 	case p.job.isOpen() && (l.lacksWorkers() && waited >= workerWithin || waited >= replanWithin):
 		if p.fail(noWorkerHasPlanned); p.urgent && now.Sub(p.servedSince) >= replanWithin { // The runs must not wait for ever.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/audit"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/coordinator"
@@ -82,8 +84,13 @@ func (w *world) loadAreaWith(g *group, keys string) error {
 		keys += `, "standing_vote": true`
 	}
 	file := fmt.Appendf(nil, `{"%s": %d%s}`, secret, w.now, keys)
-	_, err := gateway.LoadArea(ctx, w.anyReplica(g), g.area, &pb.LoadAreaRequest{Json: file})
+	_, err := gateway.LoadArea(w.dated(), w.anyReplica(g), g.area, &pb.LoadAreaRequest{Json: file})
 	return err
+}
+
+// dated is the context of a client's change.
+func (w *world) dated() context.Context {
+	return audit.WithCaller(ctx, audit.Caller{Name: "operator", At: w.clock(&process{})})
 }
 
 // submit starts a client that submits a run and follows it to its outcome, through any fault.

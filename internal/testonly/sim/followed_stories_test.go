@@ -240,7 +240,7 @@ func TestAnOvertakenRunWaitsUntilTheMissedVersionHasItsPlan(t *testing.T) {
 	s.setOutput(7)
 	s.wantAbsent(s.goOn(), absentAfter, "north")
 	s.must(func() error {
-		_, err := gateway.LoadArea(ctx, s.anyReplica(s.north), "north", &pb.LoadAreaRequest{Json: file.Json})
+		_, err := gateway.LoadArea(s.dated(), s.anyReplica(s.north), "north", &pb.LoadAreaRequest{Json: file.Json})
 		return err
 	})
 	s.bringBack(s.north)

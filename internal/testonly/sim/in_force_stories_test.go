@@ -288,3 +288,53 @@ func TestALaterPlanContinuesWhatAnAreaDidBeforeAndAfterItsReturn(t *testing.T) {
 		}
 	}
 }
+
+func TestAMissedVersionGetsFilesThatNoLeaderHasSeen(t *testing.T) {
+	s := newWithAUnit(t, evening)
+	s.pause(s.north.leader(), time.Minute)
+	s.setOutput(7)
+	s.wantAbsent(s.submit(keeping(0)), absentAfter, "north")
+	s.runFor(time.Second)
+	s.setOutput(9)
+	s.runFor(time.Minute)
+	s.wantOutputs("[7 7 7] after []")
+}
+
+func TestAWhatIfThatBeginsAgainOnAMissedVersionDoesNotBlockItsPlan(t *testing.T) {
+	s := newWithAUnit(t, evening)
+	open := s.submit(mayHold(s.slowScenario(3*time.Minute, time.Hour)))
+	s.runFor(2 * time.Second)
+	s.lose(s.north)
+	s.dismiss(s.north)
+	s.setOutput(7)
+	s.wantAbsent(s.submit(keeping(0)), absentAfter, "north")
+	s.setOutput(9)
+	s.wantAbsent(s.submit(keeping(0)), absentAfter, "north")
+	s.bringBack(s.north)
+	s.must(func() error { return s.ledger().RevokeFor(ctx, "north") })
+	s.runFor(5 * time.Second)
+	s.hire(s.north, 10*ms)
+	s.runFor(3 * time.Second)
+	s.wantCommitted(s.submit(mayHold(dayAhead(20*time.Second))), 4)
+	if run := s.await(open); run.Outcome != pb.Run_OUTCOME_EVALUATED || run.Absent != nil {
+		t.Errorf("the what-if did not begin again with north: %v", run)
+	}
+}
+
+func TestAMissedVersionIsNotPlannedAtAWhatIfsPriority(t *testing.T) {
+	s := newWithAUnit(t, evening)
+	s.lose(s.north)
+	s.dismiss(s.north)
+	s.setOutput(7)
+	s.wantAbsent(s.submit(keeping(0)), absentAfter, "north")
+	s.bringBack(s.north)
+	var job *pb.Job
+	s.do(func() {
+		s.north.leader().gateway.Await("publishing lane", &pb.TakeJobRequest{}, func(r *pb.TakeJobResponse) { job = r.GetJob() })
+	})
+	if s.runFor(time.Second); job.GetFrozen() == nil {
+		t.Errorf("the lane for publishing runs was given %v", job)
+	}
+	s.hire(s.north, 10*ms)
+	s.runFor(time.Minute)
+}

@@ -210,7 +210,7 @@ func (w *world) reviseGrid() error {
 // revisePatch loads a new revision of an area's part of the gale.
 func (w *world) revisePatch(g *group) error {
 	patch := fmt.Appendf(nil, `{"%s": %d}`, gale, w.now)
-	_, err := gateway.LoadArea(ctx, w.anyReplica(g), g.area, &pb.LoadAreaRequest{Scenario: gale, Json: patch})
+	_, err := gateway.LoadArea(w.dated(), w.anyReplica(g), g.area, &pb.LoadAreaRequest{Scenario: gale, Json: patch})
 	return err
 }
 
