@@ -12,5 +12,8 @@ So recording that maintenance no longer ends the vote. A hopeless tail then cost
 **Still open.** The next vote has no tail. Storing a prepared plan with that vote, beside the published one, made the reported case pass. It was undone, since it caused
 [W464](bug-w464-a-tail-of-another-plan.md) and [H467](bug-h467-a-hard-tail-ended-the-vote.md). To make the run itself see the outage would bound the gap of another problem than the files state.
 
+Chain 81023 met it by chance: a unit ended the horizon too high to stop for maintenance in the tail's second period. The judge had offered a tail in which that unit trips,
+which no roll with time to ramp it down may publish. It now counts such cases under this issue.
+
 **Tests.** `test_a_unit_ramps_down_for_maintenance_that_begins_with_the_tail` and `TestACutOffAreaFollowsTheNewPlanThatPreparesForItsTail`.
 `TestAVoteHasATailThatOnlyOtherLastPeriodsCanLeadInto` is expected to fail.

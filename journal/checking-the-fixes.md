@@ -66,9 +66,8 @@ The same readers compared the changed tests with their earlier forms. They found
 | `TestARunFromPeriodZeroOfARebuiltVersionNeedsNoArchive` | A rebuilt version that lacks its carried flows. [That case](bug-kh14-a-ramp-in-the-archive.md) has since got a test of its own. |
 | `TestAMoveThatIsAlreadyTooDearIsNotFinished`, and the reference in `seeds_test.go` | They run without scouting. |
 | The tests of a model file's roll | A closed day whose inflow varies now needs `first_inflows`. |
-| The fault check's `keepsPlan` and `firstChange` | The plan of a version that reopens periods, and `x-end_prices` in kept periods |
-| Its `revokedItself`, `opensUnconfirmed` and `miscarried`, and the simulator's `hadNoPlanFor` | They believe the system's word, and would have excused W465 and H467. |
-| The chains' `giving_way` and `uncovered` | A final level beside a frozen area, and the reason for a refusal |
+| The fault check's `keepsPlan` | The open periods of a plan that was never followed. Only `feasible` judges those. |
+| Its `opensUnconfirmed` and `miscarried` | They believe that a vote has no tail, and where an area's own plan has left its units. The chains judge both. |
 
 Nobody but their authors has read the changes to `TestAMemberThatHasJustStartedAnswersAloneUnlessTheCoordinatorRefusesIt`, to the tests of upgrades, or to the simulator's `pool_stories_test.go`.
 

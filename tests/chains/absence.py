@@ -108,9 +108,19 @@ class Absence:
         )
 
     def _can_meet_tail(self) -> bool:
+        """A unit may trip in it only if it would in the earliest roll that the vote covers."""
         past, system = self._in_force, self._chain.system
         problem = problem_of(system, past, past.offset + self.roll, PERIODS - self.roll)
+        earliest = problem_of(system, past, past.offset + self.roll, max(past.first - self.roll, 0))
+        if not _trips(problem) <= _trips(earliest):
+            self._chain.counts["tails that need other last periods (known issue H203)"] += 1
+            return False
         return _can_meet(problem, self._area, self._chain.tail(self._area, self.roll))
+
+
+def _trips(problem: Problem) -> set[tuple[str, int]]:
+    units = problem.units.items()
+    return {(name, problem.periods[unit.trip]) for name, unit in units if unit.trip is not None}
 
 
 def _can_meet(problem: Problem, name: str, flows: Sequence[Period]) -> bool:
