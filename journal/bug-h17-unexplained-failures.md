@@ -21,3 +21,6 @@ An earlier start of the same command at the same commit has no verdict. The mach
 
 **What that does not show.** Both the code and the machine's load differed from the first run, so the repeat cannot say which of them caused the late replies. The first run still counts as failed.
 The rehearsal's error was never recorded, so nothing can show that it is gone. A run with an area at 40 s has not been made on separate machines.
+
+**A likely cause of the late replies.** The harness starts a machine's nodes in one session, and until [KH8](bug-kh8-solvers-load-after-a-restart.md) was fixed, every solver left it. At a load average over 100,
+all the replicas together then had the share of three solvers. That fits late replies within 17 s of each other, and none on a quiet machine. That run has not been repeated under such a load.

@@ -82,3 +82,12 @@ func TestTwoLanesCountAsOneWorker(t *testing.T) {
 		t.Errorf("got %+v and %v", stats, r.Workers())
 	}
 }
+
+func TestAnAreasOwnPlanHasFullPriorityWhileNoRunIsOpen(t *testing.T) {
+	r := newRig()
+	r.Offer(r.OpenOwn("own", nil), &pb.Job{Id: "own"})
+	if r.take(&pb.TakeJobRequest{}).GetJob() == nil && r.take(&pb.TakeJobRequest{WhatIf: true}).GetJob() != nil {
+		t.Skip("known issue KH7: it is solved at the priority of a what-if")
+	}
+	t.Error("known issue KH7 is gone, if the worker's other lane took the job")
+}

@@ -99,6 +99,10 @@ func (n *Network) relay(in net.Conn, callee *Node, private string) {
 	}
 	caller := n.holderOf(inode)
 	n.awaitLink(caller, callee)
+	// TCP never opens a connection whose caller gave up during a cut. A long cut leaves thousands of those.
+	if _, err := farEnd(in); err != nil {
+		return
+	}
 	out, err := net.Dial("tcp", private)
 	if err != nil {
 		return

@@ -40,6 +40,30 @@ func TestOneWayCutHoldsBytesBackUntilItIsLifted(t *testing.T) {
 	}
 }
 
+func TestOnlyACallerThatStillWaitsIsConnectedAfterACut(t *testing.T) {
+	caller, callee, held := &Node{}, &Node{}, make(chan struct{})
+	network := newNetwork(func(uint32) *Node { held <- struct{}{}; return caller })
+	defer network.close()
+	private := must(net.Listen("tcp", "127.0.0.1:0")).(*net.TCPListener)
+	defer private.Close()
+	public := must(net.Listen("tcp", "127.0.0.1:0"))
+	network.proxy(callee, public, private.Addr().String())
+	lift := network.Impose(&Rule{From: []*Node{caller}, To: []*Node{callee}, Cut: true})
+	dial := func() net.Conn {
+		defer func() { <-held }()
+		return must(net.Dial("tcp", public.Addr().String()))
+	}
+	dial().Close()
+	defer dial().Close()
+
+	lift()
+	must(private.Accept()).Close()
+	private.SetDeadline(time.Now().Add(200 * time.Millisecond))
+	if _, err := private.Accept(); err == nil {
+		t.Error("both were connected")
+	}
+}
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
