@@ -54,6 +54,8 @@ type Term struct {
 	// Watch, if set, is told when an event or an effect begins to calculate for a run, and how much more
 	// time than usual the run's size may call for. See RefuseStuck.
 	Watch func(run string, more time.Duration) (done func())
+	// Briefly, if set, is machine.Briefly. It keeps one run's long step from holding up the others.
+	Briefly func(calculate func()) (finish func())
 	// Random returns 64 random bits.
 	Random func() uint64
 	// Secret is drawn for this term, and no area can guess it. The salts of its proposals come from it.

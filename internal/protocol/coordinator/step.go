@@ -18,33 +18,48 @@ type arrival struct {
 
 // step gives a run's negotiation the answers that have arrived, or else the time, and then advances.
 // For a what-if that is an effect, one for all what-ifs at a time, so that no event of a publishing run
-// waits for a what-if's mathematics. But while a run is suspected, only one calculates at a time, so that the
-// watchdog can tell whose memory runs away.
+// waits for a what-if's mathematics. A publishing run's step becomes an effect if it is long. But while a run is
+// suspected, only one calculates at a time, so that the watchdog can tell whose memory runs away.
 func (l *Leader) step(r *run) {
 	if r.phase != negotiating || r.busy || isWhatIf(r) && !l.steps.Enter(r) {
 		return
 	}
 	arrivals, left := r.inbox, l.leftToNegotiate(r)
 	r.inbox = nil
-	if !isWhatIf(r) {
-		l.feed(r, arrivals, left)
-		l.advance(r)
+	var failed bool
+	calculate := func() { failed = l.panics(r, func() { l.feed(r, arrivals, left) }) }
+	goOn := func() {
+		if r.busy = false; failed {
+			r.refuseForPanic()
+		}
+		l.guard(r, func() { l.advance(r) })
+	}
+	var finish func()
+	switch {
+	case slices.ContainsFunc(l.runs, func(other *run) bool { return other.suspected }):
+		calculate()
+	case isWhatIf(r):
+		finish = calculate
+	case l.Briefly != nil:
+		finish = l.Briefly(calculate)
+	default:
+		calculate()
+	}
+	if isWhatIf(r) {
+		r.nextStep = l.Host.Now().Add(whatIfTickInterval)
+	} else if finish == nil {
+		goOn()
 		return
 	}
-	r.busy, r.nextStep = true, l.Host.Now().Add(whatIfTickInterval)
-	calculate := func() bool { return l.panics(r, func() { l.feed(r, arrivals, left) }) }
-	if slices.ContainsFunc(l.runs, func(other *run) bool { return other.suspected }) {
-		failed := calculate()
-		calculate = func() bool { return failed }
-	}
+	r.busy = true
 	l.Host.Go(func(context.Context) func() {
-		failed := calculate()
+		if finish != nil {
+			finish()
+		}
 		return func() {
-			if r.busy = false; failed {
-				r.refuseForPanic()
+			if goOn(); isWhatIf(r) {
+				l.steps.Leave(l.step)
 			}
-			l.guard(r, func() { l.advance(r) })
-			l.steps.Leave(l.step)
 			if len(r.inbox) > 0 {
 				l.step(r)
 			}

@@ -96,7 +96,8 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	}
 	s.machine, err = coordinator.Start(ctx, coordinator.Term{
 		Epoch: term.Epoch, Host: s.loop, Clock: b.replica.Clocks().Now, Ledger: publish.Ledger{Store: archive.Behind(term, b.node)},
-		Method: b.method, Limits: b.limits, Send: s.send, Watch: s.loop.Watch, Random: rand.Uint64, Secret: cryptorand.Text(),
+		Method: b.method, Limits: b.limits, Send: s.send, Watch: s.loop.Watch, Briefly: machine.Briefly,
+		Random: rand.Uint64, Secret: cryptorand.Text(),
 		Log: b.log.With("epoch", term.Epoch), Decided: observeUnlessCancelled, Missed: missedSlots.Inc, Mismatch: s.mismatch,
 		TrustedAreas: b.node.Credentials.Areas, RaiseEpoch: term.RaiseEpoch, Resign: resign, Unconfirmed: b.doubt.needsEveryArea,
 	})

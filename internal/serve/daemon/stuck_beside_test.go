@@ -27,16 +27,19 @@ func TestACalculationThatIsStuckPausesNoOtherRun(t *testing.T) {
 	}
 	c := startCluster(t, planted, 1, toy.Grid("north", "south"))
 	c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: fiveMinutes}))
-	c.submit(&pb.SubmitRunRequest{Key: "stuck", Deadline: fiveMinutes, FromPeriod: 1})
+	held := c.submit(&pb.SubmitRunRequest{Key: "stuck", Deadline: fiveMinutes, FromPeriod: 1})
 	<-began
 
-	defer time.AfterFunc(3*time.Second, release).Stop()
+	defer time.AfterFunc(30*time.Second, release).Stop()
 	beside := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "beside", Deadline: fiveMinutes, WhatIf: true}))
 	if beside.Outcome != pb.Run_OUTCOME_EVALUATED {
 		t.Fatalf("got %v", beside)
 	}
 	if stuck.Err() != nil {
-		t.Skip("known issue KH26: a run waits for as long as another's calculation is stuck")
+		t.Error("the what-if waited for as long as the other's calculation was stuck")
 	}
-	t.Error("known issue KH26 is gone: the what-if ended first")
+	release()
+	if run := c.outcome(held); run.Version != 2 {
+		t.Errorf("once its calculation had ended, the run gave %v", run)
+	}
 }

@@ -51,6 +51,9 @@ func newSchedule(seed uint64, trace func(string, ...any)) *schedule {
 		method = coordinator.ADMM
 	}
 	s := &schedule{world: newWorld(seed, method, areas...), restore: func() {}, isADMM: isADMM}
+	if seed%7 == 0 {
+		s.longSteps = 0.1
+	}
 	s.trace = trace
 	for _, g := range s.areas {
 		for range 1 + s.IntN(2) {

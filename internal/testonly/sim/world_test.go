@@ -52,6 +52,8 @@ type world struct {
 	onStep func(step)
 	// stall, if onStep sets it, holds up the write that is about to start, and nothing else.
 	stall time.Duration
+	// longSteps is the share of the publishing runs' steps that outlast their event.
+	longSteps float64
 	// unconfirmed makes the coordinator doubt its disk, as one of a single replica does after a start.
 	unconfirmed bool
 	trace       func(format string, args ...any)
@@ -217,6 +219,13 @@ func (w *world) coordinatorTerm(l *leader, fenced replica) coordinator.Term {
 		Epoch: l.epoch, Host: l, Clock: w.clocks(&l.process, l).Now, Ledger: publish.Ledger{Store: l.group.archived(fenced)}, Method: w.method, Limits: w.limits, Random: w.Uint64, Log: withoutPanics,
 		Send: func(area string, instruction *pb.Instruction) {
 			w.send(step{leader: l, area: area, instruction: instruction})
+		},
+		Briefly: func(calculate func()) func() {
+			if w.longSteps > 0 && w.chance(w.longSteps) {
+				return func() { w.sleep(w.upTo(200 * ms)); calculate() }
+			}
+			calculate()
+			return nil
 		},
 		Secret: fmt.Sprint(l.name, " in life ", l.group.life),
 		TrustedAreas: func() []string {
