@@ -9,9 +9,9 @@ A cut-off area [took about 36 s to plan again](checks-that-see.md).
 
 ## Late replies and missed slots
 
-Three runs on three cores broke *prompt*, and each was traced.
+Four runs on three cores broke *prompt* or *once a slot*, and each was traced.
 
-**Solvers starved the replicas**, in `faults-archive` and `faults-copies`. That is [KH8](bug-kh8-solvers-load-after-a-restart.md), and it also missed a slot.
+**Solvers starved the replicas**, in `faults-archive`, `faults-copies` and `faults-events`. That is [KH8](bug-kh8-solvers-load-after-a-restart.md). Each failed while its solvers were loading, when the median read took over 1.5 s.
 
 **The harness's network replayed abandoned connections**, in `faults-absent`. An area had been cut off for 336 s, and every group stalled for 3 s from the instant at which the cut was lifted.
 Each of about 2,200 reads at that gateway had dialled the coordinator's three replicas, and given up. The proxy held all those connections, and then opened them at once, each with a TLS hello to answer.

@@ -71,3 +71,20 @@ Three to five clusters shared seven cores throughout, and all runs used seed 1 u
 
 In two of these runs a cut-off area took about 36 s to plan again. Those jobs share the what-ifs' lane, and got hardly any processor time: see KH7.
 `TestWhatIfsGetAShareOfWorkersThatAreNeverIdle` had one fixed seed, and now has one for every 5,000 `-schedules`. It passed with the four seeds that were tried.
+
+## A second reading
+
+Somebody who had not written these changes read them against a60cfe41.
+
+| Check | Is it as strict? |
+|---|---|
+| `planted/catch` | **Mended.** It is stricter in wanting each bug's own evidence. But all six bugs for *linearizable* had moved to *monotonic*, so nothing real showed that Porcupine sees anything. `serializable-read` is caught by it again. Each bug also has more chances than before, so a catch says less about how soon an ordinary run would see it. |
+| `no-catch-up.patch` | Yes, but it plants two faults. It shows that the harness sees a lost version once a reader can, and no longer that it would notice the loss of the first guard alone. |
+| `PROMISE-LIST.md` | Yes. No promise was dropped or weakened, and P273, P274, P310 and P313 promise more. P262 named a deleted test, and now names its successor. Every other test that it names exists. |
+| `pool_stories_test.go` | Stricter. The old seed and limits remain, beside more seeds. |
+| `tests/upgrade` | Yes, for the three earlier builds, and prices are checked too. The new fixture of a60cfe41 loads its unchanged folder once before the edit, because unpacking moves the folder. So no test there edits first after that upgrade. `TestARecordOfFormat6ServesOnlyThePersonWhoLoaded` has such a record. |
+| `TestAMemberThatHasJustStartedAnswersAloneUnlessTheCoordinatorRefusesIt` | **Mended.** It rightly wants the ledger's word, but had lost the only case in which an accepted member answers before the wait is over. `TestAMemberThatTheLedgerConfirmsDoesNotWaitAnyLonger` has that. |
+| `TestNoAcknowledgedWriteIsLostUnderFaults` | Yes. It skips one harm only where the file to harm does not exist, and draws the same random numbers. |
+| `TestASoundStoreOfManySmallRecordsPassesInspection` | It is unchanged. It showed [H488](bug-h488-garbage-condemns-a-sound-store.md) only by chance, so it would not surely fail without that fix. A true cycle keeps its own test. |
+| The fuzzer of answers | Yes. The copy only keeps a trick from changing the coordinator's own task, which no area could do. |
+| *Absent*, *survives*, *past* and *carried* at 7f62ced2, and the simulator's `hadNoPlanFor` | Stricter, but for two new excuses. A what-if from before version 1 may be refused for want of a standing vote, which is right. And a plan may change on the same files if the gateway answered no read of what is in force meanwhile. That goes by the harness's reads of the flows, and not of the plan. The kept periods are still compared. |

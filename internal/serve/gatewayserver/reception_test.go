@@ -67,6 +67,18 @@ func TestAMemberThatHasJustStartedAnswersAloneUnlessTheCoordinatorRefusesIt(t *t
 	}
 }
 
+func TestAMemberThatTheLedgerConfirmsDoesNotWaitAnyLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		area := memberOf(t, func(context.Context, *pb.Inquiry) (*pb.Decisions, error) { return &pb.Decisions{}, nil })
+		reception, began := newReception(receptionWait), time.Now()
+		reception.note(nil)
+		go reception.confirm(t.Context(), area)
+		if doubted := reception.mayBeExpelled(area)(t.Context()); doubted || time.Since(began) != 0 {
+			t.Errorf("after %v, it may be expelled: %v", time.Since(began), doubted)
+		}
+	})
+}
+
 func TestAnAreaThatWasAdmittedAgainWhileSwitchedOffGivesNoOldVersion(t *testing.T) {
 	for name, ledger := range map[string]*pb.Decisions{
 		"after a version without it": {LatestVersion: 1, Versions: []*pb.Version{{Number: 1, Absent: true}}},
