@@ -85,7 +85,7 @@ func TestTwoLanesCountAsOneWorker(t *testing.T) {
 
 func TestAnAreasOwnPlanHasFullPriorityWhileNoRunIsOpen(t *testing.T) {
 	r := newRig()
-	r.Offer(r.OpenOwn("own", nil), &pb.Job{Id: "own"})
+	r.Offer(r.OpenOwn("own", nil, false), &pb.Job{Id: "own"})
 	if r.take(&pb.TakeJobRequest{}).GetJob() == nil && r.take(&pb.TakeJobRequest{WhatIf: true}).GetJob() != nil {
 		t.Skip("known issue KH7: it is solved at the priority of a what-if")
 	}
