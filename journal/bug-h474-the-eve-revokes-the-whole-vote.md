@@ -1,4 +1,4 @@
-# H474: a new plan that does not fit the eve revokes the whole vote (open)
+# H474: a new plan that does not fit the eve revoked the whole vote
 
 **Found by** a reading of [H204's fix](bug-h204-roll-to-the-last-period.md).
 
@@ -6,6 +6,7 @@
 
 **Cause.** The vote promised that roll, and a revocation cannot take back a part of a vote.
 
-**Fix.** None has been tried.
+**Fix.** An area can now take back that roll alone, by a version's number in its receipts. That tells the coordinator no more than a vote's `covers_eve` does.
+If the coordinator has already made that roll when it hears, it ends the whole vote.
 
-**Test.** `TestANewPlanThatDoesNotFitTheEveLeavesTheRestOfTheVote` is expected to fail. It first shows that the same slots commit if the plan fits.
+**Test.** `TestANewPlanThatDoesNotFitTheEveLeavesTheRestOfTheVote`, which was expected to fail.

@@ -35,6 +35,13 @@ func (l *Leader) noteRevocation(area string, receipt *pb.Receipt) {
 	if vote != nil && frozen.Ends(&records.Revocation{ThroughVersion: receipt.RevokedThrough, Runs: receipt.RevokedRuns}, vote) {
 		revocation.ThroughVersion = vote.Version
 	}
+	if vote.GetRolledStart() != nil && vote.Version <= receipt.EveRevokedThrough {
+		if vote.EveStart != nil {
+			revocation.EveThroughVersion = vote.Version
+		} else if vote.Version < l.latest.Version.Number { // That roll has been made, so all that is left rests on it.
+			revocation.ThroughVersion = vote.Version
+		}
+	}
 	for _, r := range l.runs {
 		if !isWhatIf(r) && slices.Contains(receipt.RevokedRuns, r.Id) {
 			revocation.Runs = append(revocation.Runs, r.Id)

@@ -62,10 +62,13 @@ func Ends(revocation *records.Revocation, vote *pb.StandingVote) bool {
 	return vote.Version <= revocation.GetThroughVersion() || slices.Contains(revocation.GetRuns(), vote.Run)
 }
 
-// Marked returns a copy of a vote, or of nil, that says whether it has been revoked.
+// Marked returns a copy of a vote, or of nil, that says whether it has been revoked, and lacks an eve that has.
 func Marked(vote *pb.StandingVote, revocations ...*records.Revocation) *pb.StandingVote {
 	if vote = proto.CloneOf(vote); vote != nil {
 		vote.Revoked = vote.Revoked || slices.ContainsFunc(revocations, func(r *records.Revocation) bool { return Ends(r, vote) })
+		if slices.ContainsFunc(revocations, func(r *records.Revocation) bool { return vote.Version <= r.GetEveThroughVersion() }) {
+			vote.EveStart = nil
+		}
 	}
 	return vote
 }
@@ -73,8 +76,10 @@ func Marked(vote *pb.StandingVote, revocations ...*records.Revocation) *pb.Stand
 // Joined returns a revocation that ends all that either of two does, and reports whether the second adds anything.
 func Joined(known, more *records.Revocation) (joined *records.Revocation, adds bool) {
 	joined = &records.Revocation{
-		ThroughVersion: max(known.GetThroughVersion(), more.GetThroughVersion()),
-		Runs:           slices.Compact(slices.Sorted(slices.Values(slices.Concat(known.GetRuns(), more.GetRuns())))),
+		ThroughVersion:    max(known.GetThroughVersion(), more.GetThroughVersion()),
+		EveThroughVersion: max(known.GetEveThroughVersion(), more.GetEveThroughVersion()),
+		Runs:              slices.Compact(slices.Sorted(slices.Values(slices.Concat(known.GetRuns(), more.GetRuns())))),
 	}
-	return joined, joined.ThroughVersion > known.GetThroughVersion() || len(joined.Runs) > len(known.GetRuns())
+	return joined, joined.ThroughVersion > known.GetThroughVersion() || joined.EveThroughVersion > known.GetEveThroughVersion() ||
+		len(joined.Runs) > len(known.GetRuns())
 }

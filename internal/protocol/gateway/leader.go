@@ -211,7 +211,8 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 func (l *Leader) sendReceipt() {
 	receipt := &pb.Receipt{
 		Ahead: l.lostVersion != nil, NoWorker: l.lacksWorkers(), FilesUnconfirmed: l.confirmation.awaited, InstalledVersion: l.installed,
-		RevokedThrough: l.standing.revoked.GetThroughVersion(), RevokedRuns: l.standing.revoked.GetRuns(), TimeUnixS: l.TimeOfDay().Unix(),
+		EveRevokedThrough: l.standing.revoked.GetEveThroughVersion(),
+		RevokedThrough:    l.standing.revoked.GetThroughVersion(), RevokedRuns: l.standing.revoked.GetRuns(), TimeUnixS: l.TimeOfDay().Unix(),
 	}
 	for _, r := range l.runs {
 		for _, b := range r.branches {

@@ -104,6 +104,11 @@ func (p *replan) finish(ctx context.Context, area publish.Area, m moment) (late 
 	if p.reopens != nil {
 		return false, area.FinishReopening(ctx, p.standing, p.listed.Number, p.reopens, p.confirmed)
 	}
+	if p.standing.Vote != nil && p.decidesVote() && publish.RollOf(p.confirmed) > 0 && p.confirmed.EvePlanGzip == nil && p.given.EvePlanGzip != nil {
+		if err := area.RevokeEve(ctx, p.standing.Vote); err != nil {
+			return false, err
+		}
+	}
 	departs := p.departsUnixMS()
 	late = departs != 0 && departs < m.now(p.standing.Own).UnixMilli()
 	return late, area.FinishReplan(ctx, p.standing, p.listed.Number, p.confirmed, departs, late)
@@ -255,9 +260,7 @@ func (l *Leader) finishReplan(result *pb.FinishJobRequest) {
 		if p.confirmed.Vote.RolledStart = p.given.Vote.RolledStart; p.job.prepared != nil {
 			p.confirmed.PlanGzip = p.job.prepared
 		}
-		if p.job.addTo(p.confirmed); p.job.eve == nil && p.given.EvePlanGzip != nil {
-			p.fail("the files have changed, and the new plan does not fit a horizon that begins with the day's last period")
-		}
+		p.job.addTo(p.confirmed)
 	}
 	l.endReplan(p)
 }

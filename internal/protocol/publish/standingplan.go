@@ -168,6 +168,16 @@ func (a Area) Revoke(ctx context.Context, s Standing, why string, outdated func(
 	})
 }
 
+// RevokeEve takes back only a vote's cover of the roll to the day's last period.
+func (a Area) RevokeEve(ctx context.Context, vote *pb.StandingVote) error {
+	var before *records.Revocation
+	if err := store.Read(ctx, a.Store, store.One(ownRevocationKey, &before)); err != nil {
+		return err
+	}
+	after, _ := frozen.Joined(before, &records.Revocation{EveThroughVersion: vote.Version})
+	return a.write(ctx, store.Change{If: []store.Condition{unchanged(ownRevocationKey, before)}, Put: []store.Entry{store.Record(ownRevocationKey, after)}})
+}
+
 // lastInputs reads the files that a run which follows a version has last copied. It returns nil for a what-if.
 func (a Area) lastInputs(ctx context.Context, run string) (copied *records.Inputs, err error) {
 	var bases []string

@@ -154,6 +154,9 @@ func (l Ledger) Revoke(ctx context.Context, area string, revocation *records.Rev
 	if len(revocation.Runs) > 0 {
 		text += " in run " + strings.Join(revocation.Runs, ", ")
 	}
+	if revocation.ThroughVersion == 0 && len(revocation.Runs) == 0 {
+		text += fmt.Sprintf(" up to version %d, but only for the roll to the day's last period", revocation.EveThroughVersion)
+	}
 	for {
 		var before *records.Revocation
 		var listed *records.Basis

@@ -1783,6 +1783,7 @@ class Receipt(_message.Message):
     INSTALLED_VERSION_FIELD_NUMBER: _builtins.int
     REVOKED_THROUGH_FIELD_NUMBER: _builtins.int
     REVOKED_RUNS_FIELD_NUMBER: _builtins.int
+    EVE_REVOKED_THROUGH_FIELD_NUMBER: _builtins.int
     TIME_UNIX_S_FIELD_NUMBER: _builtins.int
     ahead: _builtins.bool
     """The area has seen a later epoch than the agenda's, or has a version that the ledger lacks. It
@@ -1802,6 +1803,8 @@ class Receipt(_message.Message):
     """The area revokes the standing votes that it gave with the versions up to this one, which it has installed, and any
     that it gives in these runs. It never says why.
     """
+    eve_revoked_through: _builtins.int
+    """The votes for the versions up to this one no longer cover the roll to the day's last period."""
     time_unix_s: _builtins.int
     """The time by the gateway's own clocks, or 0."""
     @_builtins.property
@@ -1819,11 +1822,12 @@ class Receipt(_message.Message):
         installed_version: _builtins.int = ...,
         revoked_through: _builtins.int = ...,
         revoked_runs: _abc.Iterable[_builtins.str] | None = ...,
+        eve_revoked_through: _builtins.int = ...,
         time_unix_s: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["ahead", b"ahead", "files_unconfirmed", b"files_unconfirmed", "installed_version", b"installed_version", "no_worker", b"no_worker", "orders_in_hand", b"orders_in_hand", "revoked_runs", b"revoked_runs", "revoked_through", b"revoked_through", "time_unix_s", b"time_unix_s", "upgrade", b"upgrade"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ahead", b"ahead", "eve_revoked_through", b"eve_revoked_through", "files_unconfirmed", b"files_unconfirmed", "installed_version", b"installed_version", "no_worker", b"no_worker", "orders_in_hand", b"orders_in_hand", "revoked_runs", b"revoked_runs", "revoked_through", b"revoked_through", "time_unix_s", b"time_unix_s", "upgrade", b"upgrade"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -3662,6 +3662,8 @@ type Receipt struct {
 	// that it gives in these runs. It never says why.
 	RevokedThrough uint64   `protobuf:"varint,22,opt,name=revoked_through,json=revokedThrough,proto3" json:"revoked_through,omitempty"`
 	RevokedRuns    []string `protobuf:"bytes,23,rep,name=revoked_runs,json=revokedRuns,proto3" json:"revoked_runs,omitempty"`
+	// The votes for the versions up to this one no longer cover the roll to the day's last period.
+	EveRevokedThrough uint64 `protobuf:"varint,24,opt,name=eve_revoked_through,json=eveRevokedThrough,proto3" json:"eve_revoked_through,omitempty"`
 	// The time by the gateway's own clocks, or 0.
 	TimeUnixS     int64 `protobuf:"varint,590,opt,name=time_unix_s,json=timeUnixS,proto3" json:"time_unix_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3752,6 +3754,13 @@ func (x *Receipt) GetRevokedRuns() []string {
 		return x.RevokedRuns
 	}
 	return nil
+}
+
+func (x *Receipt) GetEveRevokedThrough() uint64 {
+	if x != nil {
+		return x.EveRevokedThrough
+	}
+	return 0
 }
 
 func (x *Receipt) GetTimeUnixS() int64 {
@@ -5766,7 +5775,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x10CAUSE_NO_CONSENT\x10\x1e\x12\x17\n" +
 	"\x13CAUSE_OPERATORS_CAP\x10n\x12\x12\n" +
 	"\x0eCAUSE_NO_PATCH\x10o\x12\x12\n" +
-	"\rCAUSE_NO_PAST\x10\x82\x01\"\xae\x03\n" +
+	"\rCAUSE_NO_PAST\x10\x82\x01\"\xde\x03\n" +
 	"\aReceipt\x12$\n" +
 	"\x0eorders_in_hand\x18\x01 \x03(\x04R\fordersInHand\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\x1b\n" +
@@ -5776,7 +5785,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	" \x01(\x0e2\x1b.tieline.v1.Receipt.UpgradeR\aupgrade\x12+\n" +
 	"\x11installed_version\x18\x15 \x01(\x04R\x10installedVersion\x12'\n" +
 	"\x0frevoked_through\x18\x16 \x01(\x04R\x0erevokedThrough\x12!\n" +
-	"\frevoked_runs\x18\x17 \x03(\tR\vrevokedRuns\x12\x1f\n" +
+	"\frevoked_runs\x18\x17 \x03(\tR\vrevokedRuns\x12.\n" +
+	"\x13eve_revoked_through\x18\x18 \x01(\x04R\x11eveRevokedThrough\x12\x1f\n" +
 	"\vtime_unix_s\x18\xce\x04 \x01(\x03R\ttimeUnixS\"L\n" +
 	"\aUpgrade\x12\x17\n" +
 	"\x13UPGRADE_UNSPECIFIED\x10\x00\x12\x13\n" +

@@ -1446,9 +1446,11 @@ type Revocation struct {
 	// Those of the committed versions up to this one.
 	ThroughVersion uint64 `protobuf:"varint,1,opt,name=through_version,json=throughVersion,proto3" json:"through_version,omitempty"`
 	// Those that it gives in these runs, whatever their versions turn out to be.
-	Runs          []string `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Runs []string `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	// Those of the versions up to this one no longer cover the roll to the eve.
+	EveThroughVersion uint64 `protobuf:"varint,3,opt,name=eve_through_version,json=eveThroughVersion,proto3" json:"eve_through_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Revocation) Reset() {
@@ -1493,6 +1495,13 @@ func (x *Revocation) GetRuns() []string {
 		return x.Runs
 	}
 	return nil
+}
+
+func (x *Revocation) GetEveThroughVersion() uint64 {
+	if x != nil {
+		return x.EveThroughVersion
+	}
+	return 0
 }
 
 // Answer is what a group said to a request that changes something.
@@ -2107,11 +2116,12 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\rstart_unix_ms\x18\x01 \x01(\x03R\vstartUnixMs\x12\x1f\n" +
 	"\vfrom_period\x18\x02 \x01(\rR\n" +
 	"fromPeriod\x12\x18\n" +
-	"\aplanned\x18\x03 \x01(\bR\aplanned\"I\n" +
+	"\aplanned\x18\x03 \x01(\bR\aplanned\"y\n" +
 	"\n" +
 	"Revocation\x12'\n" +
 	"\x0fthrough_version\x18\x01 \x01(\x04R\x0ethroughVersion\x12\x12\n" +
-	"\x04runs\x18\x02 \x03(\tR\x04runs\"\x99\x01\n" +
+	"\x04runs\x18\x02 \x03(\tR\x04runs\x12.\n" +
+	"\x13eve_through_version\x18\x03 \x01(\x04R\x11eveThroughVersion\"\x99\x01\n" +
 	"\x06Answer\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12\x16\n" +
 	"\x06things\x18\x02 \x03(\tR\x06things\x12\x1c\n" +
