@@ -7,6 +7,7 @@ from tieline.study import read_result
 
 from tests.cluster.rig import BASIN, NORTH, Rig, write_json
 from tests.cluster.test_measurements import AREA, LAKE, START
+from tests.waiting import eventually
 
 
 class Lake:
@@ -55,3 +56,28 @@ def test_going_back_counts_the_measurement_before_one_that_lies_ahead(tmp_path):
         lake.rig.run("--from-period", 2).json()
         lake.revise(measured={"at": 6, "level_mwh": 900})
         lake.assert_run_ends_at(100, "--back-to", 1, "--from-period", 3)
+
+
+def test_without_times_a_dropped_measurement_outlasts_a_run_on_older_files(tmp_path):
+    lake = Lake(tmp_path)
+    rig = lake.rig
+
+    def drop_during_a_run(first, **measured):
+        with rig.paused(f"{BASIN}-worker-0"):
+            running = rig.start_run("--from-period", first, "--key", key := f"from-{first}")
+            run = rig.under_way(key)
+            eventually(lambda: run.id in rig("answered", "--area", NORTH, "--json").stdout)
+            lake.revise(measured=measured)
+            lake.revise()
+        running.wait().json()
+
+    with rig.running():
+        rig.commit()
+        drop_during_a_run(1, at=2, level_mwh=100)
+        lake.assert_run_ends_at(100, "--from-period", 2)
+        rig("report", "--area", NORTH, "--json").json()
+        drop_during_a_run(3, at=6, level_mwh=900)
+        for first in 4, 7:  # A run has found it to lie ahead, so it is withdrawn.
+            lake.assert_run_ends_at(100, "--from-period", first)
+        drop_during_a_run(0, at=7, level_mwh=200)  # That run begins another day.
+        lake.assert_run_ends_at(LAKE["initial_mwh"], "--from-period", 7)
