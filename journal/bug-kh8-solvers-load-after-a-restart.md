@@ -10,7 +10,7 @@
 to a weight of 335. That is right where every replica has a session too, as under `tieline up`. But nodes that one script starts, as the fault harness does, have a weight of 1,024 between them.
 Eighteen solvers that were loading had 6,030, which left twelve replicas and their clients a seventh of the machine. Lowering the solvers' priority had raised it.
 
-**Fix.** A solver stays in its worker's session if that has any process that is neither the worker's ancestor nor its descendant.
+**Fix.** A solver stays in its worker's session if that has [another node](bug-b519-a-worker-in-a-pipeline.md).
 
 **Trials.** Each was one run on three cores, with the harness unchanged.
 
@@ -24,4 +24,4 @@ Eighteen solvers that were loading had 6,030, which left twelve replicas and the
 **Cost.** On a saturated machine, the replicas' gain is the solvers' loss, as the last two columns show. The harness's readers ask again as soon as they are answered, which adds to that.
 On two cores, a day's first 65 s had no version instead of six. Such nodes also have only one share against other sessions' programs.
 
-**Test.** `test_a_solver_does_not_leave_a_session_that_has_replicas`.
+**Test.** `test_a_solver_does_not_leave_a_session_that_has_other_nodes`.

@@ -9,6 +9,7 @@ import errno
 import json
 import math
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -118,12 +119,13 @@ def settings() -> dict[str, object]:
 
 
 @pytest.fixture
-def own_session() -> bool:
-    return True
+def neighbour() -> str:
+    """The arguments of an idle process in the worker's session, if it has one."""
+    return ""
 
 
 @pytest.fixture
-def rig(tmp_path: Path, settings: dict[str, object], own_session: bool) -> Iterator[Rig]:
+def rig(tmp_path: Path, settings: dict[str, object], neighbour: str) -> Iterator[Rig]:
     gateway = ScriptedGateway()
     with closing(Servers(tmp_path)) as servers:
         address = servers.start(lambda s: add_WorkerServiceServicer_to_server(gateway, s))
@@ -135,12 +137,21 @@ def rig(tmp_path: Path, settings: dict[str, object], own_session: bool) -> Itera
         (tmp_path / "worker.json").write_text(json.dumps(config | settings))
         command = [sys.executable, "-c", WORKER, "worker", str(tmp_path / "worker.json")]
         environment = os.environ | {"PYTHONPATH": str(ROOT)}
-        with subprocess.Popen(command, env=environment, start_new_session=own_session) as worker:
+        if neighbour:
+            command = [
+                "sh",
+                "-c",
+                f'(sh -c "sleep 600; :" {neighbour} &); exec "$@"',
+                "-",
+                *command,
+            ]
+        with subprocess.Popen(command, env=environment, start_new_session=True) as worker:
             try:
                 eventually(lambda: gateway.asked)
                 yield Rig(gateway, psutil.Process(worker.pid))
             finally:
-                worker.kill()
+                with suppress(ProcessLookupError):
+                    os.killpg(worker.pid, signal.SIGKILL)
 
 
 def test_inputs_are_read_once_while_they_stay_warm(rig: Rig) -> None:
@@ -248,21 +259,14 @@ def test_the_solver_yields_to_its_worker_and_dies_with_it(rig: Rig) -> None:
     eventually(lambda: not processes.is_alive(solver))
 
 
-@pytest.fixture
-def replica() -> Iterator[None]:
-    """Stands in for a node that the same script has started."""
-    with subprocess.Popen(["sleep", "3600"]) as process:
-        yield
-        process.kill()
-
-
-@pytest.mark.parametrize("own_session", [True, False])
-def test_a_solver_does_not_leave_a_session_that_has_replicas(
-    replica: None, rig: Rig, own_session: bool
-) -> None:
-    """Its niceness would no longer count against them: see "autogroup" in sched(7)."""
+@pytest.mark.parametrize(
+    ("neighbour", "stays"),
+    [("", False), ("tee log", False), ("tielined serve", True), ("tieline worker", True)],
+)
+def test_a_solver_does_not_leave_a_session_that_has_other_nodes(rig: Rig, stays: bool) -> None:
+    """Niceness counts only within a session: see "autogroup" in sched(7)."""
     solver = rig.solver()
-    assert os.getsid(solver.pid) == (solver.pid if own_session else os.getsid(0))
+    assert os.getsid(solver.pid) == (rig.worker.pid if stays else solver.pid)
     assert os.getpgid(solver.pid) == solver.pid
     assert solver.nice() > rig.worker.nice()
 

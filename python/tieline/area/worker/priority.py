@@ -9,6 +9,7 @@ import threading
 import time
 from contextlib import suppress
 from enum import StrEnum
+from itertools import pairwise
 from pathlib import Path
 
 import psutil
@@ -30,19 +31,25 @@ _one_writer = threading.Lock()
 
 
 def shares_its_session() -> bool:
-    """Whether our session has a process that neither started us nor was started by us.
+    """Whether our session has another node.
 
     Linux may share the processors among sessions first. Nodes that one script has started then
     have one share between them, and every solver that left their session would get another.
     """
     us = psutil.Process()
-    others = set(psutil.pids())
-    others -= {kin.pid for kin in [*us.parents(), us, *us.children(recursive=True)]}
-    for other in others:
-        with suppress(OSError):  # It has ended.
-            if os.getsid(other) == os.getsid(0):
+    # A wrapper such as sudo has our own command among its arguments.
+    for other in set(psutil.pids()) - {kin.pid for kin in [us, *us.parents()]}:
+        with suppress(OSError, psutil.Error):  # It has ended.
+            if os.getsid(other) == os.getsid(0) and _is_node(psutil.Process(other).cmdline()):
                 return True
     return False
+
+
+def _is_node(command: list[str]) -> bool:
+    return any(
+        "tieline" in Path(program).name and verb in ("serve", "worker")
+        for program, verb in pairwise(command)
+    )
 
 
 def yield_to_replicas() -> None:
