@@ -228,6 +228,7 @@ class Chain:
         best = best or cheapest(relaxed, slack_mw=TOLERANCE_MW)
         assert best, "the central solve found no schedule, but the run did"
         assert report["gap_bound"] is not None, f"there is no bound: {report['gap_note']}"
+        penalty -= giving_way(problem, best[-1], problem.system.areas)[1]  # if it must miss one too
         saving = limits.cost(problem, planned) + penalty - limits.cost(problem, best)
         self.cluster.note(f"  a central solve saves {saving:.2f}: {best}")
         assert saving <= report["gap_bound"] + COST_TOLERANCE, (

@@ -9,7 +9,7 @@ import os
 import sys
 from collections.abc import Iterator
 from dataclasses import replace
-from datetime import datetime
+from datetime import datetime, timedelta
 from functools import cache, lru_cache, partial
 from hashlib import sha256
 from itertools import product
@@ -86,6 +86,17 @@ def closed_for_outages(study: Study, read: Read) -> Study:
     return replace(study, grid=grid.model_copy(update={"ties": ties}))
 
 
+def unplanned_until_unix_ms(study: Study, read: Read) -> int:
+    """Stores gain nothing by charging in open periods that have passed, so a rival's must not."""
+    if "passed_until" not in read or not read["base"] or not (start := start_of(read)):
+        return 0
+    period = timedelta(milliseconds=study.grid.period_ms)
+    passed = (datetime.fromisoformat(read["passed_until"]) - start) // period
+    if not read["from_period"] < passed < study.grid.periods:
+        return 0
+    return round((start + passed * period).timestamp() * 1000)
+
+
 def rival_cost(study: Study, read: Read, base: Result | None) -> float | None:
     """The cost of a valid schedule from the same past, if a central solve finds one."""
     study, from_period = closed_for_outages(study, read), read["from_period"]
@@ -96,6 +107,7 @@ def rival_cost(study: Study, read: Read, base: Result | None) -> float | None:
             from_period,
             Plan.from_json(area, study.grid.periods, base.plan_json[area]) if base else None,
             day_ms=0,  # Each horizon begins with one of the rehearsal's short days.
+            unplanned_until_unix_ms=unplanned_until_unix_ms(study, read),
         )
         for area in study.areas
     }

@@ -37,6 +37,8 @@ type Result struct {
 	// In a day of operation a result has a horizon, and the files that its areas say they used.
 	Start time.Time                  `json:"start,omitzero"`
 	Files map[string]json.RawMessage `json:"files,omitempty"`
+	// PassedUntil is the time before which nobody can act on a run whose first open period the service has chosen.
+	PassedUntil time.Time `json:"passed_until,omitzero"`
 	// Standing has the scenario on which each absent area confirmed its plan.
 	Standing map[string]string `json:"standing,omitempty"`
 	// Closed has the periods in which each tie may have had an outage.
@@ -107,7 +109,10 @@ func (h *history) results() []Result {
 			GapBound: bound, FullSize: h.Setup.FullSize, Start: r.Start, Files: map[string]json.RawMessage{},
 		}
 		result.Unbounded, result.Closed = h.explainsNoBound(r) || lost, h.mayBeClosed(r)
-		result.Standing = h.standingScenarios(r)
+		result.Standing, result.PassedUntil = h.standingScenarios(r), r.request.Slot.End
+		if r.request.Plain {
+			result.PassedUntil = r.Submitted
+		}
 		for _, call := range r.calls {
 			if call.Op == record.ReadInputs && call.Code == "" {
 				result.Base, result.Files[h.group(call)] = call.Base, h.Bodies[call.Body]
