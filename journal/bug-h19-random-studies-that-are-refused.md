@@ -205,3 +205,6 @@ Its weights grow while a price is stuck. Once it has started its unit, it moves 
 Of 75 tiny studies with one engine at 40 s, which were used for tuning, two had been refused and none is now. Their costs are about the same.
 With several engines the rule had one of the method's own test days refused, so it holds only for a lone one. `test_a_slow_engine_behind_a_ramp_is_priced_in_time` still fails.
 `test_a_slow_engine_that_creeps_is_priced_in_time` has a study that was refused before.
+
+In the study behind a ramp, five calls pass with a weight near zero while the engine stands 300 MW off its target. We tried a floor under that weight, so that the price moves by a quarter in each call.
+The prices then swung to 8,000, and the run was still refused.

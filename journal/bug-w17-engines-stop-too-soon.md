@@ -122,3 +122,16 @@ and passed with relief's time limit taken out. It now has a case for each, with 
 **One more attempt failed.** A spared follower's premium is never under one usual price, so we let the ceiling go down to a quarter of one, and to a twentieth. On 46 first runs of the kinds `slow` and `slow-engines`, from seed 83000 on,
 15 were over 0.5% too dear and 8 over 5%. A quarter made that 16 and 8, and a twentieth 17 and 9. Each made one run cheaper and at least one dearer, and the same two were refused. Neither was kept.
 What is left is the loss of whole units in a first agreement, and we know of no further small fix.
+
+## Relief for a mild strain
+
+In linear studies beside a slow area, the first agreement was often 1 to 5% of the value traded too dear. The slow area's plan lay a few MW past a step in a neighbour's costs, and relief
+began only at four typical prices. It now begins at a tenth of one, in the first half of the run's time, unless it might outlast an explicit `--improve-for`. The loss must still be 1% of the value traded.
+
+| First attempts on unseen seeds | Before | After |
+|---|---|---|
+| Of 66 tiny linear studies, too dear by over 0.5, 1 and 3% of the value traded | 12, 8, 4 | 7, 2, 0 |
+| Their mean time | 99 s | 101 s |
+
+A case of `test_the_first_attempt_reaches_the_optimum` shows it. Without the two limits of time, 281 of 2,200 modelled days with whole units became over 0.2% cheaper, and their mean times grew by 6 to 20%.
+To plan again at a narrower gap mended none of ten dear studies, and to do so while the gap does not narrow mended one. A warm run, or one under a wider limit, can still be dearer than its target allows.

@@ -118,10 +118,13 @@ func (b *budget) usualTime() time.Duration {
 	return b.settings.Improve.UsualTime
 }
 
-// affordsRelief allows it the time of a few calls to the slowest area, and of the others' rounds between them.
+// reliefTime is that of a few calls to the slowest area, and of the others' rounds between them.
+func (b *budget) reliefTime() time.Duration {
+	return time.Duration(b.settings.Time.LaterCalls) * max(b.slowestCall(), b.settings.SlowAreas.OverdueCall)
+}
+
 func (b *budget) affordsRelief() bool {
-	calls := time.Duration(b.settings.Time.LaterCalls)
-	return b.spare() > b.dearCall()/2 && b.elapsed() < b.FirstAgreement+calls*max(b.slowestCall(), b.settings.SlowAreas.OverdueCall)
+	return b.spare() > b.dearCall()/2 && b.elapsed() < b.FirstAgreement+b.reliefTime()
 }
 
 // scoutingDrags reports whether its last round took as long as many others, and it has had its share of the time.

@@ -139,7 +139,7 @@ func (c *confirming) triesAProof(b *branch) bool {
 	if r.Budget.anySlow() || r.Budget.roundsAreLong() {
 		enough = 2
 	}
-	if c.Stalls < enough && !c.Pump.inVain(b) || c.TriedAProof || r.Best != nil || holding(b) {
+	if c.Stalls < enough && !c.Circling && !c.Pump.inVain(b) || c.TriedAProof || r.Best != nil || holding(b) {
 		return false
 	}
 	c.TriedAProof = true

@@ -33,6 +33,8 @@ type confirming struct {
 	// Stalls counts such rounds in a row that have closed nothing: see certificate.go.
 	Stalls      int
 	TriedAProof bool
+	// Circling says that the attempt is to be given up, once a proof has been tried.
+	Circling bool
 	// Strains has, by area, what its dearest MW cost the first time that these flows were confirmed: see relief.go.
 	Strains []float64
 }
@@ -62,10 +64,11 @@ func (c *confirming) step(b *branch) event {
 		case b.waiting() || b.Stage == nil: // The areas are checking their lines, or the run has started over.
 			return pending
 		}
+		c.Circling = c.Circling || c.circlesRoundSlowArea(b)
 		if c.noteMiss(b); c.triesAProof(b) {
 			return pending
 		}
-		if c.Pump.inVain(b) && !c.nearlyClosedRoundSlowArea(b) {
+		if c.Circling || c.Pump.inVain(b) && !c.nearlyClosedRoundSlowArea(b) {
 			return stuck
 		}
 		c.Pump.stroke(b)
@@ -92,6 +95,17 @@ func (c *confirming) step(b *branch) event {
 		b.StageRounds++
 	}
 	return pending
+}
+
+// circlesRoundSlowArea reports whether yet another call to a lone slow area has failed to halve the mismatch, and there is
+// still time to scout. The pump's own patience is counted in rounds, and would outlast the deadline.
+func (c *confirming) circlesRoundSlowArea(b *branch) bool {
+	r, slow, calls := b.run, b.Market.chosen(b.run.slowToDecide), b.run.Settings.SlowAreas.PumpCalls
+	if r.Best != nil || holding(b) || len(slow) != 1 || c.PinnedRound != b.StageRounds || c.PinnedCalls[slow[0].Index] < calls {
+		return false
+	}
+	failed := !slow[0].Confirmed || c.MismatchMW > max(c.MissedMW/2, 2*toleratedMW)
+	return failed && r.canScout() && r.Budget.spare() > 2*r.Budget.slowestCall()
 }
 
 // nearlyClosedRoundSlowArea reports whether little more than a call to a slow area is lacking. The

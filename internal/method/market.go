@@ -68,7 +68,9 @@ type area struct {
 	BoundMultipliers table.Table
 	// Stated has the last end prices that it has stated: see appraisal.go.
 	Stated statement
-	Lines  lineCheck
+
+	Steadiness steadiness
+	Lines      lineCheck
 	// Confirmed says that Latest has a validated plan behind it.
 	Confirmed bool
 	// MarginalCosts are the multipliers of the last plan that it was asked to confirm: see relief.go.

@@ -92,6 +92,7 @@ func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	m, earlier := b.Market, a.Latest
 	m.record(a, answer)
 	b.run.noteStops(a, a.Latest.ExportsMW, false)
+	b.run.noteSteadiness(a, task, answer.GetExportsMw())
 	p := &plan{
 		ExportsMW: a.Latest.ExportsMW, Shortfall: a.Shortfall, Residual: a.Residual, State: a.State, BoundState: a.State,
 		Confirmed: answer.GetStatus() == pb.Answer_STATUS_SOLVED, Bounded: answer.GetBounded() && !a.meshed() && !a.IntegerOnly,

@@ -30,10 +30,10 @@ func plansAreNear(b *branch) bool {
 }
 
 // plansKeepSwinging reports whether engines have had so many calls that no price balances their whole units. Pricing has then done all
-// that it can once no lack lasts, and the quick areas must fit their own units to one of those plans. That takes a search: see converged.
+// that it can once no lack lasts, and the areas must fit their units to one of those plans. That takes a search: see converged.
 func (r *Run) plansKeepSwinging(m *market) bool {
-	return r.SlowCalls.Count >= r.Settings.IntegerOnly.SwingingCalls && m.some(integerOnly) &&
-		m.some(func(a *area) bool { return called(a) && a.Ties > 0 && !r.isHeld(a.Index) })
+	quick := func(a *area) bool { return called(a) && a.Ties > 0 && !r.isHeld(a.Index) }
+	return r.SlowCalls.Count >= r.Settings.IntegerOnly.SwingingCalls && m.some(integerOnly) && (m.some(quick) || m.every(steady))
 }
 
 // toleratedLoss is a share of the value traded, with scarce hours at their own prices. But whole units leave a loss at any prices, however little is

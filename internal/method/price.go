@@ -49,6 +49,9 @@ func (p *pricing) step(b *branch) event {
 		p.Test = askForBounds(b, p.FailedTests, test)
 		return pending
 	case test != nil && m.distance() > m.estimatedGap(called):
+		if b.run.SlowCalls.Count > m.settings.SlowAreas.StiffCalls { // A slow area's terms have the others' weights, so it may only be creeping.
+			m.stiffen(s.Softening)
+		}
 		return needsPlans
 	case test != nil:
 		m.stiffen(s.Softening)

@@ -30,7 +30,7 @@ func (r *Run) strain(a *area) (price float64) {
 	priced, loss, movedMW := e.Market.Areas[a.Index], 0.0, toleratedMW
 	for t := range r.Coupling.Periods {
 		off := math.Abs(a.MarginalCosts.Net(t)-priced.Curve.Multipliers.Net(t)) / float64(a.Ties)
-		if mw := math.Abs(a.Latest.ExportsMW.Net(t) - priced.Latest.ExportsMW.Net(t)); off > r.Settings.Fix.TemperedPrices*e.Market.TypicalPrice || a.IntegerOnly && off > e.Market.TypicalPrice {
+		if mw := math.Abs(a.Latest.ExportsMW.Net(t) - priced.Latest.ExportsMW.Net(t)); off > r.leastStrain(a)*e.Market.TypicalPrice {
 			price, loss, movedMW = max(price, off), loss+off*mw, movedMW+mw
 		}
 	}
@@ -44,6 +44,17 @@ func (r *Run) strain(a *area) (price float64) {
 		return max(price, (a.Residual-priced.Residual)/movedMW)
 	}
 	return price
+}
+
+// leastStrain is in typical prices. A mild one is no reason to outlast the user's time for improving.
+func (r *Run) leastStrain(a *area) float64 {
+	switch {
+	case !r.Budget.late() && !r.Budget.userTimeEndsIn(r.Budget.reliefTime()):
+		return r.Settings.SlowAreas.MildStrain
+	case a.IntegerOnly:
+		return 1
+	}
+	return r.Settings.Fix.TemperedPrices
 }
 
 // startRelieving confirms again. The strained areas leave any flow that is dear at the converged prices, and the slow ones

@@ -202,11 +202,14 @@ type Settings struct {
 		AstrayCalls    int           `is:"3"`    // after which a plan is followed however it divides its exports
 		PeakShare      float64       `is:"0.25"` // of the largest trade that the areas have offered, which pricing's tests count at least
 		StrainShare    float64       `is:"0.01"` // that an area must lose by closing a mismatch, to be relieved
+		MildStrain     float64       `is:"0.1"`  // typical prices from its converged one at which it must have done so, until the run is late
+		StiffCalls     int           `is:"4"`    // after which every failed stopping test softens the weights
 		FirstSoftening float64       `is:"0.5"`  // of the first terms, since the area may have far to go
 		SteepestShare  float64       `is:"0.02"` // of tie capacity, within which no stand-in's price doubles
 		SplitShare     float64       `is:"0.1"`  // of its weight on net export that each tie has
 		Premium        float64       `is:"30"`   // by which its ties are dearer to move, and its premium grows with each call
 		HeldRounds     int           `is:"6"`    // for which the others try to follow its plan
+		PumpCalls      int           `is:"4"`    // in confirming, from which one that gains little ends the attempt
 	}
 
 	// IntegerOnly is for engines that return only whole plans. See journal/integer-only.md and journal/one-stand-in.md.

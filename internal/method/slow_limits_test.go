@@ -20,7 +20,6 @@ func TestWholeUnitsAgreeWithinAFlowBasedDomainBesideASlowArea(t *testing.T) {
 		t.Fatal("the limits alone, or the slow area alone, prevent an agreement")
 	}
 	if !agrees(true, true) {
-		t.Skip("known issue KH9: shared limits beside a slow area have a feasible study miss its deadline")
+		t.Error("the study misses its deadline")
 	}
-	t.Error("known issue KH9 is gone: the study agreed in time")
 }

@@ -17,9 +17,6 @@ def known_issue(reason):
     return pytest.mark.xfail(raises=AssertionError, strict=False, reason=reason)
 
 
-@known_issue(
-    "known issue H220: with no quick area, whole plans that keep swinging never end pricing"
-)
 def test_two_engines_agree_within_a_hundred_calls(tmp_path, negotiator):
     small, large = unit(50, 70, 25, start=500, on=0, lasts=2), unit(400, 10, 240, start=2000, on=0)
     others = unit(200, 60, 120, start=500), unit(400, 50, 200, start=500, on=0)
