@@ -102,14 +102,14 @@ def test_each_replaced_patch_stays_saved(rig, tmp_path):
     assert sorted(patch["reserves"] for patch in saved) == [4, 5]
 
 
-@pytest.mark.parametrize("by", ["load", "revise"])
+@pytest.mark.parametrize("by", ["load", "revise", "revise --patch"])
 def test_a_recorded_outage_neither_stops_a_load_nor_comes_back_with_a_file(rig, by):
     unit = min(in_force(rig)["thermal_generators"])
     assert rig("outage", unit, "--area", NORTH).status == 0
     edit(rig.study / AREA, reserves=2, recorded_outages=in_force(rig)["recorded_outages"])
     assert rig("load").status == rig("outage", unit, "--over", "--area", NORTH).status == 0
     edit(rig.study / AREA, reserves=3)
-    done = rig("load") if by == "load" else rig("revise", rig.study / AREA, "--area", NORTH)
+    done = rig("load") if by == "load" else rig(*by.split(), rig.study / AREA, "--area", NORTH)
     assert "recorded_outages: is left out" in done.stderr
     assert (in_force(rig)["reserves"], in_force(rig).get("recorded_outages")) == (3, None)
 

@@ -148,7 +148,7 @@ func (l *Load) after(part Part, result Digest) (*records.FolderLoads_Load, *reco
 	switch {
 	case verdict == keep && part.Source == nil:
 		return nil, latest
-	case verdict == keep && isLatest(part, latest):
+	case verdict == keep && l.loadedLatest(part):
 		return &records.FolderLoads_Load{Source: part.Source, Result: latest.Result}, latest
 	case verdict == keep: // The folder's next edit must not pass for one of what is in force.
 		return &records.FolderLoads_Load{Source: part.Source, Result: part.Source}, latest

@@ -79,7 +79,7 @@ func (l *Load) verdict(part Part) Verdict {
 		return load
 	case bytes.Equal(part.Source, own.GetSource()) && bytes.Equal(part.InForce, own.GetResult()):
 		return same
-	case isLatest(part, latest) && bytes.Equal(part.InForce, latest.Result):
+	case l.loadedLatest(part) && bytes.Equal(part.InForce, latest.Result):
 		return same
 	case bytes.Equal(part.Source, own.GetSource()), isLatest(part, latest):
 		if l.lineage.hasLostChoice && !covers(request.Keep, part.Path) { // A restore may have brought back what it replaced.
@@ -92,6 +92,14 @@ func (l *Load) verdict(part Part) Verdict {
 		return keep
 	}
 	return conflict
+}
+
+// loadedLatest reports whether the part's latest load had this content, and was this folder's or an ancestor's. Equal
+// content alone does not show that, since a load can keep outages from the file before.
+func (l *Load) loadedLatest(part Part) bool {
+	latest := l.latest.Parts[part.Path]
+	return isLatest(part, latest) &&
+		(bytes.Equal(l.own(part).GetResult(), latest.Result) || l.who.made(latest) && latest.Folder == l.request.Folder)
 }
 
 // descends reports whether the folder is known to descend from what is in force.

@@ -303,3 +303,26 @@ func TestAFileAndItsPatchesChangeTogetherHoweverLarge(t *testing.T) {
 		t.Errorf("%d patches are staged, and not 4: %v", len(staged), err)
 	}
 }
+
+func TestAnOldCopyDoesNotDescendFromOutagesThatAnEqualFileHasKept(t *testing.T) {
+	const plain, units = `{"thermal_generators":{"g":{},"h":{}}}`, `{"thermal_generators":{"g":{},"h":{}},`
+	for _, loader := range []string{"colleague", "owner"} {
+		s, owner := storetest.Memory{}, &study{name: "a", loader: "owner"}
+		load := func(f *study, file string) error {
+			f.files = map[string]string{"": file}
+			return f.load(s)
+		}
+		err := load(owner, plain)
+		old := &study{name: "b", loader: loader, lineage: owner.lineage}
+		if err = errors.Join(err, load(owner, units+`"outages":{"g":[{"from":2}]}}`), load(owner, plain), load(old, plain), load(old, plain)); err != nil {
+			t.Fatal(err)
+		}
+		other := units + `"outages":{"h":[{"from":3}]}}`
+		if err := load(old, other); !strings.Contains(fmt.Sprint(err), "outages.g") {
+			t.Errorf("the %s's old copy would end an outage that it never had, and gets: %v", loader, err)
+		}
+		if err := errors.Join(load(owner, plain), load(owner, other)); err != nil {
+			t.Errorf("the folder that had the outage cannot end it: %v", err)
+		}
+	}
+}

@@ -73,6 +73,7 @@ def _patch_held(
 ) -> int:
     if held.has_moved:
         check_start_is_stated(file, patch)
+    patch = _without_recorded(file, patch)
     old, changes = file.decode(), patch.decode()
     brief = _accepted(gateway) if usual_values.NOTE in old else None
     if brief and usual_values.follow_patch(old, changes, brief.period_ms * MS):
@@ -85,6 +86,19 @@ def _patch_held(
     return _load(gateway, json.dumps(patched).encode(), held)
 
 
+def _without_recorded(file: Source, patch: Source) -> Source:
+    """Those are a copy of the gateway's, which may have gained or lost some since."""
+    changes = patch.decode()
+    if unit_outages.RECORDED not in changes or not unit_outages.takes_outages(file.decode()):
+        return patch
+    del changes[unit_outages.RECORDED]
+    if not changes:
+        reason = "only `tieline outage` changes them"
+        raise BadRequestError(f"{patch.name}: {unit_outages.RECORDED}: {reason}")
+    log.warning(unit_outages.LEFT_OUT, patch.name)
+    return Source(patch.name, json.dumps(changes).encode())
+
+
 def load_patch(
     gateway: Gateway, scenario: str, patch: Source, coordinator: Endpoint | None = None
 ) -> int:
@@ -92,6 +106,7 @@ def load_patch(
     held, file = _held(gateway)
     if held.has_moved:
         check_start_is_stated(file, patch)
+    patch = _without_recorded(file, patch)
     _check_revision(gateway, coordinator, file, patch, scenario)
     gateway.load_area(patch.content, scenario, mark=held.mark, revised=True)
     return held.revision

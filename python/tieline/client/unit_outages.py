@@ -15,6 +15,7 @@ from tieline.common.pypsa_outages import CANNOT_HONOUR, LISTS_WITH_OUTAGES, with
 log = logging.getLogger(__name__)
 
 STATED, RECORDED = "outages", "recorded_outages"
+LEFT_OUT = f"%s: {RECORDED}: is left out, since only `tieline outage` changes them"
 # Whether an outage was booked ahead.
 BOOKED = "x-booked"
 
@@ -105,7 +106,7 @@ def with_dates(patched: Document, old: Document, patch: Document) -> Document:
 def warn_of_copied(name: str, file: Document) -> None:
     """Recorded outages in a file are a copy of the gateway's, and may have been ended since."""
     if takes_outages(file) and file.get(RECORDED):
-        log.warning("%s: %s: is left out, since only `tieline outage` changes them", name, RECORDED)
+        log.warning(LEFT_OUT, name)
 
 
 def warn_of_dropped(old: Document, new: Document) -> None:
