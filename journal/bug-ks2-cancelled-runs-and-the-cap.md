@@ -10,4 +10,6 @@
 attempts after a trip, and in the second case the 51st is the one that the grid needs. A cap of their own for such runs would be a new option, with that risk.
 The dispatcher gets the areas' processor time and the run's trace, with its mismatches, residuals and bounds, but no flows or prices, since a cancelled run has no result.
 
+Nor does it help to slow or count cancellations. A short deadline ends a run just as well, and a dispatcher may instead let it commit, and so see all that a what-if shows.
+
 **Test.** `TestCancelledRunsDoNotGetRoundACapOnWhatIfs` is expected to fail.

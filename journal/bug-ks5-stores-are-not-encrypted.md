@@ -6,8 +6,16 @@
 
 **Cause.** They are copies of the database.
 
-**Fix.** Not tried, because each default that we could think of loses data or protects nothing. A replica restarts by itself, from its folder alone, so a key for its store would lie
-beside the store. A backup could be encrypted to the party's authority. But then the loss of `party/` with the disks would lose everything, and retiring an authority would make
-its backups unreadable. A key of the operator's own would work for backups, as a new option.
+**Why it stays.** A key protects something only if the thief lacks it, and loses nothing only if the operator still has it. No key that exists today does both.
+
+| Key | For a store | For a backup |
+|---|---|---|
+| One in the replica's folder | It is stolen with the disk. | It is lost with the disks, which is when a backup is needed. |
+| One that the other replicas hold | A whole group, or a group of one, could not restart. | The same as above. |
+| The party's authority | No replica could restart without a person. | The runbook restores after the authority is lost, stolen or retired. |
+| Another party's | That party could read it, and a cut-off area could not restart. | That party could read it, or refuse. |
+
+So it takes a further secret that the operator keeps, and gives at each restore or start. That is a new feature, and as a default it would break every unattended backup and restart.
+Until then, encrypt the volumes and the backup's file.
 
 **Test.** `TestABackupCannotBeReadWithoutAKey` is expected to fail.

@@ -201,7 +201,7 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 		return
 	}
 	grid, err := gridAfter(r.submittedGrid, from, past)
-	if err == nil && l.outgrown(grid) {
+	if err == nil && !isWhatIf(r) && l.outgrown(grid) { // Only a version must have every area.
 		err = errJoinedMeanwhile
 	}
 	if err == nil {

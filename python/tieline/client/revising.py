@@ -37,8 +37,9 @@ _CONSENT = "share_market_flows"
 
 def replace_file(gateway: Gateway, file: Source, coordinator: Endpoint | None = None) -> int:
     """Loads a whole file, and returns its revision. The outages in force stay."""
+    before = gateway.area()
     _check_revision(gateway, coordinator, file)
-    return load_keeping_outages(gateway, file.content)
+    return load_keeping_outages(gateway, file.content, before)
 
 
 def patch_file(gateway: Gateway, patch: Source, coordinator: Endpoint | None = None) -> int:
@@ -112,15 +113,26 @@ def load_patch(
     return held.revision
 
 
-def load_keeping_outages(gateway: Gateway, checked: bytes) -> int:
-    """A new forecast must not put a broken unit back in service."""
+def load_keeping_outages(
+    gateway: Gateway, checked: bytes, before: GetAreaResponse | None = None
+) -> int:
+    """A new forecast must not put a broken unit back in service.
+
+    The gateway rejects it if more than the recorded outages has changed since `before`.
+    """
     held = gateway.area()
+    if before and before.revision != held.revision and _unrecorded(before) != _unrecorded(held):
+        held = before
     # Most files have none, and need not be decoded.
     if b'outages"' in held.json or unit_outages.RECORDED.encode() in checked:
         unit_outages.warn_of_copied("the file", new := json.loads(checked))
         kept = unit_outages.carried_over(json.loads(held.json or b"{}"), new)
         checked = checked if kept == new else json.dumps(kept).encode()
     return _load(gateway, checked, held)
+
+
+def _unrecorded(held: GetAreaResponse) -> dict[str, Any]:
+    return {**json.loads(held.json or b"{}"), unit_outages.RECORDED: None}
 
 
 def misfit(gateway: Gateway, brief: Brief) -> str:
