@@ -48,13 +48,19 @@ def revise(
     as_json: options.Json = False,
 ) -> None:
     """Load a new forecast or a scenario for your area, for the runs that start next."""
+    access = Access.open(folder)
+    path.stat()  # A mistyped name need not wait for the gateway.
+    area, before = access.own_area(area), None
+    if scenario or not patch:  # All that is slow comes after this, so that a rival is noticed.
+        with Gateway(access.endpoint(area)) as gateway:
+            before = gateway.area()
+
     from tieline.client import outages, revising
     from tieline.study.forecast.patch import is_forecast
     from tieline.study.forecast.sheet import Notation
     from tieline.study.model_file import read_area_source
 
-    access, file = Access.open(folder), read_area_source(path)
-    area = access.own_area(area)
+    file = read_area_source(path)
     notation = Notation(options.zone(zone) if zone else None, dates, decimal, row_minutes)
     if notation != Notation() and not is_forecast(file):
         raise BadRequestError("--zone, --dates, --decimal and --row-minutes: are for a CSV file")
@@ -62,13 +68,14 @@ def revise(
         if is_forecast(file):
             origin = partial(outages.horizon_start, gateway, access.coordinator)
             revision = revising.load_forecast(
-                gateway, file, notation, origin, scenario, access.coordinator
+                gateway, file, notation, origin, scenario, access.coordinator, before
             )
         elif scenario:
-            revision = revising.load_patch(gateway, scenario, file, access.coordinator)
+            revision = revising.load_patch(gateway, scenario, file, access.coordinator, before)
+        elif patch:
+            revision = revising.patch_file(gateway, file, access.coordinator)
         else:
-            load = revising.patch_file if patch else revising.replace_file
-            revision = load(gateway, file, access.coordinator)
+            revision = revising.replace_file(gateway, file, access.coordinator, before)
     report = {"area": area, "revision": revision, "scenario": scenario or None}
     loaded = f"scenario {scenario} on revision" if scenario else "revision"
     print(json.dumps(report) if as_json else f"{area} now has {loaded} {revision}.")

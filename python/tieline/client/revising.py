@@ -35,9 +35,14 @@ _GLANCE_PATIENCE_S = 5.0
 _CONSENT = "share_market_flows"
 
 
-def replace_file(gateway: Gateway, file: Source, coordinator: Endpoint | None = None) -> int:
+def replace_file(
+    gateway: Gateway,
+    file: Source,
+    coordinator: Endpoint | None = None,
+    before: GetAreaResponse | None = None,
+) -> int:
     """Loads a whole file, and returns its revision. The outages in force stay."""
-    before = gateway.area()
+    before = before or gateway.area()
     _check_revision(gateway, coordinator, file)
     return load_keeping_outages(gateway, file.content, before)
 
@@ -54,6 +59,7 @@ def load_forecast(
     horizon_start: Callable[[], datetime | None],
     scenario: str = "",
     coordinator: Endpoint | None = None,
+    before: GetAreaResponse | None = None,
 ) -> int:
     """Sets the numbers that a CSV file has, for good or as a scenario's patch."""
     held, file = _held(gateway)
@@ -61,7 +67,7 @@ def load_forecast(
         raise BadRequestError("the length of a period is not known: run `tieline load` first")
     patch = forecast_patch(forecast, file, brief, notation, horizon_start)
     if scenario:
-        return load_patch(gateway, scenario, patch, coordinator)
+        return load_patch(gateway, scenario, patch, coordinator, before)
     return _patch_held(gateway, held, file, patch, coordinator)
 
 
@@ -101,7 +107,11 @@ def _without_recorded(file: Source, patch: Source) -> Source:
 
 
 def load_patch(
-    gateway: Gateway, scenario: str, patch: Source, coordinator: Endpoint | None = None
+    gateway: Gateway,
+    scenario: str,
+    patch: Source,
+    coordinator: Endpoint | None = None,
+    before: GetAreaResponse | None = None,
 ) -> int:
     """Loads the area's part of a scenario, and returns the revision that it was checked against."""
     held, file = _held(gateway)
@@ -109,7 +119,7 @@ def load_patch(
         check_start_is_stated(file, patch)
     patch = _without_recorded(file, patch)
     _check_revision(gateway, coordinator, file, patch, scenario)
-    gateway.load_area(patch.content, scenario, mark=held.mark, revised=True)
+    gateway.load_area(patch.content, scenario, mark=(before or held).mark, revised=True)
     return held.revision
 
 
