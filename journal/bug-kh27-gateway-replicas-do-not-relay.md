@@ -6,6 +6,6 @@
 
 **Cause.** A gateway's replicas do not relay for each other.
 
-**Fix.** None has been tried. They could relay, as the coordinator's do.
+**Fix.** None has been tried. They could relay, as the coordinator's do. That is a new route: a follower would pass on every call of a worker in that worker's name, and the choice of leader would have to count such links.
 
 **Test.** `TestAnAreaAnswersThoughOneReplicaReachesTheCoordinatorAndAnotherTheWorkers` is expected to fail.

@@ -23,5 +23,6 @@ Eighteen solvers that were loading had 6,030, which left twelve replicas and the
 
 **Cost.** On a saturated machine, the replicas' gain is the solvers' loss, as the last two columns show. The harness's readers ask again as soon as they are answered, which adds to that.
 On two cores, a day's first 65 s had no version instead of six. Such nodes also have only one share against other sessions' programs.
+After the fix, `faults-loops` broke *available* with its 18 workers on three cores. It was not run there before the fix, so this cost may be why.
 
 **Test.** `test_a_solver_does_not_leave_a_session_that_has_other_nodes`.
