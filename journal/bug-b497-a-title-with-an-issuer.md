@@ -8,7 +8,7 @@
 
 **Cause.** Only a date could stand between the verb and a time of issue.
 
-**Fix.** After a verb of issuing, `by` and a name of up to four capitalised words may too. Any words would not do, since `by Meteo starting at 00:00 UTC` is about the rows. Other wordings are still rejected,
+**Fix.** After a verb of issuing, `by` and a name of one capitalised word may too. Any words would not do, since `by Meteo starting at 00:00 UTC` is about the rows. Other wordings are still rejected,
 and the message says to name the zone in the header.
 
-**Tests.** `test_other_sentences_are_skipped` failed first. `test_a_sentence_that_changes_the_tables_meaning_is_not_dropped` has seven near misses.
+**Tests.** `test_other_sentences_are_skipped` failed first. `test_a_sentence_that_changes_the_tables_meaning_is_not_dropped` has the near misses.

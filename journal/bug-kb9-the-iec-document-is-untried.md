@@ -8,4 +8,4 @@
 
 **Fix.** None has been tried. It needs a check against both.
 
-**Test.** None can show it without a receiver.
+**Test.** None can show it without a receiver. `test_the_schema_itself_accepts_it` checks the schema. One search for the rules between the codes found only the first pages of ENTSO-E's guides.

@@ -8,7 +8,7 @@
 
 **Cause.** The revision to replace was read only after the slow check of the file.
 
-**Fix.** It is read before. An outage that is recorded meanwhile is kept, and does not stop the forecast.
+**Fix.** It is read first of all. Reading it just before the check still lost 3 of 6, because the imports take longer. Now none of 6 is lost. An outage that is recorded meanwhile is kept, and does not stop the forecast.
 A command that ends before the other has first reached the gateway simply comes before it, and is replaced.
 
 **Cost.** One more read of the file.

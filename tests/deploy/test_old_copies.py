@@ -266,3 +266,26 @@ def test_a_key_that_an_old_copy_learns_of_does_not_supersede_a_later_one(tmp_pat
     copy.learn(issued.certificate for issued in (*party.register.all(), *stranger.register.all()))
     revoked = copy.revoke_superseded(copy.register.names())
     assert {i.serial for i in revoked} == {i.serial for i in party.register.of("w")}
+
+
+def test_a_blind_revocation_goes_with_its_trust_file(service):
+    service.begin(1).enrol("desk", "reader")
+    service.stop("coordinator-0")
+    service.party("revoke", "desk", status=4)
+    service.take_replicas_file()
+    service.start("coordinator-0")
+    service.await_ready()
+    assert is_let_in(service.machines["desk"])
+
+
+def test_a_key_that_a_late_revocation_spares_can_be_renewed(tmp_path):
+    party, name = Party.found(tmp_path / "party", None, ["a.example"]), "coordinator-0"
+    copy = Party(shutil.copytree(party.folder, tmp_path / "copy"))
+    for _ in range(2):
+        party.enrol(tmp_path / "old", "coordinator", name)
+    copy.enrol(tmp_path / "new", "coordinator", name)
+    spared, (new,) = copy.register.all(), copy.register.of(name)
+    copy.learn(issued.certificate for issued in party.register.of(name))
+    assert len(copy.revoke(name, spared)) == 2
+    copy.renew([name])
+    assert copy.register.of(name)[-1].certificate.public_key() == new.certificate.public_key()

@@ -4,6 +4,7 @@ import json
 import shutil
 from contextlib import suppress
 
+import pytest
 from tieline.client import BadRequestError
 from tieline.operations.party import cards
 from tieline.operations.party.party import Party
@@ -94,3 +95,17 @@ def test_a_followed_revocation_outlasts_the_admission_of_a_card_from_an_old_copy
     service.restart_as_systemd_would(service.replicas[0])
     eventually(lambda: is_let_in(north.folder))
     assert not is_let_in(leaver)
+
+
+@pytest.mark.xfail(strict=True, reason="known issue S518: cards are passed on by serial alone")
+def test_a_revocation_is_admitted_although_a_copy_has_used_its_serial(tmp_path):
+    service = Party.found(tmp_path / "service", None, ["a.example"])
+    north = Party.found(tmp_path / "north", "north", ["b.example"])
+    for name in ("leaver", "other"):
+        north.enrol(tmp_path / name, "operator", name)
+    copy = Party(shutil.copytree(north.folder, tmp_path / "copy"))
+    copy.revoke("other")
+    (revoked,) = north.revoke("leaver")
+    for folder in (copy, north):
+        service.admit(folder.card, cards.read_signatures(folder.folder / "card.json"))
+    assert revoked.serial.encode() in service.trust.signed

@@ -7,6 +7,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from tieline.client import BadRequestError
+from tieline.client.trust import Trust
 from tieline.common import files
 from tieline.operations.party.authority import issued_at
 from tieline.operations.party.register import Issued, Register
@@ -19,6 +20,7 @@ class Revocation:
     name: str  # With `superseded`, "" stands for every holder.
     superseded: bool
     unix_s: int
+    trust: str  # The digest of the trust file that has it. If that is discarded, so is this.
 
     def spares(self, register: Register) -> list[Issued]:
         """The certificates of the keys that were first certified afterwards."""
@@ -30,7 +32,8 @@ class Revocation:
 
 def note(folder: Path, name: str, *, superseded: bool = False) -> None:
     """Returns in the next second, because a certificate's time has only whole ones."""
-    made = Revocation(name, superseded, math.floor(time.time()) + 1)
+    *_, digest = Trust.read(folder).lineage
+    made = Revocation(name, superseded, math.floor(time.time()) + 1, digest)
     files.write_json(folder / _FILE, [*map(asdict, (*unfinished(folder), made))])
     time.sleep(max(0.0, made.unix_s - time.time()))
 

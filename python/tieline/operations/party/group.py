@@ -136,7 +136,12 @@ def _finish_revocations(group: Group) -> bool:
     """Extends those that were made blind to the keys that are known now. True if there were any."""
     party, revoked = group.party, list[Issued]()
     for each in blind.unfinished(party.folder) if exchange.is_stored(group.replies) else ():
-        if not each.superseded:
+        if each.trust not in party.trust.lineage:
+            text = (
+                "trust.json has been replaced: if the revocation of %s is still wanted, repeat it"
+            )
+            log.warning(text, each.name or "the superseded keys")
+        elif not each.superseded:
             is_known = each.name in party.register.names() or party.workers_at(each.name)
             revoked += party.revoke(each.name, each.spares(party.register)) if is_known else ()
         else:

@@ -279,7 +279,19 @@ class Party:
         held, workers = self.register.of(name), self.workers_at(name)
         if not held and not workers:
             raise self._unknown(name)
-        return self._revoke("revoke", self.trust.own, held, workers, spared)
+        revoked = self._revoke("revoke", self.trust.own, held, workers, spared)
+        self._keep_newest(spared)
+        return revoked
+
+    def _keep_newest(self, spared: Sequence[Issued]) -> None:
+        """Renews those that an old copy of the folder has numbered below a revoked one."""
+        trust = self.trust
+        live = {i.name: i for i in spared if _is_in_force(i, trust.own)}
+        behind = (name for name in live if self.register.of(name)[-1].serial in trust.own.revoked)
+        made = [self._again(live[name]) for name in behind]
+        if renewals := [Renewal(issued.name, issued.generation, chain) for issued, chain in made]:
+            self._sign_trust("renew", trust.own, trust.partners, *renewals)
+            self.learn(())
 
     def revoke_superseded(self, names: list[str], spared: Sequence[Issued] = ()) -> list[Issued]:
         """Revokes the certificates of all but the newest key of each of these holders."""

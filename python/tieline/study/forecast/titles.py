@@ -27,14 +27,14 @@ _ENDING_IN_PROSE = re.compile(
 _TIME_OF_ISSUE = re.compile(
     r"\b(?:[a-z]{3,12}ed|sent|as of|run|stand|erstellt)\b(?:[\W\d]|\b(?:on|at|am|um)\b|T(?=\d)"
     r"|\b(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}\b){0,40}?"
-    r"\d:\d\d(?::\d\d)?(?: ?[ap]m)? ?[(a-z]\S*",
+    r"\d:\d\d(?::\d\d)?(?: ?[ap]m)? ?[(a-z](?:[^\s=:]|:\d)*",
     re.I,
 )
-# A name of up to four words, none of which could make the time that of the rows
+# A name of one word, since a second could make the time that of the rows
 _ISSUER = re.compile(
     r"(?i:\b(?:issued|created|prepared|produced|published|generated|exported|downloaded|updated"
     r"|sent|erstellt))\b(?:[\W\d]|on|am){0,20}? (?P<by>(?i:by|von|vom)(?: the)?"
-    r"(?: (?!(?i:start|begin|end|valid|from|first|hour|time))\d*[^\W\da-z_](?:[\w&'-]|\.\w)*){1,4})"
+    r"(?: (?!(?i:hour|time)\b)\d*[^\W\da-z_](?:[\w&'-]|\.\w)*))"
     r"(?= (?i:on|at|am|um) )"
 )
 
