@@ -1,4 +1,4 @@
-# W423: `report` counts kept periods if a model's objective is a total plus other terms
+# W423: `report` counts kept periods if a model's objective is a total plus other terms (partly open)
 
 **Found by** an independent test of the clients' reports.
 
@@ -13,3 +13,5 @@ A first attempt moved it in a mixed objective too, if its equation added up seve
 **Test.** `test_a_total_beside_other_terms_counts_only_the_planned_periods`, which failed before, and the slacks in `test_model_totals.py`.
 
 **Cost and limits.** Beside other terms, a total that has earnings in it and a bound of zero has just the form of a slack. It still counts whole, until it is declared free.
+
+**Still open.** For that case, `test_a_total_with_a_bound_of_zero_may_have_earnings_too` is expected to fail.

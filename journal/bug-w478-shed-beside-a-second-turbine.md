@@ -1,4 +1,4 @@
-# W478: load was shed while a lake's second turbine stood idle
+# W478: load was shed while a lake's second turbine stood idle (partly open)
 
 **Found by** an independent test of the fix of W448, before any release had it.
 
@@ -19,3 +19,6 @@ shedding was weighed too, but would have reached the border prices and made neig
 **Cost and limits.** A neighbour's power that is dearer than the lowered price no longer refills such a store. A far poorer outlet
 adds two variables and three rows a period, whose time was not measured. It has no price of its own if it also pumps, or
 shares its forebay with another source, or in a model file if its flow is no power or goes on to another lake.
+
+**Still open.** Load is then shed while it stands idle. `test_a_turbine_that_pumps_or_shares_its_forebay_runs_before_load_is_shed` is
+expected to fail for an efficiency of 0.2, and passes for 0.8. The two cases of model files have no test.

@@ -76,3 +76,12 @@ def test_a_free_total_may_have_earnings_in_it(tmp_path):
     model = MODEL.replace("+ 80 gas_1", "- 10 gas_1").replace("End", "Bounds\n z free\nEnd")
     series = {"gas_{t}": [100] * 2, "shed_{t}": [0] * 2, "z": [7000] * 2, "over": [50] * 2}
     assert cost_of_the_second_period(tmp_path, model, series) == pytest.approx(8000 + 5 * 50)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue W423: it has the form of a slack"
+)
+def test_a_total_with_a_bound_of_zero_may_have_earnings_too(tmp_path):
+    model = MODEL.replace("+ 80 gas_1", "- 10 gas_1")
+    series = {"gas_{t}": [100] * 2, "shed_{t}": [0] * 2, "z": [7000] * 2, "over": [50] * 2}
+    assert cost_of_the_second_period(tmp_path, model, series) == pytest.approx(8000 + 5 * 50)

@@ -91,3 +91,23 @@ def test_a_leaking_cyclic_store_may_be_out_all_day(solve):
     tank = {"bus": "x", "e_nom": 100, "e_min_pu": 0.1, "standing_loss": 0.001, "e_cyclic": True}
     file = valley([]) | {"stores": {"tank": tank}, "recorded_outages": {"tank": {"from": 0}}}
     assert solve(inputs(file)).series["generators/gas/p"] == pytest.approx([200] * 8)
+
+
+NO_PRICE_OF_ITS_OWN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue W478: such an outlet stays idle"
+)
+
+
+@pytest.mark.parametrize("poor", [0.8, pytest.param(0.2, marks=NO_PRICE_OF_ITS_OWN)])
+@pytest.mark.parametrize(("least_pu", "brook_mw"), [(-1, 0), (0, 10)], ids=["pumps", "shares"])
+def test_a_turbine_that_pumps_or_shares_its_forebay_runs_before_load_is_shed(
+    solve, poor, least_pu, brook_mw
+):
+    second = link("forebay", "x", poor) | {"p_min_pu": least_pu}
+    file = valley([link("water", "x", 0.92), link("water", "forebay"), second])
+    if brook_mw:
+        file["generators"]["brook"] = {"bus": "forebay", "p_nom": brook_mw}
+    base = solve(inputs(file, limit_mw=0))
+    file["generators"]["gas"]["p_nom"] = 200 - 92 - 100 * poor
+    series = solve(inputs(file, base, 4, limit_mw=0)).series
+    assert series["generators/load shedding/p"].sum() == pytest.approx(0, abs=1e-3)
