@@ -13,6 +13,7 @@ from datetime import datetime, timedelta
 from functools import cache, lru_cache, partial
 from hashlib import sha256
 from itertools import product
+from math import ceil
 from multiprocessing import Pool
 from pathlib import Path
 from typing import Any
@@ -87,11 +88,11 @@ def closed_for_outages(study: Study, read: Read) -> Study:
 
 
 def unplanned_until_unix_ms(study: Study, read: Read) -> int:
-    """Stores gain nothing by charging in open periods that have passed, so a rival's must not."""
+    """Stores gain nothing by charging in open periods that have begun, so a rival's must not."""
     if "passed_until" not in read or not read["base"] or not (start := start_of(read)):
         return 0
     period = timedelta(milliseconds=study.grid.period_ms)
-    passed = (datetime.fromisoformat(read["passed_until"]) - start) // period
+    passed = ceil((datetime.fromisoformat(read["passed_until"]) - start) / period)
     if not read["from_period"] < passed < study.grid.periods:
         return 0
     return round((start + passed * period).timestamp() * 1000)
