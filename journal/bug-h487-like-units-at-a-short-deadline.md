@@ -10,7 +10,11 @@
 each of whose rounds takes a second among like units. With one worker, fewer than six ended. On a quick machine the third happened to gain 100 in time, which is why the first test always passed.
 
 **Fix.** While a run has not converged, scouting gets a tenth of its time. If one of its rounds then takes as long as ten of pricing, it is cut short, and waits until the moves have had their turn.
-An attempt that is cut short does not count as having ended. We did not count fewer attempts as enough, since one that fails shows little.
+An attempt that is cut short does not count as having ended.
+
+That was not enough. In seed 35 of `TestSchedulesWithOffersAndTransits`, slow links left a run of one minute time for three whole attempts, and it was refused.
+So one attempt that has ended now suffices once 15% of the time is left, as it already did after two minutes. Such a schedule is flagged `wide_gap`.
+There a chance delay had also counted as slow scouting, so ten of its rounds must now outlast the first attempt too. The table is from before these two changes.
 
 | On a cluster, with a deadline of 20 s | Before | After |
 |---|---|---|

@@ -127,10 +127,12 @@ func (b *budget) affordsRelief() bool {
 	return b.spare() > b.dearCall()/2 && b.elapsed() < b.FirstAgreement+b.reliefTime()
 }
 
-// scoutingDrags reports whether its last round took as long as many others, and it has had its share of the time.
+// scoutingDrags reports whether its last round took as long as many others, and it has had its share of the time. One quick
+// round of pricing may be chance, so as many of its own must also outlast the whole first attempt.
 func (b *budget) scoutingDrags() bool {
-	s := b.settings.Scout
-	return b.lastRound() > time.Duration(s.DraggingRounds)*b.roundTime() && b.elapsed() > b.FirstAgreement+b.part(s.FirstShare)
+	s, last := b.settings.Scout, b.lastRound()
+	many := time.Duration(s.DraggingRounds)
+	return last > many*b.roundTime() && many*last > b.FirstAgreement && b.elapsed() > b.FirstAgreement+b.part(s.FirstShare)
 }
 
 // userTimeEndsIn reports whether a time for improving that the user has set would be over by then.
@@ -160,6 +162,9 @@ func (b *budget) improvedLongEnough() bool { return b.elapsed() >= b.improvingEn
 
 // mustPublish reports whether it must stop looking.
 func (b *budget) mustPublish() bool { return b.spare() < b.part(b.settings.Time.Reserve) }
+
+// lastChance reports whether little more than the appraisal would still fit before the reserve.
+func (b *budget) lastChance() bool { return b.spare() < b.part(b.settings.Time.Reserve)/2 }
 
 // median returns the lower middle value, or zero if there is none.
 func median[T ~float64 | ~int64](values []T) T {

@@ -76,10 +76,10 @@ func (r *Run) isSpike(price float64) bool {
 }
 
 // converged reports whether the best agreement may be published. One move that fails shows little, so it takes one for each
-// branch. After the usual time any one will do: the rounds are then slow, and a refusal would keep an old schedule.
+// branch. After the usual time, or at the last chance to publish, any one will do: the rounds are then slow, and a refusal would keep an old schedule.
 func (r *Run) converged() bool {
 	s := r.Settings.Improve
-	tried := r.Search.Gained || r.Search.Ended > s.SideAttempts || r.Search.Ended > 0 && r.Budget.elapsed() >= s.UsualTime
+	tried := r.Search.Gained || r.Search.Ended > s.SideAttempts || r.Search.Ended > 0 && (r.Budget.elapsed() >= s.UsualTime || r.Budget.lastChance())
 	return r.hasAgreement() && (tried || r.Budget.userTimeEndsIn(0) || !r.needsAnAttempt())
 }
 
