@@ -1,6 +1,6 @@
 # H34: free units beside shedding at billions
 
-**State:** open. The run is slow or refused, and nothing wrong is published.
+**State:** fixed: see the end.
 
 **How it showed.** The last differential check left seed 81049 of `medium` unfinished. [H19](bug-h19-random-studies-that-are-refused.md#two-studies-with-quick-areas-alone) has its figures.
 
@@ -15,4 +15,9 @@ The next thing to try is a cap that follows the multipliers, with a differential
 
 **Later.** The test passes since the changes in [fitted-prices.md](fitted-prices.md). The solver's scale is as it was.
 With a deadline of 100 calls instead of 40, seven copies with demands moved by up to 10% take 48 to 69 rounds, against 17 with shedding at thousands.
-`test_shedding_at_billions_does_not_double_the_rounds_of_free_units` is expected to fail.
+`test_shedding_at_billions_does_not_double_the_rounds_of_free_units` was expected to fail.
+
+**Fix.** Three solvers each had that rule, and now share `Terms.price_without_costs`. It caps the scale at ten times the largest price in the terms, but never below 10,000, so ordinary prices of shedding are not touched.
+The same scale had made `tieline check --prices` reject the prices of most such studies, even those of zero. That test now passes, and checks the prices too.
+
+Of 25 unseen tiny studies with free units and shedding at 27 billion, the 19 that had finished in 1.5 s of processor time took 27 to 228 rounds, and now take 11 to 109. The other six commit too. No result was invalid, and no bound false.

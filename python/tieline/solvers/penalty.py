@@ -17,7 +17,6 @@ from tieline.solvers.system import System
 
 FIRST_BREAKPOINT_MW = 0.004  # ADMM cannot settle much finer than this
 _MOST_STEPS = 10  # in terms that have steps
-_SHORTFALL_IN_TYPICAL_PRICES = 100  # roughly; it only picks a unit of money
 
 
 class Penalty:
@@ -47,7 +46,7 @@ class Penalty:
     def apply(self, program: Program, terms: Terms) -> None:
         """Replace the terms in `program`."""
         if not self._has_own_prices:
-            program.set_money_unit(money_unit(terms.shortfall_price / _SHORTFALL_IN_TYPICAL_PRICES))
+            program.set_money_unit(money_unit(terms.price_without_costs()))
         program.set_costs(self._shortfalls, terms.shortfall_price)
         program.set_costs(self.exports, terms.multipliers)
         for index, tie in enumerate(self._ties):

@@ -17,6 +17,8 @@ FREE, OFF, ON = -1, 0, 1
 
 class ImpossibleFixingsError(Exception):
     """Some unit has no schedule that obeys its fixings."""
+# On such a scale a solver still resolves a price of 1, which is the run's until an area quotes one.
+_HARMLESS_SCALE = 1e4
 
 
 @dataclass(frozen=True)
@@ -53,6 +55,17 @@ class Terms:
     # Only the convex hull of the losses makes prices converge. But units that were decided on it
     # would count on burning a surplus. A solver may ignore this.
     may_burn: bool = True
+
+    def price_without_costs(self) -> float:
+        """The scale of money of an area that has no costs of its own.
+
+        A shortfall's price follows that of shedding, which may be billions. On that scale the
+        prices that are traded would be lost in a solver's tolerance.
+        """
+        traded = max(np.abs(self.multipliers).max(initial=0), self.pin_prices.max(initial=0))
+        if self.step_slopes is not None:
+            traded = max(traded, np.abs(self.step_slopes).max(initial=0))
+        return float(min(self.shortfall_price / 100, max(10 * traded, _HARMLESS_SCALE)))
 
     @property
     def pin_prices(self) -> Floats:

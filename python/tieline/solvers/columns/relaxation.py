@@ -191,7 +191,7 @@ class ColumnRelaxation:
 
     def _set_price(self, terms: Terms) -> None:
         """An area without costs of its own takes its scale of money from the terms."""
-        self._price = self._own_price or terms.shortfall_price / 100 or 1.0
+        self._price = self._own_price or terms.price_without_costs() or 1.0
 
     def _start_cold(self, terms: Terms, masks: Masks) -> None:
         """Feed a new master with the units' answers to predicted prices."""

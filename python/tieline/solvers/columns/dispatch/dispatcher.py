@@ -93,7 +93,7 @@ class Dispatcher:
         return self._solution()
 
     def _begin(self, terms: Terms) -> None:
-        self._money = money_unit(self._own_price or terms.shortfall_price / 100)
+        self._money = money_unit(self._own_price or terms.price_without_costs())
         if self._has_begun:
             self._coupling = copy(self._coupling)  # a twin may share it
             if terms is not self._terms:

@@ -1,4 +1,4 @@
-"""Known issues in prices, costs and overloads. Each test asks for the right figure, and fails."""
+"""Areas whose units are free, and whose shedding costs billions."""
 
 import json
 import shutil
@@ -6,6 +6,8 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
+from tieline.reference.audit import audit
+from tieline.reference.prices import wrong_prices
 from tieline.study import load_study
 from tieline.study.documents import write_json
 
@@ -13,22 +15,11 @@ from bench.rehearsal import Setting, rehearse
 from tests.negotiation.test_awkward_studies import RefusedError
 
 
-def always_fails(reason):
-    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
-
-
 @pytest.fixture
 def setting(negotiator):
     return Setting(negotiator, floor=lambda *_: 0.5, floors_only=True, improve_for_s=0)
 
 
-def published(study, setting):
-    if not (run := rehearse(study, setting)).result:
-        raise RefusedError(run.reason)
-    return run.result
-
-
-@always_fails("known issue H34: an area without costs takes its scale of money from shedding")
 def test_shedding_at_billions_does_not_double_the_rounds_of_free_units(tmp_path, setting):
     """With shedding at thousands, the same study takes 17 rounds."""
     shutil.copytree(Path(__file__).parent / "free-units", tmp_path, dirs_exist_ok=True)
@@ -38,3 +29,4 @@ def test_shedding_at_billions_does_not_double_the_rounds_of_free_units(tmp_path,
     if not (run := rehearse(load_study(tmp_path), replace(setting, deadline_s=50))).result:
         raise RefusedError(run.reason)
     assert run.rounds <= 2 * 17
+    assert not audit(load_study(tmp_path), run.result, also=wrong_prices).violations
