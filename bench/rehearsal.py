@@ -46,6 +46,10 @@ def _no_floor(_area: str, _seconds: float) -> float:
     return 0
 
 
+def _no_extra(_branch: int, _task: Task) -> float:
+    return 0
+
+
 @dataclass(frozen=True)
 class Rehearsal:
     """How a run ended: with a result, or with the reason for its refusal."""
@@ -72,7 +76,7 @@ class Setting:
     deadline_s: float = 900
     floor: Floor = _no_floor
     floors_only: bool = False  # no answer takes longer, so that the machine has no say in the run
-    extra_s: Callable[[int, Task], float] = lambda *_: 0  # added to a call, by branch and task
+    extra_s: Callable[[int, Task], float] = _no_extra  # added to a call, by branch and task
     base: Rehearsal | None = None
     from_period: int = 0
     bids_only: tuple[str, ...] = ()  # the areas whose solver is reached as an integer-only engine

@@ -17,6 +17,8 @@ FREE, OFF, ON = -1, 0, 1
 
 class ImpossibleFixingsError(Exception):
     """Some unit has no schedule that obeys its fixings."""
+
+
 # On such a scale a solver still resolves a price of 1, which is the run's until an area quotes one.
 _HARMLESS_SCALE = 1e4
 
