@@ -136,12 +136,12 @@ func (h *horizon) followRamps() {
 	}
 }
 
-// enforceLimits takes the steps again under ever stiffer weights, while the flows are far beyond a limit. A limit's price moves
-// by the weight times the excess, so under the soft weights of flat costs it would take thousands of clearings to arrive.
+// enforceLimits takes the steps again under ever stiffer weights, while the flows are far beyond a limit, or far within one
+// that has a price. That moves by the weight times the distance, so under the soft weights of flat costs it would take thousands of clearings to arrive.
 func (h *horizon) enforceLimits() {
-	const farShare, growth, mostTries = 0.01, 10, 6
+	const growth, mostTries = 2, 20
 	for range mostTries {
-		if flowsMW := h.flowsMW(); !h.passesLimits(flowsMW, max(farShare*flowsMW.Largest(), keptMW)) {
+		if !h.mispricesLimits() {
 			return
 		}
 		for _, tie := range h.ramped {
@@ -152,6 +152,20 @@ func (h *horizon) enforceLimits() {
 		h.followRamps()
 		h.pin(1, h.LimitPrices(h.rents()))
 	}
+}
+
+func (h *horizon) mispricesLimits() bool {
+	const farShare = 0.01
+	flowsMW := h.flowsMW()
+	farMW := max(farShare*flowsMW.Largest(), keptMW)
+	for l, excessesMW := range h.ExcessesMW(flowsMW) {
+		for t, mw := range excessesMW {
+			if !(mw <= farMW) || mw < -farMW && h.periods[t].rows[l].price > 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // follow is a tie's half of a step, and returns its size.

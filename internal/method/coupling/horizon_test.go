@@ -118,3 +118,17 @@ func TestADescentThatRoundingHasStrandedKeepsItsRamps(t *testing.T) {
 		}
 	}
 }
+
+func TestALimitThatARampKeepsFromBindingLosesItsPrice(t *testing.T) {
+	// The first area is cheaper, but its tie can only get from -75 MW to -60, which is far within a limit of 80.
+	tie := &pb.Tie{Name: "t", FromArea: "east", ToArea: "hub", LimitMw: []float64{250}, ReverseLimitMw: []float64{250}, RampMw: []float64{15}, FlowT0Mw: proto.Float64(-75)}
+	limit := &pb.Limit{Name: "exports", Ties: []*pb.Limit_Weight{{Name: "t", Series: []float64{1}}}, LimitMw: []float64{80}}
+	c := New(&pb.Grid{Periods: 1, Areas: []string{"east", "hub"}, Ties: []*pb.Tie{tie}, Limits: []*pb.Limit{limit}}, 0)
+	flat := func(price float64) Curve {
+		return Curve{ExportsMW: table.Zeros(1, 1), Multipliers: table.Table{{-price}}, Net: []float64{0}, Own: table.Table{{1e-4}}}
+	}
+	flowsMW, rents := c.Clear([]Curve{flat(30), flat(1000)}, table.Table{{-60}}, table.Table{{0}, {500}})
+	if price := c.LimitPrices(rents)[0][0]; price != 0 || math.Abs(flowsMW[0][0]+60) > 0.01 {
+		t.Errorf("the limit costs %g at %v MW", price, flowsMW)
+	}
+}
