@@ -1,6 +1,6 @@
 # W476: after a gap of an hour, a cold unit begins at full power
 
-**Found by** an independent test of the fix of H452.
+**Found by** an independent test of the fix of H452. **It is open for model files.**
 
 **How it showed.** A unit that could reach 150 MW was committed at 500 MW in period 0. It happens with pglib-uc and PyPSA files and, by reading, with model files.
 
@@ -21,4 +21,6 @@ A first version only lengthened the first ramp. Comparing the solvers showed tha
 
 **Test.** `test_a_cold_unit_gives_no_more_than_it_can_reach_in_a_gap`, and `test_units_across_gaps.py`, which enumerates every way through the gap.
 
-**Cost and limits.** A switch in the gap counts as one in period 0, so its minimum time runs from there, as after a roll. A model file's rows do not show its ramps: its units stay as they were through a gap of less than a day, and are as it states after a longer one. A program for a pglib-uc file is given one output, so its bound does not count in that run. The cost in time was not measured.
+**Cost and limits.** A switch in the gap counts as one in period 0, so its minimum time runs from there, as after a roll. A model file's rows do not show its ramps: its units are as it states after any gap. A program for a pglib-uc file is given one output, so its bound does not count in that run. The cost in time was not measured.
+
+**Still open.** Keeping a model file's units as they were through a short gap caused [W524](bug-w524-water-outlasts-a-gap.md) and [H525](bug-h525-a-models-ramp-across-a-gap.md), and was undone. `test_a_model_files_unit_stays_as_it_was_through_a_short_gap` and `test_a_stop_before_a_short_gap_counts_once` are expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** Only the variable just before the first period took its published value.
 
-**Fix.** Every earlier one does. After a short gap they are the last planned periods, so that no stop counts twice. A model that reaches back further than a horizon is refused, and asked for a `start`.
+**Fix.** Every earlier one does. After a gap only levels do: see [W476](bug-w476-gap-starts-a-cold-unit.md). A model that reaches back further than a horizon is refused, and asked for a `start`.
 
 **Test.** `test_a_minimum_down_time_holds_across_midnight` and `test_only_the_water_that_was_released_arrives_below`.

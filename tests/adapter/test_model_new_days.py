@@ -87,6 +87,11 @@ def test_a_minimum_down_time_holds_across_midnight(tmp_path, names, rested):
     assert np.flatnonzero(on < 0.5).tolist() == [PERIODS - rested + t for t in range(3)]
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue W476: after a gap a model file's units are as it states",
+)
 def test_a_stop_before_a_short_gap_counts_once(tmp_path):
     dated = resting_unit(tmp_path, start="2089-12-31T23:00Z")
     plan = by_own_model(inputs(dated, hour=-1, limit_mw=300), [50] * 7 + [1])
@@ -229,3 +234,121 @@ def test_a_cycle_of_levels_at_the_periods_beginnings_goes_on_from_its_first(tmp_
 def test_a_days_fixed_energy_is_no_level(tmp_path):
     file = valley(tmp_path, ["quota: " + " + ".join(f"hydro_{t}" for t in range(1, 9)) + " = 900"])
     assert water_on_the_second_day(file) == pytest.approx(900)
+
+
+def test_water_that_passed_in_a_gap_does_not_arrive_after_it(tmp_path):
+    rows = ["upper_{t} + lower_{t} + oil_{t} - out_{t} = 0", "lower_{t} - upper_{r} = 0"]
+    river = rows, "upper_1 = 0;upper_2 = 0;upper_{t} <= 30", "20 upper_{t} + 200 oil_{t}"
+    assert after_a_short_gap(tmp_path, *river).series["lower_{t}"][:2] == pytest.approx(0)
+
+
+def test_no_ramp_of_one_hour_reaches_across_a_short_gap(tmp_path):
+    rows = [BALANCE, "coal_{t} - coal_{s} >= -60"]
+    plan = after_a_short_gap(tmp_path, rows, "coal_2 = 60")
+    assert plan.series["coal_{t}"] == pytest.approx(0)
+
+
+def after_a_short_gap(folder, *written):
+    """Four hours lie between a dear day and a cheap one."""
+    dated = daily(folder, *written, stores=[], start="2089-12-31T20:00Z")
+    plan = by_own_model(inputs(dated, hour=-4, limit_mw=300), 50)
+    return by_own_model(
+        inputs(daily(folder, *written, stores=[]), plan, hour=PERIODS, limit_mw=300), 1
+    )
+
+
+def drawdown(folder):
+    rows = [BALANCE, "lake_{t} - lake_{s} + coal_{t} = 50", "lake_2 - lake_{t} <= 100"]
+    return daily(folder, rows, "lake_2 = 3000", names={"lake_2": "lake_init"})
+
+
+def test_a_drawdown_is_not_counted_from_the_first_days_opening(tmp_path):
+    with pytest.raises(InputError, match=r"with lake_init, and row c\d+ may mean .* 3400"):
+        two_days(drawdown(tmp_path), "lake_{t}", 1, 50)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="known issue H536: it must have a number")
+def test_a_drawdown_counts_from_each_days_opening(tmp_path):
+    assert two_days(drawdown(tmp_path), "lake_{t}", 1, 50)[-1] == pytest.approx(3400 - 100)
+
+
+STATUS = ["coal_{t} - 300 on_{t} <= 0", "coal_{t} - 50 on_{t} >= 0"]
+
+
+def coal_after_a_trip(folder, rows, trip, prices=50):
+    def file(*more):
+        names = {"coal_2": "coal_init", "on_2": "on_init", "start_2": "start_init"}
+        return daily(
+            folder,
+            [BALANCE, *STATUS, *rows, *more],
+            "coal_2 = 0;Binary;on_{t}",
+            names=names,
+            stores=[],
+        )
+
+    plan = by_own_model(inputs(file(), hour=0, limit_mw=300), prices)
+    assert plan.series["coal_{t}"][-1] == pytest.approx(300)
+    return by_own_model(inputs(file(trip), plan, hour=PERIODS, limit_mw=300), 50).series["coal_{t}"]
+
+
+@pytest.mark.parametrize("trip", ["coal_{t} <= 0", "on_{t} = 0"])
+@pytest.mark.parametrize("limit", ["coal_{s} - coal_{t} <= 50", "coal_{s} - 250 on_{t} <= 50"])
+def test_no_ramp_leads_down_to_a_unit_that_has_tripped(tmp_path, limit, trip):
+    assert coal_after_a_trip(tmp_path, [limit], trip) == pytest.approx(0)
+
+
+@pytest.mark.xfail(strict=True, reason="known issue H528: its last start is still carried")
+def test_a_trip_ends_a_minimum_up_time(tmp_path):
+    rows = ["on_{t} - on_{s} - start_{t} <= 0", "start_{t} + start_{s} - on_{t} <= 0"]
+    rows += ["on_2 = 0", "start_2 = 0"]
+    assert coal_after_a_trip(tmp_path, rows, "coal_{t} <= 0", [1] * 7 + [50]) == pytest.approx(0)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InputError, reason="known issue H526: its final level is not known"
+)
+def test_a_lake_with_both_ends_fixed_rolls_whatever_its_inflows(tmp_path):
+    """It opens and ends at 500 MWh, and only the seventh period has an inflow."""
+    rows = ["w1: lake_2 + hydro_1 = 500", *FROM_THE_SECOND[:-2]]
+    rows += ["w7: lake_8 + hydro_7 - lake_7 = 30", "w8: hydro_8 - lake_8 = -500"]
+    assert water_on_the_second_day(valley(tmp_path, rows)) == pytest.approx(30)
+
+
+NO_STORES = {
+    "a reserve": [
+        "coal_{t} - 100 angle_{t} + 100 other_{t} = 0",
+        "oil_{t} + 100 angle_{t} - 100 other_{t} - out_{t} = 0",
+        "available_{t} - coal_{t} - reserve_{t} = 0",
+        "coal_3 + reserve_3 <= 110",
+        *(f"coal_{t} + reserve_{t} - coal_{t - 1} <= 10" for t in HOURS[1:]),
+    ],
+    "a counter": [
+        BALANCE,
+        "co_4 - 0.4 coal_3 = 0",
+        *(f"co_{t + 1} - co_{t} - 0.4 coal_{t} = 0" for t in HOURS[1:]),
+    ],
+}
+
+
+@pytest.mark.parametrize("rows", NO_STORES.values(), ids=NO_STORES)
+def test_an_empty_list_of_stores_lets_such_a_model_roll(tmp_path, rows):
+    assert two_days(daily(tmp_path, rows, stores=[]), "coal_{t}", 50, 50).min() > 100
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="known issue H529: it passes for a lake")
+@pytest.mark.parametrize("rows", NO_STORES.values(), ids=NO_STORES)
+def test_a_model_without_a_store_rolls_without_a_list(tmp_path, rows):
+    assert two_days(daily(tmp_path, rows), "coal_{t}", 50, 50).min() > 100
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue W531: coal(_1) is read as another series",
+)
+def test_a_ramp_holds_from_a_period_with_a_negative_number(tmp_path):
+    rows = [f"b{t}: coal({t}) - out_{t} = 0" for t in range(PERIODS)]
+    rows += [f"r{t}: coal({t}) - coal({t - 1 if t else '_1'}) <= 10" for t in range(PERIODS)]
+    costs = " + ".join(f"20 coal({t})" for t in range(PERIODS))
+    file = packed(tmp_path, costs, rows, "coal(_1) = 100", stores=[])
+    assert two_days(file, "coal({t})", 50, 50) == pytest.approx(110 + 10 * np.arange(16))

@@ -9,6 +9,7 @@ from tieline.v1.gateway_pb2 import GetPlanResponse
 from tieline.v1.worker_pb2 import GetInputsResponse
 
 from tests.adapter.price_taker import PERIODS, by_own_model, inputs
+from tests.adapter.test_model_new_days import FROM_THE_SECOND, valley
 
 pytest.importorskip("pypsa", reason="`make test` installs it")
 pytestmark = pytest.mark.xdist_group("pypsa")
@@ -24,11 +25,32 @@ NETWORK = {
 }
 
 
-def test_a_networks_levels_are_listed_and_its_counters_are_not():
-    given = inputs(NETWORK)
-    sources = GetInputsResponse(area="a", brief=given.brief, area_json=json.dumps(NETWORK).encode())
+def report_of(file):
+    given = inputs(file)
+    sources = GetInputsResponse(area="a", brief=given.brief, area_json=json.dumps(file).encode())
     schedule = Mock(flows_mw={"t": [0] * PERIODS}, end_prices_per_mwh={}, period_minutes=60)
     schedule.of_area.return_value, schedule.table = schedule, lambda columns, _: columns
-    report = Report(schedule, GetPlanResponse(inputs=sources, json=by_own_model(given).to_json()))
+    return Report(schedule, GetPlanResponse(inputs=sources, json=by_own_model(given).to_json()))
+
+
+def test_a_networks_levels_are_listed_and_its_counters_are_not():
+    report = report_of(NETWORK)
     assert report.levels == {"lake": pytest.approx([70, 60, 50, 40, 30, 20, 10, 0])}
     assert all(str(name).startswith("storage_units/lake/") for name in report.output)
+
+
+def test_levels_that_are_numbered_by_beginnings_are_shown_at_the_ends(tmp_path):
+    rows = ["w1: lake_2 + hydro_1 = 1500", *FROM_THE_SECOND]
+    report = report_of(valley(tmp_path, rows, stores=["lake_{t}"]))
+    assert report.levels["lake_{t}"] == pytest.approx(
+        1500 - report.plan.series["hydro_{t}"].cumsum()
+    )
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue B532: no plan has that level"
+)
+def test_a_final_level_that_is_a_number_is_shown(tmp_path):
+    rows = ["w1: lake_2 + hydro_1 = 1500", *FROM_THE_SECOND[:-1], "w8: hydro_8 - lake_8 = -700"]
+    report = report_of(valley(tmp_path, rows, stores=["lake_{t}"]))
+    assert report.levels["lake_{t}"][-1] == pytest.approx(700)

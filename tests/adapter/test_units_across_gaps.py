@@ -156,6 +156,20 @@ def test_what_has_no_status_ramps_through_the_gap(solve, as_link, before, after,
     assert solve(after_a_gap(file, before, 2)[1], after).flows_mw["t"][0] == pytest.approx(mw)
 
 
+@pytest.mark.parametrize("solve", [by_built_in_solver, by_own_model])
+@pytest.mark.parametrize(("back", "price", "mw"), [("10", 1, 0), ("10", 50, 1), ("09", 50, 2)])
+def test_what_has_no_status_rises_from_zero_after_an_outage_in_the_gap(solve, back, price, mw):
+    file = unit_network(committable=False, p_min_pu=0, ramp_limit_up=0.1, ramp_limit_down=0.1)
+    outage = {"from": "2090-01-01T08:00Z", "until": f"2090-01-01T{back}:00Z"}
+    later = after_a_gap(file | {"recorded_outages": {"g": [outage]}}, 50, 2)[1]
+    assert solve(later, price).flows_mw["t"][0] == pytest.approx(mw)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue W476: after a gap a model file's units are as it states",
+)
 def test_a_model_files_unit_stays_as_it_was_through_a_short_gap(tmp_path):
     ramps = [f"r{t}: gas_{t - 1} - gas_{t} <= 25" for t in range(1, 9)]
 

@@ -15,7 +15,7 @@ from tieline.area.explain.account import Account
 from tieline.area.explain.congestion import Congestion, congestion
 from tieline.area.explain.published import Published
 from tieline.area.validator.cost import shortage_cost
-from tieline.common.solver_interface import HISTORY
+from tieline.common.solver_interface import CLOSING, HISTORY
 from tieline.study import AreaFile, parse_area
 from tieline.study.own_file import OwnFile
 from tieline.v1.border_pb2 import EndPrices
@@ -61,8 +61,9 @@ class Report(Account):
         plan, file = self.plan.published or self.plan, self._inputs.content
         levels = {name: store.level_mwh for name, store in plan.storage.items()}
         if isinstance(file, OwnFile):
-            named = file.level_series().items()
-            levels |= {name: plan.series[each] for name, each in named if each in plan.series}
+            for name, series in file.level_series().items():
+                if series in plan.series:
+                    levels[name] = plan.series.get(CLOSING + series, plan.series[series])
         return self.schedule.table({name: mwh.tolist() for name, mwh in levels.items()}, "store")
 
     @cached_property

@@ -19,6 +19,8 @@ from tieline.common.arrays import Floats
 
 # Begins the name of each series that a plan has only so that later runs can go on from it.
 HISTORY = "history/"
+# Begins the values at the periods' ends, of a model file's series that has their beginnings.
+CLOSING = f"{HISTORY}closing/"
 # After a gap between two horizons, each series of `Area.past` has kept its last value. This further
 # one then ends with the gap's length in periods, so that no ramp need reach across it.
 GAP = "history/periods/gap"

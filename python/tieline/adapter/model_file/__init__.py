@@ -13,8 +13,6 @@ whose coefficients are all below 1. A big M is tightened to what the other varia
 Its row is rejected if it is then still a million times their coefficients for a MW.
 
 An objective that is only a total, as GAMS writes it, counts as the costs that its equation adds up.
-So does a total beside other costs, if it is a free variable or none of its parts can be negative.
-Any other may be a priced slack, whose whole cost counts in an intraday run too.
 
 Periods. Their numbers can start anywhere. `period_pattern` is a regular expression whose first
 group finds the number in a name. The file is rejected if the constraints on the exports, or those
@@ -40,6 +38,8 @@ such as `lake_0` before periods 1 to 24, then takes the published value of its s
 So does one without a number, such as `coal_init`, if it stands where the next period's row has that
 series. If no row shows what it stands for, the run is refused. Write a unit's initial state as such
 variables, since a number is the same on every day, and Pyomo writes a fixed variable as a number.
+Give an opening its number if later periods' limits use it too, other than as a capacity. An output
+that the model opens at 0, and whose first maximum is 0, has tripped: no ramp leads down to that.
 With a `start` only a level is taken over, unless the model fixes it.
 
 If a store opens at a constant, that includes the first period's inflow. Say how much that is, as in

@@ -16,14 +16,11 @@ from tieline.adapter.matrix import ABSENT, Matrix
 from tieline.adapter.model_file.named_openings import NamedOpenings
 from tieline.adapter.model_file.shape import Shape, Terms
 from tieline.adapter.model_file.stores import LACKED
-from tieline.area.model.gap_rules import SKIPPED_DAY
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Bools, Floats
-from tieline.common.solver_interface import GAP, HISTORY
+from tieline.common.solver_interface import CLOSING, GAP
 from tieline.study.errors import FieldError
 from tieline.study.own_file import repeats_daily
-
-_CLOSING = f"{HISTORY}closing/"
 
 
 @dataclass(frozen=True)
@@ -89,7 +86,7 @@ class Openings:
         shape = self._shape
         ends = {name: self._ends(name) for name in filter(shape.opens_periods, shape.series)}
         return {
-            _CLOSING + name: [variables.get(number, ABSENT) for number in self._numbers]
+            CLOSING + name: [variables.get(number, ABSENT) for number in self._numbers]
             for name, variables in ends.items()
         }
 
@@ -109,14 +106,12 @@ class Openings:
         A model with a start takes over only the levels that it leaves free.
         """
         carried, repeats = Carried(), repeats_daily(area)
-        skips_a_day = area.past.get(SKIPPED_DAY, np.zeros(0))[: -area.from_period or None][
-            -1:
-        ].any()
+        follows_gap = area.past.get(GAP, np.zeros(0))[: -area.from_period or None][-1:].any()
         for name, variables in self._shape.series.items():
             if (left := self._left(name, area)) is None:
                 continue
             is_level = name in levels or name in first_inflows
-            if skips_a_day and not is_level:  # Its units have had time to come to what it states.
+            if follows_gap and not is_level:  # Its units have had time to come to what it states.
                 continue
             if repeats:
                 self._carry_earlier(carried, name, area)
@@ -136,13 +131,15 @@ class Openings:
                 )
             elif opening is not None:
                 self._carry(carried, opening, name, left)
+                if not is_level:
+                    carried.terms.update({(r, opening): 0 for r in self._tripped(opening, name)})
             elif name in first_inflows:
                 carried.shifts.update(self._shifts(name, left, first_inflows[name]))
             elif not self._opens_at(variables, left):
                 carried.refilled[name] = left
         if repeats:
             carried.faults.extend(self._late_levels(area, levels))
-        if repeats and not skips_a_day:
+        if repeats and not follows_gap:
             carried.faults.extend(self._unexplained(area, levels))
         return carried
 
@@ -179,13 +176,11 @@ class Openings:
         numbers = {v: n for v, (series, n) in self._named.places.items() if series == name}
         numbers |= {v: n for n, v in shape.series[name].items()}
         past = area.past[name][kept]
-        # A gap repeats the last value, but a stop or a release took place only once.
-        gap = int(area.past.get(GAP, np.zeros(0))[kept][-1:].sum())
         for variable, number in numbers.items():
             if (back := first - number) < 2:
                 continue
-            if back + gap <= len(past):
-                self._carry(carried, variable, name, float(past[-back - gap]))
+            if back <= len(past):
+                self._carry(carried, variable, name, float(past[-back]))
             elif back > len(self._numbers):
                 carried.faults.append(
                     f"reaches back {back} periods with {shape.named.variables[variable]}, but a "
@@ -207,8 +202,59 @@ class Openings:
             for row, rest in others.items()
         ):
             carried.values[variable] = value
-        else:
-            carried.terms.update({(row, variable): value for row in opens})
+            return
+        carried.terms.update({(row, variable): value for row in opens})
+        if self._is_fixed_at(variable, value) or self._is_capacity(variable, name):
+            return
+        for row in sorted(others.keys() - opens):
+            if any(shape.number_of.get(v) in self._numbers for v in others[row] - final):
+                carried.faults.append(
+                    f"opens {name} with {shape.names[variable]}, and row {shape.named.rows[row]} "
+                    f"may mean its stated value or the {value:g} that the latest plan leaves. "
+                    "Where it means the opening, name it as its series, with the number before "
+                    "the first period's. Elsewhere write a number in its place"
+                )
+
+    def _is_fixed_at(self, variable: int, value: float) -> bool:
+        ends = self._bounds.lower[variable], self._bounds.upper[variable]
+        return all(abs(end - value) <= TOLERANCE_MW for end in ends)
+
+    def _is_capacity(self, variable: int, name: str) -> bool:
+        """Whether period after period has a row like `lake_t - size <= 0`."""
+        shape, matrix = self._shape, self._matrix
+        return any(
+            [(shape.names[v], x) for v, x in shape.terms(row).items() if v != variable]
+            == [(name, -weight)]
+            and (matrix.row_lower if weight > 0 else matrix.row_upper)[row] == 0
+            and shape.recurs(row)
+            for row, weight in shape.rows(variable).items()
+        )
+
+    def _tripped(self, opening: int, name: str) -> list[int]:
+        """The ramps and shut-down limits of a unit that the model opens at 0 and holds there."""
+        shape, first = self._shape, self._shape.series[name][self._numbers[0]]
+        if not self._is_fixed_at(opening, 0) or first in self._integers or not self._is_out(first):
+            return []
+        return [
+            row
+            for row, weight in shape.rows(opening).items()
+            if shape.terms(row).get(first) == -weight
+            or shape.terms(row).keys() - {opening} <= self._integers
+        ]
+
+    def _is_out(self, output: int) -> bool:
+        """Whether its maximum is 0, by a bound or by a status that is fixed."""
+        shape, matrix = self._shape, self._matrix
+        return self._is_fixed_at(output, 0) or any(
+            (matrix.row_upper if weight > 0 else matrix.row_lower)[row] == 0
+            and self._bounds.lower[output] == 0
+            and all(
+                shape.number_of.get(v) == shape.number_of[output]
+                and (self._bounds.lower if x * weight > 0 else self._bounds.upper)[v] == 0
+                for v, x in shape.terms(row).items()
+            )
+            for row, weight in shape.rows(output).items()
+        )
 
     def _rows_opened_by(self, named: int, name: str) -> set[int]:
         shape, levels = self._shape, self._shape.series[name]
@@ -253,7 +299,7 @@ class Openings:
 
         if value(name) is None or value(LACKED + name):
             return None
-        if closing := value(_CLOSING + name):
+        if closing := value(CLOSING + name):
             return closing
         if not self._shape.opens_periods(name):
             return value(name)
@@ -266,7 +312,7 @@ class Openings:
         shape, closing = self._shape, self._ends(name)
         number = self._numbers[: max(round(24 / area.period_hours), 1)][-1]
         before, level = closing.get(number - 1), closing.get(number)
-        is_noted = area.past.get(_CLOSING + name, np.zeros(0))[: -area.from_period or None].any()
+        is_noted = area.past.get(CLOSING + name, np.zeros(0))[: -area.from_period or None].any()
         if is_noted and self._numbers[-1] in closing:
             return 0
         if level is None:
@@ -416,6 +462,10 @@ class Openings:
     @cached_property
     def _named(self) -> NamedOpenings:
         return NamedOpenings(self._shape)
+
+    @cached_property
+    def _integers(self) -> set[int]:
+        return {*self._matrix.integers.tolist()}
 
     @cached_property
     def _bounds(self) -> Matrix:

@@ -83,7 +83,8 @@ class History:
                         max(min(high + limits.up_mw, limits.maximum_mw) - limits.start_mw, 0),
                     )
             else:
-                low, high = limits.reach_mw(self.latest[series], periods_in_service(gap, outages))
+                left_mw = 0 if any(outages) else self.latest[series]
+                low, high = limits.reach_mw(left_mw, periods_in_service(gap, outages))
             self.latest[series], self.leeway_mw[series] = low, high - low
 
     def _across_gap(self, name: str, unit: Generator, gap: int, outages: list[range]) -> Standing:
