@@ -9,3 +9,5 @@
 **Fix.** None. To take it for a constant caused [W523](bug-w523-limits-by-an-old-opening.md), and to take it for the opening caused [W451](bug-w451-capacity-taken-for-the-opening.md).
 
 **Test.** `test_a_drawdown_counts_from_each_days_opening` is expected to fail.
+
+**Also open.** `on_init` beside `start_init` is refused with the same advice if two rows of the next period fit each. `test_a_named_status_and_start_are_told_apart` is expected to fail.

@@ -277,7 +277,7 @@ STATUS = ["coal_{t} - 300 on_{t} <= 0", "coal_{t} - 50 on_{t} >= 0"]
 
 def coal_after_a_trip(folder, rows, trip, prices=50):
     def file(*more):
-        names = {"coal_2": "coal_init", "on_2": "on_init", "start_2": "start_init"}
+        names = {"coal_2": "coal_init", "start_2": "start_init"}
         return daily(
             folder,
             [BALANCE, *STATUS, *rows, *more],
@@ -352,3 +352,11 @@ def test_a_ramp_holds_from_a_period_with_a_negative_number(tmp_path):
     costs = " + ".join(f"20 coal({t})" for t in range(PERIODS))
     file = packed(tmp_path, costs, rows, "coal(_1) = 100", stores=[])
     assert two_days(file, "coal({t})", 50, 50) == pytest.approx(110 + 10 * np.arange(16))
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="known issue H536: two rows fit each")
+def test_a_named_status_and_start_are_told_apart(tmp_path):
+    rows = ["on_{t} - on_{s} - start_{t} <= 0", "start_{t} + start_{s} - on_{t} <= 0"]
+    names, bounds = {"on_2": "on_init", "start_2": "start_init"}, "on_2 = 0;start_2 = 0"
+    file = daily(tmp_path, [BALANCE, *STATUS, *rows], bounds + ";Binary;on_{t}", names=names)
+    assert two_days(file, "on_{t}", [1] * 7 + [500], 1)[7:10] == pytest.approx([1, 1, 0])
