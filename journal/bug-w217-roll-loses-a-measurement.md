@@ -17,4 +17,4 @@ While a file lacks a recorded measurement, as it does from a store's second on, 
 **Two further cases** gave 500 MWh for 100, and are in `tests/cluster/test_open_measurements.py`.
 
 - A run went back while the file stated a measurement that lay ahead. A run is now also given the one before the latest, and counts that if the latest is ahead of it. It is not given a third.
-- A study had no times, and a new file dropped a measurement before any run. Nothing tells that from the same period of the next day, which was [W454](bug-w454-yesterdays-measurement.md). So it is tied to the latest version, and only an intraday run that continues this version counts it. An intraday run that was already under way, and commits in between, passes it on. That is worked out from the versions' sources as the gateway gives out a run's inputs, so the stored copy still equals the files in force. A version in which the area had no part has no sources, and does not pass it on.
+- A study had no times, and a new file dropped a measurement before any run. Nothing tells that from the same period of the next day, which was [W454](bug-w454-yesterdays-measurement.md). **This is still open,** and its test is expected to fail. Tying it to the latest version caused [W534](bug-w534-a-withdrawn-measurement-counted.md), and was undone.

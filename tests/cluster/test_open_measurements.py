@@ -7,7 +7,6 @@ from tieline.study import read_result
 
 from tests.cluster.rig import BASIN, NORTH, Rig, write_json
 from tests.cluster.test_measurements import AREA, LAKE, START
-from tests.waiting import eventually
 
 
 class Lake:
@@ -33,6 +32,9 @@ class Lake:
         assert lake["level_mwh"][-1] == pytest.approx(level_mwh)
 
 
+@pytest.mark.xfail(
+    strict=True, reason="known issue W217: a measurement without a date is not recorded"
+)
 def test_without_times_a_measurement_outlasts_a_file_that_lacks_it(tmp_path):
     lake = Lake(tmp_path)
     with lake.rig.running():
@@ -58,26 +60,11 @@ def test_going_back_counts_the_measurement_before_one_that_lies_ahead(tmp_path):
         lake.assert_run_ends_at(100, "--back-to", 1, "--from-period", 3)
 
 
-def test_without_times_a_dropped_measurement_outlasts_a_run_on_older_files(tmp_path):
+def test_without_times_a_measurement_that_is_taken_back_is_not_counted(tmp_path):
     lake = Lake(tmp_path)
-    rig = lake.rig
-
-    def drop_during_a_run(first, **measured):
-        with rig.paused(f"{BASIN}-worker-0"):
-            running = rig.start_run("--from-period", first, "--key", key := f"from-{first}")
-            run = rig.under_way(key)
-            eventually(lambda: run.id in rig("answered", "--area", NORTH, "--json").stdout)
-            lake.revise(measured=measured)
+    with lake.rig.running():
+        lake.rig.commit()
+        for at, first in (0, 3), (6, 6):  # Tomorrow's file, and a mistyped period.
+            lake.revise(measured={"at": at, "level_mwh": 900})
             lake.revise()
-        running.wait().json()
-
-    with rig.running():
-        rig.commit()
-        drop_during_a_run(1, at=2, level_mwh=100)
-        lake.assert_run_ends_at(100, "--from-period", 2)
-        rig("report", "--area", NORTH, "--json").json()
-        drop_during_a_run(3, at=6, level_mwh=900)
-        for first in 4, 7:  # A run has found it to lie ahead, so it is withdrawn.
-            lake.assert_run_ends_at(100, "--from-period", first)
-        drop_during_a_run(0, at=7, level_mwh=200)  # That run begins another day.
-        lake.assert_run_ends_at(LAKE["initial_mwh"], "--from-period", 7)
+            lake.assert_run_ends_at(LAKE["initial_mwh"], "--from-period", first)

@@ -29,8 +29,6 @@ type measurement struct {
 	LevelMWh float64 `json:"level_mwh"`
 	// CountedFrom is the start of the file that stated it, if that had one.
 	CountedFrom string `json:"counted_from,omitempty"`
-	// BaseVersion stands in for the date of one that has none. Only a run that continues this version counts it.
-	BaseVersion uint64 `json:"base_version,omitempty"`
 }
 
 // moment is the same for two measurements of one time.
@@ -124,7 +122,7 @@ func (all gauges) note(file []byte) {
 }
 
 // isValid keeps a faulty file from spoiling the runs of the one that corrects it. A measurement without a date
-// is left to keepUndated.
+// is not recorded either, since nothing would tell it from the same period of the next day.
 func (m measurement) isValid() bool {
 	_, byPeriod := m.At.(float64)
 	return m.LevelMWh >= 0 && (byPeriod && m.CountedFrom != "" || !timeOf(m.At).IsZero())
@@ -133,7 +131,7 @@ func (m measurement) isValid() bool {
 // isRestated reports whether a new initial level overrules the measurement, by being for the same time.
 func (g *gauge) isRestated(start string, initialMWh float64) bool {
 	isFirst := g.Latest.moment() == measurement{At: start}.moment()
-	return g.Latest.BaseVersion == 0 && initialMWh != g.InitialMWh && start == g.Latest.CountedFrom && isFirst
+	return initialMWh != g.InitialMWh && start == g.Latest.CountedFrom && isFirst
 }
 
 // measurementsAfter returns the record once the next file has replaced the one in force, which may be older than any record.
@@ -167,63 +165,11 @@ func (h heldFile) measurementsAfter(ctx context.Context, s store.Store, next []b
 	if latest != nil { // The file may state a new one in place of one that is withdrawn, or what that had replaced.
 		all.note(next)
 	}
-	if err := all.keepUndated(ctx, publish.Area{Store: s}, h.file, next); err != nil || len(all) == 0 {
-		return nil, err
+	if len(all) == 0 {
+		return nil, nil
 	}
 	text, err := json.Marshal(all)
 	return compress(text), err
-}
-
-// undatedIn returns a file's measurements by period, if it has no start.
-func undatedIn(file []byte) map[string]measurement {
-	var fields statedLevels
-	if !bytes.Contains(file, []byte(`"measured"`)) || json.Unmarshal(file, &fields) != nil || fields.Solver+fields.Start != "" {
-		return nil
-	}
-	undated := map[string]measurement{}
-	for name, store := range fields.Storage {
-		if m := store.Measured; m != nil && m.LevelMWh >= 0 {
-			if period, byPeriod := m.At.(float64); byPeriod {
-				undated[name] = measurement{At: period, LevelMWh: m.LevelMWh}
-			}
-		}
-	}
-	return undated
-}
-
-// isUndatedBefore reports whether both are by period, and m is the earlier.
-func (m measurement) isUndatedBefore(other measurement) bool {
-	period, byPeriod := m.At.(float64)
-	later, alsoByPeriod := other.At.(float64)
-	return byPeriod && alsoByPeriod && period < later
-}
-
-// keepUndated records each measurement without a date that the next file drops before any version has had it. Nothing
-// would tell it from the same period of another day, so it is tied to the latest version. The next plan has its own record.
-func (all gauges) keepUndated(ctx context.Context, area publish.Area, held, next []byte) error {
-	dropped, stated := undatedIn(held), undatedIn(next)
-	for name, m := range stated { // One for the same period or an earlier one is a correction.
-		if !dropped[name].isUndatedBefore(m) {
-			delete(dropped, name)
-		}
-		if g := all[name]; g != nil && g.Latest.BaseVersion > 0 && !g.Latest.isUndatedBefore(m) {
-			delete(all, name)
-		}
-	}
-	if len(dropped) == 0 {
-		return nil
-	}
-	latest, err := readLastRun(ctx, area)
-	if err != nil || latest.version == 0 {
-		return err
-	}
-	for name, m := range dropped {
-		if latest.undated[name] != m {
-			m.BaseVersion = latest.version
-			all[name] = &gauge{Latest: m}
-		}
-	}
-	return nil
 }
 
 // withdraw puts a store's record back to what it was before g.Latest.
@@ -241,8 +187,6 @@ type lastRun struct {
 	start, opened, end time.Time
 	period             time.Duration
 	stated             gauges
-	version            uint64
-	undated            map[string]measurement
 }
 
 func readLastRun(ctx context.Context, area publish.Area) (*lastRun, error) {
@@ -261,7 +205,6 @@ func readLastRun(ctx context.Context, area publish.Area) (*lastRun, error) {
 	r.opened, r.end = r.start.Add(time.Duration(brief.GetFromPeriod())*r.period), r.start.Add(time.Duration(brief.GetPeriods())*r.period)
 	file, err := decompress(sources.AreaGzip)
 	r.stated.note(file)
-	r.version, r.undated = installed, undatedIn(file)
 	return r, err
 }
 

@@ -120,12 +120,11 @@ func unpack(ctx context.Context, area publish.Area, name string, brief *pb.Brief
 		return nil, err
 	}
 	response := &pb.GetInputsResponse{Area: name, Brief: brief}
-	var errs [5]error
+	var errs [4]error
 	response.AreaJson, errs[0] = decompress(inputs.AreaGzip)
 	response.PatchJson, errs[1] = decompress(inputs.PatchGzip)
 	response.BasePlanJson, _, errs[2] = asFollowed(basePlan)
 	response.RolledFromPlanJson, errs[3] = decompress(earlierPlan)
-	response.AreaJson, errs[4] = withPassedMeasurements(ctx, area, brief, response.AreaJson)
 	return response, errors.Join(errs[:]...)
 }
 

@@ -18,7 +18,6 @@ RECORDED_MEASUREMENTS = "x-recorded_measurements"
 
 class _Recorded(Measurement):
     counted_from: Time | None = None  # the start of the file that stated it
-    base_version: int | None = None  # if it has no date: the version whose periods it counts
 
 
 def with_recorded(store: Store, record: Any, file_start: datetime | None, brief: Brief) -> Store:
@@ -56,10 +55,9 @@ def _placed(record: Any, start: datetime | None, brief: Brief) -> _Placed | None
         recorded = _Recorded.model_validate(record)
     except ValidationError:
         return None
-    continued = brief.from_period and (brief.back_to_version or brief.base_version)
     at = _dated(recorded.at, recorded.counted_from, length := brief.period_ms * MS)
     period = _period(at, start, length)
-    if period is None or recorded.base_version not in (None, continued):
+    if period is None:
         return None
     return _Placed(period, Measurement.model_construct(at=at, level_mwh=recorded.level_mwh))
 

@@ -408,3 +408,14 @@ def test_whoever_stops_a_worker_frees_the_memory_of_its_background_solver(
     processes.stop([rig.worker])
     assert max(left, default=0) < loaded / 10
     assert not processes.is_alive(solver)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=psutil.TimeoutExpired, reason="known issue H521: it waits for the call"
+)
+@pytest.mark.parametrize("settings", [{"solver": SCRIPTED}])
+def test_an_interrupt_ends_a_worker_during_a_what_if(rig: Rig, tmp_path: Path) -> None:
+    rig.gateway.give_what_if(f"deadlock {tmp_path}/begun")
+    eventually((tmp_path / "begun").exists)
+    rig.worker.send_signal(signal.SIGINT)
+    rig.worker.wait(5)
