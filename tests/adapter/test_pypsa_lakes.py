@@ -79,6 +79,32 @@ def test_a_lake_that_is_out_keeps_the_inflow_that_its_turbine_cannot_take(solve,
     assert solve(inputs(file)).series["stores/lake/e"][2] == pytest.approx(3 * kept_mw)
 
 
+def flooded_valley(links, **river):
+    file = valley(links) | {"stores": {"lake": {"bus": "water", "e_nom": 4000}}}
+    file["generators"]["river"] = {"bus": "water", "p_nom": 130} | river
+    return file | {"recorded_outages": {"lake": {"from": 0, "until": 3}}}
+
+
+@pytest.mark.parametrize(
+    ("river", "turbine", "kept_mw"),
+    [
+        ({"p_set": 120}, {}, 120 - 100),
+        ({"p_set": 80}, {}, 0),
+        ({"p_min_pu": 1}, {"p_set": 60}, 130 - 60),
+    ],
+)
+def test_a_lake_that_is_out_keeps_what_set_points_force_on_it(solve, river, turbine, kept_mw):
+    file = flooded_valley([link("water", "x") | turbine], **river)
+    level_mwh = solve(inputs(file)).series["stores/lake/e"][2]
+    assert level_mwh == pytest.approx(3 * kept_mw, abs=1e-3)
+
+
+@pytest.mark.xfail(strict=True, reason="known issue H533: only the first link counts as its outlet")
+def test_a_lake_that_is_out_keeps_what_a_turbine_behind_a_tunnel_cannot_take(solve):
+    file = flooded_valley([link("water", "forebay", p_nom=200), link("forebay", "x")], p_min_pu=1)
+    assert solve(inputs(file)).series["stores/lake/e"][2] == pytest.approx(3 * (130 - 100))
+
+
 def test_a_battery_that_is_out_is_not_charged_by_the_sun_beside_it(solve):
     file = valley([link("cells", "x")])
     file["stores"] = {"battery": {"bus": "cells", "e_nom": 4000}}

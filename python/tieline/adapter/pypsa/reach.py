@@ -70,7 +70,8 @@ def forced_inflow_mw(store: Store, file: NetworkFile) -> Floats:
     """What must reach a store's bus, and nothing else there can take."""
     least_mw: Floats = _fed_mw(store, file)[0]
     can_stop = (g for g in file.generators.values() if g.bus == store.bus and g.committable)
-    return (least_mw - sum(g.p_nom * g.p_min_pu.clip(0) for g in can_stop)).clip(0)
+    avoidable_mw = sum(g.p_nom * g.p_min_pu.clip(0) * np.isnan(g.p_set) for g in can_stop)
+    return (least_mw - avoidable_mw).clip(0)
 
 
 def _is_paid_for(generator: Generator, file: NetworkFile) -> Bools:
@@ -139,6 +140,7 @@ def _fed_mw(store: Store, file: NetworkFile) -> Floats:
         *((link, link.efficiency) for link in file.links.values() if link.bus1 == bus),
     ]
     for item, rate in feeds:
-        fed_mw += np.sort(rate * item.p_nom * np.array([item.p_min_pu, item.p_max_pu]), axis=0)
+        range_mw = item.p_nom * np.array([item.p_min_pu, item.p_max_pu])
+        fed_mw += np.sort(rate * np.where(np.isnan(item.p_set), range_mw, item.p_set), axis=0)
     fed_mw -= sum(load.p_set for load in file.loads.values() if load.bus == bus)
     return fed_mw
