@@ -20,7 +20,7 @@ def main() -> int:
     parser.add_argument("--faults", action="store_true", help="kill and pause leaders in every run")
     options = parser.parse_args()
     first, _, end = options.seeds.partition(":")
-    seeds = range(int(first), int(end)) if end else [int(seed) for seed in first.split(",")]
+    seeds = range(int(first), int(end)) if end else [int(seed) for seed in first.split(",") if seed]
 
     def one(seed: int) -> Counter[str]:
         folder = options.folder.absolute() / f"seed-{seed}"

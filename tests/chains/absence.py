@@ -29,6 +29,8 @@ class Absence:
         self._base = self._in_force = chain.latest
         self.roll = (PERIODS - self._base.offset % PERIODS) * chain.system.timed
         self._ended: dict[str, str] = {}  # why the vote covers no run, as in Request.uncovered
+        self._has_new_files = False
+        self._next_roll: list[Period] = []  # as the area has planned it for those
         self._vote = self._cluster.own_vote(area)
         self._has_tail = self._vote.HasField("rolled_start")
         chain.counts["votes with a tail" if self._has_tail else "votes without a tail"] += 1
@@ -47,11 +49,15 @@ class Absence:
     def changing_files(self, *, cut_off: bool) -> Iterator[None]:
         """Afterwards the area has planned again, or the coordinator has its revocation."""
         cluster, area, base = self._cluster, self._area, self._base
+        before = self._chain.system
         with cluster.without(None) if cut_off else nullcontext():
             yield
             time.sleep(CUT_OFF_S * cut_off)
             eventually(lambda: (vote := cluster.own_vote(area)).revoked or not vote.replanning)
-            own = read_periods(cluster.save_in_force(area), base.signs)
+            own = read_periods(saved := cluster.save_in_force(area), base.signs)
+        self._has_new_files |= self._chain.system != before
+        if (saved / "next-roll").exists():
+            self._next_roll = read_periods(saved / "next-roll", base.signs)
         pairs = zip(own, base.periods[base.offset :], strict=True)
         followed = (with_plan_of(area, self._chain.system, *pair) for pair in pairs)
         self._in_force = replace(base, periods=(*base.periods[: base.offset], *followed))
@@ -84,12 +90,24 @@ class Absence:
             self._cluster.kill_worker(area)
             went_on = self._chain.run(replace(request, held=area))
         else:
-            went_on = self._chain.run(replace(request, base=self._in_force, absent=area))
-            if went_on:
+            reopens = self._has_new_files and shift + first < base.first
+            request = replace(request, base=self._in_force, absent=area, reopens=reopens)
+            if went_on := self._chain.run(request):
                 self._chain.note_followed(self._in_force)
+                if reopens:
+                    self._stay_on_plan_in_force(shift)
         self._cluster.up()
         self._chain.counts["frozen at a new plan"] += went_on and self._in_force != base
         return went_on
+
+    def _stay_on_plan_in_force(self, shift: int) -> None:
+        """The area never followed the latest version's plan, so no run may continue that."""
+        latest, system = self._chain.latest, self._chain.system
+        own = self._next_roll if shift else self._in_force.periods[latest.offset :]
+        pairs = zip(own, latest.periods[latest.offset :], strict=True)
+        followed = (with_plan_of(self._area, system, *pair) for pair in pairs)
+        periods = (*latest.periods[: latest.offset], *followed)
+        self._chain.note_followed(replace(latest, periods=periods))
 
     def _has_a_plan(self) -> bool:
         base = self._base

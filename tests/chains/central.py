@@ -14,6 +14,7 @@ from tests.chains.system import EFFICIENCY, HOT_PERIODS, PERIOD_HOURS, RESERVE_P
 Terms = list[tuple[float, int]]  # coefficients and variables
 
 _MORE_THAN_ANY_MW = 1000
+_OPTIMAL, _INFEASIBLE, _SOLVE_ERROR = 0, 2, 4
 
 
 class _Program:
@@ -38,14 +39,18 @@ class _Program:
                 row[variable] += coefficient
         low, high, cost, integer = np.array(self._variables).T
         rows = LinearConstraint(matrix, [r[1] for r in self._rows], [r[2] for r in self._rows])
-        found = milp(
-            cost,
-            integrality=integer.astype(int),
-            bounds=Bounds(low, high),
-            constraints=rows,
-            options={"mip_rel_gap": 1e-8},
-        )
-        assert found.status in (0, 2), found.message
+        # Undoing the presolve can leave an optimum just outside HiGHS's own tolerance.
+        for presolve in (True, False):
+            found = milp(
+                cost,
+                integrality=integer.astype(int),
+                bounds=Bounds(low, high),
+                constraints=rows,
+                options={"mip_rel_gap": 1e-8, "presolve": presolve},
+            )
+            if found.status != _SOLVE_ERROR:
+                break
+        assert found.status in (_OPTIMAL, _INFEASIBLE), found.message
         return None if found.x is None else found.x.tolist()
 
 

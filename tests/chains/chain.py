@@ -42,6 +42,7 @@ class Request:
     absent: str = ""  # the area that is out of reach
     improve_for_s: int = 0
     in_force: History | None = None  # the base, with the plan that the frozen area's gateway serves
+    reopens: bool = False  # whether it opens periods that the absent area's new plan had kept
     # Why the run need not go on without that area, and for each cause a pattern of its refusal.
     uncovered: Mapping[str, str] = field(default_factory=dict)
 
@@ -223,7 +224,7 @@ class Chain:
         assert report["absent"] == [request.absent] * bool(request.absent), report
         if request.frozen:
             self._judge_frozen(request, problem, planned, report)
-            self._judge_costs_around(request.frozen, problem, planned, report["frozen_gap_bound"])
+            self._judge_costs_around(request, problem, planned, report["frozen_gap_bound"])
             return
         best = best or cheapest(relaxed, slack_mw=TOLERANCE_MW)
         assert best, "the central solve found no schedule, but the run did"
@@ -237,10 +238,10 @@ class Chain:
         self.counts["bounds"] += 1
 
     def _judge_costs_around(
-        self, area: str, problem: Problem, planned: list[Period], bound: float | None
+        self, request: Request, problem: Problem, planned: list[Period], bound: float | None
     ) -> None:
         """Each side of the frozen flows has a rival that keeps that side's final levels."""
-        system = problem.system
+        area, system = request.frozen, problem.system
         if_others_keep, own_penalty = giving_way(problem, planned[-1], [area])
         if_area_keeps, others_penalty = giving_way(problem, planned[-1], {*system.areas} - {area})
 
@@ -257,10 +258,11 @@ class Chain:
                 saved = saving(planned, best) + others_penalty
                 assert saved <= bound + COST_TOLERANCE, f"the frozen bound {bound} is below {saved}"
                 self.counts["frozen bounds"] += 1
-        if own_penalty > COST_TOLERANCE and (best := cheapest(if_area_keeps, planned, area)):
+        in_doubt = request.reopens or own_penalty > COST_TOLERANCE
+        if in_doubt and (best := cheapest(if_area_keeps, planned, area)):
             saved = saving(best, planned) + own_penalty
             assert saved <= UNSTATED_GAP * limits.cost(problem, planned), (
-                f"{area} misses a final level, although to keep it would save {saved}"
+                f"{area} could save {saved} with a plan that keeps its final levels"
             )
 
     def _judge_frozen(
@@ -273,6 +275,8 @@ class Chain:
         in_force = request.in_force or request.base
         for old, new in zip(in_force.periods[problem.periods.start :], planned, strict=False):
             assert all(new.flow_mw(tie) == old.flow_mw(tie) for tie in ties), "frozen flows moved"
+            if request.reopens:  # It has a plan of its own, which is judged by limits and cost.
+                continue
             assert all(new.running.get(u) == old.running.get(u) for u in units), "its plan changed"
             assert all(new.storing.get(s) == old.storing.get(s) for s in stores), "a store changed"
         assert report["gap_bound"] is None, report

@@ -94,3 +94,21 @@ def test_an_absent_areas_new_plan_keeps_the_published_past(chain: Chain) -> None
         for periods in (chain.latest.published, chain.latest.periods)
     )
     assert (told, followed) == ([300] * 3 + [350] * 3, [350] * PERIODS)
+
+
+@pytest.mark.parametrize("shift", [0, 2])
+def test_a_missed_version_that_reopens_periods_has_a_plan_that_is_never_followed(
+    chain: Chain, shift: int
+) -> None:
+    assert chain.run(Request(chain.latest, shift=PERIODS - 2))
+    assert chain.run(Request(chain.latest, first=4))
+    absence = Absence(chain, "north")
+    with absence.changing_files(cut_off=False):
+        chain.revise("north", with_northern_demand(chain.system, 250))
+    assert absence.run(shift, first=2 - shift)
+    assert chain.run(Request(chain.latest, first=5 - shift))
+    told, followed = (
+        [round(period.running["north-base"][0]) for period in periods[PERIODS - 2 :][:PERIODS]]
+        for periods in (chain.latest.published, chain.latest.periods)
+    )
+    assert (told, followed) == ([300] * 2 + [350] * 4, [300] * 4 + [350] * 2)
