@@ -10,7 +10,7 @@ from tieline.study import load_study
 
 from tests.catalogue import TINY
 from tests.cluster.rig import write_json
-from tests.faults.check.audit import judge
+from tests.faults.check.audit import as_result, judge, rival_cost
 
 FIRST, ROLLED = "2030-01-01T00:00:00Z", "2030-01-01T02:00:00Z"
 
@@ -27,6 +27,8 @@ class Spool:
         closed = {tie: {"limit_mw": 0, "reverse_limit_mw": 0} for tie in self.ties}
         write_json(self._study / "scenarios/closed/grid.json", {"ties": closed})
         write_json(self._study / "scenarios/short/areas/south.json", {"demand": 1e6})
+        store = {"charge_mw": 20, "discharge_mw": 20, "capacity_mwh": 20, "initial_mwh": 0}
+        write_json(self._study / "scenarios/store/areas/south.json", {"storage": {"s": store}})
 
     def optimum(self, version: int, scenario: str | None = None) -> dict[str, Any]:
         result = solve_central(load_study(self._study, scenario)).result
@@ -35,6 +37,10 @@ class Spool:
         plans = {area: json.loads(text) for area, text in result.plan_json.items()}
         names = {"name": f"version-{version}", "version": version, "base": version - 1}
         return names | {"flows": flows, "plans": plans}
+
+    def rival_cost(self, scenario: str, read: dict[str, Any]) -> float | None:
+        base = as_result(self.optimum(1, scenario) | {"start": FIRST}) if read["base"] else None
+        return rival_cost(load_study(self._study, scenario), read, base)
 
     def broken(self, promise: str, read: dict[str, Any]) -> list[str]:
         usual = {"scenario": "", "from_period": 0, "start": FIRST, "gap_bound": 0, "base": 0}
@@ -55,6 +61,29 @@ def test_the_bound_of_a_timed_intraday_version_is_judged(spool: Spool) -> None:
     assert len(spool.broken("bounded", without_trade)) == 1
     assert spool.broken("", without_trade | {"gap_bound": 1e9}) == []
     assert spool.broken("", without_trade | {"closed": {tie: [2, 3] for tie in spool.ties}}) == []
+
+
+@pytest.mark.parametrize(
+    ("base", "passed_until", "saved"),
+    [
+        pytest.param(1, None, 400, id="the caller chose the first period"),
+        pytest.param(1, "04:00", 400, id="no period has begun"),
+        pytest.param(1, "04:01", 0, id="the cheap period has begun"),
+        pytest.param(1, "05:00", 0, id="the cheap period is just over"),
+        pytest.param(1, "05:01", 400, id="a dear period has begun too"),
+        pytest.param(1, "09:00", 400, id="the whole horizon is over"),
+        pytest.param(0, "05:00", 400, id="the first version has no past"),
+    ],
+)
+def test_a_rivals_store_keeps_nothing_from_periods_that_have_begun(
+    spool: Spool, base: int, passed_until: str | None, saved: float
+) -> None:
+    """Only the first hour leaves the tie room to charge: 20 MWh at 10, which are worth 30."""
+    read = {"base": base, "from_period": 0, "start": "2030-01-01T04:00:00Z"}
+    if passed_until:
+        read["passed_until"] = f"2030-01-01T{passed_until}:00Z"
+    without_store = TINY["pair"].optimal_cost
+    assert spool.rival_cost("store", read) == pytest.approx(without_store - saved, abs=1)
 
 
 def test_a_proof_is_refuted_only_if_a_schedule_exists(spool: Spool) -> None:
