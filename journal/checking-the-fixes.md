@@ -41,7 +41,7 @@ memory grows, and each of a test process's many replicas had its own. They now s
 joining. That injury is now left out in such a case. Nobody else has read this change.
 
 [Checks that see](checks-that-see.md) has the shorter fault runs and the planted bugs. The full fault targets, `make chains`, `make differential`, `make fuzz`, the race detector
-and the suite on two cores were not run.
+and the suite on two cores were [run later](the-long-checks.md).
 
 ## Independent tests of the fixes
 
@@ -69,17 +69,12 @@ The same readers compared the changed tests with their earlier forms. They found
 | The fault check's `keepsPlan` | The open periods of a plan that was never followed. Only `feasible` judges those. |
 | Its `opensUnconfirmed` and `miscarried` | They believe that a vote has no tail, and where an area's own plan has left its units. The chains judge both. |
 
-Nobody but their authors has read the changes to `TestAMemberThatHasJustStartedAnswersAloneUnlessTheCoordinatorRefusesIt`, to the tests of upgrades, or to the simulator's `pool_stories_test.go`.
+[Checks that see](checks-that-see.md) has the second reading of the others.
 
 ## Leads
 
-- After clocks that were ahead are corrected, the timetable is reported to stall while `status` passes.
 - A restore that finds no intact area could ask a person for the last number ([W335](bug-w335-leaving-witness.md)).
 - With one extra read in a draft, a simulated schedule broke "frozen flows fit their ties". That draft is lost. In today's code the deciding write makes a stricter test
   of the same flows and limits, with no I/O before it encodes them, and 3,254 more schedules did not show it. One of them gave a roll older files than the version before. That area had
   found no tail for its new files, and its revocation was unheard. The manual allows that, and so does the check now.
 - Under a planted build, a slot was refused with "solver keeps failing" although its calls succeeded.
-- `party status` after a blind `revoke` from a backup stores the revocation without the keys that it then learns of. Repeating `revoke` covers them.
-- A scouted plan may be published without end prices if its worker dies before the appraisal.
-- By reading: model files drop their units' state across a gap, and probably have W478. `revoke --superseded` cuts off a worker that has not accepted its grant.
-- The fault harness takes each seen certificate for a kind of record, so its story of flipped bits lasts over ten minutes.

@@ -326,3 +326,21 @@ func TestAnOldCopyDoesNotDescendFromOutagesThatAnEqualFileHasKept(t *testing.T) 
 		}
 	}
 }
+
+func TestACopyOfAColleaguesFileCanBeEditedAfterItHasDroppedItsOutages(t *testing.T) {
+	const units = `{"thermal_generators":{"g":{}},`
+	s, first := storetest.Memory{}, &study{name: "a", loader: "first"}
+	load := func(f *study, fields string) error {
+		f.files = map[string]string{"": units + fields + "}"}
+		return f.load(s)
+	}
+	err := load(first, `"outages":{"g":[{"from":2}]}`)
+	second := &study{name: "b", loader: "second", lineage: first.lineage}
+	if err = errors.Join(err, load(first, `"demand":1`), load(second, `"demand":1`)); err != nil {
+		t.Fatal(err)
+	}
+	if err := load(second, `"demand":2`); !strings.Contains(fmt.Sprint(err), "outages") {
+		t.Fatalf("known issue H540 is gone, if this is no error: %v", err)
+	}
+	t.Skip("known issue H540: it conflicts over outages that it would keep")
+}

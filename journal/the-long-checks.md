@@ -1,0 +1,71 @@
+# The long checks, after the fixes of a60cfe41's bugs
+
+Each fault target ran unshortened, with seed 1, on three cores of its own unless noted. Up to four ran at once, and shared one disk with other work.
+They took the newest code as they began, so none has run on the last commit.
+
+## Fault targets
+
+| Target | Commit | Result |
+|---|---|---|
+| `faults`, `-day` | 189f2c0b | Passed, in 29 and 16 minutes. |
+| `-restores`, `-hostile` | 2311b5bf | Passed. |
+| `-hold`, `-disks` | 58649298 | Passed. |
+| `-bids`; `-held-bids`, `-partitions`, `-clocks` | 1a7a4923; 24349a8c | Passed. |
+| `-pool`; `-flips`; `-slow` | 4b574199; acbd8fec; 6ff94253 | Passed. |
+| `-archive`, `-copies` | 2311b5bf | **Broke** *prompt*, and the second *once a slot*, while the solvers were loading: [KH8](bug-kh8-solvers-load-after-a-restart.md). Both passed with its fix. |
+| `-events` | 58649298 | **Broke** *once a slot* by KH8. Not run again. |
+| `-storage` | 58649298 | **Broke** *prompt* and *once a slot* by KH8, and *bounded* six times by the judge's mistake below. The same record now keeps *bounded*. Not run again. |
+| `-absent` | 189f2c0b | **Broke** *prompt*, since the harness's proxy opened thousands of abandoned connections after a cut. **Broke** *survives*, which judged a what-if against the wrong version. |
+| `-absent-day` | 189f2c0b | **Broke** *absent*, which did not know that a gateway awaiting a decision serves no plan. |
+| `-absent-day` | acbd8fec | **Broke** *available*, and so ended early. Runs went on, but missed their slots of 4 s. Since KH8's fix the solvers get less of saturated cores. |
+| `-loops` | 54b4f52f | **Broke** *available*, and so ended early. Its 18 workers had three cores, and each run improved for about three minutes. |
+| `-chains` | 3daab87a | One of 24 **failed**: the judge did not list a refusal's true reason. |
+LATEFAULTS
+## Other checks
+
+| Check | Commit | Result |
+|---|---|---|
+| The 119 cases that first showed the bugs up to 251 | 189f2c0b | 117 are gone. H203 **still shows**. W226's script does not expect its run's refusal. |
+| `make planted` | 189f2c0b | 18 of 19 caught. `no-catch-up` was **missed**: it lost a version, but the coordinator then refused to name the latest. The plant now removes that guard too, and was caught three times of three. |
+| `make fuzz` | 58649298 | **Failed**, since the fuzzer overwrote the task that it answered. It passed at 969dcf0d. |
+| `make chains`, seeds 81000 to 81199 | 6e0ddce6 | Ten **failed**. Four were [H535](bug-h535-a-limit-keeps-its-price.md), and six the judge's. |
+| `make differential` | 0b1c8f99 | **Stopped** after 155 of 1,000 seeds, which took 33 minutes on five cores. It had eight findings: three runs unfinished ([H515](bug-h515-a-slow-area-creeps.md)), and five dearer when warm or under a wider limit, all beside a slow area (W17). |
+| The brief's straggler, 40 s a call among twelve areas | 5a5e777c | A scarce day (83001) committed in 53 s and a solar one (83002) in 720 s, both on the same three cores. |
+| `.ci/run`, beside other work | ee0b3d3a | **Failed:** a simulated run that H487's fix had made too slow, a lambda that could not be pickled, and the list of known issues. |
+LATEOTHER
+## The judges' mistakes
+
+Two checks called a true gap bound false, because their rival had an advantage. The fault check's could charge stores in periods that had passed, which the manual forbids.
+The chains' missed the same final level as the run, and only the run paid for it. The first may explain the earlier complaint of *bounded* in `faults-absent-day`, whose record is gone.
+
+Readers who had not written them found these changed checks less strict, though each for a reason. The others are as strict or stricter.
+
+| Check | What it now lets pass |
+|---|---|
+| Both rivals above | A cost that comes from the product's own rule |
+| The chains' `_can_meet_tail` | A missing tail that needs a trip which the earliest roll lacks. It counts under H203. |
+| The fault check's `wasUnread` and `noVoteCovers` | Other open periods after a plan that nobody could read, and a what-if's refusal that any version of its time explains |
+| The testbed's relay | It drops a connection whose caller has gone, so fewer late requests arrive. |
+| `test_short_deadline.py` | It is a rehearsal with fixed times, and no longer a real cluster. |
+| `tests/run` | The fault tests have a session of their own, and so a larger share of the processor. |
+
+Nobody but their authors has read the chains' changes for seeds 1018, 81171 and 81187.
+
+## Independent tests
+
+Three searches at 2311b5bf made fifteen finds: nine in the clients and connectors, three in `load` and `revise`, and three under a recorded load of about 120,000 calls.
+That record was held against all 216 promises. It kept 41 wholly and 50 as far as it reached, and broke seven, by H509, H510 and W508. Of the rest, 47 cannot be judged from such a record, and 70 were not exercised.
+
+Five more tests read the fixes and tried them on real processes. Four of them made 24 finds, of which the fixes had caused 19.
+The fixes of W423, of W476 for model files, and of W217 for studies without times were undone. **The repairs of the bugs from 522 to 539, other than H535, have had no such test.**
+W508, H474, W514, KH24, KH26, B473, B496, W499, W501, W505 and H507 were only read.
+
+## Leads
+
+- An area could not be held on a version from before a timetable with a short `day`.
+- After a what-if's job is dropped, the next new plan takes 12 to 17 s. So does `outage` in an area that is cut off with an undecided vote.
+- One of six studies of like units is still refused at 15 s on one core, as in H487.
+- By reading: finishing a blind `--superseded` could revoke a stopped replica's key, and an old card can undo a retirement that was only followed.
+- By reading: a long step now delays its own run's refusal, and a fast feed reaches a cut-off area's limit of 192 changes sooner since W508.
+- `ListRuns` leaves out the runs of archived versions without saying so.
+- After a gateway with stores is restored, `status` advises `--start` but not the level that the run also needs.
