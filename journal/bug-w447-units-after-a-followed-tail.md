@@ -8,7 +8,7 @@
 
 **Fix.** None is built. Three were examined. To keep those periods, every neighbour would need a plan for them. To pin the area's units in them pins its flows, and a
 neighbour that cannot meet those would stop every run, as in H348. To bound only the later periods needs a least output by period, which the built-in solver lacks.
-Two more were examined after [W486](bug-w486-a-tail-only-caps-a-level.md). A unit cannot step to its true state as a store does, since its state is in every solver's recursion over the periods.
+Two more were examined after [W486](bug-w486-a-tail-only-caps-a-level.md). A unit cannot step to its true state as a store could, since its state is in every solver's recursion over the periods.
 The worker could plan only the real periods, from the tail, and answer for the passed ones with the tail's flows and a price for any difference. That would serve every format, but it publishes
 flows that no plan balances, and needs every kind of task, the validator and `check` to know it.
 A roll with `--allow-hold` during the absence avoids it, and so does a horizon that starts at the next period.

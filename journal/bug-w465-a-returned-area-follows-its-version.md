@@ -1,23 +1,24 @@
-# W465: after a return, the next run continued another plan than the area had followed
+# W465: after a return, the next run continued an older plan than the latest version's
 
 **Found by** an independent test of [the fixes to frozen plans](frozen-plans.md).
 
 **How it showed.** A gateway was down when its new plan departed. A missed version got that plan, and the area followed it after its return. The next run stated the old one as `followed`, and spent a store twice.
 
-**Cause.** An outdated plan never counted as followed, even once the latest version had it. A first fix counted it whole, although nobody could read it before the return.
+**Cause.** An outdated plan never counted as followed, even once the latest version had it.
 
-**Fix.** When the last missed version gets such a plan, the gateway's leader records a *switch*: the old plan's periods that have ended, and then the new one's.
-Runs and later plans continue that record. The gateway knows no model, so the worker carries each store's level across the switch, within its limits, and PyPSA's budgets and minimum times too.
+**Fix.** The last missed version's plan counts as followed if it is for newer files than the area had followed. A plan is recorded whole, so its open periods before the return count too,
+although nobody could read it then. Only a measured level corrects a store for those.
+
+**Test.** `TestAnAreaThatHasReturnedFollowsItsLatestVersion`.
+
+**Still open.** `TestAMissedVersionIsNotFollowedBeforeTheAreaReturns` is expected to fail: a period that ended before the return counts as followed.
+
+**A second fix was undone** (1a7a4923, 6e0ddce6). The gateway joined the old plan's ended periods to the new one's, and the worker carried each store's level across.
+But the old plan knows nothing of the newer files, so that caused [W537](bug-w537-charged-in-an-outage-before-a-return.md) and [W538](bug-w538-added-store-emptied-on-a-return.md).
+A fix must replay the old plan's powers under those files. Three simpler options were rejected:
 
 | Option | Verdict |
 |---|---|
 | Continue the old plan if the run keeps no period after the return | It is exact, but a run nearly always keeps the period of the return. |
 | Give the version a plan that continues the old one from the return | It publishes open periods on older files, which was W370. |
 | Join the series, and no more | The last kept level is still the new plan's, so nothing is gained. |
-| **Join them, and carry the totals** | Chosen. |
-
-**Costs and limits.** Only the leader knows the coordinator's time, so that version's plan can be read up to half a second later. No validator has confirmed the joined plan, so a run that keeps
-the switch cannot hold the area until it has voted with a worker. An operator's own solver gets the joined series, and must derive its levels from its powers.
-The plan for the next roll stays the new plan's, until the area plans again.
-
-**Tests.** `TestAnAreaThatHasReturnedFollowsItsLatestVersion`, `TestAMissedVersionIsNotFollowedBeforeTheAreaReturns`, `TestALaterPlanContinuesWhatAnAreaDidBeforeAndAfterItsReturn` and `test_switched_plans.py`.

@@ -1,14 +1,14 @@
-# W486: a battery that a followed tail had charged was taken for empty
+# W486: a battery that a followed tail has charged is taken for empty (open)
 
 **Found by** an independent test of [W463's fix](bug-w463-the-worker-ignored-a-followed-tail.md).
 
 **How it showed.** The next version charged it again, to 199% in all.
 
-**Cause.** The tail's level was only an upper bound on the store's.
+**Cause.** The tail's level is only an upper bound on the store's.
 
-**Fix.** In every format the store ends the passed periods at exactly that level. To demand only that would refuse the run whenever today's files
-cannot charge it again, as in H348. So the last of those periods may step up or down to it, at the price of a write-off, which nobody pays.
+**Fix.** None yet. 0b1c8f99 made the tail's level exact, by a priced step in the last period that had passed. That caused [W539](bug-w539-charged-by-a-tail-in-an-outage.md), and was undone.
+A fix must first replay the tail's powers under today's files, in every format.
 
-A level that was fixed in this way, by a measurement too, could back no reserve, because it counted as the store's minimum. It now can.
+One part stays: a measured level in a period that has passed can back reserve (`test_a_store_at_a_known_level_still_holds_reserve`).
 
-**Tests.** `test_what_the_tail_has_stored_is_there`, whose twelve cases failed before, and three in `test_passed_periods.py`.
+**Test.** `test_what_the_tail_has_stored_is_there` is expected to fail.

@@ -49,7 +49,6 @@ def declared_store_that_spills(folder, demand, mwh):
     return model_file(folder, demand, mwh, "<=", stores=["lake_{t}"])
 
 
-LEVELS = {"s": 1, "storage_units/s/state_of_charge": 1, "stores/s/e": 1, "lake_{t}": 2}
 FORMATS = [
     *((file, by_built_in_solver) for file in (pglib, storage_unit, store)),
     *((f, by_own_model) for f in (storage_unit, store, model_file, declared_store_that_spills)),
@@ -61,11 +60,9 @@ FORMATS = [
     ids=lambda pair: f"{pair[0].__name__}-{pair[1].__name__}",
 )
 def late(request, tmp_path):
-    def plan(prices, demand=(0,) * 8, mwh=0, passed=3, left_mwh=None):
+    def plan(prices, demand=(0,) * 8, mwh=0, passed=3):
         write, solve = request.param
-        left = {} if left_mwh is None else {name: n * left_mwh for name, n in LEVELS.items()}
-        file = write(tmp_path, list(demand), mwh)
-        given = inputs(file, hour=0, limit_mw=10, passed=passed, left=left)
+        given = inputs(write(tmp_path, list(demand), mwh), hour=0, limit_mw=10, passed=passed)
         return given, solve(given, np.array(prices))
 
     return plan
@@ -96,27 +93,6 @@ def test_what_a_store_really_has_is_not_written_off_to_make_room(late):
     assert plan.flows_mw["t"][3:].sum() == pytest.approx(0, abs=1e-3)
 
 
-@pytest.mark.parametrize(("mwh", "left_mwh"), [(0, 40), (40, 0), (10, 25)])
-def test_the_level_that_a_followed_tail_has_left_is_what_is_sold(late, mwh, left_mwh):
-    """The tie can move only 30 MWh in those hours."""
-    given, plan = late([1] * 3 + [50] * 5, mwh=mwh, left_mwh=left_mwh)
-    assert plan.flows_mw["t"][3:].sum() == pytest.approx(left_mwh, abs=1e-3)
-    assert validate(given, late([1] * 8, mwh=mwh, left_mwh=20)[1]).violations
-
-
-def test_a_step_up_to_that_level_has_a_price_that_nobody_pays(late):
-    verdict = validate(*late([0] * 8, demand=[10] * 3 + [0] * 5, left_mwh=40))
-    assert (verdict.paid_cost or 0) <= 30 * 999 + 0.1
-    assert (verdict.cost or 0) > (verdict.paid_cost or 0) + 10
-
-
-def test_a_store_at_a_known_level_still_holds_reserve():
-    file = pglib(None, 0, 0) | {"reserves": [0, 0, 30, 0, 0, 0, 0, 0]}
-    file["storage"]["s"] |= {"holds_reserve": True, "inflow_mw": 15}
-    given = inputs(file, hour=0, passed=3, left={"s": 40})
-    assert validate(given, by_built_in_solver(given)).cost == pytest.approx(0, abs=0.01)
-
-
 @pytest.mark.parametrize("solve", [by_built_in_solver, by_own_model])
 @pytest.mark.parametrize("least_pu", [0, -1], ids=["a turbine", "a pump too"])
 def test_a_store_keeps_what_its_river_brings_in_those_hours(solve, least_pu):
@@ -125,3 +101,11 @@ def test_a_store_keeps_what_its_river_brings_in_those_hours(solve, least_pu):
     file["links"] = {"l": {"bus0": "water", "bus1": "b", "p_nom": 50, "p_min_pu": least_pu}}
     plan = solve(inputs(file, hour=0, limit_mw=50, passed=3), [1] * 3 + [50] * 5)
     assert plan.series["stores/s/e"][2] == pytest.approx(3 * 5, abs=1e-3)
+
+
+def test_a_store_at_a_known_level_still_holds_reserve():
+    file = pglib(None, 0, 0) | {"reserves": [0, 0, 30, 0, 0, 0, 0, 0]}
+    measured = {"at": "2090-01-01T03:00Z", "level_mwh": 40}
+    file["storage"]["s"] |= {"holds_reserve": True, "inflow_mw": 15, "measured": measured}
+    given = inputs(file, hour=0, passed=3)
+    assert validate(given, by_built_in_solver(given)).cost == pytest.approx(0, abs=0.01)

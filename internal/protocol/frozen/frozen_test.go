@@ -70,11 +70,3 @@ func TestAUnitNamedFollowedIsNoStatement(t *testing.T) {
 		t.Errorf("got %s, %v", followed, err)
 	}
 }
-
-func TestASwitchJoinsTwoPlansAndNotesWhatWasNotFollowed(t *testing.T) {
-	got, err := Switched([]byte(`{"initial":{"a":1},"series":{"lake":[9,8,7]}}`), []byte(`{"initial":{"a":2},"series":{"lake":[3,2,1]}}`), 2, 3)
-	const want = `{"initial":{"a":1},"series":{"lake":[9,8,1]},"x-switches":[{"period":2,"unfollowed":{"series":{"lake":[2,7]}}}]}`
-	if err != nil || string(got) != want {
-		t.Errorf("it gives %s and %v", got, err)
-	}
-}

@@ -74,26 +74,6 @@ func Followed(plan []byte) (followed []byte, stated bool, err error) {
 	return followed, true, err
 }
 
-// switchesKey lists the periods in which an area changed plans, each with the values on either side that it did not follow.
-// With those a worker carries the stores' levels across: see python/tieline/area/model/switch.py.
-const switchesKey = "x-switches"
-
-// Switched returns what an area does that follows one plan for at least a period, and then another for the same horizon.
-func Switched(before, after []byte, period, periods int) ([]byte, error) {
-	old, now, err := parseBoth(before, after)
-	if err != nil {
-		return nil, err
-	}
-	unfollowed := document{}
-	for _, s := range seriesOf(now, old, periods) {
-		set(unfollowed, s.path, []any{s.own[period-1], s.other[min(period, periods-1)]})
-		set(now, s.path, slices.Concat(s.other[:period], s.own[period:]))
-	}
-	earlier, _ := old[switchesKey].([]any)
-	now[initialKey], now[switchesKey] = old[initialKey], append(earlier, document{"period": period, "unfollowed": unfollowed})
-	return json.Marshal(now)
-}
-
 // OnTies returns a plan with only the flows on some ties.
 func OnTies(plan []byte, ties []*pb.Tie) ([]byte, error) {
 	whole, err := parse(plan)

@@ -56,11 +56,10 @@ func followedSince(ctx context.Context, area publish.Area, s publish.Standing, l
 	afterTail := s.Replans.GetFollowedTail() && frozen.ShiftBetween(latest.Key, brief) > periods
 	// A version that was planned on the area's return, for newer files than it had followed, is what it follows from then on.
 	superseded := followed.GetNumber() < s.Replans.GetPublished()
-	followsVersion := hasPlan && (isPublished(s, followed) || superseded) && !s.HasSwitched()
-	if s.Own.Vote.Version > latest.Number || followsVersion && !afterTail || publish.PlansFor(s.Own, latest) == nil {
+	if s.Own.Vote.Version > latest.Number || hasPlan && (isPublished(s, followed) || superseded) && !afterTail || publish.PlansFor(s.Own, latest) == nil {
 		return nil, nil
 	}
-	plans, err := area.Followed(ctx, s)
+	plans, err := area.PlansOf(ctx, s, followed)
 	switch onHorizon := publish.OnHorizon(plans, latest.Key); {
 	case err != nil:
 		return nil, err

@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/protocol/frozen"
 	"tieline/internal/protocol/publish"
 )
 
@@ -21,7 +19,7 @@ import (
 func planOf(ctx context.Context, area publish.Area, number uint64) (uint64, []byte, error) {
 	found, plan, err := area.Plan(ctx, number)
 	for tries := 3; tries > 0 && errors.Is(err, publish.ErrPlanAwaited); tries-- {
-		if err = settleMissed(ctx, area, nil); err == nil {
+		if err = settleMissed(ctx, area); err == nil {
 			return area.Plan(ctx, number)
 		} else if errors.Is(err, publish.ErrRaced) { // The leader is at it too.
 			found, plan, err = area.Plan(ctx, number)
@@ -31,8 +29,8 @@ func planOf(ctx context.Context, area publish.Area, number uint64) (uint64, []by
 }
 
 // settleMissed gives the missed versions their plans in order, up to the first whose plan is still awaited. Any replica may
-// call it, but only the leader knows the moment.
-func settleMissed(ctx context.Context, area publish.Area, m *moment) error {
+// call it.
+func settleMissed(ctx context.Context, area publish.Area) error {
 	numbers, err := area.Missed(ctx)
 	if err != nil || len(numbers) == 0 {
 		return err
@@ -54,7 +52,7 @@ func settleMissed(ctx context.Context, area publish.Area, m *moment) error {
 		case version.Unread:
 			err = settleUnread(ctx, area, s, version)
 		default:
-			s.Replans, err = settle(ctx, area, s, version, numbers[len(numbers)-1], m)
+			s.Replans, err = settle(ctx, area, s, version, numbers[len(numbers)-1])
 		}
 		if errors.Is(err, publish.ErrPlanAwaited) {
 			return nil
@@ -66,7 +64,7 @@ func settleMissed(ctx context.Context, area publish.Area, m *moment) error {
 }
 
 // settle gives one version its plan, and returns the vote's list as it is then.
-func settle(ctx context.Context, area publish.Area, s publish.Standing, version *pb.Version, lastMissed uint64, m *moment) (*records.Replans, error) {
+func settle(ctx context.Context, area publish.Area, s publish.Standing, version *pb.Version, lastMissed uint64) (*records.Replans, error) {
 	after := s
 	after.Replans = proto.CloneOf(s.Replans)
 	chosen, err := choosePlans(ctx, area, after, version)
@@ -77,18 +75,8 @@ func settle(ctx context.Context, area publish.Area, s publish.Standing, version 
 	if plans == nil {
 		return s.Replans, area.SettleWithoutPlans(ctx, version)
 	}
-	var switched *records.StandingPlan
-	if version.Number == lastMissed && chosen.replan.GetOutdated() { // The area follows it from now on.
-		if m == nil {
-			return nil, publish.ErrPlanAwaited
-		}
-		if switched, err = switchTo(ctx, area, s, plans, m.now(s.Own)); err != nil {
-			return nil, err
-		}
-		if after.Replans.SwitchedTo = 0; switched != nil {
-			after.Replans.SwitchedTo = chosen.replan.Number
-		}
-		chosen.replan.Outdated, chosen.unfollowed = chosen.reopened, chosen.reopened
+	if version.Number == lastMissed && chosen.replan.GetOutdated() && !chosen.reopened { // The area follows it from its return on.
+		chosen.replan.Outdated, chosen.unfollowed = false, false
 	}
 	if after.Replans != nil {
 		after.Replans.Published, after.Replans.PublishedUnfollowed = chosen.replan.GetNumber(), chosen.unfollowed
@@ -109,28 +97,7 @@ func settle(ctx context.Context, area publish.Area, s publish.Standing, version 
 	if err != nil {
 		return nil, err
 	}
-	return after.Replans, area.Settle(ctx, publish.Settlement{
-		Version: version, Standing: s, Plans: plans, PlanGzip: plan, Replans: after.Replans, Switched: switched,
-	})
-}
-
-// switchTo returns what an area does that takes up some plans now, or nil if it has done as they say in every period that has ended.
-func switchTo(ctx context.Context, area publish.Area, s publish.Standing, plans *records.StandingPlan, now time.Time) (*records.StandingPlan, error) {
-	brief := plans.Brief
-	ended := int(min((now.UnixMilli()-brief.StartUnixMs)/brief.PeriodMs, int64(brief.Periods)))
-	followed, err := area.Followed(ctx, s)
-	if followed = publish.OnHorizon(followed, brief); followed == nil {
-		return nil, err
-	}
-	if first, err := firstDifference(followed.PlanGzip, plans.PlanGzip, brief); err != nil || first >= ended {
-		return nil, err
-	}
-	before, _, beforeErr := asFollowed(followed.PlanGzip)
-	after, _, afterErr := asFollowed(plans.PlanGzip)
-	plan, err := frozen.Switched(before, after, ended, int(brief.Periods))
-	switched := proto.CloneOf(plans)
-	switched.PlanGzip = compressPlan(plan)
-	return switched, errors.Join(beforeErr, afterErr, err)
+	return after.Replans, area.Settle(ctx, publish.Settlement{Version: version, Standing: s, Plans: plans, PlanGzip: plan, Replans: after.Replans})
 }
 
 // isPublished reports whether the area's last version has a replan's plan, or for nil the vote's own.

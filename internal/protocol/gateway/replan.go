@@ -122,12 +122,6 @@ func (p *replan) readPlans(ctx context.Context, area publish.Area) error {
 		return replan.Followed && replan.Number < p.listed.Number || replan.Number == p.listed.Number && isUsable(replan)
 	})
 	p.followed, p.continues = followed, continued.GetNumber()
-	if err == nil && s.HasSwitched() && s.Replans.SwitchedTo < p.listed.Number {
-		followed, err = area.Followed(ctx, s)
-		if followed = publish.OnHorizon(followed, s.Last.Key); followed != nil {
-			p.followed, p.continues = followed, s.Replans.SwitchedTo
-		}
-	}
 	return err
 }
 

@@ -98,7 +98,7 @@ func reviewVotes(ctx context.Context, area publish.Area, m moment) (first *repla
 		}
 	}
 	if err == nil {
-		err = settleMissed(ctx, area, &m)
+		err = settleMissed(ctx, area)
 	}
 	return first, err
 }

@@ -22,41 +22,14 @@ const (
 // LastKeptFollowed reads the name of the last of those, if there is any.
 func LastKeptFollowed(into *[]string) store.Query { return store.LastNames(followedPrefix, 1, into) }
 
-// HasSwitched reports whether the area follows a version that it could read only after some of its open periods.
-func (s Standing) HasSwitched() bool {
-	number := s.Replans.GetSwitchedTo()
-	return number != 0 && number == s.Replans.Published && number >= s.LastFollowed().GetNumber()
-}
-
-// switchedKey has what the area does then. No validator has confirmed that, so it serves only as a past.
-func switchedKey(vote string) string { return replannedPrefix + vote + "/switched" }
-
-// followedKey has what the area follows under a vote. It is empty for the vote's own plans.
-func (s Standing) followedKey(vote string) (key string) {
-	if s.HasSwitched() {
-		return switchedKey(vote)
-	}
-	if followed := s.LastFollowed(); followed != nil {
-		key, _ = replanKeys(vote, followed.Number)
-	}
-	return key
-}
-
-// Followed reads what the area follows under a vote.
-func (a Area) Followed(ctx context.Context, s Standing) (*records.StandingPlan, error) {
-	if key := s.followedKey(nameOf(s.Own)); key != "" {
-		return a.listedPlans(ctx, key)
-	}
-	return s.Own, nil
-}
-
 // keepFollowed adds that record to the change that forgets a vote's replans.
 func (a Area) keepFollowed(ctx context.Context, change *store.Change, vote string) error {
 	var s Standing
 	var kept []string
 	var plans []byte
 	err := store.Read(ctx, a.Store, store.One(replansPrefix+vote, &s.Replans), store.Names(followedPrefix, &kept))
-	if key := s.followedKey(vote); err == nil && key != "" {
+	if followed := s.LastFollowed(); err == nil && followed != nil {
+		key, _ := replanKeys(vote, followed.Number)
 		err = store.Read(ctx, a.Store, store.Bytes(key, &plans))
 	}
 	if plans != nil {
@@ -78,7 +51,8 @@ func (a Area) FollowedAfter(ctx context.Context, version *pb.Version) (plans *re
 	var s Standing
 	vote := voteName(version.Number, version.Key.GetDigest())
 	err = store.Read(ctx, a.Store, store.One(replansPrefix+vote, &s.Replans), store.One(followedPrefix+vote, &plans))
-	if key := s.followedKey(vote); err == nil && key != "" {
+	if followed := s.LastFollowed(); err == nil && followed != nil {
+		key, _ := replanKeys(vote, followed.Number)
 		return a.listedPlans(ctx, key)
 	}
 	return plans, err

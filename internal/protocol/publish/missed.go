@@ -69,8 +69,6 @@ type Settlement struct {
 	PlanGzip []byte
 	// Replans, unless nil, is the vote's list afterwards. It says which of them those plans are.
 	Replans *records.Replans
-	// Switched, unless nil, is what the area follows from now on: see HasSwitched.
-	Switched *records.StandingPlan
 }
 
 // Settle makes that write. Like the others below, it returns ErrRaced if another has come first.
@@ -79,9 +77,6 @@ func (a Area) Settle(ctx context.Context, s Settlement) error {
 	from := sourcesOf(s.Standing.Own, s.Standing.LastReplan(func(replan *records.Replans_Replan) bool { return replan.Number == s.Replans.GetPublished() }))
 	if s.Replans != nil {
 		change = listing(s.Standing, s.Replans)
-	}
-	if s.Switched != nil {
-		change.Put = append(change.Put, store.Record(switchedKey(nameOf(s.Standing.Own)), s.Switched))
 	}
 	first := min(max(version.Origin.GetFromPeriod(), s.Plans.Vote.FromPeriod), s.Plans.Brief.Periods-1)
 	made := sources{brief: FrozenTask(s.Plans, 0, int(first)).Brief}

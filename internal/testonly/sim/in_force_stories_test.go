@@ -11,7 +11,6 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/gateway"
 	"tieline/internal/protocol/publish"
 )
 
@@ -247,46 +246,6 @@ func TestAnAreaThatHasReturnedFollowsItsLatestVersion(t *testing.T) {
 	s.bringBack(s.north)
 	s.wantCommitted(s.submit(keeping(2)), 4)
 	s.wantOutputs("[0 0 0] after []", "[0 7 7] after []", "[0 7 7] after []")
-}
-
-// Period 1 lasts from 60 to 120 s, and north learns of version 3 only after it.
-func TestAMissedVersionIsNotFollowedBeforeTheAreaReturns(t *testing.T) {
-	s := newByTheClock(t)
-	run := s.goOn()
-	s.until(votes(s.north), func(*leader) { s.lose(s.north) })
-	s.wantCommitted(run, 2)
-	s.setOutput(7)
-	s.wantAbsent(s.submit(keeping(1)), absentAfter, "north")
-	s.runTo(130 * time.Second)
-	s.do(func() {
-		if served, err := gateway.ReadPlan(ctx, s.gateway(s.north), "north", &pb.GetPlanRequest{InForce: true}); err == nil {
-			t.Errorf("north can read a plan while its vote is undecided: %s", served.Json)
-		}
-	})
-	s.bringBack(s.north)
-	s.wantCommitted(s.submit(keeping(2)), 4)
-	s.wantOutputs("[0 0 0] after []", "[0 7 7] after []", "[0 7 7] after [0 0]")
-}
-
-// A version from period 0 opens one that had begun when north planned again, and so gets a plan of its own.
-func TestALaterPlanContinuesWhatAnAreaDidBeforeAndAfterItsReturn(t *testing.T) {
-	for from, want := range map[uint32]string{1: "[0 7 9] after [0 0]", 0: "[7 7 9] after [0 0]"} {
-		s := newByTheClock(t)
-		run := s.goOn()
-		s.until(votes(s.north), func(*leader) { s.lose(s.north) })
-		s.wantCommitted(run, 2)
-		s.setOutput(7)
-		s.wantAbsent(s.submit(keeping(from)), absentAfter, "north")
-		s.runTo(121 * time.Second)
-		s.bringBack(s.north)
-		s.runFor(5 * time.Second)
-		s.setOutput(9)
-		s.wantInForce("[0 0 7] [9 9 9]")
-		s.wantCommitted(s.submit(keeping(2)), 4)
-		if got := s.planOf(4).String(); got != want {
-			t.Errorf("after a version from period %d, the plan is %s", from, got)
-		}
-	}
 }
 
 func TestAMissedVersionGetsFilesThatNoLeaderHasSeen(t *testing.T) {

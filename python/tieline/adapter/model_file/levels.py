@@ -78,14 +78,14 @@ class Levels:
         limits = "lower", "upper", "rows", "row_lower", "row_upper"
         self._matrix = replace(matrix, **{name: getattr(matrix, name).copy() for name in limits})
         self._stated = shape.matrix.with_fewer_rows()
-        self._caps: dict[str, tuple[Terms, float, float]] = {}
+        self._caps: dict[str, tuple[Terms, float]] = {}
         self._drawn: dict[str, _Drawn] = {}
 
     def hard(self) -> Matrix:
         """All that a plan must keep. Its last rows are those of `capped`."""
-        least, most = np.reshape([cap[1:] for cap in self._caps.values()], (-1, 2)).T
-        rows = self._table(cap[0] for cap in self._caps.values())
-        return self._matrix.with_rows(rows, least, most)
+        most = np.array([most for _, most in self._caps.values()])
+        rows = self._table(terms for terms, _ in self._caps.values())
+        return self._matrix.with_rows(rows, np.full(len(most), -np.inf), most)
 
     @property
     def capped(self) -> list[str]:
@@ -199,8 +199,8 @@ class Levels:
         return rows, low, max(low, high)
 
     def pass_unplanned(self, store: str, numbers: range, price: float, left: float | None) -> None:
-        """It ends these periods with no more than its inflow gives, and may write off the rest.
-        If it is known what is `left`, it steps to exactly that in the last of them.
+        """It ends these periods with no more than its inflow gives, or than is known to be `left`,
+        and may write off the rest.
 
         It may make up for its losses and any draw, since no rule here could ease its later floors.
         """
@@ -223,19 +223,12 @@ class Levels:
             for variable in counted:
                 gains[variable] += -1 if variable == closing.get(number - 1) else terms[variable]
             self._lower_floor(closing[number], floor)
-            if is_known and number == numbers[-1]:
-                matrix.row_lower[row], matrix.row_upper[row] = -np.inf, np.inf
-                self._aims.append(_Aim(store, terms, low, high, price, False))
-            elif low > -np.inf:
+            if low > -np.inf:
                 (matrix.row_lower if weight > 0 else matrix.row_upper)[row] = -weight * np.inf
                 self._aims.append(_Aim(store, terms, low, np.inf, price, False))
         if is_known and left is not None:
-            level = closing[numbers[-1]]
-            _, _, highest = self._limits(level)
-            left = min(left, highest)
-            self._caps[store] = {level: 1.0}, left, left
-        else:
-            self._caps[store] = gains, -np.inf, most
+            gains, most = defaultdict(float, {closing[numbers[-1]]: 1.0}), left
+        self._caps[store] = gains, most
 
     def _lower_floor(self, level: int, floor: float) -> None:
         shape, matrix = self._shape, self._matrix

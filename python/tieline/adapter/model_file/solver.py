@@ -24,7 +24,6 @@ from tieline.area.engines.own.model import INTEGER_TOLERANCE
 from tieline.area.explain.rows import PricedRow
 from tieline.area.model.assemble import DECIMALS
 from tieline.area.model.level_price import Miss, write_off_price
-from tieline.area.model.switch import Switch
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.common.engine_error import EngineError
@@ -136,8 +135,7 @@ class ModelFileSolver(Solver):
                 yield f"row {named.rows[row]} is broken by {off_rows[row]:.4g} in period {period}"
             elif self._levels:
                 store = self._levels.capped[row - len(named.rows)]
-                verb = "gains" if sums[row] > matrix.row_upper[row] else "loses"
-                yield f"{store} {verb} {off_rows[row]:.4g} in periods that have passed"
+                yield f"{store} gains {off_rows[row]:.4g} by charging in periods that have passed"
 
     def _outdated_past(self, dispatch: Dispatch, values: Floats) -> Iterator[str]:
         """Later runs rely on what a plan carries, and its end may come from an older plan."""
@@ -151,13 +149,6 @@ class ModelFileSolver(Solver):
     def cost(self, dispatch: Dispatch) -> float:
         penalty = sum(miss.penalty for miss in self.missed_levels(dispatch).values())
         return float(self._matrix.costs @ self._values(dispatch)) + penalty
-
-    def follow(self, switch: Switch) -> None:
-        stated = self._shape.matrix.with_fewer_rows()
-        for store in self.stores:
-            levels = [*self._named.numbered[store].values()]
-            least, most = stated.lower[levels].min(), stated.upper[levels].max()
-            switch.carry(store, least, most, is_opening=bool(self._shape.opens_periods(store)))
 
     def let_levels_give_way(self, typical_per_mwh: float | None) -> None:
         self._typical_per_mwh = typical_per_mwh or self.typical_price / self._area.period_hours

@@ -1,6 +1,6 @@
 """Where a run departs from PyPSA's rules in ways that no attribute can say."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -43,5 +43,3 @@ class Allowances:
     # So many of the first periods have passed. In them a store may write energy off, at this price.
     passed_periods: int
     write_off_price: float
-    # These levels are known as the last of them ends, and may also step up in it, at that price.
-    known_levels: Collection[str]

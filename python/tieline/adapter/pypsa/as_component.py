@@ -191,11 +191,6 @@ class ComponentDraft:
             price = self._allowances.write_off_price / hours
             self._add(lost, 0, np.where(has_passed, most_mwh, 0), price)
             now[lost] = 1 / hours
-            if level in self._allowances.known_levels:
-                credited, is_last = f"{level} credited", np.arange(len(self._zeros)) == passed - 1
-                most_mwh = most_mwh + abs(self._quantities[level].maximum[passed - 1])
-                self._add(credited, 0, np.where(is_last, most_mwh, 0), price)
-                now[credited] = -1 / hours
         if store.is_cyclic:  # A constant quantity brings the last level round to the first period.
             final, is_later = f"final {level}", np.where(self._first, np.nan, 0)
             limits = self._quantities[level]

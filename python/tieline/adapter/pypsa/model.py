@@ -79,8 +79,6 @@ def matrix_area(
         price = allowances.write_off_price
         matrix = matrix.with_aims(matrix.rows[rows], matrix.row_lower[rows], most[rows], price)
         matrix.row_upper[rows] = np.inf
-        steps = np.isin(matrices.clabels, list(_balances_of_known_levels(model, allowances)))
-        matrix.row_lower[np.flatnonzero(steps)] = -np.inf
     return MatrixArea(matrix, exports, series, typical_price, file.mip_gap, bool(area.past))
 
 
@@ -89,14 +87,6 @@ def _labels(model: Any, constraints: list[str], periods: int) -> Iterator[int]:
     for name in constraints:
         if name in model.constraints:
             yield from model.constraints[name].labels.isel(snapshot=slice(periods)).values.flat
-
-
-def _balances_of_known_levels(model: Any, allowances: Allowances) -> Iterator[int]:
-    """The labels of their rows in the last period that has passed."""
-    for level in allowances.known_levels:
-        kind, _, name = level.rpartition("/")[0].partition("/")
-        labels = model.constraints[f"{COMPONENTS[kind]}-energy_balance"].labels
-        yield int(labels.sel(snapshot=allowances.passed_periods - 1, name=name))
 
 
 def _ramps_at_trips(model: Any, allowances: Allowances) -> Iterator[int]:

@@ -15,15 +15,9 @@ from tieline.common.arrays import Bools, Floats
 _TOKEN_PER_MWH, _TOKEN_SHARE = 0.5, 0.01
 
 
-def known_levels(file: NetworkFile, area: Area) -> set[str]:
-    """The series that end the passed periods where a followed tail has left them."""
-    carried = {series for series, store in file.levels().items() if not store.is_cyclic}
-    return carried & area.left_by_tail.keys() if area.passed_periods else set()
-
-
 def level_limits(file: NetworkFile, area: Area, history: History) -> dict[str, Range]:
     """By series. After an event, a store comes as near to its stated limits as it can."""
-    limits, passed, known = {}, area.passed_periods, known_levels(file, area)
+    limits, passed = {}, area.passed_periods
     for series, store in file.levels().items():
         least, most = store.range_mwh
         links = (name for name, link in file.links.items() if store.bus in (link.bus0, link.bus1))
@@ -32,7 +26,7 @@ def level_limits(file: NetworkFile, area: Area, history: History) -> dict[str, R
             before_mwh = idle_mwh = history.level_before(series, store)
             powers = _powers(series, store, file, history)
             # It gains nothing by charging in those that have passed: see area/model/unplanned.py.
-            if passed and (series in known or store.bus in _chargeable_buses(file)):
+            if passed and (series in area.left_by_tail or store.bus in _chargeable_buses(file)):
                 kept = np.broadcast_to(powers.kept, area.periods)
                 inflow_mw = _inflow_mw(store, file)
                 for period in range(passed):
@@ -41,8 +35,6 @@ def level_limits(file: NetworkFile, area: Area, history: History) -> dict[str, R
                 most[passed - 1] = min(most[passed - 1], idle_mwh)
                 least[:passed] = np.minimum(least[:passed], idle_mwh)
                 powers.falls_mwh[:passed] = np.inf
-            if series in known:
-                least[passed - 1], powers.rises_mwh[passed - 1] = most[passed - 1], np.inf
             least, most, _ = within_reach(before_mwh, least, most, powers)
         limits[series] = Range(least, most)
     return limits

@@ -84,8 +84,7 @@ class Rules:
             if series in allowed.aims or allowed.passed_periods:
                 low, high, price, _ = allowed.aims.get(series, (np.nan, np.nan, 0, ()))
                 off_mwh = np.fmax(np.fmax(low - self._plan[series], self._plan[series] - high), 0)
-                lost_mwh = self._lost_mwh(series, store)[: allowed.passed_periods]
-                lost_mwh = abs(lost_mwh) if series in allowed.known_levels else lost_mwh.clip(min=0)
+                lost_mwh = self._lost_mwh(series, store)[: allowed.passed_periods].clip(min=0)
                 penalty = price * off_mwh.sum() + allowed.write_off_price * lost_mwh.sum()
                 penalty -= self._relief(series) if series in allowed.aims else 0
                 missed[series.rpartition("/")[0]] = Miss(float(off_mwh.max()), float(penalty))
@@ -220,8 +219,6 @@ class Rules:
         lost_mwh = self._lost_mwh(level, store)
         has_passed = np.arange(self._area.periods) < self._allowances.passed_periods
         error_mwh = np.where(has_passed, -lost_mwh, np.abs(lost_mwh))
-        if level in self._allowances.known_levels:
-            error_mwh[self._allowances.passed_periods - 1] = 0
         yield f"{level} does not follow from the period before", error_mwh
 
     def _lost_mwh(self, level: str, store: Store | StorageUnit) -> Floats:

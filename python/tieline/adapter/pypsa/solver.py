@@ -11,14 +11,13 @@ import numpy as np
 from tieline.adapter import Area, Dispatch, Line, Network, Request, Solution, Solver
 from tieline.adapter.pypsa.allowances import Allowances
 from tieline.adapter.pypsa.file import NetworkFile
-from tieline.adapter.pypsa.history import History, counter_name
+from tieline.adapter.pypsa.history import History
 from tieline.adapter.pypsa.levels import giving_way
 from tieline.adapter.pypsa.outages import taken_out
-from tieline.adapter.pypsa.reach import known_levels, level_limits, with_reachable_set_points
+from tieline.adapter.pypsa.reach import level_limits, with_reachable_set_points
 from tieline.adapter.pypsa.rules import Rules
 from tieline.adapter.pypsa.translation import PypsaTranslation
 from tieline.area.model.level_price import Miss, write_off_price
-from tieline.area.model.switch import Switch
 from tieline.study.errors import FieldError
 
 if TYPE_CHECKING:
@@ -58,7 +57,6 @@ class PypsaSolver(Solver):
             aims={},
             passed_periods=area.passed_periods,
             write_off_price=write_off_price(self.typical_price / area.period_hours),
-            known_levels=known_levels(self._file, area),
         )
 
     def solve(self, request: Request) -> Solution | None:
@@ -109,19 +107,6 @@ class PypsaSolver(Solver):
 
     def cost(self, dispatch: Dispatch) -> float:
         return self._rules(dispatch).cost()
-
-    def follow(self, switch: Switch) -> None:
-        for level, store in self._stated.levels().items():
-            least_mwh, most_mwh = store.range_mwh
-            for series in level, counter_name("level", level.rpartition("/")[0]):
-                switch.carry(series, min(least_mwh.min(), 0), most_mwh.max())
-        for name in self._stated.global_constraints:
-            switch.carry(counter_name("used", f"global_constraints/{name}"), -np.inf, np.inf)
-        for status in switch.series.keys() & self.decisions:
-            counts = switch.series.get(counter_name("periods_on", status.rpartition("/")[0]), [])
-            for period in switch.periods if counts else ():
-                sign = 1 if switch.series[status][period] > 0.5 else -1
-                counts[period] = sign * (max(sign * counts[period - 1], 0) + 1)
 
     def let_levels_give_way(self, typical_per_mwh: float | None) -> None:
         eased, aims = giving_way(self._stated, self._area, typical_per_mwh)

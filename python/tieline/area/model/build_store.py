@@ -8,7 +8,6 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.level_price import write_off_price
 from tieline.area.model.plan import StorePlan
 from tieline.area.model.store_account import ledgers
-from tieline.area.model.unplanned import most_correction_mwh
 from tieline.common.arrays import Floats
 from tieline.solvers.problem import Component, InfeasibleAreaError, Quantity, Rule
 from tieline.study.series import at_periods
@@ -17,7 +16,7 @@ from tieline.study.times import hours, passed_periods
 CHARGE, DISCHARGE, RESERVE, LEVEL = StorePlan._fields
 # What the final level lacks. A solver's LEVEL includes it, so that it needs no rule of its own.
 MISSED = "missed_mwh"
-WRITTEN_OFF, CREDITED = "written_off_mwh", "credited_mwh"  # see unplanned.py
+WRITTEN_OFF = "written_off_mwh"  # see unplanned.py
 
 
 def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
@@ -29,10 +28,9 @@ def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
     zeros, least_mwh = np.zeros_like(most_in), store.minimum_mwh.copy()
     least_mwh[-1] = max(least_mwh[-1], store.least_final_mwh)
 
-    step_mwh = most_correction_mwh(name, store, brief, inputs.initial)
     low = high = store.initial_mwh
-    for period, rise_mwh in enumerate(gain * most_in + h * store.inflow_mw + step_mwh):
-        low = max(low - drain * most_out[period] - step_mwh[period], least_mwh[period])
+    for period, rise_mwh in enumerate(gain * most_in + h * store.inflow_mw):
+        low = max(low - drain * most_out[period], least_mwh[period])
         high = min(high + rise_mwh, store.capacity_mwh[period])
         if low > high + 1e-9:
             raise InfeasibleAreaError(
@@ -49,11 +47,10 @@ def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
     if (price := inputs.level_prices.get(name)) and least_mwh[-1] > store.minimum_mwh[-1]:
         quantities[MISSED] = Quantity(zeros, least_mwh - store.minimum_mwh, price)
     has_passed = np.arange(len(zeros)) < passed_periods(brief)
-    charged_mwh = gain * most_in * has_passed
-    for key, most_mwh in (WRITTEN_OFF, charged_mwh + step_mwh), (CREDITED, step_mwh):
-        if most_mwh.any():
-            price = write_off_price(inputs.past.typical_per_mwh)
-            quantities[key] = Quantity(zeros, most_mwh, price)
+    if has_passed.any() and most_in.any():
+        most_mwh = gain * most_in * has_passed
+        price = write_off_price(inputs.past.typical_per_mwh)
+        quantities[WRITTEN_OFF] = Quantity(zeros, most_mwh, price)
 
     def present(weights: dict[str, float]) -> dict[str, float]:
         return {key: weight for key, weight in weights.items() if key in quantities}
@@ -61,7 +58,7 @@ def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
     # In MW, like the balance. Its range is the inflow that need not be spilled.
     carried_mw = np.append(store.initial_mwh / h, zeros[1:])
     change = present({LEVEL: 1 / h, MISSED: -1 / h, DISCHARGE: drain / h, CHARGE: -gain / h})
-    change |= present({WRITTEN_OFF: 1 / h, CREDITED: -1 / h})
+    change |= present({WRITTEN_OFF: 1 / h})
     rules = [Rule(change, {LEVEL: -1 / h}, carried_mw, carried_mw + store.inflow_mw)]
     if most_in.any():
         larger = np.maximum(most_in, most_out).clip(min=1e-9)

@@ -28,7 +28,6 @@ from tieline.area.model.store_levels import (
     check_own_levels_known,
     final_level_prices,
 )
-from tieline.area.model.switched_plan import with_true_levels
 from tieline.area.model.unplanned import through_unplanned_periods
 from tieline.common.arrays import Floats
 from tieline.common.solver_interface import Engine
@@ -131,8 +130,8 @@ class AreaInputs:
         file = parse_area(
             name, brief, inputs.area_json, inputs.patch_json, only_solver, stored=stored
         )
-        held = with_true_levels(inputs.base_plan_json, name, file, brief)
         try:
+            held = inputs.base_plan_json
             base = _read_base_plan(name, brief.periods, held) if held else None
         except InputError:
             if brief.from_period > 0 or brief.start_unix_ms:

@@ -11,8 +11,6 @@ from tieline.area.model.level_price import level_price
 from tieline.area.model.level_reach import SLACK_MWH, Powers, within_reach
 from tieline.area.model.plan import Initial, Plan
 from tieline.area.model.store_account import Ledger
-from tieline.area.model.unplanned import most_correction_mwh
-from tieline.common.arrays import Floats
 from tieline.study import AreaFile, InputError, OwnFile
 from tieline.study.documents import validated
 from tieline.study.store import Store
@@ -79,8 +77,7 @@ def carry_stores(
         is_credible = name in known or store.could_hold(level_mwh)
         has_events = follows_on or passed_periods(brief) or store.measured or file.out(name).any()
         if ledger.account.readings or (is_credible and has_events):
-            step_mwh = most_correction_mwh(name, stores[name], brief, record)
-            stores[name] = _within_reach(stores[name], brief, step_mwh)
+            stores[name] = _within_reach(stores[name], brief)
     return file.model_copy(update={"storage": stores})
 
 
@@ -99,11 +96,11 @@ def final_level_prices(
     return {name: price * store.discharge_efficiency for name, store in file.storage.items()}
 
 
-def _within_reach(store: Store, brief: Brief, step_mwh: Floats) -> Store:
+def _within_reach(store: Store, brief: Brief) -> Store:
     h, now = hours(brief), slice(brief.from_period, None)
     powers = Powers(
-        rises_mwh=h * (store.charge_efficiency * store.charge_mw + store.inflow_mw)[now] + step_mwh,
-        falls_mwh=h * store.discharge_mw[now] / store.discharge_efficiency + step_mwh,
+        rises_mwh=h * (store.charge_efficiency * store.charge_mw + store.inflow_mw)[now],
+        falls_mwh=h * store.discharge_mw[now] / store.discharge_efficiency,
     )
     least, most = store.minimum_mwh.copy(), store.capacity_mwh.copy()
     least[now], most[now], high = within_reach(store.initial_mwh, least[now], most[now], powers)

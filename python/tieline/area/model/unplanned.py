@@ -3,16 +3,12 @@
 A version has a plan for every period, so a run fills those in too. But nobody can act on that part,
 so it must leave no store with more than it really has. Those hours must balance all the same, so a
 store may charge in them, and write off at a price whatever it cannot give back before they end.
-
-If the area has followed its tail meanwhile, each store ends them at exactly the level that this has
-left. The last of those periods makes up any difference, in either direction, at the same price.
 """
 
 import numpy as np
 
 from tieline.area.model.plan import Initial, Plan, Reading
 from tieline.area.model.store_account import Ledger
-from tieline.common.arrays import Floats
 from tieline.study import AreaFile
 from tieline.study.placing import measured_period
 from tieline.study.store import Store
@@ -47,19 +43,9 @@ def through_unplanned_periods(
             accounts[name] = ledger.account.model_copy(update=entries)
         if name in record.left_by_tail:
             known = Reading(period=passed, level_mwh=record.left_by_tail[name])
-        store = stores[name] = _no_fuller_than(known, store, passed, brief)
-        if name in record.left_by_tail:
-            store.minimum_mwh[passed - 1] = store.capacity_mwh[passed - 1]
+        stores[name] = _no_fuller_than(known, store, passed, brief)
     record = record.model_copy(update={"accounts": accounts})
     return file.model_copy(update={"storage": stores}), record
-
-
-def most_correction_mwh(name: str, store: Store, brief: Brief, record: Initial | None) -> Floats:
-    """By open period: the step by which a level may go to the one that a tail has left."""
-    most_mwh = np.zeros(brief.periods - brief.from_period)
-    if record and name in record.left_by_tail and (passed := passed_periods(brief)):
-        most_mwh[passed - 1] = max(store.capacity_mwh.max(), store.initial_mwh)
-    return most_mwh
 
 
 def _no_fuller_than(known: Reading, store: Store, passed: int, brief: Brief) -> Store:

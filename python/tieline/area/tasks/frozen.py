@@ -23,7 +23,6 @@ from tieline.area.model.ramp_start import TOLERATED_MW
 from tieline.area.model.rolling import roll
 from tieline.area.model.splicing import spliced
 from tieline.area.model.store_account import without_waiting_readings
-from tieline.area.model.switched_plan import with_true_levels
 from tieline.area.tasks.frozen_prices import Prices, appraised, rolled_prices, with_prices
 from tieline.area.tasks.standing import may_be_bettered, verdict_on_old_plan
 from tieline.area.validator import Violation, validate
@@ -65,13 +64,13 @@ class FrozenJob:
         self._name, self._run, self._task = message.area, message.brief, task
         self._planner_of, self._engine_of = planner_of, engine_of
         self._program = ExternalProgram.from_solver(solver)
-        self._file = parse_area(
-            self._name, task.brief, message.area_json, message.patch_json, solver
-        )
         self._base = self._read(task.base_plan_json)
         self._hint = self._read(task.hint_plan_json) if task.hint_plan_json else None
         self._is_tail = self._base.start != start_of(task.brief)
         self._brief = _at_own_flows(task, self._base)
+        self._file = parse_area(
+            self._name, task.brief, message.area_json, message.patch_json, solver
+        )
         self._trips = _periods_of_trips(message.area_json, task.brief)
 
     def do(self) -> FinishJobRequest:
@@ -237,7 +236,6 @@ class FrozenJob:
         return replace(inputs, program=self._program)
 
     def _read(self, plan_json: bytes) -> Plan:
-        plan_json = with_true_levels(plan_json, self._name, self._file, self._task.brief)
         return Plan.from_json(self._name, self._task.brief.periods, plan_json)
 
 

@@ -16,7 +16,7 @@ def check_stores(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
         done, item = plan.storage[name], [f"storage/{name}"]
         for rule, excess_mw, message in _powers(store, done):
             findings.limit(rule, item, excess_mw, message)
-        for rule, excess_mwh, message in _levels(inputs, name, done):
+        for rule, excess_mwh, message in _levels(inputs, store, done):
             if rule != "storage_final" or name not in inputs.level_prices:
                 findings.limit(rule, item, excess_mwh, message, "MWh")
 
@@ -26,8 +26,8 @@ def missed_levels(inputs: AreaInputs, plan: Plan) -> dict[str, Miss]:
     for name, price in inputs.level_prices.items():
         mwh = inputs.file.storage[name].least_final_mwh - float(plan.storage[name].level_mwh[-1])
         missed[name] = Miss(max(mwh, 0), price * max(mwh, 0))
-    for name in inputs.file.storage if passed_periods(inputs.brief) else ():
-        lost_mwh = abs(_written_off_mwh(inputs, name, plan.storage[name])).sum()
+    for name, store in inputs.file.storage.items() if passed_periods(inputs.brief) else ():
+        lost_mwh = _written_off_mwh(inputs, store, plan.storage[name]).sum()
         mwh, penalty = missed.get(name, Miss(0, 0))
         missed[name] = Miss(mwh, penalty + lost_mwh * write_off_price(inputs.past.typical_per_mwh))
     return missed
@@ -64,26 +64,17 @@ def _kept_inflow_mwh(inputs: AreaInputs, store: Store, plan: StorePlan) -> Float
     return np.asarray(level - before - added)
 
 
-def _written_off_mwh(inputs: AreaInputs, name: str, plan: StorePlan) -> Floats:
-    """In a period that has passed with no schedule, it need not keep what it could charge.
-
-    In the last of them it steps up or down to any level that a followed tail has left.
-    """
-    store, passed = inputs.file.storage[name], passed_periods(inputs.brief)
+def _written_off_mwh(inputs: AreaInputs, store: Store, plan: StorePlan) -> Floats:
+    """In a period that has passed with no schedule, it need not keep what it could charge."""
     ahead = np.arange(inputs.brief.periods) - inputs.brief.from_period
-    has_passed = (ahead >= 0) & (ahead < passed)
+    has_passed = (ahead >= 0) & (ahead < passed_periods(inputs.brief))
     most_mwh = has_passed * hours(inputs.brief) * store.charge_efficiency * store.charge_mw
-    is_known = inputs.initial is not None and name in inputs.initial.left_by_tail
-    steps = has_passed & (ahead == passed - 1) & is_known
-    lost_mwh = -_kept_inflow_mwh(inputs, store, plan)
-    step_mwh = lost_mwh - lost_mwh.clip(-hours(inputs.brief) * store.inflow_mw, 0)
-    return np.where(steps, step_mwh, lost_mwh.clip(0, most_mwh))
+    return np.asarray(np.clip(-_kept_inflow_mwh(inputs, store, plan), 0, most_mwh))
 
 
-def _levels(inputs: AreaInputs, name: str, plan: StorePlan) -> list[tuple[str, Floats, str]]:
-    store = inputs.file.storage[name]
+def _levels(inputs: AreaInputs, store: Store, plan: StorePlan) -> list[tuple[str, Floats, str]]:
     h, reserve, level = hours(inputs.brief), plan.reserve_mw, plan.level_mwh
-    kept_inflow = _kept_inflow_mwh(inputs, store, plan) + _written_off_mwh(inputs, name, plan)
+    kept_inflow = _kept_inflow_mwh(inputs, store, plan) + _written_off_mwh(inputs, store, plan)
     lacking = np.zeros_like(level)
     lacking[-1] = store.least_final_mwh - level[-1]
     is_ahead = np.arange(len(level)) >= inputs.brief.from_period + passed_periods(inputs.brief)

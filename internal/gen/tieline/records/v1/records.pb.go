@@ -1362,10 +1362,8 @@ type Replans struct {
 	FollowedTail bool `protobuf:"varint,4,opt,name=followed_tail,json=followedTail,proto3" json:"followed_tail,omitempty"`
 	// Set with the first followed plan: one period before the horizon begins. Until then only a run says what has passed.
 	ClockCountsUnixMs int64 `protobuf:"varint,5,opt,name=clock_counts_unix_ms,json=clockCountsUnixMs,proto3" json:"clock_counts_unix_ms,omitempty"`
-	// Unless 0, the area switched on its return to a version with this replan's plan, after that had departed.
-	SwitchedTo    uint64 `protobuf:"varint,6,opt,name=switched_to,json=switchedTo,proto3" json:"switched_to,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Replans) Reset() {
@@ -1429,13 +1427,6 @@ func (x *Replans) GetFollowedTail() bool {
 func (x *Replans) GetClockCountsUnixMs() int64 {
 	if x != nil {
 		return x.ClockCountsUnixMs
-	}
-	return 0
-}
-
-func (x *Replans) GetSwitchedTo() uint64 {
-	if x != nil {
-		return x.SwitchedTo
 	}
 	return 0
 }
@@ -2086,15 +2077,13 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x05files\x18\x06 \x01(\fR\x05files\x12\x1a\n" +
 	"\bproposal\x18\a \x01(\x06R\bproposal\x12&\n" +
 	"\x0fclock_offset_ms\x18\b \x01(\x03R\rclockOffsetMs\x12\"\n" +
-	"\reve_plan_gzip\x18\t \x01(\fR\vevePlanGzip\"\xc9\x06\n" +
+	"\reve_plan_gzip\x18\t \x01(\fR\vevePlanGzip\"\xa8\x06\n" +
 	"\aReplans\x12<\n" +
 	"\areplans\x18\x01 \x03(\v2\".tieline.records.v1.Replans.ReplanR\areplans\x12\x1c\n" +
 	"\tpublished\x18\x02 \x01(\x04R\tpublished\x121\n" +
 	"\x14published_unfollowed\x18\x03 \x01(\bR\x13publishedUnfollowed\x12#\n" +
 	"\rfollowed_tail\x18\x04 \x01(\bR\ffollowedTail\x12/\n" +
-	"\x14clock_counts_unix_ms\x18\x05 \x01(\x03R\x11clockCountsUnixMs\x12\x1f\n" +
-	"\vswitched_to\x18\x06 \x01(\x04R\n" +
-	"switchedTo\x1a\xcb\x03\n" +
+	"\x14clock_counts_unix_ms\x18\x05 \x01(\x03R\x11clockCountsUnixMs\x1a\xcb\x03\n" +
 	"\x06Replan\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12>\n" +
 	"\x05state\x18\x02 \x01(\x0e2(.tieline.records.v1.Replans.Replan.StateR\x05state\x12\x14\n" +
