@@ -91,6 +91,8 @@ AROUND = pytest.mark.parametrize("form", ["{note}\n{table}", "{table}\n{note},"]
         ("Forecast Issued By Meteo For Delivery On 2030-01-31 14:00 UTC", "UTC.*Berlin"),
         ("Exported by Ann on 30.01.2030 08:00 Timezone=UTC", "UTC.*Berlin"),
         ("Exported 30.01.2030 08:00 Timezone:UTC", "UTC.*Berlin"),
+        ("Exported 08:00 Timezone(UTC)", "UTC.*Berlin"),
+        ("Exported 08:00 Timezone[UTC]", "UTC.*Berlin"),
         ("Wind in MW and load in kW", "kW"),
         ("ALL VALUES IN KW", "KW"),
         ("All values in MWh", "MWh"),
