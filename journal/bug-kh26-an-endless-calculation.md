@@ -1,6 +1,6 @@
 # KH26: a calculation that never ends pauses other runs
 
-**State:** fixed.
+**State:** fixed for publishing runs, and open among what-ifs.
 
 **Found by** a review of [the recorded limits](limits-without-a-fix.md).
 
@@ -17,3 +17,4 @@ What-ifs still take their steps one at a time. The watchdog covers both, and sti
 **Cost.** Each step of a publishing run starts a goroutine. That was not measured.
 
 **Tests.** `TestACalculationThatIsStuckPausesNoOtherRun` had been expected to fail. It now also wants the held run to commit once it is released. In one simulated schedule of seven, a tenth of the steps outlast their event.
+`TestAWhatIfThatIsStuckPausesNoOtherWhatIf` shows what is left.

@@ -14,6 +14,26 @@ import (
 
 func TestACalculationThatIsStuckPausesNoOtherRun(t *testing.T) {
 	t.Parallel()
+	waited, run := whatIfBesideAStuckRun(t, false, 30*time.Second)
+	if waited {
+		t.Error("the what-if waited for as long as the other's calculation was stuck")
+	}
+	if run.Version != 2 {
+		t.Errorf("once its calculation had ended, the run gave %v", run)
+	}
+}
+
+func TestAWhatIfThatIsStuckPausesNoOtherWhatIf(t *testing.T) {
+	t.Parallel()
+	if waited, _ := whatIfBesideAStuckRun(t, true, 3*time.Second); !waited {
+		t.Fatal("known issue KH26 is gone")
+	}
+	t.Skip("known issue KH26: what-ifs take their steps one at a time")
+}
+
+// whatIfBesideAStuckRun also returns the stuck run, which is released when the what-if or the patience has ended.
+func whatIfBesideAStuckRun(t *testing.T, isWhatIf bool, patience time.Duration) (waited bool, run *pb.Run) {
+	t.Helper()
 	stuck, release := context.WithCancel(t.Context())
 	defer release()
 	began := make(chan struct{})
@@ -27,19 +47,15 @@ func TestACalculationThatIsStuckPausesNoOtherRun(t *testing.T) {
 	}
 	c := startCluster(t, planted, 1, toy.Grid("north", "south"))
 	c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: fiveMinutes}))
-	held := c.submit(&pb.SubmitRunRequest{Key: "stuck", Deadline: fiveMinutes, FromPeriod: 1})
+	held := c.submit(&pb.SubmitRunRequest{Key: "stuck", Deadline: fiveMinutes, FromPeriod: 1, WhatIf: isWhatIf})
 	<-began
 
-	defer time.AfterFunc(30*time.Second, release).Stop()
+	defer time.AfterFunc(patience, release).Stop()
 	beside := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "beside", Deadline: fiveMinutes, WhatIf: true}))
 	if beside.Outcome != pb.Run_OUTCOME_EVALUATED {
 		t.Fatalf("got %v", beside)
 	}
-	if stuck.Err() != nil {
-		t.Error("the what-if waited for as long as the other's calculation was stuck")
-	}
+	waited = stuck.Err() != nil
 	release()
-	if run := c.outcome(held); run.Version != 2 {
-		t.Errorf("once its calculation had ended, the run gave %v", run)
-	}
+	return waited, c.outcome(held)
 }
