@@ -20,7 +20,8 @@ They took the newest code as they began, so none has run on the last commit.
 | `-absent-day` | acbd8fec | **Broke** *available*, and so ended early. Runs went on, but missed their slots of 4 s. Since KH8's fix the solvers get less of saturated cores. |
 | `-loops` | 54b4f52f | **Broke** *available*, and so ended early. Its 18 workers had three cores, and each run improved for about three minutes. |
 | `-chains` | 3daab87a | One of 24 **failed**: the judge did not list a refusal's true reason. |
-LATEFAULTS
+| `-absent-day`, on six cores | 90114039 | Kept *available*, and **broke** *absent* three times: [B543](bug-b543-an-absent-plan-differs-between-versions.md). |
+
 ## Other checks
 
 | Check | Commit | Result |
@@ -32,7 +33,10 @@ LATEFAULTS
 | `make differential` | 0b1c8f99 | **Stopped** after 155 of 1,000 seeds, which took 33 minutes on five cores. It had eight findings: three runs unfinished ([H515](bug-h515-a-slow-area-creeps.md)), and five dearer when warm or under a wider limit, all beside a slow area (W17). |
 | The brief's straggler, 40 s a call among twelve areas | 5a5e777c | A scarce day (83001) committed in 53 s and a solar one (83002) in 720 s, both on the same three cores. |
 | `.ci/run`, beside other work | ee0b3d3a | **Failed:** a simulated run that H487's fix had made too slow, a lambda that could not be pickled, and the list of known issues. |
-LATEOTHER
+| `.ci/run`, beside other work | f6a808fb | **Failed** on a link to this page, which was not yet written. |
+| `make test` on two cores | 2311b5bf | Passed, in two hours. |
+| `go test -race`, without the simulator and the fault runs | a7b9f16c | No race in 33 packages. Nine **failed to build**, since the build cache was cleared meanwhile. They passed at d9c8e825. |
+
 ## The judges' mistakes
 
 Two checks called a true gap bound false, because their rival had an advantage. The fault check's could charge stores in periods that had passed, which the manual forbids.
