@@ -6,6 +6,6 @@
 
 **Cause.** The word after a time of issue is skipped as its zone, and it ran on through the bracket.
 
-**Fix.** That word ends at a bracket, so the file is rejected for naming another zone.
+**Fix.** That word ends at a bracket, and is never a label such as `Timezone`, so the file is rejected for naming another zone.
 
-**Test.** Two more cases of `test_a_sentence_that_changes_the_tables_meaning_is_not_dropped`.
+**Test.** Three more cases of `test_a_sentence_that_changes_the_tables_meaning_is_not_dropped`.

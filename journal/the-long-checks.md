@@ -19,6 +19,7 @@ They took the newest code as they began, so none has run on the last commit.
 | `-absent-day` | 189f2c0b | **Broke** *absent*, which did not know that a gateway awaiting a decision serves no plan. |
 | `-absent-day` | acbd8fec | **Broke** *available*, and so ended early. Runs went on, but missed their slots of 4 s. Since KH8's fix the solvers get less of saturated cores. |
 | `-loops` | 54b4f52f | **Broke** *available*, and so ended early. Its 18 workers had three cores, and each run improved for about three minutes. |
+| `-loops`, on six cores | e275e916 | Passed. |
 | `-chains` | 3daab87a | One of 24 **failed**: the judge did not list a refusal's true reason. |
 | `-absent-day`, on six cores | 90114039 | Kept *available*, and **broke** *absent* three times: [B543](bug-b543-an-absent-plan-differs-between-versions.md). |
 
@@ -35,7 +36,10 @@ They took the newest code as they began, so none has run on the last commit.
 | `.ci/run`, beside other work | ee0b3d3a | **Failed:** a simulated run that H487's fix had made too slow, a lambda that could not be pickled, and the list of known issues. |
 | `.ci/run`, beside other work | f6a808fb | **Failed** on a link to this page, which was not yet written. |
 | `make test` on two cores | 2311b5bf | Passed, in two hours. |
-| `go test -race`, without the simulator and the fault runs | a7b9f16c | No race in 33 packages. Nine **failed to build**, since the build cache was cleared meanwhile. They passed at d9c8e825. |
+| `go test -race`, without the simulator and the fault runs | a7b9f16c | No race in 33 packages. Nine **failed to build**, since the build cache was cleared meanwhile. They passed at d9c8e825, and so did the simulator with 200 schedules. |
+| `make chains`, seeds 82000 to 82199 | 5a5e777c | No pricing stalled. Two **failed** on a refusal's reason: one by the judge's mistake, and [H544](bug-h544-refused-for-other-ties.md). |
+
+**Not run:** KH3 and KH4, KH2 at 900 s, and `make test` three times in a row.
 
 ## The judges' mistakes
 
@@ -48,12 +52,11 @@ Readers who had not written them found these changed checks less strict, though 
 |---|---|
 | Both rivals above | A cost that comes from the product's own rule |
 | The chains' `_can_meet_tail` | A missing tail that needs a trip which the earliest roll lacks. It counts under H203. |
+| The chains' `_judge_frozen` | Another plan in a missed version that reopens periods on new files, if it is within 1% of the whole cost |
 | The fault check's `wasUnread` and `noVoteCovers` | Other open periods after a plan that nobody could read, and a what-if's refusal that any version of its time explains |
 | The testbed's relay | It drops a connection whose caller has gone, so fewer late requests arrive. |
 | `test_short_deadline.py` | It is a rehearsal with fixed times, and no longer a real cluster. |
 | `tests/run` | The fault tests have a session of their own, and so a larger share of the processor. |
-
-Nobody but their authors has read the chains' changes for seeds 1018, 81171 and 81187.
 
 ## Independent tests
 
@@ -61,7 +64,7 @@ Three searches at 2311b5bf made fifteen finds: nine in the clients and connector
 That record was held against all 216 promises. It kept 41 wholly and 50 as far as it reached, and broke seven, by H509, H510 and W508. Of the rest, 47 cannot be judged from such a record, and 70 were not exercised.
 
 Five more tests read the fixes and tried them on real processes. Four of them made 24 finds, of which the fixes had caused 19.
-The fixes of W423, of W476 for model files, and of W217 for studies without times were undone. **The repairs of the bugs from 522 to 539, other than H535, have had no such test.**
+The fixes of W423, of W476 for model files, and of W217 for studies without times were undone. A sixth, of twelve minutes, read the repairs of the bugs from 522 to 542. **It tried only W523 and H528 on a cluster.**
 W508, H474, W514, KH24, KH26, B473, B496, W499, W501, W505 and H507 were only read.
 
 ## Leads
@@ -73,3 +76,4 @@ W508, H474, W514, KH24, KH26, B473, B496, W499, W501, W505 and H507 were only re
 - By reading: a long step now delays its own run's refusal, and a fast feed reaches a cut-off area's limit of 192 changes sooner since W508.
 - `ListRuns` leaves out the runs of archived versions without saying so.
 - After a gateway with stores is restored, `status` advises `--start` but not the level that the run also needs.
+- By reading: since H528, a daily model's unit that is off in its first hour every day counts as tripped, and so loses its ramp across midnight.

@@ -31,7 +31,7 @@ class Absence:
         self._ended: dict[str, str] = {}  # why the vote covers no run, as in Request.uncovered
         self._has_new_files = False
         self._next_roll: list[Period] = []  # as the area has planned it for those
-        self._vote, self._has_new_files = self._cluster.own_vote(area), False
+        self._vote = self._cluster.own_vote(area)
         self._has_tail = self._vote.HasField("rolled_start")
         chain.counts["votes with a tail" if self._has_tail else "votes without a tail"] += 1
         if self.roll and not self._has_tail:
@@ -50,7 +50,6 @@ class Absence:
         """Afterwards the area has planned again, or the coordinator has its revocation."""
         cluster, area, base = self._cluster, self._area, self._base
         before = self._chain.system
-        self._has_new_files = True
         with cluster.without(None) if cut_off else nullcontext():
             yield
             time.sleep(CUT_OFF_S * cut_off)

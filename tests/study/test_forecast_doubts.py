@@ -93,6 +93,7 @@ AROUND = pytest.mark.parametrize("form", ["{note}\n{table}", "{table}\n{note},"]
         ("Exported 30.01.2030 08:00 Timezone:UTC", "UTC.*Berlin"),
         ("Exported 08:00 Timezone(UTC)", "UTC.*Berlin"),
         ("Exported 08:00 Timezone[UTC]", "UTC.*Berlin"),
+        ("Exported 08:00 Timezone-UTC", "UTC.*Berlin"),
         ("Wind in MW and load in kW", "kW"),
         ("ALL VALUES IN KW", "KW"),
         ("All values in MWh", "MWh"),

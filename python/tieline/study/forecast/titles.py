@@ -27,7 +27,7 @@ _ENDING_IN_PROSE = re.compile(
 _TIME_OF_ISSUE = re.compile(
     r"\b(?:[a-z]{3,12}ed|sent|as of|run|stand|erstellt)\b(?:[\W\d]|\b(?:on|at|am|um)\b|T(?=\d)"
     r"|\b(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}\b){0,40}?"
-    r"\d:\d\d(?::\d\d)?(?: ?[ap]m)? ?[(a-z](?:[^\s=:(\[]|:\d)*",
+    r"\d:\d\d(?::\d\d)?(?: ?[ap]m)? ?(?!time|zeit|zone|tz)[(a-z](?:[^\s=:(\[]|:\d)*",
     re.I,
 )
 # A name of one word, since a second could make the time that of the rows
