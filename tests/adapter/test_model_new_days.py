@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from tieline.area.engines.own.model import NoSolutionError
 from tieline.study import InputError
 
 from tests.adapter.price_taker import PERIODS, START, by_own_model, inputs
@@ -295,6 +296,24 @@ def coal_after_a_trip(folder, rows, trip, prices=50):
 @pytest.mark.parametrize("limit", ["coal_{s} - coal_{t} <= 50", "coal_{s} - 250 on_{t} <= 50"])
 def test_no_ramp_leads_down_to_a_unit_that_has_tripped(tmp_path, limit, trip):
     assert coal_after_a_trip(tmp_path, [limit], trip) == pytest.approx(0)
+
+
+@pytest.mark.parametrize("off", ["coal_3 <= 0", "on_3 = 0"])
+@pytest.mark.parametrize("limit", ["coal_{s} - coal_{t} <= 50", "coal_{s} - 250 on_{t} <= 50"])
+def test_a_unit_that_is_off_in_every_days_first_hour_has_not_tripped(tmp_path, limit, off):
+    file = daily(tmp_path, [BALANCE, *STATUS, limit, off], "coal_2 = 0;Binary;on_{t}", stores=[])
+    plan = by_own_model(inputs(file, hour=0, limit_mw=300), 50)
+    assert plan.series["coal_{t}"][-1] == pytest.approx(300)
+    with pytest.raises(NoSolutionError):
+        by_own_model(inputs(file, plan, hour=PERIODS, limit_mw=300), 50)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=NoSolutionError, reason="known issue H528: it may be so every day"
+)
+def test_no_ramp_leads_down_to_a_unit_that_has_tripped_for_some_hours(tmp_path):
+    coal = coal_after_a_trip(tmp_path, ["coal_{s} - coal_{t} <= 50"], "coal_3 <= 0")
+    assert coal[:2] == pytest.approx([0, 300])
 
 
 @pytest.mark.xfail(strict=True, reason="known issue H528: its last start is still carried")

@@ -39,7 +39,8 @@ So does one without a number, such as `coal_init`, if it stands where the next p
 series. If no row shows what it stands for, the run is refused. Write a unit's initial state as such
 variables, since a number is the same on every day, and Pyomo writes a fixed variable as a number.
 Give an opening its number if later periods' limits use it too, other than as a capacity. An output
-that the model opens at 0, and whose first maximum is 0, has tripped: no ramp leads down to that.
+that the model opens at 0, and whose maximum is 0 in every period, has tripped: no ramp leads down
+to that. For a shorter trip, leave out the first period's ramp.
 With a `start` only a level is taken over, unless the model fixes it.
 
 If a store opens at a constant, that includes the first period's inflow. Say how much that is, as in

@@ -231,9 +231,16 @@ class Openings:
         )
 
     def _tripped(self, opening: int, name: str) -> list[int]:
-        """The ramps and shut-down limits of a unit that the model opens at 0 and holds there."""
-        shape, first = self._shape, self._shape.series[name][self._numbers[0]]
-        if not self._is_fixed_at(opening, 0) or first in self._integers or not self._is_out(first):
+        """The ramps and shut-down limits of a unit that the model opens at 0 and holds there.
+
+        Only one that is out in every period cannot have given the published output by this model.
+        Any other may be off in the same hours every day.
+        """
+        shape, outputs = self._shape, self._shape.series[name]
+        first = outputs[self._numbers[0]]
+        if not self._is_fixed_at(opening, 0) or first in self._integers:
+            return []
+        if not all(self._is_out(outputs[n]) for n in self._numbers if n in outputs):
             return []
         return [
             row
