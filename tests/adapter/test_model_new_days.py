@@ -1,9 +1,12 @@
 """However a daily model writes its state, the next day goes on from it."""
 
+import re
+
 import numpy as np
 import pytest
 from tieline.area.engines.own.model import NoSolutionError
 from tieline.study import InputError
+from tieline.study.model_file import read_area_source
 
 from tests.adapter.price_taker import PERIODS, START, by_own_model, inputs
 from tests.adapter.test_openings import (
@@ -360,17 +363,52 @@ def test_a_model_without_a_store_rolls_without_a_list(tmp_path, rows):
     assert two_days(daily(tmp_path, rows), "coal_{t}", 50, 50).min() > 100
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue W531: coal(_1) is read as another series",
-)
-def test_a_ramp_holds_from_a_period_with_a_negative_number(tmp_path):
-    rows = [f"b{t}: coal({t}) - out_{t} = 0" for t in range(PERIODS)]
-    rows += [f"r{t}: coal({t}) - coal({t - 1 if t else '_1'}) <= 10" for t in range(PERIODS)]
-    costs = " + ".join(f"20 coal({t})" for t in range(PERIODS))
-    file = packed(tmp_path, costs, rows, "coal(_1) = 100", stores=[])
-    assert two_days(file, "coal({t})", 50, 50) == pytest.approx(110 + 10 * np.arange(16))
+def from_zero(folder, spelling, rows, bounds, **fields):
+    """As `daily`, with periods 0 to 7 and an underscore for a minus."""
+
+    def spelt(text):
+        def name(found):
+            return spelling.format(found[1], int(found[2]) - HOURS[0]).replace("-", "_")
+
+        return re.sub(r"([a-z]+)_(\d+)", name, text)
+
+    daily(folder, rows, bounds, exports={"t": spelling.format("out", "{t}")}, **fields)
+    (folder / "a.lp").write_text(spelt((folder / "a.lp").read_text()))
+    return read_area_source(folder / "a.json").decode()
+
+
+@pytest.mark.parametrize("spelling", ["{}({})", "{}(a_{})", "{}({}_a)", "{}_{}"])
+def test_a_ramp_holds_from_a_period_with_a_negative_number(tmp_path, spelling):
+    file = from_zero(tmp_path, spelling, [BALANCE, *RAMPS["plain"]], "coal_2 = 100", stores=[])
+    coal = two_days(file, spelling.format("coal", "{t}"), 50, 50)
+    assert coal == pytest.approx(110 + 10 * np.arange(16))
+
+
+def test_a_river_arrives_from_periods_with_negative_numbers(tmp_path):
+    rows = ["coal_{t} + lower_{t} + oil_{t} - out_{t} = 0", "lower_{t} - coal_{r} = 0"]
+    file = from_zero(tmp_path, "{}({})", rows, "coal_1 = 100;coal_2 = 100;coal_{t} <= 30")
+    assert two_days(file, "lower({t})", [1] * 6 + [50, 1], 1)[8:10] == pytest.approx([30, 0])
+
+
+@pytest.mark.parametrize("fields", [{}, {"first_inflows": {"lake({t})": 0}}], ids=str)
+def test_a_lake_goes_on_from_a_period_with_a_negative_number(tmp_path, fields):
+    rows = [BALANCE, "lake_{t} - lake_{s} + coal_{t} = 0"]
+    file = from_zero(tmp_path, "{}({})", rows, "lake_2 = 3000", **fields)
+    assert two_days(file, "coal({t})", 50, 50).sum() == pytest.approx(3000)
+
+
+def test_a_negative_number_keeps_the_place_that_it_has_in_stored_plans(tmp_path):
+    file = from_zero(tmp_path, "{}({})", [BALANCE, *RAMPS["plain"]], "coal_2 = 100")
+    plan = by_own_model(inputs(file, limit_mw=300))
+    assert plan.series["coal(_{t})"] == pytest.approx([0, 100] + [0] * 6)
+
+
+def test_a_series_whose_name_ends_in_an_underscore_has_no_negative_numbers(tmp_path):
+    rows = [f"b{t}: coal_{t} + coal__{t} - out_{t} = 0" for t in range(1, 9)]
+    rows += [f"r{t}: coal_{t} - coal_{t - 1} <= 10" for t in range(1, 9)]
+    costs = " + ".join(f"20 coal_{t} + 200 coal__{t}" for t in range(1, 9))
+    file = packed(tmp_path, costs, rows, "coal_0 = 100")
+    assert two_days(file, "coal__{t}", 50, 50) == pytest.approx(0)
 
 
 @pytest.mark.xfail(strict=True, raises=InputError, reason="known issue H536: two rows fit each")

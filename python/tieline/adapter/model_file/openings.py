@@ -72,6 +72,10 @@ class Openings:
             is_opening[[v for number, v in variables.items() if number < self._numbers[0]]] = True
         return is_opening
 
+    def before_first(self, carried: Collection[int]) -> list[int]:
+        """Those of these variables that belong to no period."""
+        return [v for v in carried if self._shape.number_of.get(v) not in self._numbers]
+
     def constants(self) -> Bools:
         """The variables of no series that a bound or a row of their own fixes."""
         is_constant = self._bounds.lower == self._bounds.upper
@@ -392,9 +396,8 @@ class Openings:
     def outdated(self, carried: Collection[int]) -> Bools:
         """The rows that only state or limit what these variables were on the first day."""
         shape, outdated = self._shape, self.setting(carried)
-        for variable in carried:
-            if shape.number_of.get(variable) not in self._numbers:
-                outdated[[r for r in shape.rows(variable) if self._only_limits(r, variable)]] = True
+        for variable in self.before_first(carried):
+            outdated[[r for r in shape.rows(variable) if self._only_limits(r, variable)]] = True
         return outdated
 
     def rows(self, name: str) -> list[int]:

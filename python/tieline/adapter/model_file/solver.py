@@ -14,6 +14,7 @@ from tieline.adapter.matrix import ABSENT, Matrix, MatrixArea, MatrixModel
 from tieline.adapter.model_file.levels import Levels, costs_of
 from tieline.adapter.model_file.lost_level import Past
 from tieline.adapter.model_file.misnumbered import by_longer_periods, misnumbered
+from tieline.adapter.model_file.negative_numbers import with_signs
 from tieline.adapter.model_file.objective import direct_costs
 from tieline.adapter.model_file.openings import Carried, Openings
 from tieline.adapter.model_file.reading import PERIOD, read_model
@@ -91,7 +92,7 @@ class ModelFileSolver(Solver):
         self._openings, self._carried = Openings(self._shape), Carried()
         self._check_stores()
         if any(len(row) > area.from_period for row in area.past.values()):
-            self._carried = self._openings.carried(area, self.stores, file.first_inflows)
+            self._carried = self._signed_openings.carried(area, self.stores, file.first_inflows)
         self._typical_per_mwh: float | None = None  # set if final levels give way
 
         matrix = self._named.matrix
@@ -186,6 +187,14 @@ class ModelFileSolver(Solver):
     def check_plannable(self) -> None:
         if found := by_longer_periods(self._named, self._numbers(), self._every_export):
             raise FieldError("does not find the period of {}, {}".format(*found), "period_pattern")
+
+    @cached_property
+    def _signed_openings(self) -> Openings:
+        file, exports = self._file, [*self._file.exports.values()]
+        named = with_signs(self._shape, {*exports, *(file.stores or ()), *file.first_inflows})
+        if named.numbered.keys() == self._named.numbered.keys():
+            return self._openings
+        return Openings(Shape(named, self._shape.numbers, exports))
 
     @cached_property
     def _every_export(self) -> Ints:
@@ -440,9 +449,9 @@ class ModelFileSolver(Solver):
         costs = np.where(fixed, 0, direct_costs(self._named))
         for variables in self._named.numbered.values():
             costs[[variables[n] for n in self._later_numbers if n in variables]] = 0
-        is_opening[[v for v in self._carried.values if v not in self._shape.number_of]] = True
+        is_opening[self._signed_openings.before_first(self._carried.values)] = True
         is_open = (self._periods >= start) & ~is_opening
-        binds = ~self._openings.outdated(self._carried.values)
+        binds = ~self._signed_openings.outdated(self._carried.values)
         if start:  # A constant keeps no row open but its own.
             is_constant = self._openings.constants()
             own = self._openings.setting(np.flatnonzero(is_constant).tolist())
