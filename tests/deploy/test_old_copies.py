@@ -127,6 +127,35 @@ def test_a_blind_revocation_covers_the_keys_that_come_to_light_later(service, op
     assert not is_let_in(first) and not is_let_in(unknown)
 
 
+def test_a_blind_revocation_waits_for_a_stopped_replica_to_take_up_its_new_key(service):
+    away = service.begin(3).replicas[2]
+    (running,) = Party(service.folder).register.of(away)
+    remembered = service.machines["coordinator-0"] / "trust.json.seen"
+    pem = (service.machines[away] / "node.pem").read_text()
+    eventually(lambda: remembered.exists() and pem in remembered.read_text())
+    for name in service.replicas:
+        service.stop(name)
+    service.lose_folder()
+    time.sleep(1)  # Certificates are ordered by the second of their issue.
+    request = enrolment.request(service.machines[away])
+    grant = Party(service.folder).sign(request, "coordinator", away)
+    service.party("revoke", "--superseded", status=4)
+    for name in service.replicas:
+        service.start(name)
+    for name in service.replicas:  # Each must have joined, which no command may find out yet.
+        service.restart_as_systemd_would(name)
+    service.stop(away)
+    eventually(lambda: "ready" in service.states().values())
+    assert not Trust.read(service.folder).own.revoked
+    service.start(away)
+    service.await_ready()
+    enrolment.accept(service.machines[away], grant)
+    eventually(
+        lambda: service.states() and running.serial in Trust.read(service.folder).own.revoked
+    )
+    service.await_ready()
+
+
 @pytest.mark.xfail(strict=True, reason="known issue H495: a drill's copy looks like a backup")
 def test_a_drills_copy_of_the_folder_leaves_the_real_group_alone(service):
     drill = Service(service.begin(1).root / "drill", None)
@@ -289,3 +318,15 @@ def test_a_key_that_a_late_revocation_spares_can_be_renewed(tmp_path):
     assert len(copy.revoke(name, spared)) == 2
     copy.renew([name])
     assert copy.register.of(name)[-1].certificate.public_key() == new.certificate.public_key()
+
+
+def test_clients_accept_the_new_key_that_an_old_copy_has_numbered_like_the_revoked_one(tmp_path):
+    party, name = Party.found(tmp_path / "party", None, ["a.example"]), "coordinator-0"
+    copy = Party(shutil.copytree(party.folder, tmp_path / "copy"))
+    party.enrol(tmp_path / "old", "coordinator", name)
+    time.sleep(1)  # Certificates are ordered by the second of their issue.
+    copy.enrol(tmp_path / "new", "coordinator", name)
+    (old,), (new,) = party.register.of(name), copy.register.of(name)
+    copy.learn([old.certificate])
+    assert copy.revoke_superseded([name]) == [old]
+    assert copy.trust.own.replicas[0].generation <= new.generation

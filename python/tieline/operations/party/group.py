@@ -65,14 +65,27 @@ class Group:
 
         Once a worker's new key has been seen, whoever still uses the old one may be a thief.
         """
-        ders = {seen.der for reply in self.replies.values() for seen in reply.seen}
-        seen = [x509.load_der_x509_certificate(der).public_key() for der in ders]
+        seen = self._seen_keys()
 
         def is_renewed(used: Issued) -> bool:
             key = self.party.register.of(used.name)[-1].certificate.public_key()
             return key in seen if used.role == "worker" else key == used.certificate.public_key()
 
         return [used.name for used in self.in_use() if used.name in names and not is_renewed(used)]
+
+    def silent_and_unrenewed(self, names: list[str]) -> list[str]:
+        """Those of these replicas that have not answered, and were seen only with an older key."""
+        seen, register = self._seen_keys(), self.party.register
+        silent = [
+            name for name, reply in self.replies.items() if name in names and not reply.serial
+        ]
+        keys = {name: [i.certificate.public_key() for i in register.of(name)] for name in silent}
+        held = [i.name for i in self.party.in_force() if i.certificate.public_key() in seen]
+        return [name for name in silent if name in held and keys[name][-1] not in seen]
+
+    def _seen_keys(self) -> list[object]:
+        ders = {seen.der for reply in self.replies.values() for seen in reply.seen}
+        return [x509.load_der_x509_certificate(der).public_key() for der in ders]
 
     def check_renewed(self, names: list[str]) -> None:
         """Keeps a node from being cut off before it has taken up its new key."""
@@ -145,10 +158,14 @@ def _finish_revocations(group: Group) -> bool:
             is_known = each.name in party.register.names() or party.workers_at(each.name)
             revoked += party.revoke(each.name, each.spares(party.register)) if is_known else ()
         else:
-            waiting = group.unrenewed(group.holders(each.name))
-            ready = [name for name in group.holders(each.name) if name not in waiting]
+            # Nobody has chosen this moment, at which a replica may just be slow to start.
+            names = group.holders(each.name)
+            waiting = {*group.unrenewed(names), *group.silent_and_unrenewed(names)}
+            ready = [name for name in names if name not in waiting]
             revoked += party.revoke_superseded(ready, each.spares(party.register))
             if waiting:
+                text = "%s: an older key is not revoked until the new one is in use"
+                log.warning(text, ", ".join(sorted(waiting)))
                 continue
         blind.finish(party.folder, each)
     for issued in revoked:

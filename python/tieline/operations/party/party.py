@@ -295,14 +295,15 @@ class Party:
 
     def revoke_superseded(self, names: list[str], spared: Sequence[Issued] = ()) -> list[Issued]:
         """Revokes the certificates of all but the newest key of each of these holders."""
-        held = ([i for i in self._issued_to(name) if i not in spared] for name in names)
+        held = [[i for i in self._issued_to(name) if i not in spared] for name in names]
         superseded = [
             issued
             for *earlier, newest in filter(None, held)
             for issued in earlier
             if issued.certificate.public_key() != newest.certificate.public_key()
         ]
-        return self._revoke("revoke", self.trust.own, superseded)
+        kept = [*spared, *(issued[-1] for issued in held if issued)]
+        return self._revoke("revoke", self.trust.own, superseded, kept=kept)
 
     def move(self, name: str, address: str) -> list[Issued]:
         """Gives a replica another address, and revokes what its old machine holds."""
@@ -409,10 +410,12 @@ class Party:
         held: list[Issued],
         workers: Sequence[Issued] = (),
         spared: Sequence[Issued] = (),
+        kept: Sequence[Issued] = (),
     ) -> list[Issued]:
         """A replica's key takes its machine's others with it, and so do those of `workers`.
 
-        Those in `spared` count as not yet issued.
+        Those in `spared` count as not yet issued. Clients go on accepting them and those in `kept`,
+        which an old copy of the folder may have numbered no higher than a revoked one.
         """
         every = [issued for issued in self.register.all() if issued.serial not in own.revoked]
         unrevoked = [issued for issued in every if issued not in spared]
@@ -424,7 +427,7 @@ class Party:
             machines.discard(origin.this_machine())
         fresh = [i for i in unrevoked if i in held or i in workers or i.machine in machines]
         after = {issued.name: issued.generation + 1 for issued in held}
-        for issued in (issued for issued in every if issued in spared and issued.name in after):
+        for issued in (i for i in every if i in (*spared, *kept) and i.name in after):
             after[issued.name] = min(after[issued.name], issued.generation)  # Clients ask for it.
         members = tuple(
             replace(r, generation=max(r.generation, after.get(r.name, 1))) for r in own.replicas
