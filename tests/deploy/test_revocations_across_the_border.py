@@ -3,6 +3,7 @@
 import json
 import shutil
 from contextlib import suppress
+from dataclasses import replace
 
 import pytest
 from tieline.client import BadRequestError
@@ -34,6 +35,16 @@ def test_a_person_whom_an_area_has_revoked_is_shut_out_of_the_service(parties):
     assert not is_let_in(leaver)
 
 
+def retire(area):
+    def attempt():
+        area.party("renew")
+        with suppress(BadRequestError):  # until the nodes have their renewals
+            area.party("retire")
+        return is_retired(area.folder)
+
+    eventually(attempt)
+
+
 def test_a_revocation_outlasts_the_retirement_of_its_authority(parties):
     service, north = parties
     for party in parties:
@@ -44,12 +55,6 @@ def test_a_revocation_outlasts_the_retirement_of_its_authority(parties):
     service.admit(north)
     north.party("revoke", "leaver")
 
-    def retire():
-        north.party("renew")
-        with suppress(BadRequestError):  # until the nodes have their renewals
-            north.party("retire")
-        return is_retired(north.folder)
-
     def is_followed():
         card = service.machines[service.replicas[0]] / "card-of-north.json"
         return (
@@ -57,7 +62,7 @@ def test_a_revocation_outlasts_the_retirement_of_its_authority(parties):
             and len(json.loads(card.read_text())["signed"]["card"]["authorities"]) == 1
         )
 
-    eventually(retire)
+    retire(north)
     eventually(is_followed)
     assert is_let_in(north.folder)
     assert not is_let_in(north.machines["leaver"])
@@ -97,7 +102,6 @@ def test_a_followed_revocation_outlasts_the_admission_of_a_card_from_an_old_copy
     assert not is_let_in(leaver)
 
 
-@pytest.mark.xfail(strict=True, reason="known issue S518: cards are passed on by serial alone")
 def test_a_revocation_is_admitted_although_a_copy_has_used_its_serial(tmp_path):
     service = Party.found(tmp_path / "service", None, ["a.example"])
     north = Party.found(tmp_path / "north", "north", ["b.example"])
@@ -109,3 +113,85 @@ def test_a_revocation_is_admitted_although_a_copy_has_used_its_serial(tmp_path):
     for folder in (copy, north):
         service.admit(folder.card, cards.read_signatures(folder.folder / "card.json"))
     assert revoked.serial.encode() in service.trust.signed
+    assert service.trust.partners == (copy.card,)
+
+    # The command can be repeated, and the next card of the copy takes nothing back.
+    service.admit(north.card, cards.read_signatures(north.folder / "card.json"))
+    copy.rotate()
+    service.admit(copy.card, cards.read_signatures(copy.folder / "card.json"))
+    assert service.trust.still_revoked == {"north": (revoked.serial,)}
+
+
+def admit_cards_of_a_copy(admitting, owner, count):
+    """The copy keeps the addresses, and uses the next serials to revoke keys that nobody holds."""
+    copy = Party(shutil.copytree(owner.folder, owner.root / "copy"))
+    for index in range(count):
+        unknown = replace(copy.trust.own, revoked=(f"{index + 1:x}",))
+        copy._sign_trust("revoke", unknown, copy.trust.partners)
+    admitting.party("admit", copy.folder / "card.json", "--fingerprint", copy.card.fingerprint)
+
+
+@pytest.mark.parametrize("used_serials", [1, 3])
+def test_a_revocation_is_followed_although_a_copy_has_used_its_serial(parties, used_serials):
+    service, north = parties
+    for party in parties:
+        party.open_for_business()
+    north.enrol("leaver", "operator")
+    leaver = north.machines["leaver"]
+    admit_cards_of_a_copy(service, north, used_serials)
+    eventually(lambda: is_let_in(leaver))
+    north.party("revoke", "leaver")
+    eventually(lambda: not is_let_in(leaver) and is_let_in(north.folder))
+    north.stop(north.replicas[0])
+    service.restart_as_systemd_would(service.replicas[0])
+    eventually(lambda: is_let_in(north.folder))
+    assert not is_let_in(leaver)
+
+
+def test_a_gateway_follows_a_revocation_although_a_copy_has_used_its_serial(parties):
+    service, north = parties
+    for party in parties:
+        party.open_for_business()
+    (name,) = service.replicas
+    (replaced,) = Party(service.folder).register.of(name)
+    admit_cards_of_a_copy(north, service, 3)
+    service.enrol(name)
+    service.party("revoke", name, "--superseded")
+    card = north.machines[north.replicas[0]] / "coordination-card.json"
+    eventually(lambda: card.exists() and replaced.serial in card.read_text())
+
+
+def test_a_followed_retirement_outlasts_the_admission_of_a_card_from_an_old_copy(parties):
+    service, north = parties
+    for party in parties:
+        party.open_for_business()
+    north.enrol("leaver", "operator")
+    unrenewed = north.machines["leaver"]
+    north.party("rotate")
+    service.admit(north)
+    copy = Party(shutil.copytree(north.folder, north.root / "copy"))
+    eventually(lambda: is_let_in(unrenewed))
+    north.party("renew", "leaver")
+    retire(north)
+    eventually(lambda: not is_let_in(unrenewed) and is_let_in(north.folder))
+    north.stop(north.replicas[0])
+    while copy.card.serial <= Party(north.folder).card.serial:
+        copy.enrol(north.root / (name := f"guest-{copy.card.serial}"), "operator", name)
+        copy.revoke(name)
+    service.party("admit", copy.folder / "card.json", "--fingerprint", copy.card.fingerprint)
+    assert not is_let_in(unrenewed)
+    service.restart_as_systemd_would(service.replicas[0])
+    eventually(lambda: is_let_in(north.folder))
+    assert not is_let_in(unrenewed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue S548: the oldest go")
+def test_an_admitted_revocation_outlasts_any_number_of_cards_that_omit_it(tmp_path):
+    service = Party.found(tmp_path / "service", None, ["a.example"])
+    north = Party.found(tmp_path / "north", "north", ["b.example"])
+    signer = north._authorities(north.trust.own)
+    for serial, revoked in enumerate([["5ea1ed"], [f"{i:x}" for i in range(1, 200)], []], 2):
+        card = replace(north.card, serial=serial, revoked=tuple(revoked))
+        cards.write_card(tmp_path / "card.json", card, signer)
+        service.admit(card, cards.read_signatures(tmp_path / "card.json"))
+    assert "5ea1ed" in service.trust.still_revoked["north"]

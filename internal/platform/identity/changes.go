@@ -14,6 +14,8 @@ func (t *Trust) ChangesSince(earlier *Trust) string {
 	for _, card := range t.Partners {
 		if known := earlier.Card(card.Area); known == nil || known.Serial != card.Serial || !slices.Equal(known.Authorities, card.Authorities) {
 			changes = append(changes, fmt.Sprintf("admitted card %d of %s", card.Serial, card.title()))
+		} else if !earlier.stillRevokesAllOf(t, card.Area) {
+			changes = append(changes, "took revocations from another card of "+card.title())
 		}
 	}
 	for _, card := range earlier.Partners {
@@ -27,7 +29,7 @@ func (t *Trust) ChangesSince(earlier *Trust) string {
 // ChangesSince says for the audit log what a node takes from a later card. It had followed `earlier`, which may be
 // nil, beyond the card in a trust file.
 func (s *SignedCard) ChangesSince(earlier *SignedCard, file *Trust) string {
-	taken, known := *s.card, cmp.Or(file.with(earlier).Card(s.card.Area), &Card{})
+	taken, known := *cmp.Or(file.with(s).Card(s.card.Area), s.card), cmp.Or(file.with(earlier).Card(s.card.Area), &Card{})
 	followed := fmt.Sprintf("followed card %d of %s", s.Serial(), taken.title())
 	if taken.Area != "" { // An area must not choose what the service's log is filled with.
 		return followed

@@ -26,4 +26,9 @@ func TestARivalFileCoversAnotherOnlyIfItUndoesNothing(t *testing.T) {
 			t.Errorf("%s: want %v", name, c.covers)
 		}
 	}
+	keeping := file(own, north)
+	keeping.StillRevoked = map[string][]string{"north": {"ef"}}
+	if file(own, north).Covers(keeping) || !keeping.Covers(keeping) || !file(own, card("north", 4, "theirs", "cd", "ef")).Covers(keeping) {
+		t.Error("a revocation from a partner's other card must count like any")
+	}
 }

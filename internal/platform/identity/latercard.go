@@ -3,8 +3,11 @@ package identity
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"crypto/x509"
+	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 )
@@ -115,6 +118,19 @@ func (s *SignedCard) Serial() uint64 {
 	return s.card.Serial
 }
 
+// Digest tells cards apart, even if they have one serial. It is 0 for nil.
+func (s *SignedCard) Digest() uint64 {
+	if s == nil {
+		return 0
+	}
+	return s.card.digest()
+}
+
+func (c *Card) digest() uint64 {
+	sum := sha256.Sum256(fmt.Append(nil, c.Serial, c.Authorities, c.Revoked))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
 // IsOf reports whether this is an area's card, or for "" the coordination service's.
 func (s *SignedCard) IsOf(area string) bool { return s != nil && s.card.Area == area }
 
@@ -130,8 +146,15 @@ func (c *Card) hasSigned(message, signature []byte) bool {
 	})
 }
 
+// retires reports whether a card ends the rotation that an area's admitted one is in. That holds whatever
+// the serials are, since no rotation goes back.
+func (s *SignedCard) retires(admitted *Card) bool {
+	return admitted.Area != "" && len(admitted.Authorities) == mostAuthorities &&
+		!slices.Contains(s.card.Authorities, admitted.Authorities[0]) && slices.Contains(s.card.Authorities, admitted.Authorities[1])
+}
+
 // worthKeeping returns, newest first, the latest of a party's cards if it is later than the admitted one, and each other
-// that revokes something more. Replicas that have seen the same cards in any order keep the same ones.
+// that revokes or retires something more. Replicas that have seen the same cards in any order keep the same ones.
 func worthKeeping(admitted *Card, known, offered *SignedCard) (kept []*SignedCard, revoked map[string]bool) {
 	cards := slices.Concat(known.all(), offered.all())
 	slices.SortStableFunc(cards, func(a, b *SignedCard) int {
@@ -144,25 +167,26 @@ func worthKeeping(admitted *Card, known, offered *SignedCard) (kept []*SignedCar
 		}
 	}
 	note(admitted)
-	room := mostEarlierBytes
+	room, isRetired := mostEarlierBytes, false
 	for _, s := range cards {
 		isLatest := kept == nil && s.Serial() > admitted.Serial
 		revokesMore := slices.ContainsFunc(s.card.Revoked, func(serial string) bool { return !revoked[serial] })
-		if !isLatest && !revokesMore || !slices.Contains(known.all(), s) && !s.isFrom(admitted) {
+		retiresMore := !isRetired && s.retires(admitted)
+		if !isLatest && !revokesMore && !retiresMore || !slices.Contains(known.all(), s) && !s.isFrom(admitted) {
 			continue
 		}
-		if kept != nil {
+		if kept != nil && !retiresMore {
 			if room -= len(s.signed) + mostAuthorities*mostSignatureBytes; room < 0 {
-				break
+				continue
 			}
 		}
-		kept = append(kept, s)
+		kept, isRetired = append(kept, s), isRetired || retiresMore
 		note(s.card)
 	}
 	return kept, revoked
 }
 
-// with returns a trust in which a partner has the addresses of its latest card, and the revocations of them all.
+// with returns a trust in which a partner has the addresses of its latest card, and the revocations and the retirement of them all.
 // It returns this trust itself if the offered card adds nothing.
 func (t *Trust) with(offered *SignedCard) *Trust {
 	i := slices.IndexFunc(t.admitted, func(card *Card) bool { return offered.IsOf(card.Area) })
@@ -176,7 +200,7 @@ func (t *Trust) with(offered *SignedCard) *Trust {
 	}
 	later := bundle(kept)
 	card.Revoked = slices.Sorted(maps.Keys(revoked))
-	if later.Serial() > card.Serial && !card.moveOnTo(later.card) {
+	if !card.moveOnTo(kept) {
 		return t
 	}
 	next.later, next.Partners = map[string]*SignedCard{}, slices.Clone(t.Partners)
@@ -185,9 +209,16 @@ func (t *Trust) with(offered *SignedCard) *Trust {
 	return &next
 }
 
-// moveOnTo takes a later card's addresses, and an area's retirement of an authority. It reports whether one is left.
-func (c *Card) moveOnTo(later *Card) bool {
-	if c.Replicas = later.Replicas; c.Area == "" {
+// moveOnTo takes the addresses of the first card, if it is a later one, and an area's retirement of an authority.
+// It reports whether one is left.
+func (c *Card) moveOnTo(cards []*SignedCard) bool {
+	later := cards[0].card
+	if later.Serial > c.Serial {
+		c.Replicas = later.Replicas
+	}
+	if i := slices.IndexFunc(cards, func(s *SignedCard) bool { return s.retires(c) }); i >= 0 {
+		later = cards[i].card
+	} else if c.Area == "" || later.Serial <= c.Serial {
 		return true
 	}
 	// An area's card omits what it had revoked under a retired authority, so that must end here too.
@@ -202,6 +233,18 @@ func (t *Trust) SerialOf(area string) uint64 {
 		return max(admitted.Serial, t.later[area].Serial())
 	}
 	return 0
+}
+
+// DigestOf returns the digest of that card, as its owner has issued it.
+func (t *Trust) DigestOf(area string) uint64 {
+	i := slices.IndexFunc(t.admitted, func(card *Card) bool { return card.Area == area })
+	switch {
+	case i < 0:
+		return 0
+	case t.later[area].Serial() > t.admitted[i].Serial:
+		return t.later[area].Digest()
+	}
+	return t.admitted[i].digest()
 }
 
 // LaterCard returns what has been followed of a partner beyond its admitted card, or nil.

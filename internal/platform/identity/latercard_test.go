@@ -1,6 +1,7 @@
 package identity_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -60,5 +61,66 @@ func TestAPartnersCardsTakeLimitedRoom(t *testing.T) {
 	}
 	if size := len(gateway.Trust().LaterCard("").Document); size > 200_000 || !slices.Contains(gateway.Trust().Card("").Revoked, "90") {
 		t.Errorf("%d bytes are kept, which must have the newest cards", size)
+	}
+}
+
+func TestARevocationOutlastsAnyNumberOfCardsThatOmitIt(t *testing.T) {
+	authorities := identitytest.New(t, "north")
+	gateway := authorities.Credentials(identity.Identity{Area: "north", Role: identity.Gateway, Name: "g"})
+	for serial := range uint64(300) { // Each card revokes one certificate, and omits the last card's.
+		card := identity.Card{Serial: serial + 2, Revoked: []string{fmt.Sprint(serial)}}
+		gateway.Follow(identity.ParseSignedCard(authorities.PublicCard("", card)))
+	}
+	if !slices.Contains(gateway.Trust().Card("").Revoked, "0") {
+		t.Skip("known issue S548: the oldest cards go for room")
+	}
+	t.Error("known issue S548 is gone, if that goes for the party's own folder too")
+}
+
+func TestAFollowedRetirementOutlastsACardThatOmitsIt(t *testing.T) {
+	authorities := identitytest.New(t, "north")
+	self := identity.Identity{Role: identity.Coordinator, Name: "c"}
+	old, successor := authorities.Signed(identity.Card{}).Card("north"), authorities.FoundedAgain("north").Signed(identity.Card{}).Card("north")
+	rotating := &identity.Card{Area: "north", Serial: 5, Authorities: slices.Concat(old.Authorities, successor.Authorities)}
+	file, _ := json.Marshal(map[string]any{"trust": identity.Trust{Own: authorities.Signed(identity.Card{}).Own, Partners: []*identity.Card{rotating}}})
+	card := func(serial uint64, of *identity.Card) *identity.SignedCard {
+		return identity.ParseSignedCard(authorities.PublicCard("north", identity.Card{Area: "north", Serial: serial, Authorities: of.Authorities}))
+	}
+	for i, cards := range [][]*identity.SignedCard{
+		{card(6, successor), card(7, rotating)}, {card(7, rotating), card(6, successor)},
+		{card(6, successor), card(7, old)}, {card(7, old), card(6, successor)},
+		{card(6, successor), card(6, rotating)}, {card(4, successor)},
+	} {
+		coordinator, peer := authorities.Credentials(self), authorities.Credentials(self)
+		trust, err := identity.ParseTrust(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		coordinator.Adopt(trust)
+		peer.Adopt(trust)
+		for _, card := range cards {
+			coordinator.Follow(card)
+		}
+		peer.Follow(coordinator.Trust().LaterCard("north"))
+		if got := peer.Trust().Card("north").Authorities; !slices.Equal(got, successor.Authorities) {
+			t.Errorf("case %d: the old authority is among the %d that are trusted", i, len(got))
+		}
+	}
+}
+
+func TestTheDigestOfAPartnersCardIsThatOfItsLatest(t *testing.T) {
+	authorities := identitytest.New(t, "north")
+	gateway := authorities.Credentials(identity.Identity{Area: "north", Role: identity.Gateway, Name: "g"})
+	card := func(serial uint64, revoked ...string) *identity.SignedCard {
+		content := identity.Card{Serial: serial, Revoked: revoked, Authorities: gateway.Trust().Card("").Authorities}
+		return identity.ParseSignedCard(authorities.PublicCard("", content))
+	}
+	if gateway.Trust().DigestOf("") != card(0).Digest() || card(3, "ab").Digest() == card(3, "cd").Digest() {
+		t.Error("a digest must be the same on both sides of the border, and differ from a rival's")
+	}
+	gateway.Follow(card(3, "ab"))
+	gateway.Follow(card(2, "cd"))
+	if gateway.Trust().DigestOf("") != card(3, "ab").Digest() {
+		t.Error("an earlier card has changed the digest, so cards would be exchanged for ever")
 	}
 }

@@ -50,8 +50,14 @@ func (t *Trust) Covers(rival *Trust) bool {
 		ours := t.Card(theirs.Area)
 		isUnrevoked := func(serial string) bool { return !slices.Contains(ours.Revoked, serial) }
 		return ours == nil || ours != t.Own && ours.Serial < theirs.Serial ||
-			!slices.Equal(ours.Authorities, theirs.Authorities) || slices.ContainsFunc(theirs.Revoked, isUnrevoked)
+			!slices.Equal(ours.Authorities, theirs.Authorities) || slices.ContainsFunc(theirs.Revoked, isUnrevoked) ||
+			!t.stillRevokesAllOf(rival, theirs.Area)
 	})
+}
+
+// stillRevokesAllOf reports whether this file has the revocations that another keeps beside the card of a partner of both.
+func (t *Trust) stillRevokesAllOf(other *Trust, area string) bool {
+	return !slices.ContainsFunc(other.StillRevoked[area], func(serial string) bool { return !t.revokes(t.Card(area), serial) })
 }
 
 // Digest names this file among the ancestors of later ones.

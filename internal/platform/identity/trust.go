@@ -38,7 +38,7 @@ type Member struct {
 type Trust struct {
 	Own      *Card   `json:"own"`
 	Partners []*Card `json:"partners"`
-	// StillRevoked has, by partner, what its earlier cards revoked and its latest omits.
+	// StillRevoked has, by partner, what its other cards revoked and its latest omits.
 	StillRevoked map[string][]string `json:"still_revoked,omitempty"`
 	// Renewals are the party's own, oldest first.
 	Renewals []Renewal `json:"renewals"`
@@ -166,10 +166,14 @@ func (t *Trust) verifyAt(now time.Time, chain []*x509.Certificate, usage x509.Ex
 	if _, err := leaf.Verify(options); err != nil {
 		return Identity{}, fmt.Errorf("%s is not vouched for by its party: %w", id, err)
 	}
-	if serial := leaf.SerialNumber.Text(16); slices.Contains(card.Revoked, serial) || slices.Contains(t.StillRevoked[id.Area], serial) {
+	if t.revokes(card, leaf.SerialNumber.Text(16)) {
 		return Identity{}, fmt.Errorf("this certificate of %s has been revoked", id)
 	}
 	return id, nil
+}
+
+func (t *Trust) revokes(card *Card, serial string) bool {
+	return slices.Contains(card.Revoked, serial) || slices.Contains(t.StillRevoked[card.Area], serial)
 }
 
 func checkSize(chain []*x509.Certificate) error {

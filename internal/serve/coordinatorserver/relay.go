@@ -44,6 +44,7 @@ func (b *border) leaderDistance(area string) *pb.LeaderDistance {
 	return &pb.LeaderDistance{
 		Leads: leader == b.node.Name, UsualMs: uint32(distance.Usual.Milliseconds()), WorstMs: uint32(distance.Worst.Milliseconds()),
 		CardSerial: trust.PublicCard.Serial(), AreaCardSerial: trust.SerialOf(area), FilesUnconfirmed: b.filesUnconfirmed.Load(),
+		CardDigest: trust.PublicCard.Digest(), AreaCardDigest: trust.DigestOf(area),
 	}
 }
 

@@ -101,7 +101,10 @@ def admit(
     with _changing(folder) as group:
         _check_sender(group, sent, area)
         group.party.admit(sent, read_signatures(card))
-    _publish(group.party, as_json, f"Admitted {sent.title}.", may_wait=not group.may_run())
+    line = f"Admitted {sent.title}."
+    if group.party.trust.partner(sent.area) != sent:
+        line = f"Took only the revocations: the admitted card of {sent.title} is at least as late."
+    _publish(group.party, as_json, line, may_wait=not group.may_run())
 
 
 @party_app.command()

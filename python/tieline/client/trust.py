@@ -96,7 +96,7 @@ class Trust:
     renewals: tuple[Renewal, ...] = ()  # oldest first
     ancestors: tuple[str, ...] = ()  # the digests of the files that led to this one, oldest first
     changes: tuple[str, ...] = ("",)  # what made each of those, and then this one
-    # By partner, what its earlier cards revoked and its latest omits.
+    # By partner, what its other cards revoked and its latest omits.
     still_revoked: dict[str, tuple[str, ...]] = field(default_factory=dict, compare=False)
 
     @classmethod

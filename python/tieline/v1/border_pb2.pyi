@@ -1880,6 +1880,8 @@ class LeaderDistance(_message.Message):
     CARD_SERIAL_FIELD_NUMBER: _builtins.int
     FILES_UNCONFIRMED_FIELD_NUMBER: _builtins.int
     AREA_CARD_SERIAL_FIELD_NUMBER: _builtins.int
+    CARD_DIGEST_FIELD_NUMBER: _builtins.int
+    AREA_CARD_DIGEST_FIELD_NUMBER: _builtins.int
     leads: _builtins.bool
     usual_ms: _builtins.int
     """Its recent round trips to the leader. They are 10,000 if it reaches none."""
@@ -1890,6 +1892,11 @@ class LeaderDistance(_message.Message):
     """The coordinator was restored from a backup, and refuses every publishing run until its files are confirmed."""
     area_card_serial: _builtins.int
     """The serial of the latest card of the asker's area that this replica has. A gateway with a later one sends it."""
+    card_digest: _builtins.int
+    """Digests of those two cards. A copy of a party's folder may have given a serial to another card, so a gateway
+    also exchanges cards if these are not of the ones that it has.
+    """
+    area_card_digest: _builtins.int
     def __init__(
         self,
         *,
@@ -1899,10 +1906,12 @@ class LeaderDistance(_message.Message):
         card_serial: _builtins.int = ...,
         files_unconfirmed: _builtins.bool = ...,
         area_card_serial: _builtins.int = ...,
+        card_digest: _builtins.int = ...,
+        area_card_digest: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["area_card_serial", b"area_card_serial", "card_serial", b"card_serial", "files_unconfirmed", b"files_unconfirmed", "leads", b"leads", "usual_ms", b"usual_ms", "worst_ms", b"worst_ms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area_card_digest", b"area_card_digest", "area_card_serial", b"area_card_serial", "card_digest", b"card_digest", "card_serial", b"card_serial", "files_unconfirmed", b"files_unconfirmed", "leads", b"leads", "usual_ms", b"usual_ms", "worst_ms", b"worst_ms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -25,7 +25,7 @@ class ExchangeCardsRequest(_message.Message):
 
     CARD_JSON_FIELD_NUMBER: _builtins.int
     card_json: _builtins.bytes
-    """The area's card, if the coordinator has only an older one."""
+    """The area's card, if the coordinator has only an older one, or a different one."""
     def __init__(
         self,
         *,

@@ -3856,6 +3856,10 @@ type LeaderDistance struct {
 	FilesUnconfirmed bool `protobuf:"varint,5,opt,name=files_unconfirmed,json=filesUnconfirmed,proto3" json:"files_unconfirmed,omitempty"`
 	// The serial of the latest card of the asker's area that this replica has. A gateway with a later one sends it.
 	AreaCardSerial uint64 `protobuf:"varint,20,opt,name=area_card_serial,json=areaCardSerial,proto3" json:"area_card_serial,omitempty"`
+	// Digests of those two cards. A copy of a party's folder may have given a serial to another card, so a gateway
+	// also exchanges cards if these are not of the ones that it has.
+	CardDigest     uint64 `protobuf:"fixed64,21,opt,name=card_digest,json=cardDigest,proto3" json:"card_digest,omitempty"`
+	AreaCardDigest uint64 `protobuf:"fixed64,22,opt,name=area_card_digest,json=areaCardDigest,proto3" json:"area_card_digest,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3928,6 +3932,20 @@ func (x *LeaderDistance) GetFilesUnconfirmed() bool {
 func (x *LeaderDistance) GetAreaCardSerial() uint64 {
 	if x != nil {
 		return x.AreaCardSerial
+	}
+	return 0
+}
+
+func (x *LeaderDistance) GetCardDigest() uint64 {
+	if x != nil {
+		return x.CardDigest
+	}
+	return 0
+}
+
+func (x *LeaderDistance) GetAreaCardDigest() uint64 {
+	if x != nil {
+		return x.AreaCardDigest
 	}
 	return 0
 }
@@ -5797,7 +5815,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\rstore_filling\x18\x02 \x01(\bR\fstoreFilling\x12\x1d\n" +
 	"\n" +
 	"store_full\x18\x03 \x01(\bR\tstoreFull\x12\x1a\n" +
-	"\breplicas\x18\x04 \x01(\rR\breplicas\"\xd4\x01\n" +
+	"\breplicas\x18\x04 \x01(\rR\breplicas\"\x9f\x02\n" +
 	"\x0eLeaderDistance\x12\x14\n" +
 	"\x05leads\x18\x01 \x01(\bR\x05leads\x12\x19\n" +
 	"\busual_ms\x18\x02 \x01(\rR\ausualMs\x12\x19\n" +
@@ -5805,7 +5823,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\vcard_serial\x18\x04 \x01(\x04R\n" +
 	"cardSerial\x12+\n" +
 	"\x11files_unconfirmed\x18\x05 \x01(\bR\x10filesUnconfirmed\x12(\n" +
-	"\x10area_card_serial\x18\x14 \x01(\x04R\x0eareaCardSerial\"\xfc\x02\n" +
+	"\x10area_card_serial\x18\x14 \x01(\x04R\x0eareaCardSerial\x12\x1f\n" +
+	"\vcard_digest\x18\x15 \x01(\x06R\n" +
+	"cardDigest\x12(\n" +
+	"\x10area_card_digest\x18\x16 \x01(\x06R\x0eareaCardDigest\"\xfc\x02\n" +
 	"\aInquiry\x12+\n" +
 	"\x11installed_version\x18\x01 \x01(\x04R\x10installedVersion\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\tR\x04runs\x12\x18\n" +

@@ -26,7 +26,7 @@ const (
 
 type ExchangeCardsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The area's card, if the coordinator has only an older one.
+	// The area's card, if the coordinator has only an older one, or a different one.
 	CardJson      []byte `protobuf:"bytes,1,opt,name=card_json,json=cardJson,proto3" json:"card_json,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

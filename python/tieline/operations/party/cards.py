@@ -81,8 +81,21 @@ def check_admissible(card: Card, signatures: Iterable[str], partners: Iterable[C
             raise BadRequestError(f"the card names {card.title}, but has {known.title}'s authority")
 
 
-def still_revoked(partners: Iterable[Card], earlier: list[Trust]) -> dict[str, list[str]]:
-    """What the partners' earlier cards revoked, and theirs now omit, as one from a backup may.
+def revokes_more(card: Card, known: Card, trust: Trust) -> bool:
+    """Whether a card revokes something that neither the admitted one nor another has."""
+    omitted = {*card.revoked} - {*known.revoked}
+    if len(omitted) > _MOST_OMITTED:
+        raise BadRequestError(
+            f"the card has serial {card.serial}, and {known.serial} has been admitted already. It "
+            f"revokes over {_MOST_OMITTED} certificates more: ask for one with a higher serial"
+        )
+    return not omitted <= {*trust.still_revoked.get(card.area or "", ())}
+
+
+def still_revoked(
+    partners: Iterable[Card], earlier: list[Trust], outranked: Card | None = None
+) -> dict[str, list[str]]:
+    """What the partners' other cards revoked, and theirs now omit, as one from a backup may.
 
     Only their owner can see which have expired, so they go with their authority, or for room.
     """
@@ -92,6 +105,8 @@ def still_revoked(partners: Iterable[Card], earlier: list[Trust]) -> dict[str, l
         for trust in earlier:
             if (known := trust.partner(card.area)) and {*known.authorities} & {*card.authorities}:
                 serials += (*trust.still_revoked.get(name, ()), *known.revoked)
+        if outranked and outranked.area == card.area:  # These come last, and so are kept.
+            serials = [*(s for s in serials if s not in outranked.revoked), *outranked.revoked]
         if omitted := [serial for serial in dict.fromkeys(serials) if serial not in card.revoked]:
             kept[name] = omitted[-_MOST_OMITTED:]
     return kept
@@ -107,10 +122,6 @@ def _check_update(card: Card, signatures: Iterable[str], known: Card) -> None:
             f"the card names {card.title}, but is not signed by the authority that was admitted "
             "under that name. If that party has told you that it has lost its key, run "
             "`tieline party expel` first, and then admit the card as a new one"
-        )
-    if card.serial <= known.serial:
-        raise BadRequestError(
-            f"the card has serial {card.serial}, and {known.serial} has been admitted already"
         )
 
 

@@ -161,7 +161,10 @@ class Party:
         return any(issued.certificate == held for issued in self.register.of(name))
 
     def admit(self, card: Card, signatures: Iterable[str] = ()) -> None:
-        """Trusts another party, or takes a later card that its trusted authority has signed."""
+        """Trusts another party, or takes a card that its trusted authority has signed.
+
+        If that is no later than the admitted one, only its revocations are taken.
+        """
         trust = self.trust
         if (card.area is None) == (trust.own.area is None):
             wanted = "the coordination service's" if trust.own.area else "an area's"
@@ -170,8 +173,21 @@ class Party:
         if known == card:
             return
         cards.check_admissible(card, signatures, trust.partners)
+        if known and card.serial <= known.serial:
+            self._take_revocations(card, known)
+            return
         change = f"{'update' if known else 'admit'} {card.area or ''}"
         self._sign_trust(change, trust.own, (*(c for c in trust.partners if c != known), card))
+
+    def _take_revocations(self, card: Card, known: Card) -> None:
+        """The admitted card may be from a copy of its party's folder, which has used the serial."""
+        trust, change = self.trust, f"take revocations {card.fingerprint}"
+        if cards.revokes_more(card, known, trust):
+            self._sign_trust(change, trust.own, trust.partners, outranked=card)
+        elif trust.changes[-1] != change:
+            raise BadRequestError(
+                f"the card has serial {card.serial}, and {known.serial} has been admitted already"
+            )
 
     def expel(self, area: str | None) -> None:
         """Stops trusting a party."""
@@ -476,17 +492,19 @@ class Party:
         partners: tuple[Card, ...],
         *fresh: Renewal,
         rival: Trust | None = None,
+        outranked: Card | None = None,
     ) -> None:
         """The oldest authority signs, because every node knows it."""
         signers, own = self._authorities(own), replace(own, serial=own.serial + 1)
         last = self.trust if (self.folder / FILE).exists() else None
         renewals = (*(last.renewals if last else ()), *fresh)
         lineage = (rival.lineage if rival else {}) | (last.lineage if last else {})
+        earlier = [trust for trust in (rival, last) if trust]
         content: dict[str, object] = {
             "own": asdict(own),
             "partners": [asdict(card) for card in partners],
             "renewals": [asdict(r) for r in renewals if _is_in_force(_issued_by(r), own)],
-            "still_revoked": cards.still_revoked(partners, [t for t in (rival, last) if t]),
+            "still_revoked": cards.still_revoked(partners, earlier, outranked),
             "ancestors": [*lineage],
             "changes": [*lineage.values(), change],
         }
