@@ -87,6 +87,9 @@ class Absence:
                 uncovered["only its old plan has the first periods"] = "on other files"
         if held and self._in_force.periods[:opens] != base.periods[:opens]:
             uncovered["its new plan has another past"] = "on other files"
+        if used := self._removed_ties_in(base.periods[opens:]):
+            said = "|".join(["for other ties", *(f"on {name} in period" for name in used)])
+            uncovered["its plan uses a tie that has been removed"] = said
         request = Request(base, shift, first, in_force=self._in_force, uncovered=uncovered)
         if held:
             self._cluster.kill_worker(area)
@@ -101,6 +104,14 @@ class Absence:
         self._cluster.up()
         self._chain.counts["frozen at a new plan"] += went_on and self._in_force != base
         return went_on
+
+    def _removed_ties_in(self, periods: Sequence[Period]) -> list[str]:
+        """The central solve knows no such tie, so it cannot tell that a frozen flow needs one."""
+        return [
+            name
+            for name, tie in self._chain.system.ties.items()
+            if tie.removed and self._area in tie.ends and any(p.flow_mw(name) for p in periods)
+        ]
 
     def _stay_on_plan_in_force(self, shift: int) -> None:
         """The area never followed the latest version's plan, so no run may continue that."""

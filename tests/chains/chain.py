@@ -269,7 +269,7 @@ class Chain:
         self, request: Request, problem: Problem, planned: list[Period], report: Any
     ) -> None:
         area, system = request.frozen, problem.system
-        ties = [name for name, each in problem.ties.items() if area in each.tie.ends]
+        ties = [name for name, tie in system.ties.items() if area in tie.ends]  # removed ones too
         units = [name for name, unit in system.units.items() if unit.area == area]
         stores = [name for name, store in system.stores.items() if store.area == area]
         in_force = request.in_force or request.base

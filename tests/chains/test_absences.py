@@ -76,6 +76,13 @@ def test_no_area_is_held_on_other_ties_after_a_restore(chain: Chain) -> None:
     assert not absence.run(held=True)
 
 
+def test_no_run_opens_periods_in_which_an_absent_area_used_a_removed_tie(chain: Chain) -> None:
+    chain.load(chain.system.with_tie("link", replace(chain.system.ties["link"], removed=True)))
+    assert chain.run(Request(chain.latest, first=PERIODS - 1))
+    assert not Absence(chain, "north").run()
+    assert chain.counts["refused since its plan uses a tie that has been removed"] == 1
+
+
 def test_a_held_area_does_not_rewrite_the_periods_that_a_run_keeps(chain: Chain) -> None:
     absence = Absence(chain, "north")
     with absence.changing_files(cut_off=False):
