@@ -67,9 +67,25 @@ func (h *history) hasNewPlan(area string, r *run) bool {
 }
 
 // reopens reports whether a version went on without an area that had new files, and opened an earlier period than another
-// version, which had already begun. The area's own plan may not reach back so far, so that version may get one of its own.
+// version, which had begun before it was decided or before the area had planned. The area's own plan may not reach back so
+// far, so that version may get one of its own.
 func (h *history) reopens(area string, r, other *run) bool {
-	return h.hasNewPlan(area, r) && h.plansFrom(r).Before(h.plansFrom(other)) && h.plansFrom(r).Before(r.Decided)
+	opens := h.plansFrom(r)
+	return h.hasNewPlan(area, r) && opens.Before(h.plansFrom(other)) && (opens.Before(r.Decided) || h.wasStillPlanning(area, r, opens))
+}
+
+// wasStillPlanning reports whether an absent area's last word before some time was that it had no plan for a version's
+// files, or was given before it had those files.
+func (h *history) wasStillPlanning(area string, r *run, at time.Time) (planning bool) {
+	given, asked := h.lastVote(area, r.Version), time.Time{}
+	for _, call := range h.voteReads {
+		for _, vote := range call.Votes {
+			if h.group(call) == area && vote.Area == area && vote.Version == given.Version && call.End.Before(at) && call.Start.After(asked) {
+				asked, planning = call.Start, vote.Replanning
+			}
+		}
+	}
+	return planning || !asked.IsZero() && asked.Before(r.Decided) && h.mayHaveChangedFiles(area, given, record.Span{Start: asked, End: r.Decided})
 }
 
 func (h *history) isWorker(node string) bool { return h.Setup.Groups[node] == "" }
