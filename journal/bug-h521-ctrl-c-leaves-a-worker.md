@@ -1,11 +1,11 @@
-# H521: Ctrl-C does not end a worker during a what-if's call (open)
+# H521: Ctrl-C did not end a worker during a what-if's call
 
-**Found by** an independent test of the workers.
+**Found by** an independent test of the workers. **State:** fixed.
 
 **How it showed.** 12 s after SIGINT, the worker, its solver and the engine still ran. SIGTERM ends them all.
 
-**Cause.** By reading, Python waits at its exit for the thread that talks to the solver, whose call nobody stops. A publishing call alone is stopped, and the worker then ends.
+**Cause.** Python waits at its exit for the thread that talks to the solver, whose call nobody stopped.
 
-**Fix.** None has been tried.
+**Fix.** The worker stops its publishing call as before, and then exits at once with status 130. The other solvers die with it, as after SIGTERM. To abandon the what-if's call would hand it in as failed, and the gateway should give it to another worker.
 
-**Test.** `test_an_interrupt_ends_a_worker_during_a_what_if` is expected to fail.
+**Test.** `test_an_interrupt_ends_a_worker_during_a_what_if` failed first.

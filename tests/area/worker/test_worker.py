@@ -35,7 +35,11 @@ from tests.waiting import PATIENCE_S, eventually
 FLOOR_S = 0.3
 ROOT = Path(__file__).parents[3]
 SCRIPTED = "tests.area.worker.scripted:Scripted"
-WORKER = "from tieline.cli import main; main()"
+# A shell's background job ignores SIGINT, and the tests may be one.
+WORKER = (
+    "import signal; signal.signal(signal.SIGINT, signal.default_int_handler); "
+    "from tieline.cli import main; main()"
+)
 
 
 class ScriptedGateway(WorkerServiceServicer):
@@ -410,12 +414,12 @@ def test_whoever_stops_a_worker_frees_the_memory_of_its_background_solver(
     assert not processes.is_alive(solver)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=psutil.TimeoutExpired, reason="known issue H521: it waits for the call"
-)
 @pytest.mark.parametrize("settings", [{"solver": SCRIPTED}])
 def test_an_interrupt_ends_a_worker_during_a_what_if(rig: Rig, tmp_path: Path) -> None:
     rig.gateway.give_what_if(f"deadlock {tmp_path}/begun")
     eventually((tmp_path / "begun").exists)
+    solvers = rig.worker.children()
     rig.worker.send_signal(signal.SIGINT)
-    rig.worker.wait(5)
+    assert rig.worker.wait(5) == 128 + signal.SIGINT
+    eventually(lambda: not any(map(processes.is_alive, solvers)))
+    assert rig.gateway.finished.empty()

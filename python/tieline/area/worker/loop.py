@@ -1,5 +1,7 @@
 """A worker: its two lanes, and the threads that watch over them."""
 
+import os
+import signal
 import threading
 import time
 from typing import NoReturn
@@ -30,7 +32,22 @@ class Worker:
         probes.answer_probes(self._gateway, self._publishing.has_solver, self._questions.take_from)
         threading.Thread(target=self._look_after_solvers, daemon=True).start()
         threading.Thread(target=self._what_ifs.serve, daemon=True).start()
-        self._publishing.serve()
+        try:
+            self._publishing.serve()
+        except KeyboardInterrupt:
+            self._end()
+
+    def _end(self) -> NoReturn:
+        """Stops the publishing call in good order. The other solvers die with us.
+
+        Python's own exit would wait for their calls, which may be long or paused. To abandon
+        a what-if's call instead would report it as failed.
+        """
+        try:
+            self._publishing.owner.abandon()
+            self._publishing.owner.wait_until_idle()
+        finally:
+            os._exit(128 + signal.SIGINT)
 
     def _look_after_solvers(self) -> NoReturn:
         while True:

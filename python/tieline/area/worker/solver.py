@@ -122,6 +122,9 @@ class Solver:
     def busy(self) -> bool:
         return self._last is not None and not self._last.done()
 
+    def wait_until_idle(self) -> None:
+        wait([self._last] if self._last else [])
+
     def _stop(self, call: Call) -> None:
         signals = chain([signal.SIGINT], repeat(signal.SIGKILL))
         must_load_by = time.monotonic() + LOADING_GRACE_S
