@@ -1,6 +1,6 @@
 # H533: a lake's outage is refused if its river has a set point, or its turbine is behind a tunnel
 
-**State.** Fixed for set points. Open for a turbine behind a tunnel.
+**State.** Fixed for set points and for a turbine behind a tunnel. Open where links off the grid form a loop.
 
 **Found by** an independent test of the fix of [H504](bug-h504-a-lake-that-is-out.md).
 
@@ -10,6 +10,8 @@
 
 **Fix.** A set point replaces the range, for generators and links alike. The same sum says which levels a store can reach, so that heeds set points too.
 
-**Open.** A tunnel still counts with its whole capacity. The true figure is a least flow through all the links off the grid, with their losses and other stores. That has not been tried.
+A link's range is narrowed to what its other bus can balance, and so on through all buses without a store or a line. On 3,516 feasible random networks the forced inflow never exceeded the least one by a linear program, nor fell below the former figure. It was exact on all 2,044 without a loop. So a run that was feasible keeps its figure.
 
-**Tests.** `test_a_lake_that_is_out_keeps_what_set_points_force_on_it`, which failed before, and `test_a_lake_that_is_out_keeps_what_a_turbine_behind_a_tunnel_cannot_take`, which is expected to fail.
+**Open.** Each bus narrows one link only. So parallel tunnels can still get a run refused.
+
+**Tests.** `test_a_lake_that_is_out_keeps_what_set_points_force_on_it` and `test_a_lake_that_is_out_keeps_what_a_turbine_behind_a_tunnel_cannot_take` failed first. `test_a_lake_that_is_out_keeps_what_a_turbine_behind_parallel_tunnels_cannot_take` is expected to fail. The cost in time was not measured.

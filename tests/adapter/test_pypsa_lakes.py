@@ -99,9 +99,38 @@ def test_a_lake_that_is_out_keeps_what_set_points_force_on_it(solve, river, turb
     assert level_mwh == pytest.approx(3 * kept_mw, abs=1e-3)
 
 
-@pytest.mark.xfail(strict=True, reason="known issue H533: only the first link counts as its outlet")
 def test_a_lake_that_is_out_keeps_what_a_turbine_behind_a_tunnel_cannot_take(solve):
     file = flooded_valley([link("water", "forebay", p_nom=200), link("forebay", "x")], p_min_pu=1)
+    assert solve(inputs(file)).series["stores/lake/e"][2] == pytest.approx(3 * (130 - 100))
+
+
+TUNNEL, TURBINE = link("water", "forebay", p_nom=200), link("forebay", "x")
+
+
+@pytest.mark.parametrize(
+    ("links", "brook", "kept_mw"),
+    [
+        ([TUNNEL | {"efficiency": 0.8}, TURBINE], {}, 130 - 100 / 0.8),
+        ([TUNNEL, link("forebay", "pipe", p_nom=300), link("pipe", "x")], {}, 130 - 100),
+        ([TUNNEL, TURBINE, link("forebay", "x", p_nom=50)], {}, 0),
+        ([TUNNEL, TURBINE], {"p_nom": 10, "p_min_pu": 1}, 130 + 10 - 100),
+        ([TUNNEL, TURBINE], {"p_nom": 10, "p_min_pu": 1, "committable": True}, 130 - 100),
+        ([TUNNEL, TURBINE], {"p_nom": 20, "p_min_pu": -1, "p_max_pu": 0}, 130 - 20 - 100),
+    ],
+    ids=["losses", "two tunnels in a row", "two turbines", "a brook", "one that can stop", "spill"],
+)
+def test_all_that_lies_behind_a_tunnel_says_what_a_lake_keeps(solve, links, brook, kept_mw):
+    file = flooded_valley(links, p_min_pu=1)
+    if brook:
+        file["generators"]["brook"] = {"bus": "forebay"} | brook
+    assert solve(inputs(file)).series["stores/lake/e"][2] == pytest.approx(3 * kept_mw, abs=1e-3)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="known issue H533: each tunnel counts with the whole turbine"
+)
+def test_a_lake_that_is_out_keeps_what_a_turbine_behind_parallel_tunnels_cannot_take(solve):
+    file = flooded_valley([TUNNEL, TUNNEL, TURBINE], p_min_pu=1)
     assert solve(inputs(file)).series["stores/lake/e"][2] == pytest.approx(3 * (130 - 100))
 
 

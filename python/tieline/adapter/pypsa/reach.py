@@ -1,5 +1,7 @@
 """The levels that a network's stores can reach by their own powers."""
 
+from collections.abc import Iterator
+
 import numpy as np
 
 from tieline.adapter import Area
@@ -60,7 +62,7 @@ def with_reachable_set_points(file: NetworkFile, area: Area, history: History) -
 
 def forced_inflow_mw(store: Store, file: NetworkFile) -> Floats:
     """What must reach a store's bus, and nothing else there can take."""
-    least_mw: Floats = _fed_mw(store, file)[0]
+    least_mw: Floats = _fed_mw(store, file, seen={store.bus})[0]
     can_stop = (g for g in file.generators.values() if g.bus == store.bus and g.committable)
     avoidable_mw = sum(g.p_nom * g.p_min_pu.clip(0) * np.isnan(g.p_set) for g in can_stop)
     return (least_mw - avoidable_mw).clip(0)
@@ -121,18 +123,58 @@ def _powers(series: str, store: StorageUnit | Store, file: NetworkFile, history:
     return Powers(hours * in_mw.clip(min=0), hours * out_mw.clip(min=0), kept)
 
 
-def _fed_mw(store: Store, file: NetworkFile) -> Floats:
-    """The least and the most that the rest of its bus can give a store, which has no own limit."""
-    bus, fed_mw = store.bus, np.zeros((2, len(store.p_set)))
+def _fed_mw(store: Store, file: NetworkFile, seen: set[str] | None = None) -> Floats:
+    """The least and the most that the rest of its bus can give a store, which has no own limit.
+
+    With `seen`, what lies behind its links counts too.
+    """
+    bus = store.bus
     if bus in file.grid_buses() or sum(other.bus == bus for other in file.levels().values()) > 1:
-        return np.full_like(fed_mw, [[-np.inf], [np.inf]])
-    feeds: list[tuple[Generator | Link, Floats | float]] = [
-        *((generator, 1) for generator in file.generators.values() if generator.bus == bus),
-        *((link, -1) for link in file.links.values() if link.bus0 == bus),
-        *((link, link.efficiency) for link in file.links.values() if link.bus1 == bus),
-    ]
-    for item, rate in feeds:
-        range_mw = item.p_nom * np.array([item.p_min_pu, item.p_max_pu])
-        fed_mw += np.sort(rate * np.where(np.isnan(item.p_set), range_mw, item.p_set), axis=0)
+        return np.full((2, len(store.p_set)), [[-np.inf], [np.inf]])
+    fed_mw = np.zeros((2, len(store.p_set)))
+    for generator in (each for each in file.generators.values() if each.bus == bus):
+        fed_mw += _stated_mw(generator)
+    for link, rate, far, far_rate in _links_at(bus, file):
+        flow_mw = (
+            _stated_mw(link) if seen is None else _passable_mw(link, far, far_rate, file, seen)
+        )
+        fed_mw += np.sort(rate * flow_mw, axis=0)
     fed_mw -= sum(load.p_set for load in file.loads.values() if load.bus == bus)
     return fed_mw
+
+
+def _passable_mw(link: Link, bus: str, rate: Floats, file: NetworkFile, seen: set[str]) -> Floats:
+    """A link's range, as far as one of its buses can balance that. No possible flow is outside it.
+
+    Each bus narrows one link only, so the range may be too wide where links form a loop.
+    """
+    stated_mw = _stated_mw(link)
+    if bus in seen or bus in file.grid_buses() or any(s.bus == bus for s in file.levels().values()):
+        return stated_mw
+    seen.add(bus)
+    rest_mw = np.zeros_like(stated_mw)
+    for generator in (each for each in file.generators.values() if each.bus == bus):
+        low, high = _stated_mw(generator)
+        rest_mw += (low.clip(max=0), high.clip(min=0)) if generator.committable else (low, high)
+    for other, other_rate, far, far_rate in _links_at(bus, file):
+        if other is not link:
+            rest_mw += np.sort(other_rate * _passable_mw(other, far, far_rate, file, seen), axis=0)
+    rest_mw -= sum(load.p_set for load in file.loads.values() if load.bus == bus)
+    balanced_mw = np.divide(-rest_mw, rate, out=stated_mw.copy(), where=rate != 0)
+    return np.sort(balanced_mw, axis=0).clip(*stated_mw)
+
+
+def _links_at(bus: str, file: NetworkFile) -> Iterator[tuple[Link, Floats, str, Floats]]:
+    """Each with what a MW of its flow gives this bus, its other bus, and what it gives that."""
+    for link in file.links.values():
+        takes = np.full_like(link.efficiency, -1)
+        if link.bus0 == bus:
+            yield link, takes, link.bus1, link.efficiency
+        if link.bus1 == bus:
+            yield link, link.efficiency, link.bus0, takes
+
+
+def _stated_mw(item: Generator | Link) -> Floats:
+    """Its least and its most power. A set point replaces both."""
+    range_mw = item.p_nom * np.array([item.p_min_pu, item.p_max_pu])
+    return np.sort(np.where(np.isnan(item.p_set), range_mw, item.p_set), axis=0)
