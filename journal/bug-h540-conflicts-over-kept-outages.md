@@ -1,6 +1,6 @@
-# H540: colleagues conflict over outages that neither file has
+# H540: colleagues conflicted over outages that neither file has
 
-**State:** open.
+**State:** fixed.
 
 **Found by** an independent test of [L503's fix](bug-l503-an-equal-file-is-no-descent.md), which caused it.
 
@@ -8,6 +8,8 @@
 
 **Cause.** An equal file no longer shows descent from the kept outages. That counts against the next edit even if it states no outages, and so would end none.
 
-**Fix.** None has been tried. L503's fix stays, since that bug lost an outage silently, and `--replace` gets past this one.
+**Fix.** A folder that had the very file of the latest load may load an edit which states no outages and keeps all in force. It still does not descend from them: the record says `kept_unseen`, so that a second load of the same file proves nothing either. Without that mark L503 comes back, which the random test shows.
 
-**Test.** `TestACopyOfAColleaguesFileCanBeEditedAfterItHasDroppedItsOutages`.
+**Cost.** One more field in the record of loads. A folder that has only kept an outage needs `--replace` to end it.
+
+**Tests.** `TestACopyOfAColleaguesFileCanBeEditedAfterItHasDroppedItsOutages` failed first. `TestAFolderThatHasKeptAColleaguesOutageCannotEndIt` and `TestNoLoadEndsAnOutageThatItsFolderNeverHad` guard against L503. The latter and the two older random tests passed on 1,000 seeds each.

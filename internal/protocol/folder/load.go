@@ -148,6 +148,9 @@ func (l *Load) after(part Part, result Digest) (*records.FolderLoads_Load, *reco
 	switch {
 	case verdict == keep && part.Source == nil:
 		return nil, latest
+	case (verdict == same || verdict == keep) && latest.GetKeptUnseen() && isLatest(part, latest) && !bytes.Equal(part.Source, result) &&
+		!bytes.Equal(own.GetResult(), latest.Result): // To load the same file again shows no descent from those outages.
+		return &records.FolderLoads_Load{Source: part.Source, Result: part.Source}, latest
 	case verdict == keep && l.loadedLatest(part):
 		return &records.FolderLoads_Load{Source: part.Source, Result: latest.Result}, latest
 	case verdict == keep: // The folder's next edit must not pass for one of what is in force.
@@ -158,6 +161,10 @@ func (l *Load) after(part Part, result Digest) (*records.FolderLoads_Load, *reco
 		return nil, latest
 	case verdict == same && bytes.Equal(part.Source, own.GetSource()) && bytes.Equal(result, own.GetResult()):
 		return own, latest
+	case verdict == replace && l.keepsUnseen(part): // Its next edit must not end them either.
+		latest = l.extended(part, result)
+		latest.KeptUnseen = true
+		return &records.FolderLoads_Load{Source: part.Source, Result: part.Source}, latest
 	}
 	if !isLatest(part, latest) || !bytes.Equal(result, latest.Result) || changes(verdict) {
 		latest = l.extended(part, result)

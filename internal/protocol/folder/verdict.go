@@ -60,8 +60,10 @@ type Part struct {
 	Origin Digest
 	// Alike says that the two differ at most in how they are written, so that to load the source undoes
 	// nothing. That settles a part which no folder is recorded to have loaded.
-	Alike     bool
-	Documents Documents
+	Alike bool
+	// KeepsOutages reports whether the source states no outages, and to load it keeps all that are in force. It may be nil.
+	KeepsOutages func() bool
+	Documents    Documents
 }
 
 func (l *Load) verdict(part Part) Verdict {
@@ -86,7 +88,7 @@ func (l *Load) verdict(part Part) Verdict {
 			return conflict
 		}
 		return keep
-	case part.Alike && latest == nil, l.descends(part) && !goesBack(part, latest, l.who):
+	case part.Alike && latest == nil, (l.descends(part) || l.keepsUnseen(part)) && !goesBack(part, latest, l.who):
 		return load
 	case covers(request.Keep, part.Path):
 		return keep
@@ -100,6 +102,14 @@ func (l *Load) loadedLatest(part Part) bool {
 	latest := l.latest.Parts[part.Path]
 	return isLatest(part, latest) &&
 		(bytes.Equal(l.own(part).GetResult(), latest.Result) || l.who.made(latest) && latest.Folder == l.request.Folder)
+}
+
+// keepsUnseen reports whether the folder descends from all that is in force but the outages which the latest load
+// kept, and would keep them too.
+func (l *Load) keepsUnseen(part Part) bool {
+	own, latest := l.own(part), l.latest.Parts[part.Path]
+	return part.KeepsOutages != nil && bytes.Equal(own.GetResult(), own.GetSource()) && !l.descends(part) &&
+		isLatest(Part{Source: own.GetSource()}, latest) && bytes.Equal(part.InForce, latest.Result) && part.KeepsOutages()
 }
 
 // descends reports whether the folder is known to descend from what is in force.

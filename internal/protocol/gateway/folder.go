@@ -72,7 +72,8 @@ func (f *folderChange) considerFile(ctx context.Context, s store.Store, compress
 	source = withoutRecorded(source)
 	part := folder.Part{
 		Path: f.file, Source: digestOf(source), InForce: digestOf(held.file, recorded), Alike: held.wasLoadedFrom(source),
-		Documents: func() ([]byte, []byte) { return source, withoutRecorded(held.file) },
+		KeepsOutages: func() bool { return held.keepsStated(source) },
+		Documents:    func() ([]byte, []byte) { return source, withoutRecorded(held.file) },
 	}
 	due, err := f.load.Consider(part)
 	if err != nil || !due {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -339,8 +340,89 @@ func TestACopyOfAColleaguesFileCanBeEditedAfterItHasDroppedItsOutages(t *testing
 	if err = errors.Join(err, load(first, `"demand":1`), load(second, `"demand":1`)); err != nil {
 		t.Fatal(err)
 	}
-	if err := load(second, `"demand":2`); !strings.Contains(fmt.Sprint(err), "outages") {
-		t.Fatalf("known issue H540 is gone, if this is no error: %v", err)
+	for demand, f := range []*study{second, second, first, second} {
+		before, after := fmt.Sprintf(`"demand":%d`, demand+1), fmt.Sprintf(`"demand":%d`, demand+2)
+		if err := errors.Join(load(f, before), load(f, after)); err != nil {
+			t.Fatalf("hand-over %d: %v", demand, err)
+		}
+		if file := filesOf(t, s)[""]; !strings.Contains(file, after+`,"outages":{"g":[{"from":2}]}`) {
+			t.Fatalf("hand-over %d leaves %s", demand, file)
+		}
 	}
-	t.Skip("known issue H540: it conflicts over outages that it would keep")
+}
+
+// Each outage is new. A load may end one only if its folder, or one that it was copied from, has had it.
+func TestNoLoadEndsAnOutageThatItsFolderNeverHad(t *testing.T) {
+	type file struct {
+		Demand  int            `json:"demand"`
+		Units   map[string]any `json:"thermal_generators"`
+		Outages outagesByUnit  `json:"outages,omitempty"`
+	}
+	ended := 0
+	for seed := range uint64(100) {
+		random, s := rand.New(rand.NewPCG(seed, 0)), storetest.Memory{}
+		studies, had := []*study{{name: "0", loader: "0"}, {name: "1", loader: "1"}}, map[*study][]string{}
+		files := map[*study]file{studies[0]: {}, studies[1]: {}}
+		for step := range 60 {
+			f, other := studies[random.IntN(len(studies))], studies[random.IntN(len(studies))]
+			next := files[f]
+			switch random.IntN(9) {
+			case 0:
+				id := fmt.Sprint(len(studies))
+				f = &study{name: id, loader: id, lineage: other.lineage}
+				studies, next, had[f] = append(studies, f), files[other], slices.Clone(had[other])
+			case 1, 2, 3:
+				next = files[other]
+			case 4:
+				next.Outages = outagesByUnit{"g": {{"from": float64(step)}}}
+			case 5, 6, 7:
+				next.Demand, next.Outages = step, nil
+			}
+			next.Units = map[string]any{"g": struct{}{}}
+			text, _ := json.Marshal(next)
+			files[f], f.files = next, map[string]string{"": string(text)}
+			for _, o := range next.Outages["g"] {
+				had[f] = append(had[f], o.String())
+			}
+			before := outagesIn([]byte(filesOf(t, s)[""]), stated)
+			_ = f.load(s) // It may meet a conflict.
+			for _, o := range before["g"] {
+				if outagesIn([]byte(filesOf(t, s)[""]), stated).has("g", o) {
+					continue
+				}
+				if ended++; !slices.Contains(had[f], o.String()) {
+					t.Fatalf("seed %d, step %d: folder %s has ended the outage %s", seed, step, f.name, o)
+				}
+			}
+		}
+	}
+	if ended < 20 {
+		t.Errorf("only %d outages were ended", ended)
+	}
+}
+
+func TestAFolderThatHasKeptAColleaguesOutageCannotEndIt(t *testing.T) {
+	const units = `{"thermal_generators":{"g":{},"h":{}},`
+	s, first := storetest.Memory{}, &study{name: "a", loader: "first"}
+	load := func(f *study, file string) error {
+		f.files = map[string]string{"": file}
+		return f.load(s)
+	}
+	err := load(first, units+`"demand":1}`)
+	second := &study{name: "b", loader: "second", lineage: first.lineage}
+	err = errors.Join(err, load(first, units+`"outages":{"g":[{"from":2}]}}`), load(first, units+`"demand":1}`))
+	if err = errors.Join(err, load(second, units+`"demand":2}`), load(second, units+`"demand":2}`)); err != nil {
+		t.Fatal(err)
+	}
+	report, err := LoadFolder(t.Context(), s, "north", second.request())
+	for _, part := range report.GetParts() {
+		if err != nil || part.Verdict != pb.LoadFolderResponse_Part_VERDICT_UNSPECIFIED || !part.Settled {
+			t.Errorf("the folder is not up to date after its own load: %v, %v", part, err)
+		}
+	}
+	for _, file := range []string{units + `"outages":{}}`, units + `"outages":{"h":[{"from":3}]}}`, `{"thermal_generators":{"h":{}}}`, `{"solver":"own"}`} {
+		if err := load(second, file); !strings.Contains(fmt.Sprint(err), "outages") {
+			t.Fatalf("%s would end an outage that the folder never had, and gets: %v", file, err)
+		}
+	}
 }

@@ -120,6 +120,22 @@ func keepOutages(current, aside []byte, request *pb.LoadAreaRequest) (file, setA
 	return file, setAside, strings.Join(lines, "; "), nil
 }
 
+// keepsStated reports whether a file states no outages, and to load it would keep all that the file in force states.
+func (h heldFile) keepsStated(source []byte) bool {
+	var fields document
+	next, _, _, err := keepOutages(h.file, h.aside, &pb.LoadAreaRequest{Json: source})
+	if err != nil || json.Unmarshal(source, &fields) != nil || fields[stated] != nil {
+		return false
+	}
+	kept := outagesIn(next, stated)
+	for unit, outages := range outagesIn(h.file, stated) {
+		if len(kept[unit]) < len(outages) {
+			return false
+		}
+	}
+	return true
+}
+
 // carryOver adds the old file's outages of one kind to the next file's own, and reports whether there were any to add.
 // Only a caller who has read the file in force, and says that it changes the outages, can end a recorded one.
 func carryOver(old, next document, key string, own outagesByUnit, request *pb.LoadAreaRequest) (added bool) {

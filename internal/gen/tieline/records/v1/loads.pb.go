@@ -244,7 +244,9 @@ type LatestLoads_Load struct {
 	// Orders the loads of all parts.
 	Serial uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
 	// For a part that is worked out from files: the digests of those that have changed it, oldest first.
-	Origins       [][]byte `protobuf:"bytes,10,rep,name=origins,proto3" json:"origins,omitempty"`
+	Origins [][]byte `protobuf:"bytes,10,rep,name=origins,proto3" json:"origins,omitempty"`
+	// The result has outages that the folder does not descend from.
+	KeptUnseen    bool `protobuf:"varint,11,opt,name=kept_unseen,json=keptUnseen,proto3" json:"kept_unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +337,13 @@ func (x *LatestLoads_Load) GetOrigins() [][]byte {
 	return nil
 }
 
+func (x *LatestLoads_Load) GetKeptUnseen() bool {
+	if x != nil {
+		return x.KeptUnseen
+	}
+	return false
+}
+
 var File_tieline_records_v1_loads_proto protoreflect.FileDescriptor
 
 const file_tieline_records_v1_loads_proto_rawDesc = "" +
@@ -355,9 +364,9 @@ const file_tieline_records_v1_loads_proto_rawDesc = "" +
 	"\n" +
 	"PartsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12:\n" +
-	"\x05value\x18\x02 \x01(\v2$.tieline.records.v1.FolderLoads.LoadR\x05value:\x028\x01\"\x88\x03\n" +
+	"\x05value\x18\x02 \x01(\v2$.tieline.records.v1.FolderLoads.LoadR\x05value:\x028\x01\"\xa9\x03\n" +
 	"\vLatestLoads\x12@\n" +
-	"\x05parts\x18\x01 \x03(\v2*.tieline.records.v1.LatestLoads.PartsEntryR\x05parts\x1a\xd6\x01\n" +
+	"\x05parts\x18\x01 \x03(\v2*.tieline.records.v1.LatestLoads.PartsEntryR\x05parts\x1a\xf7\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\asources\x18\x01 \x03(\fR\asources\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x16\n" +
@@ -367,7 +376,9 @@ const file_tieline_records_v1_loads_proto_rawDesc = "" +
 	"\x06streak\x18\b \x01(\rR\x06streak\x12\x16\n" +
 	"\x06serial\x18\t \x01(\x04R\x06serial\x12\x18\n" +
 	"\aorigins\x18\n" +
-	" \x03(\fR\aoriginsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\x1a^\n" +
+	" \x03(\fR\aorigins\x12\x1f\n" +
+	"\vkept_unseen\x18\v \x01(\bR\n" +
+	"keptUnseenJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\x1a^\n" +
 	"\n" +
 	"PartsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12:\n" +
