@@ -42,7 +42,7 @@ func readConfirmed(ctx context.Context, area publish.Area, brief *pb.Brief) (c *
 		return isUsable(replan) && bytes.Equal(replan.Files, files)
 	})
 	onHorizon := publish.OnHorizon(plans, brief)
-	if err != nil || onHorizon == nil || !bytes.Equal(plans.Files, files) || sinceMidnightMS(onHorizon.Brief) != sinceMidnightMS(brief) {
+	if err != nil || onHorizon == nil || !bytes.Equal(plans.Files, files) || !onSameHours(c.files, onHorizon.Brief, brief) {
 		return c, err
 	}
 	vote, run := proto.CloneOf(plans.Vote), runOf(brief)

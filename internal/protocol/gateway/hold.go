@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -132,7 +133,7 @@ func compareSources(then, today *records.Inputs, brief *pb.Brief) pb.Vote {
 	switch {
 	case was.StartUnixMs != brief.StartUnixMs || was.PeriodMs != brief.PeriodMs || was.Periods != brief.Periods:
 		return pb.Vote_VOTE_OTHER_PERIODS
-	case sinceMidnightMS(was) != sinceMidnightMS(brief): // Files without a start were laid on other hours.
+	case !onSameHours(then, was, brief):
 		return pb.Vote_VOTE_OTHER_PERIODS
 	case !slices.EqualFunc(was.Ties, brief.Ties, sameTie):
 		return pb.Vote_VOTE_OTHER_TIES
@@ -140,6 +141,26 @@ func compareSources(then, today *records.Inputs, brief *pb.Brief) pb.Vote {
 		return pb.Vote_VOTE_FILES_REVISED
 	}
 	return pb.Vote_VOTE_PLAN_STANDS
+}
+
+// onSameHours reports whether two briefs for one horizon give each period the same numbers of some files. They need not if
+// the files have no start, and the length of a day has changed.
+func onSameHours(files *records.Inputs, was, brief *pb.Brief) bool {
+	return sinceMidnightMS(was) == sinceMidnightMS(brief) || hasStart(files)
+}
+
+func hasStart(files *records.Inputs) (has bool) {
+	for _, compressed := range [][]byte{files.GetAreaGzip(), files.GetPatchGzip()} { // A patch overrides its file.
+		var fields document
+		text, err := decompress(compressed)
+		if err != nil || len(text) > 0 && json.Unmarshal(text, &fields) != nil {
+			return false
+		}
+		if start, stated := fields["start"]; stated {
+			has = string(start) != "null"
+		}
+	}
+	return has
 }
 
 // sinceMidnightMS is how far into a file without a start a brief's horizon begins.

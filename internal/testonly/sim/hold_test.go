@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -293,4 +294,52 @@ func TestAHeldRunGoesOnAfterAFailover(t *testing.T) {
 	s.hire(s.north, 10*ms) // Only the checkpoint can say that it is held.
 	s.kill(s.coordinator.leader())
 	s.wantHeld(run, 20*time.Second, "north")
+}
+
+// The horizon begins a period after midnight. Once a day has only one period, a file without a start begins with the horizon.
+func TestAShorterDayEndsOnlyTheHoldOfAFileWithoutAStart(t *testing.T) {
+	const dated = `, "start": "2030-01-01T00:00:00Z"`
+	for name, c := range map[string]struct {
+		file, revised, patch string
+		votes, held          bool
+	}{
+		"no start":                  {},
+		"no start, with a vote":     {votes: true},
+		"a start that is null":      {file: `, "start": null`},
+		"a patch removes the start": {file: dated, patch: `{"start": null}`},
+		"a start":                   {file: dated, held: true},
+		"a start, and a patch":      {file: dated, patch: `{"x-note": 1}`, held: true},
+		"a start, with a vote":      {file: dated, votes: true, held: true},
+		"a start, and a newer file": {file: dated, revised: dated + `, "Output": 7`, votes: true, held: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, first, next := newStory(t, 1), from(dawn.Add(time.Hour), dayAhead(time.Minute)), mayHold(dayAhead(15*time.Minute))
+			if c.votes {
+				s.optIn(s.north)
+			}
+			s.must(func() error { return s.loadAreaWith(s.north, c.file) })
+			if c.patch != "" {
+				first.Scenario, next.Scenario = gale, gale
+				s.must(func() error { return s.frontend(&process{}).LoadScenario(ctx, gale, nil) })
+				s.must(func() error {
+					_, err := gateway.LoadArea(s.dated(), s.anyReplica(s.north), "north", &pb.LoadAreaRequest{Scenario: gale, Json: []byte(c.patch)})
+					return err
+				})
+			}
+			s.wantCommitted(s.submit(first), 1)
+			if c.revised != "" {
+				s.must(func() error { return s.loadAreaWith(s.north, c.revised) })
+				s.runFor(10 * time.Second)
+			}
+			s.do(func() {
+				s.setTimetable(&pb.Timetable{Day: durationpb.New(time.Hour), IntradayEvery: durationpb.New(time.Hour)})
+				s.setTimetable(nil)
+			})
+			if s.dismiss(s.north); c.held {
+				s.wantHeld(s.submit(next), 10*time.Second, "north")
+			} else {
+				s.wantNotHeld(s.submit(next), "does not cover this run's periods")
+			}
+		})
+	}
 }
