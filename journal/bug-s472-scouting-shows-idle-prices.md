@@ -18,4 +18,7 @@ Scouting's steps need to know which area is cheaper, so the multipliers cannot b
 **Tests.** That one, unchanged, `TestAGatewayKeepsBackTheExactPricesOfAPlanThatIsOnlyTriedOut`, which replaces a test of the worker's rounding,
 `TestAScoutedPlanIsPublishedWithItsExactPricesThoughItsWorkersHaveDied` and `TestARoundedPriceIsNeverPublished`.
 
+A second reader saw each fail. The first finds "price of an idle unit" before fd22c0fd. The others fail before 2385fb46, given only its messages and package `tryout`.
+The last two then stop while they look for a recall, so they were also run with a recall that keeps the rounded prices. Both fail by the price that is published.
+
 **Cost.** One more round trip, if a scouted or consulted plan wins. The coordinator still learns an idle unit's price to two digits. One that departs from the method can recall any plan's prices, as it could always have any plan appraised.

@@ -8,4 +8,4 @@
 
 **Fix.** That fix was undone, so W465 is open again.
 
-**Test.** None of its own: the code that joined plans is gone, and the simulator has no stores. `TestAMissedVersionIsNotFollowedBeforeTheAreaReturns` fails if that code returns.
+**Test.** `test_a_battery_has_not_charged_during_its_outage`, on a real cluster with periods of 3 s. It fails at 6e0ddce6, with 1.0 MWh in a battery that can have 0.6.

@@ -8,4 +8,4 @@
 
 **Fix.** That fix was undone, so W465 is open again.
 
-**Test.** None of its own: the code that joined plans is gone, and the simulator has no stores. `TestAMissedVersionIsNotFollowedBeforeTheAreaReturns` fails if that code returns.
+**Test.** `test_a_store_that_was_added_keeps_its_level`, on a real cluster with periods of 3 s. It fails at 6e0ddce6, with 0 MWh for 500. A first version added the lake before the outage was recorded, and passed there too.
