@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import math
 from statistics import median
 from typing import Any
 
@@ -82,8 +83,8 @@ def _row(figures: dict[str, Any]) -> list[float]:
     return [
         *(figures[name] for name in ("seconds", "processor_seconds", "rounds")),
         _gap_percent(figures),
-        max(update["seconds"] for update in updates),
-        max(map(_gap_percent, updates)),
+        max((update["seconds"] for update in updates), default=math.nan),
+        max(map(_gap_percent, updates), default=math.nan),
     ]
 
 

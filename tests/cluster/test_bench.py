@@ -22,3 +22,10 @@ def test_the_benchmark_reports_a_checked_run_and_stops_its_cluster(tmp_path: Pat
     assert all(figures[name] > 0 for name in ("seconds", "rounds", "solves", "cost"))
     assert 0 < figures["solving_seconds"] < figures["seconds"] < figures["command_seconds"]
     assert processes.find(Cluster.open(tmp_path / "kept/cluster").nodes) == {}
+
+
+def test_targets_without_updates_leave_their_columns_open() -> None:
+    size = "--areas=2", "--generators=5:8", "--periods=6", "--replicas=1", "--improve-for=0s"
+    command = [sys.executable, "-m", "bench", "targets", "hours", "--count=1", "--updates=0"]
+    table = subprocess.check_output([*command, *size], cwd=BENCH.parents[1], text=True)
+    assert table.splitlines()[-1].split()[-2:] == ["nan", "nan"]
