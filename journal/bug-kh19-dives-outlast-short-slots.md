@@ -8,4 +8,5 @@
 
 **Fix.** None. Dropping the dive was worse.
 
-**Test.** None in the suite. `python -m bench days --seed 3 --areas 4 --generators 10:30 --slot 8 --runs 48` showed it.
+**Test.** None in the suite. The refusals depend on the machine's speed, and a test that wanted a dive to stop in time would demand what proved worse.
+`python -m bench days --seed 3 --areas 4 --generators 10:30 --slot 8 --runs 48` showed it.
