@@ -152,3 +152,21 @@ This reader wrote none of them, except as the last row says.
 | The case "a run has gone back to it", which cf9abd30 removed, and not ea5962f1 | **Weaker, and restored.** No reason was given, and it passes. The test beside it has the earlier version in the backup, so it did not cover this. |
 | `tests/faults/machines.go`, up to 88464eb3 | As strict. It adds runs and revocations for studies with standing votes. No privacy test and no check of the harness has changed. |
 | W69's expected failure | It now fails where it skipped. This reader made that change, which has had no second reader. |
+
+## The last changes without a second reader
+
+This reader wrote none of them. Only `planted/catch` had changed since 2311b5bf, so each was read against a60cfe41.
+
+| Change | Verdict |
+|---|---|
+| `sim/unstored_stories_test.go` is deleted, since a what-if's results are all stored again | Stricter. `whatif_failover_test.go` has its three stories with the same seed and faults, and demands exact counts and no lost state. Only the count of two writes is gone, with the design that it tested. |
+| `check/runs.go` | Stricter. A what-if may no longer start over for each gateway that fails. |
+| `chains/events.py` | Stricter about votes, since the judge now asks whether a tail exists. **Weaker** in one point, which is **restored**: it no longer reads `covers_next_roll` from `status`, and no other test did. `test_cut_off.py` and `test_absence.py` now check both values. A chain also ends early after some refusals, which are judged first. |
+| `differential/__main__.py` | Stricter. The old trial runs by default beside three more, and its five faults still fail it. Four more do, and so do too many unfinished or dear runs. |
+| `planted/catch` | Stricter in its evidence, and [more patient](checks-that-see.md#a-second-reading). `serializable-read` must be caught by Porcupine's own complaint. |
+| The chains' `_judge_frozen` with `reopens` | Right to drop the comparison: the manual gives such a version a plan of its own, and bounds its cost nowhere. The flows, the past and the limits are still checked. But 1% of the whole cost let a neighbour's shedding hide any waste. **Tightened** to 1% of the area's own cost. |
+| The chains' `_can_meet_tail` | Right for a vote without a tail, which is the open part of [H203](bug-h203-maintenance-from-midnight.md). **Weaker** than the manual for a revocation: it also excused the part that is fixed. **Tightened:** the rival may plan the last twelve hours again, unless the area has a store. In H203's own case it now finds the plan, and did not before. |
+| The fault check *admission* | Unchanged, and it agrees with the manual. All the harness's what-ifs come from one dispatcher, who holds the whole limit when it is reached, and so gets none of the 16 spare places. `TestAFullQueueHasALittleRoomForOtherDispatchers` checks those. |
+| Expected failures without `raises` | Those of W217, W447, H208, KW6 and KH11 now name their error, and each was seen to fail by its own bug. W217's no longer takes a command that fails. |
+
+The two tightened judges have had no second reader.

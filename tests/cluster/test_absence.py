@@ -33,6 +33,7 @@ def test_runs_go_on_without_an_area_until_its_vote_is_revoked(tmp_path: Path) ->
         status = rig("status", "--json").json(4)
         assert (status["absent"], [*status["standing_votes"]]) == ([NORTH], [NORTH])
         assert status["standing_votes"][NORTH]["versions_left"] == 95
+        assert not status["standing_votes"][NORTH]["covers_next_roll"]  # It has no times.
 
         assert rig("load").status == 0
         write_json(rig.study / f"scenarios/new/areas/{NORTH}.json", {"reserves": 0})

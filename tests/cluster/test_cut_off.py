@@ -19,6 +19,7 @@ def test_an_outage_counts_periods_as_the_plan_in_force_does(tmp_path: Path) -> N
     own = "--dir", rig.folder / "credentials/areas" / NORTH, "--json"
     with rig.running():
         rig.run("--improve-for", "0s").json()
+        assert rig("status", "--json").json()["standing_votes"][NORTH]["covers_next_roll"]
         with rig.paused(GATEWAY):
             rolled = rig.run("--allow-hold", "--start", "2100-01-02T00:00Z").json()
         assert rolled["absent"] == [NORTH]

@@ -29,11 +29,14 @@ class Lake:
     def assert_run_ends_at(self, level_mwh, *options):
         self.rig.run(*options, "--out", out := self.rig.new_result()).json()
         lake = json.loads(read_result(out).plan_json[NORTH])["storage"]["lake"]
-        assert lake["level_mwh"][-1] == pytest.approx(level_mwh)
+        if lake["level_mwh"][-1] != pytest.approx(level_mwh):  # A command that fails is not W217.
+            pytest.fail(f"the lake ends at {lake['level_mwh'][-1]} MWh, not {level_mwh}")
 
 
 @pytest.mark.xfail(
-    strict=True, reason="known issue W217: a measurement without a date is not recorded"
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="known issue W217: a measurement without a date is not recorded",
 )
 def test_without_times_a_measurement_outlasts_a_file_that_lacks_it(tmp_path):
     lake = Lake(tmp_path)

@@ -13,7 +13,9 @@ from tests.cluster.rig import write_json
 
 PUMP = {"discharge_mw": 100, "charge_mw": 100, "capacity_mwh": 400, "initial_mwh": 400}
 UNKNOWN_SHEDDING = pytest.mark.xfail(
-    strict=True, reason="known issue H208: no area knows its neighbour's shedding price"
+    strict=True,
+    raises=AssertionError,
+    reason="known issue H208: no area knows its neighbour's shedding price",
 )
 TRIP = {"outages": {"large": {"from": 4}}}
 

@@ -74,7 +74,11 @@ def test_what_the_tail_has_spent_is_not_spent_again(file, series, followed, draw
     assert output_mw[-1] == pytest.approx(drawn_mw, abs=0.01)
 
 
-@pytest.mark.xfail(strict=True, reason="known issue W447: only stores continue a followed tail")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue W447: only stores continue a followed tail",
+)
 def test_a_unit_ramps_from_where_the_tail_has_left_it():
     units = {"gas": unit_document(0, 300, 80, ramp_up_limit=40), "oil": unit_document(0, 300, 720)}
     file = FILE | {"thermal_generators": units}

@@ -251,6 +251,7 @@ func archived(h *history, complain complain) {
 }
 
 // admission: a run that was turned away never starts, none is turned away while there is room, and no what-if gets in without.
+// They all come from one dispatcher, who therefore never gets one of the spare places beyond the limit.
 func admission(h *history, complain complain) {
 	day := h.Setup.Day
 	for _, call := range h.Calls {
