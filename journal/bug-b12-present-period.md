@@ -77,3 +77,8 @@ By the code, an archive that hangs is different from one that is missing: two re
 
 **A later reader** showed it for one step of a recovery, on a simulated clock, with a store that takes no write after the step's time. An archive that fails at once leaves the reason, and one that takes 3 s leaves none.
 `TestARestoreThatWaitsForAHangingArchiveSaysWhy` is expected to fail. The wait loses nothing. No fix was tried, and no real cluster was run.
+
+## Tests that no longer exist
+
+- `TestARestoreThatWaitsForAHangingArchiveSaysWhy` and `TestARestoreThatWaitsForALostArchiveSaysWhyAndEndsWithAnOlderBackup` were removed in ea5962f1, with [the commit certificate](commit-certificate.md).
+- `test_aligned_to_day.py` was removed in f89dbac8.

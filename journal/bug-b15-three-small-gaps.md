@@ -1,6 +1,6 @@
 # B15: a moved gateway of one, `load` with a bad scenario, and `validate` with a short file
 
-**State:** partly fixed: the workers of a gateway whose only machine is lost must be enrolled again.
+**State:** fixed, but for a limit that [has no fix](limits-without-a-fix.md): the workers of a gateway whose only machine is lost must be enrolled again. `test_workers_follow_a_gateway_of_one_that_moves` covers that.
 
 **A gateway of one replica moved, and its workers did not find it.** They learn new addresses from their gateway, and
 `party move` offered the new trust file only at the new address. It now offers it to the old machine too. If that is lost,
@@ -24,3 +24,7 @@ The expected failure is `test_workers_find_a_gateway_of_one_whose_machine_was_lo
 
 **A third reader** gave `load` and `validate` seven odd scenarios, and they agreed on each. `validate` rejected every file that began too early, too late or between two periods, also with `--area`,
 and an LP model and a PyPSA network that did not cover the horizon.
+
+## Tests that no longer exist
+
+- `test_workers_find_a_gateway_of_one_whose_machine_was_lost` has given way to `test_workers_follow_a_gateway_of_one_that_moves`.

@@ -1,6 +1,6 @@
 # B19: A majority waits when one replica is dead and another has crashed
 
-**State:** partly fixed. After a crash of the process alone the group now goes on, as a rule. After a machine's crash, no fix keeps the promise that one bad disk loses nothing.
+**State:** fixed, as a rule, for a crash of the process alone. After a machine's crash the group waits, which is [a limit without a fix](limits-without-a-fix.md). `TestAfterAMachinesCrashAMajorityWaitsForTheDeadMemberOrAnEmptyReplacement` covers that.
 
 **How it shows.** [Network faults](../docs/limits.md#network-faults) promises that a run can commit as long as a majority of every group can reach each other (P65). Let one replica of three be dead, and a second crash and
 start again with a good disk. The two reach each other, and yet the group answers nothing until the first is back or replaced, or an operator runs `tielined override`. Nothing is lost, and no answer is wrong.
@@ -43,3 +43,7 @@ The process tests fail without the final rule, without its check of the log's en
 By the code there is one more wait: a mark learns of a witness's restart from the next probe, so a witness that restarted up to a second before the crash may not count.
 
 The changed tests are as strict as before. The three older simulations of rejoining give the same totals over 40 seeds, the simulator's traces of three seeds are the same with its coroutines reused, and the planted bug is the same.
+
+## Tests that no longer exist
+
+- `TestAMajorityGoesOnAfterACrashWhileOneMemberIsDead` has given way to `TestAfterAMachinesCrashAMajorityWaitsForTheDeadMemberOrAnEmptyReplacement`.

@@ -36,3 +36,8 @@ a worker without pauses gives to what-ifs, which is [B40](bug-b40-two-shares-add
 SIGKILL each second to whichever process group had its id by then (`test_a_solver_that_is_dismissed_while_it_loads_is_forgotten`). And a program that ended during a look could be charged twice, which could pause
 its solver for minutes. A debt is now half a second at most (`test_a_program_that_is_counted_twice_does_not_cost_minutes_of_pause`).
 The replaced test is as strict: it asks for the same twelfth of a real worker, and charges it for loading too. The share beside a publishing run is checked only in the accounts.
+
+## Tests that no longer exist
+
+- `test_a_what_if_gets_its_share_of_a_processor_that_another_solver_keeps_busy` has given way to `test_a_what_if_gets_a_small_share_of_a_processor_that_another_solver_keeps_busy`.
+- `test_a_program_that_is_counted_twice_does_not_cost_minutes_of_pause`, `test_a_solver_that_is_dismissed_while_it_loads_is_forgotten` and `test_ration.py` were removed in 67c9328c, with [the what-ifs' own lane](what-ifs-in-a-lane-of-their-own.md).

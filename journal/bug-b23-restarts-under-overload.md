@@ -1,6 +1,6 @@
 # B23: on an overloaded machine, workers kept restarting their solvers
 
-**State:** fixed. A like failure at 9fd388cc had [another cause](bug-b54-publishing-runs-behind-what-ifs.md). [What is left](#what-is-left-of-p65) is P65 among the known issues.
+**State:** fixed. A like failure at 9fd388cc had [another cause](bug-b54-publishing-runs-behind-what-ifs.md). [What was left](#what-is-left-of-p65) ended when what-ifs got [a lane of their own](what-ifs-in-a-lane-of-their-own.md).
 
 **How it showed.** In [a short fault run](promise-checks.md#runs-by-others) at 0a19a87, on seven overloaded cores, no new run committed within two minutes.
 Three older runs did, so nothing hung. The machine was very slow: the median read of a schedule took 1.1 s. But for about 80 s of the 120, one of the three areas had no solver.
@@ -85,3 +85,7 @@ Two [later short runs](promise-checks.md#runs-by-others-since-the-fifth-check), 
 
 One more short run failed so at 8a74fe37, on twelve cores that had 16 processes of the Python tests and other tests besides. It has a witness: the machine's load average rose from 140 to 250, and its processor pressure was about 70%.
 Solves of 10 ms took 0.15 to 0.5 s. Three runs that had been submitted earlier committed in those two minutes, and no later one did. The harness then stopped before its last reads, so the checker also reported as broken the promises that rest on them. It counts as failed.
+
+## Tests that no longer exist
+
+- `test_an_unwanted_call_keeps_its_solver_if_it_only_waits_for_its_ration` has given way to `test_an_unwanted_call_keeps_its_solver_if_it_is_only_paused`.

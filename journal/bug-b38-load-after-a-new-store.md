@@ -32,3 +32,7 @@ The test is `test_an_interrupted_load_after_the_public_files_lets_no_scenario_ru
 A store that already has both ties and a file, even if from `revise`, answers with the patches that it holds, before a `load` and during one. To a gateway, a scenario without a patch leaves its area unchanged. That is [B67](bug-b67-interrupted-load-of-a-used-store.md), which is open.
 
 A sixth reader read that last change, found no fault, and saw its test fail without it.
+
+## Tests that no longer exist
+
+- `test_an_interrupted_load_after_the_public_files_lets_no_scenario_run_without_its_patch` and `test_an_operators_interrupted_load_lets_no_scenario_run_without_its_patch` were removed in a0571907, with [the new way of loading](loading-a-folder.md).

@@ -25,3 +25,7 @@ While every processor has a foreground solver, one at idle priority is held to t
 If other programs fill some of the processors, a solver at idle priority can still take its 4% from a foreground solver that shares one with it.
 
 **A second reader** found that the pause between slices let a solver at idle priority starve unnoticed, which is [B50](bug-b50-starved-in-time-slices.md). No existing test had been changed.
+
+## Tests that no longer exist
+
+- `TestAWorkerIsToldWhenItsSliceEnds`, `test_a_solver_at_idle_priority_is_paused_beyond_its_ration`, `test_a_worker_tells_its_machine_of_a_time_slice` and `test_time_slices_and_the_ration_together_slow_a_publishing_run_by_a_twelfth` were removed in 67c9328c, with [the what-ifs' own lane](what-ifs-in-a-lane-of-their-own.md).

@@ -1,6 +1,6 @@
 # B41: `status` passed while every run was declined
 
-**State:** partly fixed. An operator is told, and a dispatcher is not.
+**State:** fixed. Since 8c1cd154 a dispatcher is told too, which `test_status_fails_while_an_area_would_decline_the_grid` checks. What follows is the history before that.
 
 **How it showed.** The dispatcher loaded wider limits than an area had accepted. Every run was declined, and `status` said that the cluster could take one (P79).
 
@@ -32,3 +32,7 @@ The missing consent that goes unseen is real: `test_status_sees_a_missing_consen
 
 **A fifth reader** found a twin of the third reader's fault. Once every period had begun, the grid that the gateways were asked about left out an area that had yet to join, and its ties, although the run that rolls the horizon has them.
 It now has them (`TestTheNextGridHasANewAreaUnlessTheRunWouldKeepAPast`, which failed first). By the code, `status` still judges such a run by the last period's limits and outages, since it cannot know the start that will be asked for.
+
+## Tests that no longer exist
+
+- `test_a_dispatchers_status_fails_while_an_area_would_decline_the_grid` has given way to `test_status_fails_while_an_area_would_decline_the_grid`.

@@ -18,3 +18,7 @@ By B40's measure, the publishing run was slowed by 8.6 to 8.9%. The excess over 
 With a third worker that never paused, the idle solver was replaced in the first 13 s, and then had about 4%.
 
 That excess is [B53](bug-b53-ration-before-the-first-slice.md).
+
+## Tests that no longer exist
+
+- `test_a_solver_at_idle_priority_does_not_starve_unnoticed_in_time_slices` was removed in 67c9328c, with [the what-ifs' own lane](what-ifs-in-a-lane-of-their-own.md).

@@ -1,6 +1,6 @@
 # B53: what-ifs slowed a publishing run by more than a twelfth
 
-**State:** partly fixed. A long run keeps to the twelfth, unless other programs fill some of the processors. A run can still pay once for a look, and for a solver that loads.
+**State:** open: forty what-ifs can still slow a publishing run by a sixth, or by a quarter on saturated cores. They now have [a lane of their own](what-ifs-in-a-lane-of-their-own.md), and the rations and slices below are gone. Only `python -m bench load what-ifs` shows it.
 
 **How it showed.** In [B40's trial](bug-b50-starved-in-time-slices.md), on one processor, the publishing run was slowed by 8.6 to 8.9%, and by 13 and 19% in its first 13 s. The promise (P81) is "at most a twelfth", as it was at 5489f1a.
 
@@ -36,3 +36,7 @@ They exercise less: of the tests with a whole worker, only the one about starvin
 
 **A third reader** tried to starve a what-if with lulls, and could not. The worker's own loop was driven by a simulated clock through twelve random patterns of 78 s, with spells of solving of up to 30 s and lulls of up to 2 s.
 A rationed solver never waited more than 12.6 s, and got 6.5 to 15.6% of the processor. The least of those is a thirteenth of the time after its first wait. No real worker was used.
+
+## Tests that no longer exist
+
+- `test_a_short_run_is_slowed_by_no_more_than_a_twelfth`, `test_a_solver_at_idle_priority_slows_a_long_run_by_no_more_than_a_twelfth` and `test_twelfth.py` were removed in 67c9328c, with [the what-ifs' own lane](what-ifs-in-a-lane-of-their-own.md).

@@ -1,6 +1,6 @@
 # B54: publishing runs that waited for a worker fell behind what-ifs
 
-**State:** partly fixed, for short calls and for runs that can overtake without harm. Nothing has changed in a study with a start time. It is not shown that the run below would now pass, so it stays under P65 among the known issues.
+**State:** fixed, since what-ifs have [a lane of their own](what-ifs-in-a-lane-of-their-own.md). `TestARunThatWaitsForAWorkerUsesItsPausesAheadOfWhatIfs` checks it. What follows is the history before that.
 
 **How it showed.** `TestPromisesHoldUnderFaults` failed at 9fd388cc, in the whole suite on nine crowded cores. After the story `forgetful-majority`, no run that was submitted after 18:46:18 had committed by 18:48:18.
 That ended the test before it let the open runs end and read everything back, which is all that *atomic* and *one outcome* report.
@@ -42,3 +42,7 @@ But the third exception covers every study with a start time, and so all operati
 **A third reader** attacked the fix in the simulator, with long calls among short ones, and with failovers. No promise that it checks was broken, and every run ended. But the fix had bred [B55](bug-b55-long-call-dropped-again-and-again.md),
 in which a what-if took five times as long, and had made [B56](bug-b56-owner-left-in-the-background.md) likelier. Since B55, a publishing run's paused call goes on even if what-ifs are behind their share.
 What remains can cost a run its deadline, which is [P65](bug-b23-restarts-under-overload.md#what-is-left-of-p65).
+
+## Tests that no longer exist
+
+- `TestARunBehindAnIntradayOrTimedOneGetsPausesAheadOfWhatIfs` and `TestWhoGetsAnOwnersPause` were removed in 67c9328c, with [the what-ifs' own lane](what-ifs-in-a-lane-of-their-own.md).

@@ -30,3 +30,7 @@ When a gateway's leader and then the coordinator's were killed meanwhile, no tim
 
 **A second reader** drove the pool through 1,500 random mixes of two to six runs on one or two workers, with calls of up to 9 s among short ones. Every run ended. The fix cut the dropped calls from 6,160 to 2,424.
 A guest's long call can still be dropped for another guest's many times over, mostly where the owner pauses for over a second. On 500 of the mixes one call was begun 39 times, and before B54 one was begun 60 times. Dropping a call took no time in that model.
+
+## Tests that no longer exist
+
+- `TestALongCallAmongShortOnesIsNotDroppedAgainAndAgain` was removed in 67c9328c, with [the what-ifs' own lane](what-ifs-in-a-lane-of-their-own.md).

@@ -1,6 +1,6 @@
 # B56: a run that had got its worker could be left at the lowest priority
 
-**State:** fixed where most calls take under a second, and open elsewhere. It was found by reading, and has not been seen in a cluster.
+**State:** fixed, since what-ifs have [a lane of their own](what-ifs-in-a-lane-of-their-own.md), and a waiting publishing run has full priority. What follows is the history before that.
 
 **How it shows.** A publishing run that waits for a worker solves in the background process, as what-ifs do. If the run ahead of it ended during such a call, the call stayed there, while the foreground solver was idle.
 On a saturated machine, a background solver may starve for 5 s, be replaced, and then take tens of seconds to load ([B23](bug-b23-restarts-under-overload.md)).
@@ -20,3 +20,7 @@ So is one that an earlier leader of the gateway gave out.
 **What is left** breaks the rule of [the scheduling guide](../docs/architecture.md#sharing-the-workers) that the foreground process solves for the run that has reserved the worker.
 `TestARunWithLongCallsIsNotLeftInTheBackgroundForAMinute` is expected to fail: after a call of a second, the next is not recalled in a minute. It is recalled if the exception for long calls is taken out,
 but then a long call that is nearly done would be lost too. The test has no worker, so it does not measure the delay.
+
+## Tests that no longer exist
+
+- `TestARunThatGetsItsWorkerIsNotLeftInTheBackground`, `TestARunWithLongCallsIsNotLeftInTheBackgroundForAMinute` and `test_a_call_that_is_held_up_in_the_background_can_be_made_in_the_foreground` were removed in 67c9328c, with [the what-ifs' own lane](what-ifs-in-a-lane-of-their-own.md).

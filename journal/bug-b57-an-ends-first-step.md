@@ -1,6 +1,6 @@
 # B57: an end's first step can pass a tie's ramp limit by 0.25 MW
 
-**State:** [a stated allowance](no-invented-input.md#an-ends-first-step-b57), with an ordinary test. One of its two cases has no fix. An attempt at the other had feasible runs refused, and was not kept.
+**State:** open, as [a stated allowance](no-invented-input.md#an-ends-first-step-b57). `test_an_ends_first_step_keeps_a_ramp_of_a_tenth_of_a_mw` is expected to fail. One of its two cases has no fix. An attempt at the other had feasible runs refused, and was not kept.
 
 **How it showed.** A reader compared the documents with those of 5489f1a. The fix of [W1](bug-w1-carried-state.md) had added an exception to the promise that every plan keeps every ramp limit to 0.005 MW (P32, P35).
 In a rehearsal, an end whose last kept flow was 100.2 MW, where 100 had been published, then stepped by 50.2 MW against a ramp limit of 50, and by 0.2 MW against one of 0.1.

@@ -27,3 +27,7 @@ The trace still shows these rounds as pricing. The check was not changed.
 - A run that gives up its warm start while it has the mark stays in the fix stage, although the API's comment on `warm` says that it returns to the price stage. The check allows either.
 
 The fault run itself was not repeated for this reading.
+
+## Tests that no longer exist
+
+- `test_a_run_that_refutes_its_prices_is_not_reported_to_have_started_over` was removed in e5ebefe1.

@@ -1,6 +1,6 @@
 # B67: an interrupted `load` leaves a new file beside old patches
 
-**State:** open.
+**State:** fixed: [a load is one write](loading-a-folder.md), and its test is no longer expected to fail. What follows is the history before that.
 
 **How it showed.** A reader of the fixes of [B38](bug-b38-load-after-a-new-store.md) noted that they cover only a store that lacks its ties or its file. We then interrupted an operator's `load` of a store with both, after its first request to load.
 The gateway held the new file, and lacked the new patch. To a gateway, a scenario without a patch leaves its area unchanged, so nothing stops a run of that scenario. The command that was interrupted fails, and the next `load` repairs the store.

@@ -1,6 +1,6 @@
 # B75: A replica disowned its disk in the upgrade after a roll-back
 
-**State:** fixed, if the first upgraded leader still has its note.
+**State:** fixed. [One identity](one-identity.md) replaced the note, and since [the migration](migration.md) a used store has no roll-backs. What follows is the history before that.
 
 **How it showed.** An independent tester of the operator's tools found it, with real processes. A group was upgraded from 5489f1a and rolled back, and that release restored the backup from before the upgrade.
 In the next upgrade the last replica waited for ever, and said that its disk belonged to another group.
@@ -21,3 +21,7 @@ A new identity is then drawn as before, and a replica that disowns its disk must
 
 **A second reader** repeated the case with real processes at 0a3ec2df, for a gateway's group, and for a coordinator's in which only the follower that was upgraded first had a note. It then killed each replica in turn,
 and restored a new backup. Both groups kept their identity. The three tests gave the same result in twelve runs on busy cores.
+
+## Tests that no longer exist
+
+- `TestADiskThatWasRestoredBeforeTheNoteIsNotGivenItsIdentity`, `TestAGroupKeepsItsIdentityThoughAnEarlierReleaseHasRestoredIt` and `TestALeaderWithoutANoteKeepsTheIdentityAfterARollBack` were removed in 0f62c8b0, with [one identity](one-identity.md).

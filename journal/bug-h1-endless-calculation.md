@@ -39,7 +39,7 @@ Endless recursion or allocation would still have ended one leader after another.
 A planted recursion was caught after 1 to 1.5 s (with the limit at 128 MB), and overflowed at about 2 s, which leaves the time to store the refusal. That replica may still die and
 need its supervisor. This was tried in the loop alone, not in a cluster, and a machine with less than 2 GB to spare runs out of memory first.
 
-The tests are `TestWorkIsStuckAtOnceIfTheMemory...`, `TestALargeGridIsAllowed...`, `TestLargeWorkAndItsEventGetTheTime...` and `TestWorkThatIsStarvedIsStuckOnly...`. The review's odd answers passed on 600 fresh seeds.
+The tests are `TestWorkIsStuckAtOnceIfTheMemoryRunsAwayUnderIt`, `TestALargeGridIsAllowedTheStepsThatWereMeasuredOnIt`, `TestLargeWorkAndItsEventGetTheTimeThatItWasAllowed` and `TestWorkThatIsStarvedIsStuckOnlyOnceItHasHadItsProcessorTime`. The review's odd answers passed on 600 fresh seeds.
 
 **A third reader** planted faults in the method of a real cluster of three replicas. An endless recursion was refused after 5 to 9 s (three trials), an endless allocation after 6 s (two),
 and an endless loop after 24 s. Each time the next run committed and all three replicas were alive. In a fourth trial of the recursion, the script found a replica as a zombie and stopped; we did not establish whether it had died.
@@ -47,7 +47,7 @@ A leader that was stopped for 62 s in the middle of a step refused nothing. Nor 
 
 The limits on memory could refuse a sound run in three ways, which are fixed. The stacks of 4,000 waiting requests counted as its recursion. So did the garbage of a heap of over 2 GB, as its allocation. And if a what-if ran away
 during another run's long step, either was blamed at random; next it was the one that began last, which was still only a guess. Runaway memory is therefore caught later: 64 kB for each goroutine, and the heap's size once more.
-The tests are `TestRequestsThatWaitForALongStep...`, `TestGarbageBesideALargeHeap...` and `TestMemoryThatRunsAwayIsNotBlamed...`, and each failed before.
+The tests are `TestRequestsThatWaitForALongStepAreNotItsMemory`, `TestGarbageBesideALargeHeapIsNotMemoryThatRunsAway` and `TestMemoryThatRunsAwayIsNotBlamedOnEitherOfTwoWorks`, and each failed before.
 
 **A fourth reader** planted a recursion with frames of 8 kB in a real cluster of three replicas. It overflowed within a second, which is before the watchdog's second beat.
 In 9 trials a leader died six times, three times before it had stored the refusal, so that the next leader took the run up again. The memory is now also read with every tick, and work

@@ -1,6 +1,6 @@
 # H17: Two failures that were never explained
 
-**State:** the run has been repeated on the fixed code, and kept every promise. Neither failure has been reproduced or explained, so neither has a test that is expected to fail.
+**State:** open. The run has been repeated on the fixed code, and kept every promise. Neither failure has been reproduced or explained, so neither has a test that is expected to fail.
 
 **How it showed.** The first full-size fault run with an area at 40 s a call, at f7d5f60, had six late replies. The five that its report shows took
 5.2 to 6.5 s, within 17 s of each other, on a machine with a load average over 100 ([the account](fault-testing.md)). It had no witness for the machine's own stalls.

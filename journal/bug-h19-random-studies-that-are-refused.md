@@ -208,3 +208,9 @@ With several engines the rule had one of the method's own test days refused, so 
 
 In the study behind a ramp, five calls pass with a weight near zero while the engine stands 300 MW off its target. We tried a floor under that weight, so that the price moves by a quarter in each call.
 The prices then swung to 8,000, and the run was still refused.
+
+## Tests that no longer exist
+
+- `TestOnlyALongRunWhoseFlowsMeetAtAHugePriceHasStalled` has given way to `TestOnlyALongRunWhoseFlowsMeetAtAHugePriceTakesANewScale`.
+- `TestAPriceThatWaversWhileEveryPlanStandsStillHasNotSettled` and `TestASmallLackMayDoubleAPriceThatIsClimbing` were removed in e5ebefe1.
+- `TestARunWaitsForEveryAnswerOnlyIfItHasTheTime` was removed in 04a2dcc0.

@@ -48,3 +48,10 @@ The old bug is a wait, which loses nothing, so it is the lesser one. An area tha
 `TestAVersionIsNotGivenUpForAreasThatWereNotAsked` fails with the fix in place. `TestARestoreGoesOnWithoutTheExpelledEndsOfATie` is now expected to fail. The check for an invented flow stays.
 
 The wait ends with a backup that has the version, with the archive if it has it, or once an end with its disk is admitted again. A real fix would take a command by which a person gives a version up, and that has not been built.
+
+## Tests that no longer exist
+
+- `TestARestoreGoesOnWithoutTheExpelledEndsOfATie` has given way to `TestARestoreGoesOnWithoutTheEndsOfATieThatHaveLeft`.
+- `TestAVersionIsNotGivenUpForAreasThatWereNotAsked` has given way to `TestAnOldVersionIsNotGivenUpForAreasThatWereNotAsked`.
+- `TestAFounderThatHadLeftByTheBackupIsNotTakenForExpelledSince`, `TestARestoreGoesOnThoughBothEndsOfATieCameAndWentSinceTheBackup`, `TestAreasThatJoinedSinceTheBackupAreNotTakenForExpelled` and `TestNobodyCountsAsExpelledWhileTheTrustFileIsTheBackups` were removed in b48114d0, with the undoing of that fix.
+- `TestAnInventedFlowDoesNotVoidAVersionThatAnotherAreaHasWhole` was removed in ea5962f1, with [the commit certificate](commit-certificate.md).

@@ -27,3 +27,8 @@ In a unit test only, one dishonest area passed a later version off under a void 
 
 **A fourth reader** read that change, and found no way past it: a committed version's number is always its base version's plus one. At 442e211a two restores on real processes, with the area admitted again and a run in between,
 left each version that had been served with its flows, and the next run committed. No dishonest area was tried on real processes. The test passed 30 times in 30.
+
+## Tests that no longer exist
+
+- `TestAVersionThatOneRestoreMadeVoidIsVoidInTheNext` has given way to `TestAVersionThatOneRestoreMadeVoidIsVoidInTheNextUnlessItIsWholeAgain`.
+- `TestAVoidVersionThatIsWholeAgainIsRecoveredByItsVoucher` was removed in ea5962f1, with [the commit certificate](commit-certificate.md).

@@ -34,3 +34,7 @@ An ordinary child of `multiprocessing` does neither, and did not hang. The timer
 (`test_a_process_that_an_engine_forks_has_no_timer_and_tells_no_watcher`). And a `warm_up` that loaded another engine cancelled its own limit. The outer limit now counts, which is a new case of the test of `conform`. Both failed first.
 
 **A sixth reader** ran an engine that forks in a real worker: with a pool whose child loads an engine, with a child that exits through Python, and with a crash while its child lived on. Each run committed in about a second or less, and no child was left.
+
+## Tests that no longer exist
+
+- `test_lane.py` was removed in 67c9328c, with [the what-ifs' own lane](what-ifs-in-a-lane-of-their-own.md).

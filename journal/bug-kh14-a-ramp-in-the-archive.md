@@ -1,6 +1,6 @@
 # KH14: after a restore, a run from period 0 needed the archive
 
-**State:** fixed, except for a version from before protocol 6.
+**State:** open for a version from before protocol 6, and otherwise fixed.
 
 **Found by** a reading of [the migration](migration.md).
 

@@ -1,6 +1,6 @@
 # KH6: gateways keep changing their leaders beside many what-ifs
 
-**State:** the cause is fixed. The run on 1,023 nodes has not been repeated.
+**State:** open. The likely cause is fixed, but the run on 1,023 nodes has not been repeated.
 
 **Found by** [a run on 1,023 nodes](thousand-nodes.md).
 

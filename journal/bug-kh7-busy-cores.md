@@ -1,6 +1,6 @@
 # KH7: on busy cores, replies are late and slots are missed
 
-**State:** the late replies and missed slots that were traced are fixed. A cut-off area's new plans still have a what-if's priority.
+**State:** open in part. The late replies and missed slots that were traced are fixed. A cut-off area's new plans still have a what-if's priority.
 
 **Found by** [the fault runs](final-proof.md) and [the checks of the promises](promise-checks.md).
 

@@ -58,3 +58,8 @@ A replica that has run with a trial's backup notes the trial's identity. If that
 
 **A second reader** tried to have a confirmed version 1 withdrawn from a backup that is vouched for. In the simulator each of three areas kept its store, had a new one, or was restored from before or after the version. The run stayed committed in all 64 cases.
 The trial's backup that is restored twice was left as it is. Its decision is withdrawn and never served, and nothing is published until the files are confirmed. To note no identity until a restore is reconciled would close it, but would leave the next restore with no note to check.
+
+## Tests that no longer exist
+
+- `TestABackupWithAFirstDecisionThatNeverCommittedCanBeRestored` and `TestAnAreaTakesOnlyTheSignedOriginOnOneReplicasWord` were removed in ea5962f1, with [the commit certificate](commit-certificate.md).
+- `TestARestoreVouchesOnlyForItsOwnGroupsBackupWithoutACommittedVersion` was removed in 0f62c8b0, with [one identity](one-identity.md).

@@ -14,3 +14,8 @@ No document gave a way out if the liar persisted. To expel the area that was nam
 **Cost.** None. The coordinator still cannot tell which side lies.
 
 **A second reader** only read the fix, and found no fault. Whichever area comes first by name, a disagreement over the secret, the origin or its signature names both sides.
+
+## Tests that no longer exist
+
+- `TestAContradictionOverAProofNamesTheAreaThatIsAtFault` was removed in ea5962f1, with [the commit certificate](commit-certificate.md).
+- `test_a_person_can_settle_a_contradiction_that_holds_up_a_restore` was removed in af0907a2.

@@ -39,3 +39,8 @@ So they did in a group of three, when the backup was restored on a machine that 
 
 No. Neither wait loses anything, and each way of ending one without a person has been tried. To make the version void lost data, and was undone. To believe a lone witness without a voucher is what e8838a95 did after a roll-back, and it let one area invent a version.
 In both cases the coordinator hears the same in a history in which going on is right, and in one in which it loses or forges a version.
+
+## Tests that no longer exist
+
+- `TestAFirstVersionWithoutAVoucherNeedsASecondAreaThatMayHaveForgottenIt`, `TestATieThatTwoNewStoresHaveLostIsRecoveredOnceADiskIsBack`, `TestAVersionOfARollBackIsRecoveredFromItsOnlyWitness`, `TestOnlyItsOperatorsGiveUpATieThatTwoNewStoresHaveLost`, `TestTheFirstVersionIsRecoveredThoughItsOtherAreaHasANewStore` and `TestTwoNewStoresBesideTwoWitnessesDoNotHoldUpARestore` were removed in ea5962f1, with [the commit certificate](commit-certificate.md).
+- `test_a_person_can_settle_a_contradiction_that_holds_up_a_restore` was removed in af0907a2.

@@ -27,3 +27,8 @@ For the first two, a gateway could have a majority of replicas confirm the ties,
 **A second reader** tried it with real processes, in groups of one, at 0a3ec2df, and did not break it. The versions had a tie that was reversed, narrowed, removed or out, and a roll. Every one was recovered:
 also by a second restore, after both gateways had been rolled back to 5489f1a, and from gateways that had archived them and been restored again. A coordinator that is rolled back before its restore still makes them void.
 Lying replicas were only read about in the code. By the code the new fields keep the fifth promise: `with_ties` is a constant, an area is sent only its own ties, and it returns only what it was sent.
+
+## Tests that no longer exist
+
+- `TestAVersionWithoutAVoucherIsRecoveredThoughBothEndsOfATieHaveLostTheirPlans` has given way to `TestAnOldVersionIsRecoveredThoughBothEndsOfATieHaveLostTheirPlans`.
+- `TestAnAreaDoesNotStoreTiesThatAreTooLargeForTheirFlows` and `TestItsTiesDoNotMakeAVersionAnother` were removed in ea5962f1, with [the commit certificate](commit-certificate.md).

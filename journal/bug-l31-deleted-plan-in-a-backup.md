@@ -1,6 +1,6 @@
 # L31: A backup replaced one that had a plan which the archive had lost
 
-**State:** partly fixed. The last paragraphs have the two cases that are left.
+**State:** fixed: [a backup never destroys an earlier one](backup-generations.md). `test_a_backup_with_a_plan_that_the_archive_has_lost_outlives_the_next` checks it. What follows is the history before that.
 
 **How it showed.** A tester suspected it from the code, and a developer tried it on a local cluster. A gateway's archived plans were deleted, with their spares. `tielined backup` then succeeded, and replaced an
 earlier backup that had them. [L14](bug-l14-backups-without-the-archive.md) had noted this as a cost, but the documents said that the command fails.
@@ -24,3 +24,8 @@ But at 442e211a the only backup with a plan was still replaced in two cases, eac
 restored from an older backup. It archived the newer versions again, without plans and in other bytes, so they were not compared. Before the fix every backup was replaced. The new tests passed 30 times in Go, and 6 times on a cluster.
 
 Neither case has been fixed. The first has an expected failure. To mend it, the command would have to open the store of the earlier backup, and for the second to compare versions by their keys instead of their bytes. Neither was tried.
+
+## Tests that no longer exist
+
+- `test_a_backup_with_a_plan_that_the_archive_has_lost_is_not_replaced` has given way to `test_a_backup_with_a_plan_that_the_archive_has_lost_outlives_the_next`.
+- `TestABackupIsReplacedUnlessItHasAPlanThatTheArchiveHasLost` and `TestAPlanThatIsStillInTheStoreIsNotLost` were removed in c4cffbfc, with [the generations of backups](backup-generations.md).

@@ -1,6 +1,6 @@
 # L4: Nothing said which group an archive, a disk or a backup belongs to
 
-**State:** partly fixed. A new machine accepts the backup of an earlier founding with the same authorities, which then passes if one side has no version.
+**State:** fixed by [one identity](one-identity.md) and [the commit certificate](commit-certificate.md). `test_a_new_machine_never_serves_the_backup_of_a_trial` checks the last case. What follows is the history before that.
 
 **How it showed.** (a) Another system's archived flows were served as version 1, and a gateway served another area's plan. (b) One foreign disk with a longer log overwrote two good ones.
 (c) A coordinator that was restored from another system's backup served that system's versions.
@@ -113,3 +113,10 @@ Not for the command. A new machine has the same files and credentials whichever 
 But `TestABackupIsServedAfterEveryGroupHasBeenFoundedAgain` then failed: a system that had lost every disk could no longer be restored from its coordinator's backup alone. That shuts out real versions for a trial's sake, so the attempt was undone.
 The areas' stores are the same in both cases. So they would be if each remembered the coordinator's founding, since in both it is the new one.
 Where the system has versions, none is lost: a trial's versions contradict them, and a backup without any recovers them, and publishes nothing until its files are confirmed.
+
+## Tests that no longer exist
+
+- `TestABackupIsServedAfterEveryGroupHasBeenFoundedAgain` has given way to `TestABackupIsServedOnAPersonsWordAfterEveryGroupHasBeenFoundedAgain`.
+- `TestABackupOfAnEarlierFoundingWithoutVersionsRecoversThem` has given way to `TestABackupOfAnEarlierFoundingWithoutVersionsRecoversThemOnAPersonsWord`.
+- `test_a_new_machine_refuses_the_backup_of_a_trial_with_the_same_authorities` has given way to `test_a_new_machine_never_serves_the_backup_of_a_trial`.
+- `TestADiskThatMayBeAnotherGroupsOutlivesItsReplacement`, `TestASecondRestoreKeepsTheFilesOfAnEarlierRelease`, `TestAShorterDiskOfAnotherGroupAndAnEarlierReleaseIsLeftAlone`, `TestAnEarlierReleasesArchiveAndBackupAdoptTheGroupsIdentity`, `TestDisksDifferByTheirRecordsAlone` and `TestLeadersOfTwoReleasesThatTakeTurnsLeaveEveryFileReadable` were removed in 0f62c8b0, with [one identity](one-identity.md).

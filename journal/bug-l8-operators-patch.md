@@ -90,3 +90,7 @@ The cost is one more file, and one command for each patch that an earlier build 
 A `revise` of an earlier build that gives the very bytes of the study's patch writes nothing, not even to the log. No later build can know of it, so that patch remains the study's.
 
 Another reader read these last three repairs and found no fault, but ran no new case.
+
+## Tests that no longer exist
+
+- `TestAPatchThatIsRevisedDuringARollBackIsNotTakenForTheStudys`, `TestAnEarlierBuildsPatchIsUnattributedUntilItIsLoadedAgain`, `test_a_patch_that_leaves_the_study_takes_no_unmarked_one_with_it`, `test_a_revision_outlasts_a_change_to_the_study_during_an_upgrade`, `test_a_revision_outlasts_an_upgrade_and_a_later_change_to_the_study`, `test_a_revision_stays_and_the_load_fails_if_its_file_may_have_changed`, `test_a_scenario_that_changes_during_an_upgrade_waits_for_its_patches_owners`, `test_a_scenario_that_was_loaded_during_a_roll_back_leaves_no_patch_in_silence`, `test_an_old_file_in_a_folder_that_was_swapped_in_may_have_changed`, `test_an_operators_load_spares_a_patch_that_was_revised_before_an_upgrade`, `test_an_operators_patch_outlasts_an_upgrade` and `test_the_files_of_a_study_in_a_folder_that_was_swapped_in_count_as_written` were removed in a0571907, with [the new way of loading](loading-a-folder.md).

@@ -55,3 +55,8 @@ backups of earlier releases must still be restorable. The same holds if the coor
 The voucher now also has to match the witness's ties. A run's ties change only with its base version, which is part of a plan's key, so an area stores those that the coordinator vouches for. That was read.
 With real processes, the coordinator and one of two gateways were restored twice over, and the other gateway proved an intraday version with a tie's outage, one that went back, and one that held an area
 (`test_one_area_can_prove_every_kind_of_version_to_a_restored_coordinator`). With vouchers that leave the ties out, that restore waits. No mixed builds were run.
+
+## Tests that no longer exist
+
+- `test_a_residual_does_not_give_away_the_cost` has given way to `test_a_residual_at_no_price_is_most_of_the_cost`.
+- `TestASecondAreaMakesUpForAVoucher`, `TestAnAreaThatHadNoPartInAVersionCanProveIt`, `TestAnEarlierBuildFindsNoSealedProposal`, `TestOneAreaCannotHaveARefusedRunCommittedByCallingItARepeat`, `TestOneAreaCannotInventAVersionAfterOneWithoutAVoucher` and `TestOneAreaCannotInventAVersionThatTheOthersMayHaveForgotten` were removed in ea5962f1, with [the commit certificate](commit-certificate.md).

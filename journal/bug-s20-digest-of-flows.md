@@ -34,3 +34,7 @@ Noise in the last bits of the flows would pass its check. But past periods, held
 Nothing was changed. The undoing was checked too: no code, generated file, document or line of the changelog has the salts. No release had the field's number, so it is not reserved.
 
 **What would work** takes two releases: one that can recover salted versions and makes none, and then one, two protocols above this, that makes them.
+
+## Tests that no longer exist
+
+- `TestAnAreaCannotConfirmAGuessOfAnotherTiesFlowsByTheDigest` has given way to `TestAnAreaCannotConfirmAGuessOfAnotherTiesFlows`.

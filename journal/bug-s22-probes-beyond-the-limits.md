@@ -16,3 +16,7 @@ at a single point. No flow leaves the area from those requests. What leaves is t
 
 **A second reader** compared the prices with the known ones, on ties that were forced either way, closed, under 2 MW wide or held by a ramp. That was at both ends of a tie, and in first and intraday rehearsals with both kinds of
 own solver. All 32 cases were right, to 5% at an end and 10% in a run, and W5's script and tests still pass.
+
+## Tests that no longer exist
+
+- `test_probes.py` was removed in 8229c047, with [end prices](end-prices.md).

@@ -21,3 +21,7 @@ login so that the user can try again. Both pages share this code.
 replica now ends the login (`TestALogOutEndsALoginEvenAtAReplicaThatDoubtsItsCertificate`).
 
 **A last audit** logged out at a real replica without a majority, which answered 503. After a restart the login still worked, as the page would have said, and a second try ended it.
+
+## Tests that no longer exist
+
+- `test_a_log_out_that_no_replica_has_taken_says_so` has given way to `test_a_log_out_hides_the_data_at_once_and_ends_the_login_when_it_can`.

@@ -52,3 +52,7 @@ A reader who wrote none of them read every line that was changed or removed in a
 | `check/restores.go` | Wider by one case in which it was wrong: see [T10](bug-t10-a-commands-lost-bound.md). |
 | `test_worker.py` | The same assertions, but its solvers now load before they lower their priority: see [B53](bug-b53-ration-before-the-first-slice.md). |
 | `test_awkward_studies.py` | Stricter than at e8838a95. One test that was added since then has been loosened: see [W35](bug-w35-price-of-a-scarce-hour.md). |
+
+## Tests that no longer exist
+
+- `test_lane.py` was removed in 67c9328c, with [the what-ifs' own lane](what-ifs-in-a-lane-of-their-own.md).

@@ -23,3 +23,7 @@ With sixteen, 200 seeds gave 0.034 ± 0.022%, and with three, 800 gave 0.010%. T
 Without the heuristic its gain is zero, and it fails. After a change to the method, a failure should be checked on more seeds, as above.
 
 **Cost.** The suite has the test of the solar noon, and that of the stiffness has longer days. Their time was not measured apart.
+
+## Tests that no longer exist
+
+- `TestStiffeningKeptPeriodsMakesSchedulesCheaper` was removed in e5ebefe1.

@@ -159,3 +159,9 @@ The next reader ran that upgrade with a run from period 1, which committed 9 s a
 Not for the wrong answers. With a lone end, or with the plan from before the roll out of reach, two different pasts leave the same data within reach, and no run can be right for both.
 The only other answer is to refuse every such run, the honest ones too. An earlier attempt refused runs that needed the archive, and broke the promise that none waits for it.
 The refusals lose nothing and publish nothing. One of them might be avoided, if the method converged faster on a ramp whose start only the ends know. That has not been attempted.
+
+## Tests that no longer exist
+
+- `TestAKeeperGivesRunsThePlanFromBeforeTheRollThoughItIsArchived` has given way to `TestRunsGetThePlanFromBeforeTheRollWithoutTheArchive`.
+- `TestTriesToCopyAPlanThatHangsLeaveTheOtherFilesReadable` has given way to `TestManyTriesOfOneFileThatHangsLeaveTheOthersReadable`.
+- `TestABriefThatNamesNoRealVersionGetsNoOtherVersionsPlan`, `TestAKeeperCompletesWhatAnEarlierReleaseLeftOnlyInTheArchive`, `TestAKeeperCopiesThePlanThatABriefNames`, `TestAKeeperFindsThePlanToWhichAnEarlierReleasesRollWentBack`, `TestAKeeperFollowsARunThatWentBackToThePlanFromBeforeTheRoll`, `TestALoneEndCannotMisstateWhereItsRampStarts`, `TestARunThatGoesBackThroughAnUpgradeDoesNotWaitForTheArchive`, `TestARunWithATiesOutageDoesNotNeedAnEarlierReleasesArchive`, `TestAnEarlierReleasesArchiveIsNeededOnlyOnce`, `TestAnOutageThatAnyFlowCanRampDownForDoesNotNeedTheArchive`, `TestEndsThatHaveYetToUpgradeKeepTheirRampFromTheirOwnRecords`, `TestOfAPlansInitialStateOnlyTheCarriedFlowsOnTheBriefsTiesCross`, `TestWithoutTheArchiveATiesRampStartsFromItsEndsOwnRecords`, `TestWithoutTheArchiveTheMethodKnowsWhereARampStarts` and `test_a_bent_record_is_corrected_though_the_plan_before_the_roll_is_gone` were removed in a75ad396, with [the migration](migration.md).

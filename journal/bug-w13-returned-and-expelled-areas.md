@@ -1,6 +1,6 @@
 # W13: A returned or expelled area served an old version as the latest
 
-**State:** fixed, but for an area that is expelled while it is cut off. That is inherent, and the guarantees say so.
+**State:** open for an area that is expelled while it is cut off, and otherwise fixed. That case is inherent, and the guarantees say so. `TestAnAreaThatIsExpelledWhileItIsCutOffNeverGivesAnOldVersionAsTheLatest` is expected to fail.
 
 **How it showed.** (b) An area left, the coordinator was backed up, and the area returned with a new store. After a restore, a version committed without it. An expelled area went on showing its last version.
 
@@ -63,3 +63,7 @@ But every other area that was cut off lost its answer too, although [the guarant
 
 **The attempt was undone, because its bug is the worse one.** Any cut would have left a control room unable to tell which schedule is in force. The present bug needs an area that has been expelled, and so has no part in the later schedules.
 A lease is the same attempt once it has run out. No fix is left to try: the gateway has the same disk and hears the same silence whether or not it has been expelled, and must answer in the one case and not in the other.
+
+## Tests that no longer exist
+
+- `TestAnAreaThatIsExpelledWhileItIsCutOffGivesNoOldVersionAsTheLatest` has given way to `TestAnAreaThatIsExpelledWhileItIsCutOffNeverGivesAnOldVersionAsTheLatest`.

@@ -1,6 +1,6 @@
 # W13a: an old version was served from a disk that was damaged after its inspection, or old
 
-**State:** partly fixed. One case with a coordinator of one is left: see [the disk from before version 1](#a-disk-from-before-version-1).
+**State:** fixed. The last case went with [the mark of a new coordinator](one-identity.md#the-mark-of-a-new-coordinator), which `TestALoneCoordinatorThatReturnsToItsFirstMachineDoesNotSayThatThereIsNoVersion` checks. What follows is the history before that.
 
 **How it showed.** A bit of the key `latest` flipped while its replica waited to rejoin. The replica then answered that there was no version.
 
@@ -122,3 +122,7 @@ It costs one open file.
 
 No. In the case that is left, the coordinator has the disk, the memory and the replies of a new one whose other area is down. It must give both the same answer, and the command line's contract demands version 0 of the new one.
 The other answer was built first, as described above. It made every new system of that kind wait for all its areas, and left its refusals without a number.
+
+## Tests that no longer exist
+
+- `TestALoneCoordinatorThatHasFoundAVersionOnItsDiskNoLongerCountsAsNew`, `TestALoneCoordinatorThatRestartsBeforeItsFirstRunDoesNotWaitForAnAreaThatIsDown`, `TestAMarkOfNoVersionEndsThoughItsFolderHasBecomeReadOnly`, `TestAMarkOfNoVersionThatCannotBeRemovedDoesNotCount` and `TestANewLoneCoordinatorDoesNotWaitForAnAreaThatHasNeverStarted` were removed in b6596973.

@@ -135,3 +135,8 @@ began only at four typical prices. It now begins at a tenth of one, in the first
 
 A case of `test_the_first_attempt_reaches_the_optimum` shows it. Without the two limits of time, 281 of 2,200 modelled days with whole units became over 0.2% cheaper, and their mean times grew by 6 to 20%.
 To plan again at a narrower gap mended none of ten dear studies, and to do so while the gap does not narrow mended one. A warm run, or one under a wider limit, can still be dearer than its target allows.
+
+## Tests that no longer exist
+
+- `TestWithNoTimeForImprovingALossFromWholeUnitsDoesNotDelayTheFirstAgreement` has given way to `TestWithNoTimeForImprovingOnlyReliefDelaysTheFirstAgreement`.
+- `TestWithNoTimeForImprovingAnAgreementThatStrainsAnAreaIsPublishedAtOnce` was removed in e5ebefe1.

@@ -180,3 +180,8 @@ A coordinator of 5489f1a that took over negotiated again, and committed after 18
 In 156 rehearsals, half with model files and half with the `plain` solver, no solver failed under the stiff weights, and the flows, plans and bounds were the same with and without the check. Two were refused either way.
 Studies with a wrong price fell from 14 to 11, and no price within 10% was withheld. The changed test has its old data and demands, and a reading of the tests with slow areas or counts of calls found none that the check could make unsteady.
 Only an `--improve-for` that somebody has set ends the check: it can outlast the default time for improving. A lost state was not tried on a cluster.
+
+## Tests that no longer exist
+
+- `test_a_scarce_hour_that_a_slow_area_oversupplies_is_published_at_its_cost` has given way to `test_a_scarce_hour_that_a_slow_area_oversupplies_shows_what_that_wastes`.
+- `TestOnlyAnExportersSteadyCostInAZoneOutOfBalanceCastsDoubt`, `test_a_contradicted_price_is_not_published_as_one_end_of_a_full_tie`, `test_a_price_far_above_an_engines_steady_cost_is_not_published`, `test_a_price_that_a_quick_area_has_shown_to_be_too_low_is_not_published`, `test_a_price_that_a_slow_area_has_shown_to_be_too_low_is_not_published`, `test_a_price_that_an_engine_has_shown_to_be_too_low_is_not_published`, `test_a_price_that_every_areas_relaxed_cost_contradicts_is_not_published`, `test_a_price_that_left_every_area_at_a_step_is_not_published`, `test_a_price_that_sharpening_has_left_far_behind_is_not_published`, `test_a_scarce_hour_that_a_quick_area_supplies_is_published_at_its_cost`, `test_rounds_of_two_seconds_find_the_price_of_a_scarce_hour`, `test_runs_that_keep_the_flows_do_not_return_to_a_contradicted_price`, `test_the_cost_of_a_slow_area_that_has_left_a_cheaper_unit_off_is_not_published`, `contradiction_test.go` and `pricecheck_test.go` were removed in 8229c047, with [end prices](end-prices.md).

@@ -18,3 +18,7 @@ Numbers that are not finite, repeated buses and malformed cost curves are reject
 a field named by a string, and a table after `if` or `return`. All are now rejected, with six more cases of `test_a_bad_case_is_named`, which failed first.
 
 **A third reader** read the cases under 1.5 MB that come with MATPOWER 8.1. Those corrections turned away none that had been read before. Its distribution cases, which convert their units in code or have formulas, are still rejected.
+
+## Tests that no longer exist
+
+- `test_a_dispatchable_load_is_not_left_out_in_silence` has given way to `test_nothing_is_simplified_in_silence`.

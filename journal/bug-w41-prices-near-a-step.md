@@ -100,3 +100,8 @@ which `test_a_small_surplus_is_proved_in_the_first_attempt` does not allow, so t
 - **The 3% limits these rounds, and not the run's delay.** They come before the first schedule, so `--improve-for` does not cut them short, and the later stages start from other curves. Of twelve runs on tiny generated days with calls
   of 1.5 s, one took 84 s for 50 s, where 3% was 18 s, because fixing took 130 rounds for 59. One first schedule was 0.9% dearer.
 - On a real cluster with calls of 1.05 s, the coordinator's leader was killed during these rounds. The run went on, kept to their time, and committed a valid schedule. Its unknown price was `unknown` in the report and `nan` in the export.
+
+## Tests that no longer exist
+
+- `test_a_price_is_not_left_between_two_steps` has given way to `test_no_price_is_left_between_two_steps`.
+- `test_a_price_is_not_left_between_two_steps_by_calls_of_two_seconds`, `test_a_price_near_a_step_is_the_marginal_cost`, `test_a_price_of_slow_areas_is_not_left_between_two_steps` and `sharpening_test.go` were removed in 8229c047, with [end prices](end-prices.md).

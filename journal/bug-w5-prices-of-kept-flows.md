@@ -59,3 +59,8 @@ The former expected failure is as strict as before, with three more cases.
 
 **Unknown prices** were then tried on a cluster, with an engine of whole MW. The result's files have no prices, `report --json` gave `null`, and the exports were the same after archiving and a restore.
 The page, when it was given such prices, showed a dash.
+
+## Tests that no longer exist
+
+- `test_a_solver_that_fails_to_show_its_rent_leaves_no_false_price` has given way to `test_a_solver_that_fails_to_show_its_price_leaves_no_false_price`.
+- `TestAFullTieIsPublishedAtTodaysPrices`, `TestAnEnginesPriceOnAFullTieIsNotTempered` and `test_a_full_tie_to_a_slow_engine_without_prices_has_no_price` were removed in 8229c047, with [end prices](end-prices.md).

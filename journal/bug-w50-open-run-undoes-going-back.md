@@ -28,3 +28,7 @@ and leaves that to a later slot. Before there is any version, a run without `--s
 **A second reader** found no fault. On real processes the original case now ends on the corrected horizon, for a run by hand and for a slot. Six more runs were open while a horizon was taken back by a day,
 and all three replicas of the coordinator were killed right after the correction. The two that had named no periods followed it with a warning, the two that had were refused as `horizon_moved`, and both what-ifs were evaluated.
 The new tests passed five times in a row.
+
+## Tests that no longer exist
+
+- `TestARunThatFollowsAnotherBackDoesNotAlignThatHorizonToTheDay` has given way to `TestARunThatFollowsAnotherBackHasTheLimitsOfThatHorizonsHours`.

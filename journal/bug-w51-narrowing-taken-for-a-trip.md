@@ -43,3 +43,7 @@ Without the outage it was refused. A step upwards under an earlier ramp limit ex
 Of the reader's two cases, the opposite step is now refused. The one after a cancelled outage commits with the warning, since its horizon has rolled and no run could avoid the step.
 
 **A fourth reader** ran both cases once on real processes, at 442e211a, and they ended as just described. By the code, the warning names only the first tie if several make such a step. Reading found nothing else, and the test passed 30 times in 30.
+
+## Tests that no longer exist
+
+- `TestThePeriodBeforeARollFromAnAlignedHorizonHasItsPlaceInTheDay` has given way to `TestThePeriodBeforeARollHasItsPlaceInTheDay`.

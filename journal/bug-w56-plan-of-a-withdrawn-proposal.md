@@ -27,3 +27,7 @@ The cost is that an area keeps the plan of each withdrawn proposal until the run
 **A third reader** could not break the second fix, in five variants of that case on real processes ([runs 109, 112 and 115 to 117](promise-checks.md#the-ninth-check)). The gateway was restored as one of 5489f1a, together with the coordinator, after a roll-back,
 and after the coordinator had been killed between the proposals. Each time it said that the plan was not found, the flows were right, and the next run committed. A coordinator that was restored alone recovered the version, and both plans stayed readable.
 Under a coordinator of 5489f1a the same script still got the withdrawn plan.
+
+## Tests that no longer exist
+
+- `TestThePlanOfTheLatestProposalUnderAKeyIsKept` was removed in ea5962f1, with [the commit certificate](commit-certificate.md).

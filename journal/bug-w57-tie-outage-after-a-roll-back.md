@@ -20,5 +20,10 @@ the mark was still stored inside the outage, and the earlier `--over` exited 0 a
 The cost is that an earlier coordinator keeps no mark, so there this release's `--over` needs `--from` for a trip whose period has yet to begin.
 
 **A third reader** mixed both releases on real processes ([runs 107, 111 and 113](promise-checks.md#the-ninth-check)). The earlier command ended each trip that it was asked to, wherever that had been recorded. But an earlier coordinator keeps the mark of an outage that it removes.
-A trip was ended there, and an outage was booked with just the same span. After the next upgrade `--over` took it for the trip and cancelled it, twice in two tries, and not without the roll-back. That is still open.
+A trip was ended there, and an outage was booked with just the same span. After the next upgrade `--over` took it for the trip and cancelled it, twice in two tries, and not without the roll-back. That ended with the roll-backs.
 The cost above also outlasts the upgrade: a trip that was recorded at an earlier coordinator needs `--from` until its period begins.
+
+## Tests that no longer exist
+
+- `TestAnOutageIsStoredAsAnEarlierReleaseWouldNameItToEndIt` was removed in a75ad396, with [the migration](migration.md).
+- `test_a_ties_mark_is_sent_where_an_earlier_coordinator_ignores_it` was removed in 62d14b34.

@@ -14,3 +14,7 @@ The next run from period 0 started from the file's initial conditions, and broke
 **Cost.** The field's name in a result.
 
 **A second reader** reran the finder's script on the fix, with a real worker of 5489f1a. All seven slots committed, and the unit kept its ramp limit throughout.
+
+## Tests that no longer exist
+
+- `test_the_plan_says_how_to_check_it` has given way to `test_a_plan_says_how_to_check_it`.

@@ -11,3 +11,7 @@
 **Test.** The same. With the claim delayed by 0.3 s in a trial build, it failed 4 times in 4 without the fix, and passed 4 times in 4 with it. Without that delay it seldom meets the case. Nobody else has read the change.
 
 **Cost.** One more local read at a replica's start.
+
+## Tests that no longer exist
+
+- `TestALoneCoordinatorThatHasFoundAVersionOnItsDiskNoLongerCountsAsNew` was removed in b6596973.
