@@ -132,9 +132,11 @@ func (m *market) forgetStates() {
 }
 
 // clear finds the flows at which the areas' supply curves meet, and sets every area's terms.
-func (m *market) clear() {
+func (m *market) clear() { m.clearWithin(nil) }
+
+func (m *market) clearWithin(accuracy *coupling.Accuracy) {
 	curves := table.Each(m.Areas, m.curve)
-	m.FlowsMW, m.RampRents = m.coupling.Clear(curves, m.FlowsMW, m.RampRents)
+	m.FlowsMW, m.RampRents = m.coupling.ClearWithin(curves, m.FlowsMW, m.RampRents, accuracy)
 	m.setFlows(m.FlowsMW)
 	for i, a := range m.Areas {
 		a.Terms.Multipliers = m.capped(curves[i].MultipliersAt(a.Terms.ExportsMW))

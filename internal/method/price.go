@@ -66,7 +66,7 @@ func (p *pricing) step(b *branch) event {
 	}
 
 	chooseStandIns(b)
-	m.clear()
+	m.clearWithin(p.accuracy(b))
 	priced := p.Rounds > 0 && test == nil && m.every(func(a *area) bool { return a.StandIn || p.Heard[a.Index] })
 	if priced {
 		p.noteProgress(m)
@@ -88,7 +88,7 @@ func (p *pricing) step(b *branch) event {
 	default:
 		if p.Rounds++; (p.Rounds%s.PatientRounds == 0 || priced && m.every(called) && p.Rounds > s.PatientRounds && p.looksConverged(b)) && !p.flowsMeet(b) {
 			m.stiffen(s.Stiffening) // The answers move too little for a secant to be read from them.
-			m.clear()
+			m.clearWithin(p.accuracy(b))
 		}
 		p.Heard = map[int]bool{}
 		b.ask(b.pricingTask)

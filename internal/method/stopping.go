@@ -4,6 +4,7 @@ import (
 	"math"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
 )
 
@@ -67,14 +68,19 @@ func (p *pricing) onlyTheBoundIsLoose(b *branch) bool {
 
 // limitsResidual is the shared limits' part of the gap: the value of the room that the flows leave under those that have a price, and
 // of any excess. Where ramps bind, a clearing takes only a step toward those prices, and no area's residual shows what is left.
-func (m *market) limitsResidual() (value float64) {
-	prices := m.coupling.LimitPrices(m.RampRents)
-	for l, excessesMW := range m.coupling.ExcessesMW(m.FlowsMW) {
-		for t, mw := range excessesMW {
-			value += max(-mw*prices[l][t], mw*m.valuation(prices[l][t]))
-		}
+func (m *market) limitsResidual() float64 {
+	return m.coupling.LimitsResidual(m.FlowsMW, m.coupling.LimitPrices(m.RampRents), m.valuation)
+}
+
+// accuracy is what pricing asks of its clearings, once it keeps failing its test or moving apart. Their own error may be the
+// cause, and the softer weights that follow would only make it last longer.
+func (p *pricing) accuracy(b *branch) *coupling.Accuracy {
+	const roughTries, toleranceShare = 2, 0.25
+	if max(p.FailedTests, p.Setbacks) < roughTries {
+		return nil
 	}
-	return value
+	m := b.Market
+	return &coupling.Accuracy{Value: toleranceShare * m.settings.Price.ResidualTolerance * p.leniency(b) * m.pricingScale(), Valuation: m.valuation}
 }
 
 // forgoneRent is the part of an area's residual that says nothing of the prices. Its bound is proven at

@@ -1,6 +1,5 @@
 """Flat costs, ties that ramp slowly, and flow-based limits that leave at least 5 MW of room."""
 
-import pytest
 from tieline.study import load_study
 
 from bench.rehearsal import Setting, rehearse
@@ -39,7 +38,6 @@ LIMITS = [
 ]
 
 
-@pytest.mark.xfail(strict=False, reason="known issue H541: pricing swings, and never converges")
 def test_pricing_ends_where_shared_limits_meet_slow_ramps(tmp_path, negotiator):
     for name, (units, demand) in AREAS.items():
         thermal = {

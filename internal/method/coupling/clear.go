@@ -41,6 +41,11 @@ func (c *Curve) MultipliersAt(exportsMW table.Table) table.Table {
 // passed by a little, and this is one step of an iteration. So it also returns the rents from which the next begins:
 // a table of prices with those of the ties' ramps, and of the limits.
 func (c *Coupling) Clear(curves []Curve, startMW, startRents table.Table) (flowsMW, rents table.Table) {
+	return c.ClearWithin(curves, startMW, startRents, nil)
+}
+
+// ClearWithin is Clear, but goes on until it has the given accuracy, unless that is nil.
+func (c *Coupling) ClearWithin(curves []Curve, startMW, startRents table.Table, accuracy *Accuracy) (flowsMW, rents table.Table) {
 	h := c.newHorizon(startMW, startRents, func(p *period, t int) { c.fill(p, curves, t) })
 	// With limits it is dear to find out that a ramp which held the last flows still binds.
 	if len(c.Limits) > 0 && c.passesRamps(startMW, -rampNoiseMW) || !h.clearApart() {
@@ -48,6 +53,9 @@ func (c *Coupling) Clear(curves []Curve, startMW, startRents table.Table) (flows
 		h.followRamps()
 		h.pin(1, c.LimitPrices(h.rents()))
 		h.enforceLimits()
+		if accuracy != nil && len(c.Limits) > 0 {
+			return h.refine(curves, accuracy)
+		}
 	}
 	return h.flowsMW(), h.rents()
 }

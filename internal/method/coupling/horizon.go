@@ -33,9 +33,9 @@ type horizon struct {
 // A rampedTie has ADMM's series for tie k. Its pulls are the multipliers divided by the weights, and `linear` and
 // `split` are the periods' own terms.
 type rampedTie struct {
-	k                                          int
-	linear, split, weights, allowedMW, pullsMW []float64
-	work                                       *tieWork
+	k                                                        int
+	linear, split, weights, firstWeights, allowedMW, pullsMW []float64
+	work                                                     *tieWork
 }
 
 // newHorizon has the caller give each period its costs.
@@ -111,14 +111,15 @@ func (h *horizon) startRamps(startMW, startRents table.Table) {
 // The difference in price across a tie with a reactance is mostly that of the loop law, so it goes on from its
 // rents of the last clearing. To begin from nothing each time would leave every clearing with the same error.
 func (h *horizon) newRampedTie(k int, startMW []float64, startRents table.Table) rampedTie {
-	series := table.Zeros(5, h.Periods)
-	tie := rampedTie{k, series[0], series[1], series[2], series[3], series[4], &tieWork{}}
+	series := table.Zeros(6, h.Periods)
+	tie := rampedTie{k, series[0], series[1], series[2], series[3], series[4], series[5], &tieWork{}}
 	for t, p := range h.periods {
 		tie.linear[t], tie.split[t], tie.weights[t] = p.linear[k], p.split[k], math.Sqrt(p.split[k]*p.slope(k))
 		if startRents != nil && h.Ties[k].Reactance != 0 {
 			tie.pullsMW[t] = startRents[k][t] / tie.weights[t]
 		}
 	}
+	copy(tie.firstWeights, tie.weights)
 	copy(tie.allowedMW, h.Ties[k].nearest(startMW, tie.weights, tie.work))
 	return tie
 }
@@ -144,14 +145,21 @@ func (h *horizon) enforceLimits() {
 		if !h.mispricesLimits() {
 			return
 		}
-		for _, tie := range h.ramped {
-			floats.Scale(growth, tie.weights)
-			floats.Scale(1.0/growth, tie.pullsMW)
-		}
-		h.draw()
-		h.followRamps()
-		h.pin(1, h.LimitPrices(h.rents()))
+		h.stepAgain(func(tie rampedTie, t int) float64 { return growth * tie.weights[t] })
 	}
+}
+
+// stepAgain goes on from the same multipliers under new weights.
+func (h *horizon) stepAgain(weight func(tie rampedTie, t int) float64) {
+	for _, tie := range h.ramped {
+		for t, was := range tie.weights {
+			tie.weights[t] = weight(tie, t)
+			tie.pullsMW[t] *= was / tie.weights[t]
+		}
+	}
+	h.draw()
+	h.followRamps()
+	h.pin(1, h.LimitPrices(h.rents()))
 }
 
 func (h *horizon) mispricesLimits() bool {
