@@ -163,10 +163,12 @@ This reader wrote none of them. Only `planted/catch` had changed since 2311b5bf,
 | `check/runs.go` | Stricter. A what-if may no longer start over for each gateway that fails. |
 | `chains/events.py` | Stricter about votes, since the judge now asks whether a tail exists. **Weaker** in one point, which is **restored**: it no longer reads `covers_next_roll` from `status`, and no other test did. `test_cut_off.py` and `test_absence.py` now check both values. A chain also ends early after some refusals, which are judged first. |
 | `differential/__main__.py` | Stricter. The old trial runs by default beside three more, and its five faults still fail it. Four more do, and so do too many unfinished or dear runs. |
-| `planted/catch` | Stricter in its evidence, and [more patient](checks-that-see.md#a-second-reading). `serializable-read` must be caught by Porcupine's own complaint. |
+| `planted/catch` | Stricter in its evidence, and [more patient](checks-that-see.md#a-second-reading). `serializable-read` must be caught by Porcupine's own complaint, and was in one try. |
 | The chains' `_judge_frozen` with `reopens` | Right to drop the comparison: the manual gives such a version a plan of its own, and bounds its cost nowhere. The flows, the past and the limits are still checked. But 1% of the whole cost let a neighbour's shedding hide any waste. **Tightened** to 1% of the area's own cost. |
 | The chains' `_can_meet_tail` | Right for a vote without a tail, which is the open part of [H203](bug-h203-maintenance-from-midnight.md). **Weaker** than the manual for a revocation: it also excused the part that is fixed. **Tightened:** the rival may plan the last twelve hours again, unless the area has a store. In H203's own case it now finds the plan, and did not before. |
 | The fault check *admission* | Unchanged, and it agrees with the manual. All the harness's what-ifs come from one dispatcher, who holds the whole limit when it is reached, and so gets none of the 16 spare places. `TestAFullQueueHasALittleRoomForOtherDispatchers` checks those. |
-| Expected failures without `raises` | Those of W217, W447, H208, KW6 and KH11 now name their error, and each was seen to fail by its own bug. W217's no longer takes a command that fails. |
+| Expected failures without `raises` | Those of W217, W447, H208, H495, H528, H533, KW6 and KH11 now name their error, and each was seen to fail by its own bug. W217's no longer takes a command that fails. |
 
-The two tightened judges have had no second reader.
+The two tightened judges have had no second reader. With them `tests/chains` passed, and so did eleven of twelve unseen chains with standing votes, from 84002 to 84023. Those had only one revocation.
+Chain 84003 **failed** elsewhere. A store's capacity had been cut from 900 to 400 MWh, and its gateway was then restored without its plans. `load` rejected its true level of 502 MWh, as over 5% above that capacity.
+Whether the product or the chain should give way has not been settled.

@@ -319,7 +319,9 @@ def test_no_ramp_leads_down_to_a_unit_that_has_tripped_for_some_hours(tmp_path):
     assert coal[:2] == pytest.approx([0, 300])
 
 
-@pytest.mark.xfail(strict=True, reason="known issue H528: its last start is still carried")
+@pytest.mark.xfail(
+    strict=True, raises=NoSolutionError, reason="known issue H528: its last start is still carried"
+)
 def test_a_trip_ends_a_minimum_up_time(tmp_path):
     rows = ["on_{t} - on_{s} - start_{t} <= 0", "start_{t} + start_{s} - on_{t} <= 0"]
     rows += ["on_2 = 0", "start_2 = 0"]

@@ -1,6 +1,8 @@
 """A PyPSA lake with several outlets, or with a river that has a cost."""
 
 import pytest
+from tieline.area.engines.own.model import NoSolutionError
+from tieline.solvers.problem import InfeasibleAreaError
 
 from tests.adapter.price_taker import by_built_in_solver, by_own_model, inputs
 
@@ -127,7 +129,9 @@ def test_all_that_lies_behind_a_tunnel_says_what_a_lake_keeps(solve, links, broo
 
 
 @pytest.mark.xfail(
-    strict=True, reason="known issue H533: each tunnel counts with the whole turbine"
+    strict=True,
+    raises=(InfeasibleAreaError, NoSolutionError),
+    reason="known issue H533: each tunnel counts with the whole turbine",
 )
 def test_a_lake_that_is_out_keeps_what_a_turbine_behind_parallel_tunnels_cannot_take(solve):
     file = flooded_valley([TUNNEL, TUNNEL, TURBINE], p_min_pu=1)

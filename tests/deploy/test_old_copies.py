@@ -156,7 +156,11 @@ def test_a_blind_revocation_waits_for_a_stopped_replica_to_take_up_its_new_key(s
     service.await_ready()
 
 
-@pytest.mark.xfail(strict=True, reason="known issue H495: a drill's copy looks like a backup")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue H495: a drill's copy looks like a backup",
+)
 def test_a_drills_copy_of_the_folder_leaves_the_real_group_alone(service):
     drill = Service(service.begin(1).root / "drill", None)
     shutil.copytree(service.folder, drill.folder)
