@@ -18,6 +18,8 @@ def demand_gap(folder, negotiator, share):
     assert run.result, run.reason
     checked = audit(loaded, run.result)
     assert checked.violations == ()
+    assert checked.cost is not None
+    assert run.gap_bound is not None
     if run.gap_bound > share * abs(checked.cost):
         pytest.fail(f"the gap bound is {run.gap_bound:.0f}, at a cost of {checked.cost:.0f}")
 
