@@ -8,7 +8,7 @@
 
 **Fix.** A worker now appraises each plan that it makes outside a run, and notes the prices in it as `x-end_prices`. A held area's gateway sends those
 with its answer, and the version has them. An absent area has the prices that it last stated. If it has planned again since, that version's plan has its own,
-which `check --prices`, `report` and `explain` use.
+which `check --prices` and `explain` use. Money rests on the published ones, since [W550](bug-w550-an-absent-areas-report-mixes-prices.md).
 
 The coordinator cannot do better: it sees the same silence whether or not the area has planned again, and a version never changes.
 
@@ -27,3 +27,6 @@ absence. The migration now records the last version of that format, and those ar
 **Test.** `TestAFrozenEndHasThePricesThatItLastStated`, `test_frozen_figures.py`, `test_absence.py` and `TestAVersionThatWasPassedOverBeforeAnUpgradeKeepsItsPlan`.
 
 **Still open.** `TestAnAbsentAreaIsNotPublishedWithThePricesOfAnOlderPlan` is expected to fail: the version's plan has a price of 90, and 30 is published.
+
+**Why it has no fix.** Take two histories that agree until the cut. In one the area then loses its cheap unit, and in the other it does not. The coordinator gets the same messages in both, and so commits the same version.
+The area's marginal cost is 90 in the first and 30 in the second, so any number is wrong in one of them. That leaves no number at all, which was this bug as first found, or a version that changes later, which the guarantees forbid.

@@ -22,3 +22,7 @@ A fix must replay the old plan's powers under those files. Three simpler options
 | Continue the old plan if the run keeps no period after the return | It is exact, but a run nearly always keeps the period of the return. |
 | Give the version a plan that continues the old one from the return | It publishes open periods on older files, which was W370. |
 | Join the series, and no more | The last kept level is still the new plan's, so nothing is gained. |
+
+**Why there was no third attempt.** The bug needs newer files, and those may forbid the old plan in the very periods in question, as an outage does. Nobody has then confirmed any plan that the area could have followed.
+A replay would have to guess what it did instead. With a model file or an operator's own solver, Tieline cannot even tell from the file which series an outage binds.
+So no fix is sure in every format. A replay for the built-in format alone was not tried.

@@ -12,3 +12,7 @@ A fix must first replay the tail's powers under today's files, in every format.
 One part stays: a measured level in a period that has passed can back reserve (`test_a_store_at_a_known_level_still_holds_reserve`).
 
 **Test.** `test_what_the_tail_has_stored_is_there` is expected to fail.
+
+**Why there was no second attempt.** A cap holds whether or not the tail was carried out, but an exact level holds only if it was. The worker gets the tail's plan and today's files, and not the files for which that plan was made.
+So it must judge from today's files whether the store could have charged, and a model file or an operator's own solver hides that in its bounds. A wrong guess spends energy that is not there, which was W539.
+A replay for the built-in format alone seems possible, and was not tried.

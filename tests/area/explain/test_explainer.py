@@ -5,6 +5,7 @@ from functools import cache
 
 import numpy as np
 import pytest
+from tieline.area.explain.account import Account
 from tieline.area.explain.changes import changes
 from tieline.area.explain.congestion import congestion
 from tieline.area.explain.explainer import Explainer
@@ -12,6 +13,7 @@ from tieline.area.explain.published import Border, Published
 from tieline.area.explain.ties import tie_states
 from tieline.v1.border_pb2 import Brief, EndPrices, Flow, Tie
 from tieline.v1.explanation_pb2 import OwnVersion
+from tieline.v1.gateway_pb2 import GetPlanResponse
 
 from tests.area.explain.textbook import HOURS, PERIODS, TIES, Textbook, random_area
 from tests.catalogue.handmade import unit_document
@@ -147,3 +149,29 @@ def test_congestion_income_is_what_the_two_buses_settle():
         assert found.income == pytest.approx([settled, settled, 0, np.nan], nan_ok=True)
         assert found.loss_mwh == pytest.approx([2, 2, 0, 0.02])
         assert found.loss_cost[:3] == pytest.approx([10 + 50, 10 + 50, 0])
+
+
+def test_money_rests_on_the_published_prices_after_an_absent_area_has_planned_again():
+    """It stated 20, and now exports 100 MW from a unit at 40. Its neighbour's price is 50."""
+    units = {"spare": unit_document(0, 300, 40)}
+    area = {"time_periods": 1, "demand": [100], "reserves": 0, "thermal_generators": units}
+    plan = {
+        "area": "a",
+        "thermal": {"spare": {"on": [1], "mw": [200], "reserve_mw": [0]}},
+        "flows": {"ab": [100]},
+        "x-end_prices": {"ab": [40]},
+    }
+    held = GetPlanResponse(json=json.dumps(plan).encode())
+    held.inputs.area, held.inputs.area_json = "a", json.dumps(area).encode()
+    ties = [tie("ab", limit_mw=[100], reverse_limit_mw=[100])]
+    held.inputs.brief.CopyFrom(Brief(periods=1, period_ms=3_600_000, ties=ties))
+    message = OwnVersion(plan=held)
+    prices = EndPrices(from_per_mwh=[20], to_per_mwh=[50])
+    message.schedule.flows.add(tie="ab", mw=[100], prices=prices)
+    version = Published(message)
+    [trade] = Account(version).trades
+    assert (trade.income, trade.congestion_income) == (100 * 35, 100 * 30)
+    found = Explainer(version).explain(0)
+    assert astuple(found.ties[0]) == ("ab", "b", 100, 20, 50, "limit", 100 * 30)
+    assert found.price == pytest.approx(40)
+    assert ["planned again" in note for note in found.notes] == [True]

@@ -60,7 +60,7 @@ def _planned(published: Published, t: int, signs: Mapping[str, int]) -> Figures:
 
 
 def _prices(published: Published, t: int) -> Figures:
-    return {("price", name): border.own_per_mwh[t] for name, border in published.borders.items()}
+    return {("price", name): each.marginal_per_mwh[t] for name, each in published.borders.items()}
 
 
 def _given(published: Published, t: int) -> Figures:

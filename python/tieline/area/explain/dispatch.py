@@ -41,7 +41,7 @@ class Dispatch:
         borders = [published.borders[tie.name] for tie in problem.ties]
         flows_mw, shape = published.plan.flows_mw, (len(borders), problem.periods)
         exports_mw = np.reshape([b.sign * flows_mw[b.tie.name][first:] for b in borders], shape)
-        per_mwh = np.reshape([border.own_per_mwh[first:] for border in borders], shape)
+        per_mwh = np.reshape([border.marginal_per_mwh[first:] for border in borders], shape)
         self._end_prices = published.period_hours * per_mwh
         self._duals = duals_of(problem, on, exports_mw, self._end_prices)
         self._marginal: list[list[Marginal]] = [[] for _ in range(problem.periods)]

@@ -39,6 +39,10 @@ _ROWS = (
     "A row's price is what easing its limit by one would save. An equation's is what raising its "
     "right-hand side by one would cost."
 )
+_PLANNED_AGAIN = (
+    "The area has planned again since it stated the end prices at its ties. Its other prices are "
+    "those of the new plan."
+)
 
 _Step = Callable[[Explanation], Explanation]
 
@@ -56,7 +60,14 @@ class Explainer:
         so_far = Explanation(
             period, published.start_of(period), tie_states(published, period), changed
         )
-        return so_far if period < published.inputs.brief.from_period else self._inside(so_far)
+        if period < published.inputs.brief.from_period:
+            return so_far
+        whole = self._inside(so_far)
+        are_published = all(
+            np.isclose(each.marginal_per_mwh[period], each.own_per_mwh[period], equal_nan=True)
+            for each in published.borders.values()
+        )
+        return whole if are_published else replace(whole, notes=[*whole.notes, _PLANNED_AGAIN])
 
     @cached_property
     def _inside(self) -> _Step:
@@ -105,7 +116,7 @@ def _priced_rows(published: Published, solver: PricesRows) -> list[PricedRow]:
         {name: values[start:] for name, values in plan.series.items()},
     )
     hours = published.period_hours
-    prices = {tie: (hours * border.own_per_mwh / border.draw)[start:] for tie, border in borders}
+    prices = {tie: (hours * each.marginal_per_mwh / each.draw)[start:] for tie, each in borders}
     rows = (row._replace(period=start + row.period) for row in solver.priced_rows(dispatch, prices))
     return sorted(rows, key=lambda row: -abs(row.dual))
 

@@ -20,19 +20,23 @@ from tieline.v1.explanation_pb2 import OwnVersion
 
 @dataclass(frozen=True)
 class Border:
-    """One of the area's ties. Its flow is the published one, which both ends have alike."""
+    """One of the area's ties. Its flow and end prices are the published ones."""
 
     tie: Tie
     sign: int  # 1 if a positive flow is the area's export, and otherwise -1
     flow_mw: Floats
     from_per_mwh: Floats  # the end prices, or NaN where they are not known
     to_per_mwh: Floats
+    # The marginal costs of the area's plan. They are its end prices, unless it planned again while
+    # it was absent. No neighbour knows them then, so no sum of money may rest on them.
+    marginal_per_mwh: Floats
 
     @classmethod
     def of(cls, area: str, tie: Tie, flow: Flow) -> Self:
         ends, unknown = flow.prices, [np.nan] * len(flow.mw)
-        series = flow.mw, ends.from_per_mwh or unknown, ends.to_per_mwh or unknown
-        return cls(tie, 1 if tie.from_area == area else -1, *map(np.array, series))
+        at_from, at_to = ends.from_per_mwh or unknown, ends.to_per_mwh or unknown
+        sign, own = (1, at_from) if tie.from_area == area else (-1, at_to)
+        return cls(tie, sign, *map(np.array, (flow.mw, at_from, at_to, own)))
 
     @property
     def neighbour(self) -> str:
@@ -97,9 +101,8 @@ class Published:
         area, flows = self.inputs.name, {flow.tie: flow for flow in self._message.schedule.flows}
         ties, first = self.inputs.brief.ties, self.brief.from_period
         borders = {tie.name: Border.of(area, tie, flows[tie.name]) for tie in ties}
-        # If the area planned again while it was absent, the schedule has the prices of its vote.
         for name, per_mwh in stated_prices(self._message.plan.json).items():
-            borders[name].own_per_mwh[first:] = np.array(per_mwh[first:], float)
+            borders[name].marginal_per_mwh[first:] = np.array(per_mwh[first:], float)
         return borders
 
     def start_of(self, period: int) -> datetime | None:
