@@ -98,7 +98,7 @@ func backup(command *cobra.Command, node *config.Node, args []string) error {
 		}
 	}
 	previous, err := generations.Add(node.DataDir, func(file *os.File) (err error) {
-		source, err = replica.Backup(command.Context(), node, file, func(copied store.Store) error {
+		source, err = replica.Backup(command.Context(), node, file, generations.Scratch(node.DataDir), func(copied store.Store) error {
 			if !includesArchive(command) {
 				return nil
 			}
@@ -185,16 +185,17 @@ func restore(command *cobra.Command, node *config.Node, args []string, orders *r
 	if includesArchive(command) {
 		err = archive.CheckPacked(archived, node)
 	}
-	if err == nil {
-		err = replica.Restore(node, state, orders)
+	if err == nil { // The archive goes first, since a store that is in place passes for a finished restore.
+		err = replica.Restore(node, state, orders, func(copied store.Store) error { return restoreArchive(command, node, archived, copied) })
 	}
 	if err != nil {
 		return fmt.Errorf("restoring %s: %w", args[0], err)
 	}
-	replaced := includesArchive(command) && archive.HasFiles(archived)
-	discarded, err := archive.Discard(command.Context(), node, replaced, func(use func(store.Store) error) error {
-		return replica.ViewBackup(node, io.NewSectionReader(state, 0, state.Size()), use)
-	})
+	return nil
+}
+
+func restoreArchive(command *cobra.Command, node *config.Node, archived *io.SectionReader, copied store.Store) error {
+	discarded, err := archive.Discard(command.Context(), node, includesArchive(command) && archive.HasFiles(archived), copied)
 	if err == nil && discarded {
 		command.Println("This backup does not know the files that an earlier restore had left waiting in the archive. They are now in its folder set-aside-*.")
 	}
@@ -202,7 +203,7 @@ func restore(command *cobra.Command, node *config.Node, args []string, orders *r
 		err = archive.Unpack(archived, node)
 	}
 	if err != nil {
-		return fmt.Errorf("restoring the archive from %s: %w. Empty %s before you try again", args[0], err, node.DataDir)
+		return fmt.Errorf("the archive: %w", err)
 	}
 	return nil
 }

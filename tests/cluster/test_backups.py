@@ -1,5 +1,6 @@
 """What a backup holds, what a restore gives back, and what an expelled area is shown as."""
 
+import gzip
 import os
 import shutil
 import subprocess
@@ -328,3 +329,28 @@ def test_a_person_can_vouch_for_a_version_that_a_backup_cannot_verify(tmp_path: 
         processes.start(coordinator)
         eventually(lambda: rig("schedule").status == 0)
         assert rig.schedule()["flows"] == schedule["flows"]
+
+
+def test_a_restore_that_stops_in_the_archive_leaves_no_store_and_can_be_repeated(tmp_path):
+    with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
+        cluster = Cluster.open(rig.folder)
+        replica, archive = cluster.replicas(NORTH)[0], cluster.archive(NORTH)
+        first, second, _ = rig.commit(), rig.commit(), rig.commit()
+        nodes.stop(replica)
+        nodes.configure(replica, archive={"dir": str(archive), "keep": 1})
+        rig.up()
+        eventually((archive / f"version/{second:012}.gz").exists)
+        nodes.back_up(replica, backup := tmp_path / "backup")
+        nodes.stop(replica)
+        shutil.rmtree(replica.data_dir)
+        whole = (damaged := archive / f"plan/{first:012}.gz").read_bytes()
+        damaged.write_text("damaged")
+        (in_the_way := archive / f"{damaged}.damaged/folder").mkdir(parents=True)
+
+        command = [str(program("tielined")), "restore", str(replica.config), str(backup)]
+        assert subprocess.run(command, check=False).returncode
+        assert not (replica.data_dir / "member").exists()
+
+        shutil.rmtree(in_the_way.parent)
+        subprocess.run(command, check=True)
+        assert gzip.decompress(damaged.read_bytes()) == gzip.decompress(whole)

@@ -136,7 +136,7 @@ func HasFiles(archived *io.SectionReader) bool {
 // Discard sets aside the files of an earlier restore whose group was never reconciled, and reports whether it did.
 // They stay if they are of the backup that `view` shows, which may lack them. If it has none to replace them,
 // they also stay if nothing shows whose they are.
-func Discard(ctx context.Context, node *config.Node, replaced bool, view func(func(store.Store) error) error) (bool, error) {
+func Discard(ctx context.Context, node *config.Node, replaced bool, copied store.Store) (bool, error) {
 	if node.Archive == nil {
 		return false, nil
 	}
@@ -144,14 +144,8 @@ func Discard(ctx context.Context, node *config.Node, replaced bool, view func(fu
 	if _, err := patiently(waiting, func(fetch) (fs.FileInfo, error) { return os.Stat(waiting) }); err != nil {
 		return false, nil // The archive may be out of reach.
 	}
-	var ours bool
-	err := view(func(copied store.Store) error {
-		err := checkWaiting(ctx, copied, node)
-		ours = err == nil || !replaced && errors.Is(err, publish.ErrNoHistory)
-		return nil
-	})
-	if err != nil || ours {
-		return false, err
+	if err := checkWaiting(ctx, copied, node); err == nil || !replaced && errors.Is(err, publish.ErrNoHistory) {
+		return false, nil
 	}
 	return true, Folder(node.Archive.Dir).setAsideRestored()
 }

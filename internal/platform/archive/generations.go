@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tieline/internal/platform/durable"
 )
 
@@ -21,7 +23,7 @@ type Generations string
 const generationSuffix = ".20060102T150405.000Z"
 
 // Add makes what `write` writes the newest backup, and returns the new name of the one before, if there was one.
-// An error or a power cut loses none. Earlier backups may not take the space that the store in dataDir needs.
+// An error or a power cut loses none. No backup may take the space that the store in dataDir needs.
 func (g Generations) Add(dataDir string, write func(*os.File) error) (previous string, err error) {
 	partial, err := g.lockPartial()
 	if err != nil {
@@ -31,8 +33,8 @@ func (g Generations) Add(dataDir string, write func(*os.File) error) (previous s
 	folder := filepath.Dir(string(g))
 	err = errors.Join(write(partial), partial.Sync())
 	earlier, _ := g.Earlier()
-	if err == nil && len(earlier) > 0 && room(folder, dataDir) < 0 {
-		err = errNoRoom
+	if err == nil && room(folder, dataDir) < 0 {
+		err = fmt.Errorf("%w for a backup in %s. Write it to another disk, or free some of this one", errNoRoom, folder)
 	}
 	if len(earlier) > 0 && (errors.Is(err, errNoRoom) || errors.Is(err, syscall.ENOSPC)) {
 		err = fmt.Errorf("%w. Move or delete some of the %d earlier backups %s.*", err, len(earlier), g)
@@ -47,6 +49,15 @@ func (g Generations) Add(dataDir string, write func(*os.File) error) (previous s
 		return "", errors.Join(err, os.Remove(partial.Name()))
 	}
 	return previous, durable.SyncFolder(folder)
+}
+
+// Scratch is the folder in which a backup is checked. The store's disk is local and keeps room for that, but the one
+// that is being rescued may be full or read-only.
+func (g Generations) Scratch(dataDir string) string {
+	if beside := filepath.Dir(dataDir); unix.Access(beside, unix.W_OK) == nil && room(beside, dataDir) > 0 {
+		return beside
+	}
+	return filepath.Dir(string(g))
 }
 
 // lockPartial creates the file for the next backup. It waits for one that is being written to the same path,

@@ -98,11 +98,34 @@ func TestABackupFromAFastClockDoesNotOutliveLaterOnes(t *testing.T) {
 	expectContents(t, g, err, "third", "second")
 }
 
+func needTheWholeDisk(dataDir string) error {
+	database := filepath.Join(dataDir, "db") // It is sparse.
+	return errors.Join(os.WriteFile(database, nil, 0o600), os.Truncate(database, room(dataDir, "")))
+}
+
+func TestABackupUnderANewNameDoesNotFillTheStoresDisk(t *testing.T) {
+	g, dataDir := Generations(filepath.Join(t.TempDir(), "backup-2027-01-09")), t.TempDir()
+	err := needTheWholeDisk(dataDir)
+	if refused := add(g, dataDir, "first", nil); !errors.Is(refused, errNoRoom) {
+		t.Error(refused)
+	}
+	expectContents(t, g, err)
+}
+
+func TestABackupIsCheckedBesideItsFileIfTheStoresDiskIsFull(t *testing.T) {
+	folder, dataDir := t.TempDir(), t.TempDir()
+	g := Generations(filepath.Join(folder, "backup"))
+	if scratch := g.Scratch(dataDir); scratch != filepath.Dir(dataDir) {
+		t.Errorf("with room, it is checked in %s", scratch)
+	}
+	if err := needTheWholeDisk(dataDir); err != nil || g.Scratch(dataDir) != folder {
+		t.Errorf("without room, it is checked in %s: %v", g.Scratch(dataDir), err)
+	}
+}
+
 func TestEarlierBackupsDoNotFillTheStoresDisk(t *testing.T) {
 	g, dataDir := Generations(filepath.Join(t.TempDir(), "backup")), t.TempDir()
-	database := filepath.Join(dataDir, "db") // It is sparse.
-	err := errors.Join(os.WriteFile(database, nil, 0o600), os.Truncate(database, room(dataDir, "")))
-	err = errors.Join(err, add(g, dataDir, "first", nil), add(g, dataDir, "second", nil))
+	err := errors.Join(add(g, dataDir, "first", nil), add(g, dataDir, "second", nil), needTheWholeDisk(dataDir))
 	if refused := add(g, dataDir, "third", nil); !errors.Is(refused, errNoRoom) || !strings.Contains(refused.Error(), "earlier backups") {
 		t.Error(refused)
 	}

@@ -33,7 +33,7 @@ func (k *Keeper) restore(t *testing.T, system string) storetest.Memory {
 }
 
 func (k *Keeper) discard(t *testing.T, backup store.Store) error {
-	_, err := Discard(t.Context(), k.node, false, func(use func(store.Store) error) error { return use(backup) })
+	_, err := Discard(t.Context(), k.node, false, backup)
 	return err
 }
 
@@ -101,7 +101,7 @@ func TestASecondRestoreKeepsOldFilesThatItCannotJudgeUnlessItHasOthers(t *testin
 		later := archiveTwo(t, gateway(t, "live", "north", Folder(t.TempDir())), unnamed)
 		moving := moveAll(t, later, 1)
 		_, writing := later.Store.Write(t.Context(), store.Change{Put: []store.Entry{store.Counter("archived", 100)}})
-		_, err := Discard(t.Context(), k.node, c.replaced, func(use func(store.Store) error) error { return use(later.Store) })
+		_, err := Discard(t.Context(), k.node, c.replaced, later.Store)
 		if err := errors.Join(moving, writing, err); err != nil {
 			t.Fatal(err)
 		}

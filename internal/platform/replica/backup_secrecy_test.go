@@ -14,7 +14,7 @@ func TestABackupCannotBeReadWithoutAKey(t *testing.T) {
 	eventually(t, func() error {
 		_, err := leader.Write(t.Context(), put("key", secret))
 		if file.Reset(); err == nil {
-			_, err = replica.Backup(t.Context(), leader.Node, &file)
+			_, err = replica.Backup(t.Context(), leader.Node, &file, t.TempDir())
 		}
 		return err
 	})

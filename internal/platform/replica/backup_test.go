@@ -34,7 +34,7 @@ func TestBackupsThatAreTakenUnderHeavyWritesCanBeRestored(t *testing.T) {
 		var file bytes.Buffer
 		eventually(t, func() error {
 			file.Reset()
-			_, err := replica.Backup(t.Context(), leader.Node, &file)
+			_, err := replica.Backup(t.Context(), leader.Node, &file, t.TempDir())
 			if err != nil {
 				failed++
 				if strings.Contains(err.Error(), "no usable state") {

@@ -175,12 +175,12 @@ func TestAMemberRejoinsThoughTheLeaderIsDamaged(t *testing.T) {
 func TestADamagedCopyIsNotTakenForABackup(t *testing.T) {
 	group := damageable(t, "unread")
 	group[0].flip("unread", disktest.Value)
-	if _, err := replica.Backup(t.Context(), group[1].Node, io.Discard); err == nil {
+	if _, err := replica.Backup(t.Context(), group[1].Node, io.Discard, t.TempDir()); err == nil {
 		t.Error("the backup could never be restored")
 	}
 	group[0].awaitRestart()
 	eventually(t, func() error {
-		_, err := replica.Backup(t.Context(), group[1].Node, io.Discard)
+		_, err := replica.Backup(t.Context(), group[1].Node, io.Discard, t.TempDir())
 		return err
 	})
 }

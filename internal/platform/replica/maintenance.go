@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -36,8 +35,8 @@ func Found(node *config.Node) error {
 // Backup writes the state of the node's group, and returns the report of the
 // member that gave it. Only a leader's is sure to hold every acknowledged write;
 // without a leader it is the latest state among the members that answer. Each
-// of `then` may read that state once it has been written and checked.
-func Backup(ctx context.Context, node *config.Node, w io.Writer, then ...func(store.Store) error) (rejoin.Report, error) {
+// of `then` may read that state once it has been written, and checked in a copy in the folder `scratch`.
+func Backup(ctx context.Context, node *config.Node, w io.Writer, scratch string, then ...func(store.Store) error) (rejoin.Report, error) {
 	group := newPeers(node)
 	source, err := backupSource(ctx, node, group)
 	if err != nil {
@@ -55,7 +54,7 @@ func Backup(ctx context.Context, node *config.Node, w io.Writer, then ...func(st
 		}
 		return nil
 	}
-	if err := disk.CheckTransfer(io.TeeReader(transfer, w), filepath.Dir(node.DataDir), look); err != nil {
+	if err := disk.CheckTransfer(io.TeeReader(transfer, w), scratch, look); err != nil {
 		group.complain(ctx, source.Member, err)
 		return source, fmt.Errorf("copying from %s: %w", source.Member, err)
 	}
@@ -85,14 +84,20 @@ func backupSource(ctx context.Context, node *config.Node, group peers) (rejoin.R
 
 // Restore writes a backup to the empty data directory of one member of a stopped
 // group. The others copy it when they start, and store.RestoredKey is then present.
-// The orders may be nil.
-func Restore(node *config.Node, backup io.Reader, orders *records.RestoreOrders) error {
+// The orders may be nil. Each of `first` sees an accepted backup before it is installed, and an error leaves the directory empty.
+func Restore(node *config.Node, backup io.Reader, orders *records.RestoreOrders, first ...func(store.Store) error) error {
 	dir, err := disk.Open(node.DataDir, groupOf(node))
 	if err != nil {
 		return err
 	}
 	err = dir.Restore(backup, time.Now(), func(image disk.Image) ([]store.Entry, error) {
-		return accept(node, image, proto.CloneOf(cmp.Or(orders, &records.RestoreOrders{})))
+		puts, err := accept(node, image, proto.CloneOf(cmp.Or(orders, &records.RestoreOrders{})))
+		for _, use := range first {
+			if err == nil {
+				err = image.View(use)
+			}
+		}
+		return puts, err
 	})
 	if err == nil {
 		var image disk.Image
@@ -149,11 +154,6 @@ func settleTrust(node *config.Node, image disk.Image, vouchedFor bool) ([]store.
 	}
 	return nil, errors.New("its trust file and this replica's each have changes that the other lacks, so it may be a drill's. " +
 		"If it is the right backup, add --refounded, and its trust file will replace the replica's until `tieline party status` has merged the two")
-}
-
-// ViewBackup shows a backup's state, from a temporary file in the node's data directory.
-func ViewBackup(node *config.Node, backup io.Reader, use func(store.Store) error) error {
-	return disk.CheckTransfer(backup, node.DataDir, func(image disk.Image) error { return image.View(use) })
 }
 
 // Override tells the waiting members of the node's group to go on without the

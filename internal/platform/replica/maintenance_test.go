@@ -11,7 +11,7 @@ import (
 
 func (g *group) backup() []byte {
 	var file bytes.Buffer
-	_, err := replica.Backup(g.t.Context(), g.members[0].Node, &file)
+	_, err := replica.Backup(g.t.Context(), g.members[0].Node, &file, g.t.TempDir())
 	must(g.t, err)
 	return file.Bytes()
 }

@@ -33,7 +33,7 @@ func restoredBesideTwo(t *testing.T) *group {
 
 func TestANeedlessRestoreLosesNothing(t *testing.T) {
 	g := restoredBesideTwo(t)
-	if _, err := replica.Backup(t.Context(), g.members[1].Node, io.Discard); err == nil {
+	if _, err := replica.Backup(t.Context(), g.members[1].Node, io.Discard, t.TempDir()); err == nil {
 		t.Error("the old state passes for a new backup")
 	}
 	g.stop(g.members[0])

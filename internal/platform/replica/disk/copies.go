@@ -19,11 +19,23 @@ func BeforeRestore(log Log) string {
 
 // Keep makes one of those folders a copy of the member's state. Hard links will do, and need no room,
 // because this build changes only files that it has written itself: see rebuild.
+// The folder is whole or absent at every moment, since an operator may put it in the place of the state.
 func (d *Dir) Keep(copied string) error {
-	if err := os.RemoveAll(d.path(copied)); err != nil { // It is partial, or has been put back.
+	err := os.RemoveAll(d.path(partialCopy))
+	if err == nil && exists(d.path(copied)) { // An earlier start made it, or it has been put back.
+		err = cmp.Or(d.rename(copied, partialCopy), os.RemoveAll(d.path(partialCopy)))
+	}
+	if err == nil {
+		err = d.link(partialCopy)
+	}
+	if err != nil {
 		return err
 	}
-	folders := []string{d.path()}
+	return d.rename(partialCopy, copied)
+}
+
+func (d *Dir) link(copied string) error {
+	var folders []string
 	err := fs.WalkDir(os.DirFS(d.path(live)), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err

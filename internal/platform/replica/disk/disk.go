@@ -24,6 +24,7 @@ const (
 	draft    = "draft"    // the next "member", being written
 	next     = "next"     // the next "member", complete
 
+	partialCopy  = "partial-copy" // of "member": see Keep
 	probeFile    = "member/probe"
 	logDir       = "wal"
 	snapshotDir  = "snap"

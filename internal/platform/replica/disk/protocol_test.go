@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
+	"golang.org/x/sys/unix"
 
 	"tieline/internal/host/store"
 	"tieline/internal/platform/release"
@@ -59,5 +61,20 @@ func TestAnOldStoreIsKeptAsItWasAndItsReplacementHasTodaysFormat(t *testing.T) {
 	log, err := readLog(d.path(BeforeUpgrade, logDir))
 	if err != nil || log.Last() != image.Log.Last() || !bytes.Equal(kept, before) || exists(d.path(BeforeUpgrade, "left-by-a-crash")) {
 		t.Errorf("the copy differs: %v", err)
+	}
+}
+
+func TestACopyThatIsCutShortDoesNotPassForTheStore(t *testing.T) {
+	d, _ := founded(t)
+	must(t, d.Keep(BeforeUpgrade))
+	// The copy's name is longer, so its path alone passes the system's limit.
+	deep := d.path(live)
+	for len(deep) < unix.PathMax-2 {
+		deep = filepath.Join(deep, strings.Repeat("d", min(200, unix.PathMax-2-len(deep))))
+	}
+	must(t, os.MkdirAll(deep, 0o700))
+
+	if err := d.Keep(BeforeUpgrade); err == nil || exists(d.path(BeforeUpgrade)) {
+		t.Errorf("a partial copy has the name of a whole one: %v", err)
 	}
 }
