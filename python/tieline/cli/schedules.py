@@ -138,7 +138,7 @@ def _show(
 ) -> None:
     if out:
         areas = [area] if area else results.areas_in(access, found.version)
-        results.save_version(access, found, areas, out)
+        results.save_version(access, found, areas, out, served_by=area)
     if as_json or not sys.stdout.isatty():
         start = {"start": found.start.ToJsonString()} if found.HasField("start") else {}
         flows = results.flows_by_tie(found.flows)

@@ -124,11 +124,18 @@ def save_run(access: Access, run: Run, out: Path) -> None:
 
 
 def save_version(
-    access: Access, schedule: Schedule, areas: list[str], out: Path, from_period: int = 0
+    access: Access,
+    schedule: Schedule,
+    areas: list[str],
+    out: Path,
+    from_period: int = 0,
+    *,
+    served_by: str | None = None,
 ) -> None:
     """Writes a result folder with these areas' plans. Version 0 has none.
 
-    It warns of any shortage that they have from `from_period` on.
+    It warns of any shortage that they have from `from_period` on. An area that was absent is
+    back once its gateway serves the version, as `served_by` has. Its plan may take longer.
     """
 
     def plan_if_any(gateway: Gateway, _: str) -> bytes | None:
@@ -140,14 +147,14 @@ def save_version(
             raise
 
     def plan_if_back(gateway: Gateway, area: str) -> bytes | None:
-        if area not in schedule.absent_areas:
-            return plan_if_any(gateway, area)
-        try:
-            with Gateway(access.endpoint(area), _ABSENT_PATIENCE_S) as hasty:
-                return plan_if_any(hasty, area)
-        except UnavailableError:
-            log.warning("%s is absent, so the result lacks its plan", area)
-            return None
+        if area in schedule.absent_areas and area != served_by:
+            try:
+                with Gateway(access.endpoint(area), _ABSENT_PATIENCE_S) as hasty:
+                    hasty.schedule(schedule.version)
+            except UnavailableError:
+                log.warning("%s is absent, so the result lacks its plan", area)
+                return None
+        return plan_if_any(gateway, area)
 
     asked = areas if schedule.version else []
     plans = ask_gateways(access, asked, plan_if_back)
