@@ -14,11 +14,13 @@ from tests.chains.central import cheapest
 from tests.chains.chain import Chain, Request
 from tests.chains.history import Period, read_periods, with_plan_of
 from tests.chains.problem import TOLERANCE_MW, Problem, problem_of
-from tests.chains.system import PERIODS
+from tests.chains.system import PERIOD_HOURS, PERIODS
 from tests.waiting import eventually
 
 # An area follows its own plan after 5 s without the coordinator (docs/daily-use.md).
 CUT_OFF_S = 7
+# If new files leave no tail, an area plans so many of the horizon's last periods again with it.
+PERIODS_TO_PREPARE = 12 // PERIOD_HOURS
 
 
 class Absence:
@@ -126,7 +128,7 @@ class Absence:
         base = self._base
         problem = problem_of(self._chain.system, base, base.offset, base.first)
         meets = _can_meet(problem, self._area, base.periods[problem.periods.start :])
-        return meets and (not self._has_tail or self._can_meet_tail())
+        return meets and (not self._has_tail or self._can_meet_tail(may_prepare=True))
 
     def _ties_follow_tail(self) -> bool:
         """No vote rests on a trip, since nobody knows which periods the roll will keep."""
@@ -138,15 +140,21 @@ class Absence:
             for before, after in pairwise(periods)
         )
 
-    def _can_meet_tail(self) -> bool:
+    def _can_meet_tail(self, *, may_prepare: bool = False) -> bool:
         """A unit may trip in it only if it would in the earliest roll that the vote covers."""
         past, system = self._in_force, self._chain.system
         problem = problem_of(system, past, past.offset + self.roll, PERIODS - self.roll)
         earliest = problem_of(system, past, past.offset + self.roll, max(past.first - self.roll, 0))
+        # This rival would not keep the stores' final levels in the horizon, as the area must.
+        has_stores = any(each.store.area == self._area for each in problem.stores.values())
+        if may_prepare and not has_stores and not _trips(problem) <= _trips(earliest):
+            first = max(PERIODS - self.roll - PERIODS_TO_PREPARE, past.first - self.roll, 0)
+            problem = problem_of(system, past, past.offset + self.roll, first)
         if not _trips(problem) <= _trips(earliest):
             self._chain.counts["tails that need other last periods (known issue H203)"] += 1
             return False
-        return _can_meet(problem, self._area, self._chain.tail(self._area, self.roll))
+        flows = [*past.periods[problem.periods.start :], *self._chain.tail(self._area, self.roll)]
+        return _can_meet(problem, self._area, flows)
 
 
 def _trips(problem: Problem) -> set[tuple[str, int]]:

@@ -27,7 +27,7 @@ UNCOVERED_DEADLINE_S = 25
 WHAT_IF_DEADLINE_S, STALLED_ROUNDS = 30, 100
 # The worth of a plan's tolerance at the dearest price.
 COST_TOLERANCE = TOLERANCE_MW * SHEDDING_PRICE
-# No bound is stated for a plan that an area makes alone. It is allowed this share of the cost.
+# No bound is stated for a plan that an area makes alone. It is allowed this share of its cost.
 UNSTATED_GAP = 0.01
 
 
@@ -261,7 +261,8 @@ class Chain:
         in_doubt = request.reopens or own_penalty > COST_TOLERANCE
         if in_doubt and (best := cheapest(if_area_keeps, planned, area)):
             saved = saving(best, planned) + own_penalty
-            assert saved <= UNSTATED_GAP * limits.cost(problem, planned), (
+            own = [with_plan_of(area, system, period, Period()) for period in planned]
+            assert saved <= UNSTATED_GAP * limits.cost(problem, own) + COST_TOLERANCE, (
                 f"{area} could save {saved} with a plan that keeps its final levels"
             )
 
