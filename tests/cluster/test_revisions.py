@@ -93,5 +93,8 @@ def test_a_restored_gateway_waits_for_its_operator(rig: Rig) -> None:
     for keys in (operator, ("--dir", rig.folder / "credentials/coordination")):
         (obstacle,) = tieline("status", *keys, "--json").json(4)["obstacles"]
         assert obstacle.startswith(f"{NORTH} was restored from a backup")
+    write_json(patch := rig.folder / "later.json", {"x-note": "revised after the backup"})
+    assert tieline("revise", patch, "--patch", "--area", NORTH, *operator).status == 0
+    assert rig.run().json(3)["reason"].startswith(f"{NORTH} was restored from a backup")
     assert tieline("confirm", *operator, "--json").json() == {"confirmed": [NORTH]}
     rig.commit()

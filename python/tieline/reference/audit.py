@@ -64,13 +64,15 @@ def audit(
     *,
     also: PlanCheck | None = None,
     outages: Mapping[str, OutageNote] | None = None,
+    day_ms: int = 0,
 ) -> Audit:
     """Validate every plan, and compare them with each other and with the schedule.
 
     An intraday or rolled result needs `base`, the version that it continues. Each valid plan
     is `also` given to a check that needs a solver, such as that of its end prices.
+    A result does not record a rehearsal's shortened day, so that needs `day_ms`.
     """
-    day_ms, periods = _day_ms(study, result), study.grid.periods
+    day_ms, periods = day_ms or _day_ms(study, result), study.grid.periods
     study = replace(study, grid=study.grid.at(result.start, from_period, day_ms))
     study, out = under_outages(study, outages or {}, from_period)
     for tie, mw in base.flows_mw.items() if base else ():

@@ -76,9 +76,13 @@ def start_of(read: Read) -> datetime | None:
     return datetime.fromisoformat(read["start"]) if "start" in read else None
 
 
+def day_of(read: Read) -> int:
+    return int(read.get("day_ms", 0))
+
+
 def closed_for_outages(study: Study, read: Read) -> Study:
     """The study over the run's horizon, without the ties that may have been out of service."""
-    grid = study.grid.at(start_of(read), day_ms=0)
+    grid = study.grid.at(start_of(read), day_ms=day_of(read))
     ties = dict(grid.ties)
     for name, periods in read.get("closed", {}).items():
         in_service = ~np.isin(np.arange(grid.periods), periods)
@@ -107,7 +111,7 @@ def rival_cost(study: Study, read: Read, base: Result | None) -> float | None:
             area,
             from_period,
             Plan.from_json(area, study.grid.periods, base.plan_json[area]) if base else None,
-            day_ms=0,  # Each horizon begins with one of the rehearsal's short days.
+            day_ms=day_of(read),
             unplanned_until_unix_ms=unplanned_until_unix_ms(study, read),
         )
         for area in study.areas
@@ -127,7 +131,8 @@ def rival_cost(study: Study, read: Read, base: Result | None) -> float | None:
         for name, mw in flows_mw.items():
             flows_mw[name] = np.append(base.flows_mw[name][shift:][:from_period], mw[from_period:])
     plan_json = {area: plan.to_json() for area, plan in plans.items()}
-    verdict = audit(study, Result(None, flows_mw, plan_json, study.grid.start), from_period, base)
+    rival = Result(None, flows_mw, plan_json, study.grid.start)
+    verdict = audit(study, rival, from_period, base, day_ms=day_of(read))
     return verdict.cost if verdict.valid else None
 
 
@@ -199,7 +204,8 @@ def violations(folder: Path, read: Read, before: Read | None) -> tuple[list[str]
     base = as_result(before) if before else None
     if base is None and (from_period or (timed and read["base"])):
         return [f"feasible: {read['name']}: the version before it was never read"], None
-    verdict = audit(study, as_result(read), from_period, base if from_period or timed else None)
+    past = base if from_period or timed else None
+    verdict = audit(study, as_result(read), from_period, past, day_ms=day_of(read))
     found = [f"feasible: {read['name']}: {violation}" for violation in verdict.violations]
     if (cost := verdict.cost) is None:
         return found, None

@@ -29,6 +29,8 @@ class Spool:
         write_json(self._study / "scenarios/short/areas/south.json", {"demand": 1e6})
         store = {"charge_mw": 20, "discharge_mw": 20, "capacity_mwh": 20, "initial_mwh": 0}
         write_json(self._study / "scenarios/store/areas/south.json", {"storage": {"s": store}})
+        resting = {"thermal_generators": {"unit-1": {"time_down_minimum": 2, "time_down_t0": 1}}}
+        write_json(self._study / "scenarios/resting/areas/north.json", resting)
 
     def optimum(self, version: int, scenario: str | None = None) -> dict[str, Any]:
         result = solve_central(load_study(self._study, scenario)).result
@@ -84,6 +86,15 @@ def test_a_rivals_store_keeps_nothing_from_periods_that_have_begun(
         read["passed_until"] = f"2030-01-01T{passed_until}:00Z"
     without_store = TINY["pair"].optimal_cost
     assert spool.rival_cost("store", read) == pytest.approx(without_store - saved, abs=1)
+
+
+def test_a_day_begins_as_the_files_say_after_a_rehearsals_short_day_without_a_plan(spool):
+    """The north's unit ran last, but each day begins with the second hour of its rest."""
+    resting = {"scenario": "resting"}
+    assert spool.broken("", spool.optimum(1, "resting") | resting) == []
+    later = spool.optimum(2, "resting") | resting | {"start": "2030-01-01T12:00:00Z"}
+    assert spool.broken("feasible", later)
+    assert spool.broken("", later | {"day_ms": 4 * 3_600_000}) == []
 
 
 def test_a_proof_is_refuted_only_if_a_schedule_exists(spool: Spool) -> None:

@@ -37,6 +37,8 @@ type Result struct {
 	// In a day of operation a result has a horizon, and the files that its areas say they used.
 	Start time.Time                  `json:"start,omitzero"`
 	Files map[string]json.RawMessage `json:"files,omitempty"`
+	// DayMS is the length of the rehearsal's day, which no plan records.
+	DayMS int64 `json:"day_ms,omitempty"`
 	// PassedUntil is the time before which nobody can act on a run whose first open period the service has chosen.
 	PassedUntil time.Time `json:"passed_until,omitzero"`
 	// Standing has the scenario on which each absent area confirmed its plan.
@@ -129,5 +131,11 @@ func (h *history) results() []Result {
 		}
 		results = append(results, result)
 	}
-	return append(results, h.proofs()...)
+	results = append(results, h.proofs()...)
+	if day := h.Setup.Day; day != nil {
+		for i := range results {
+			results[i].DayMS = day.Length.Milliseconds()
+		}
+	}
+	return results
 }
