@@ -183,6 +183,25 @@ func (h *history) scenarioDeleted(r *run) bool {
 	})
 }
 
+// namesADeletedScenario reports whether a new run was rightly rejected, since somebody had asked to delete its scenario.
+// A client that repeats the latest version's scenario cannot know that. A key that has a run must still find it.
+func (h *history) namesADeletedScenario(call record.Call) bool {
+	name := call.Request.Scenario
+	if call.Op != record.Submit || call.Code != record.BadInput || name == "" || !strings.Contains(call.Error, `"`+name+`" is unknown`) {
+		return false
+	}
+	deletes := func(c record.Call) bool {
+		return c.Op == record.DeleteScenario && c.Scenario == name && c.Start.Before(call.End)
+	}
+	hasRun := func(c record.Call) bool { return c.Request.Key == call.Request.Key && c.Run.ID != "" }
+	return slices.ContainsFunc(h.Calls, deletes) && !slices.ContainsFunc(h.Calls, hasRun)
+}
+
+// isRightlyRejected reports whether a submission deserves its code of bad input.
+func (h *history) isRightlyRejected(call record.Call) bool {
+	return h.nothingLeftToPlan(call) || h.namesADeletedScenario(call)
+}
+
 // summariseEvents shows that the checks above had cases to judge.
 func (h *history) summariseEvents(counts map[string]int) {
 	counts["outages recorded"], counts["outages ended"] = len(h.answered(record.BeginOutage)), len(h.answered(record.EndOutage))
