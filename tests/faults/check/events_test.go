@@ -50,8 +50,19 @@ func TestDoctoredEventsBreakExactlyTheirPromises(t *testing.T) {
 			s.add(record.Call{Span: span(second, second+1), Op: record.Submit, Request: record.Request{Key: "late", Plain: true}, Code: record.BadInput})
 		}
 	}
+	callUnknown := func(key, scenario string, second float64) func(*story) {
+		return func(s *story) {
+			request := record.Request{Key: key, Scenario: scenario, Deadline: record.Patient}
+			s.add(record.Call{Span: span(second, second+1), Op: record.Submit, Request: request, Code: record.BadInput, Error: `"` + scenario + `" is unknown`})
+		}
+	}
+	unexplained := []string{"honest errors", "one outcome"}
 	expect(t, faithfulEvents, []doctoring{
 		{"nothing", func(*story) {}, nil},
+		{"a new run names a deleted scenario", callUnknown("new", record.Fleeting, 92), nil},
+		{"a scenario is unknown before its deletion", callUnknown("new", record.Fleeting, 80), unexplained},
+		{"another scenario is unknown", callUnknown("new", "gale", 92), unexplained},
+		{"a key loses its run with its scenario", callUnknown("gone", record.Fleeting, 95), []string{"honest errors"}},
 		{"an outage is recorded after the run was submitted", func(s *story) { s.recordOutage(span(30, 31), "ns", "") }, nil},
 		{"an outage was ended", func(s *story) {
 			s.add(record.Call{Span: span(28, 29), Op: record.EndOutage, Outage: s.recordOutage(span(26, 27), "ns", "")})
