@@ -93,11 +93,24 @@ func (s Secret) rebuiltRun(base Base) []store.Entry {
 	run.Progress = &pb.Progress{Stage: pb.Progress_STAGE_PUBLISH}
 	s.restoreFigures(run, version)
 	entries := []store.Entry{store.Record(runPrefix+run.Id, &records.Run{Run: run, Key: version.Key})}
-	entries = append(entries, slotOutcome(run)...)
-	if version.Origin.KeyDigestHigh|version.Origin.KeyDigestLow != 0 {
-		entries = append(entries, store.Entry{Key: recoveredKey(version.Origin), Value: []byte(run.Id)})
+	return slices.Concat(entries, slotOutcome(run), keyEntries(run, version))
+}
+
+// keyEntries leads from a recovered run's key to the run. One that was rebuilt, by this restore or an
+// earlier one, has lost the key itself, but its version has the digest.
+func keyEntries(run *pb.Run, version *pb.Version) []store.Entry {
+	if key := run.Request.GetKey(); key != "" {
+		return []store.Entry{{Key: keyPrefix + key, Value: []byte(run.Id)}}
 	}
-	return entries
+	if version.Origin.GetKeyDigestHigh()|version.Origin.GetKeyDigestLow() != 0 {
+		return []store.Entry{{Key: recoveredKey(version.Origin), Value: []byte(run.Id)}}
+	}
+	return nil
+}
+
+// refusalOf is what would have a committed run pruned. A backup's log may end with a refusal that never reached a majority.
+func refusalOf(run string) []store.Span {
+	return []store.Span{store.Key(spentPrefix + run), store.Key(refusedPrefix + run)}
 }
 
 // asCommitted corrects the record of a run that was open in the backup. It may since have followed a roll, or been overtaken.

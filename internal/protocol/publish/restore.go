@@ -157,9 +157,8 @@ func (r *recovery) appendRebuilt(ctx context.Context, base, known Base) error {
 	if len(open) == 0 {
 		change := appending(base)
 		change.Put = append(change.Put, abandoning(known.Version, version)...)
-		if rebuilt := r.Secret.rebuiltRun(base); rebuilt != nil { // The backup's log may end with a refusal that never reached a majority.
-			change.Put = append(change.Put, rebuilt...)
-			change.Delete = []store.Span{store.Key(spentPrefix + version.Key.Run), store.Key(refusedPrefix + version.Key.Run)}
+		if rebuilt := r.Secret.rebuiltRun(base); rebuilt != nil {
+			change.Put, change.Delete = append(change.Put, rebuilt...), refusalOf(version.Key.Run)
 		}
 		return r.append(ctx, change)
 	}

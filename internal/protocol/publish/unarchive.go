@@ -56,14 +56,26 @@ func (r *recovery) fromArchive(ctx context.Context, number uint64, known Base) (
 	if read(runPrefix+base.Version.Key.GetRun(), &record) && record.Run.GetVersion() == number {
 		run := record.Run
 		change.Put = append(append(change.Put, store.Record(runPrefix+run.Id, &record)), slotOutcome(run)...)
-		if key := run.Request.GetKey(); key != "" {
-			change.Put = append(change.Put, store.Entry{Key: keyPrefix + key, Value: []byte(run.Id)})
-		}
-		change.Delete = closing(run.Id) // The backup may have it open.
+		change.Put = append(change.Put, keyEntries(run, base.Version)...)
+		change.Delete = append(closing(run.Id), refusalOf(run.Id)...) // The backup may have it open.
 	} else if byVote(base.Version) && r.isOpen(ctx, base.Version.Key.Run) {
 		return Base{}, nil // It needs an outcome, which appendRebuilt gives it.
+	} else if rebuilt := r.Secret.rebuiltRun(base); rebuilt != nil {
+		change.Put, change.Delete = append(change.Put, rebuilt...), refusalOf(base.Version.Key.Run)
+	} else if base.Version.Void {
+		if err := r.keepRun(ctx, r.givenUp(number, known)); err != nil {
+			return Base{}, err
+		}
 	}
 	return base, r.append(ctx, change)
+}
+
+// givenUp returns what the areas can still prove of a version that an earlier restore made void. The archive has no run for it.
+func (r *recovery) givenUp(number uint64, known Base) (lost Base) {
+	if claim, _, err := r.believed(number, known); err == nil && claim != nil && byVote(claim) && follows(claim, known.Version) {
+		lost, _ = r.assemble(claim, known)
+	}
+	return lost
 }
 
 // isOpen reports whether a run is undecided. If the store cannot be read, it says yes.

@@ -1,0 +1,68 @@
+package publish
+
+import (
+	"context"
+	"io/fs"
+	"testing"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/clock"
+)
+
+type memoryShelf map[string]File
+
+func (s memoryShelf) Put(key, owner string, value []byte) error {
+	s[key] = File{Value: value, Owner: owner}
+	return nil
+}
+
+func (s memoryShelf) Get(key string) (File, error) {
+	if file, found := s[key]; found {
+		return file, nil
+	}
+	return File{}, fs.ErrNotExist
+}
+
+func TestAKeyOutlastsTheArchiveAndASecondRestore(t *testing.T) {
+	for name, c := range map[string]struct {
+		grid    *pb.Grid
+		void    []uint64
+		runLost bool
+	}{
+		"rebuilt":              {grid: two},
+		"without its run file": {grid: two, runLost: true},
+		"given up":             {grid: four, void: []uint64{1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, p, shelf := t.Context(), past{}.then(founding, c.grid), memoryShelf{}
+			p[0].Version.Origin = keyed("the day-ahead run")
+			founding.sign(p[0].Version, p[0].Version.Certificate)
+			p = p.then(founding, two)
+			first, areas, run := p[:0].backup(t), p.memories("a", "b"), p[0].Version.Key.Run
+			first.wantRecovered(t, areas, p, c.void...)
+			if moved, err := (Archive{Store: first, Shelf: shelf}).MoveOne(ctx, 1, Alone); !moved {
+				t.Fatal(err)
+			}
+			if c.runLost {
+				delete(shelf, runPrefix+run)
+			}
+
+			second := p[:0].backup(t)
+			if c.void == nil { // A refusal that never reached a majority.
+				second.put(spent(&pb.Run{Id: run, Request: &pb.SubmitRunRequest{}}))
+			}
+			ledger, _ := Ledger{Store: Archive{Store: second, Shelf: shelf}}.Identified(ctx)
+			done := func(context.Context) error { return nil }
+			if err := ledger.Recover(ctx, 0, after(0, areas), areas.areas(), clock.Alone(time.Now), done); err != nil {
+				t.Fatal(err)
+			}
+			if _, doomed := second.Memory[spentPrefix+run]; doomed {
+				t.Error("the run is still to be pruned")
+			}
+			if got, err := ledger.Submitted(ctx, &pb.SubmitRunRequest{Key: "the day-ahead run"}); err != nil || got.Version != 1 {
+				t.Errorf("the key gives %v: %v", got, err)
+			}
+		})
+	}
+}
