@@ -105,7 +105,7 @@ func (l *Load) Report() *pb.LoadFolderResponse {
 		line := &pb.LoadFolderResponse_Part{Path: path, Verdict: l.verdict(part), Foreign: part.InForce != nil}
 		if latest != nil && bytes.Equal(part.InForce, latest.Result) {
 			line.LoadedFrom = latest.Folder
-			line.Foreign = !l.who.made(latest) || !bytes.Equal(part.InForce, l.own(part).GetResult())
+			line.Foreign = !l.who.made(latest) || !bytes.Equal(part.InForce, l.own(part).GetResult()) && !l.keepsUnseen(part)
 		}
 		if line.Verdict == conflict {
 			line.Difference = l.difference(part)
@@ -145,31 +145,36 @@ func (l *Load) difference(part Part) string {
 // after returns a part's records once it has been dealt with, and the group holds `result`. Either may be nil.
 func (l *Load) after(part Part, result Digest) (*records.FolderLoads_Load, *records.LatestLoads_Load) {
 	own, latest, verdict := l.own(part), l.latest.Parts[part.Path], l.verdict(part)
+	sourceOnly := &records.FolderLoads_Load{Source: part.Source, Result: part.Source, Outages: own.GetOutages()}
 	switch {
 	case verdict == keep && part.Source == nil:
 		return nil, latest
 	case (verdict == same || verdict == keep) && latest.GetKeptUnseen() && isLatest(part, latest) && !bytes.Equal(part.Source, result) &&
 		!bytes.Equal(own.GetResult(), latest.Result): // To load the same file again shows no descent from those outages.
-		return &records.FolderLoads_Load{Source: part.Source, Result: part.Source}, latest
+		return sourceOnly, latest
 	case verdict == keep && l.loadedLatest(part):
-		return &records.FolderLoads_Load{Source: part.Source, Result: latest.Result}, latest
+		return &records.FolderLoads_Load{Source: part.Source, Result: latest.Result, Outages: own.GetOutages()}, latest
 	case verdict == keep: // The folder's next edit must not pass for one of what is in force.
-		return &records.FolderLoads_Load{Source: part.Source, Result: part.Source}, latest
+		return sourceOnly, latest
 	case verdict == remove:
 		return nil, l.extended(part, nil)
 	case part.Source == nil:
 		return nil, latest
 	case verdict == same && bytes.Equal(part.Source, own.GetSource()) && bytes.Equal(result, own.GetResult()):
 		return own, latest
-	case verdict == replace && l.keepsUnseen(part): // Its next edit must not end them either.
+	case verdict == replace && (l.keepsUnseen(part) || l.replacesUnseen(part, result)): // Its next edit must not end them either.
 		latest = l.extended(part, result)
 		latest.KeptUnseen = true
-		return &records.FolderLoads_Load{Source: part.Source, Result: part.Source}, latest
+		return sourceOnly, latest
 	}
 	if !isLatest(part, latest) || !bytes.Equal(result, latest.Result) || changes(verdict) {
 		latest = l.extended(part, result)
 	}
-	return &records.FolderLoads_Load{Source: part.Source, Result: result}, latest
+	own = &records.FolderLoads_Load{Source: part.Source, Result: result}
+	if part.Outages != nil {
+		own.Outages = part.Outages(result)
+	}
+	return own, latest
 }
 
 // Record returns what must be stored together with the changes. `results` has the digest of each part that they change.

@@ -63,7 +63,9 @@ type Part struct {
 	Alike bool
 	// KeepsOutages reports whether the source states no outages, and to load it keeps all that are in force. It may be nil.
 	KeepsOutages func() bool
-	Documents    Documents
+	// Outages stands for the stated outages of the content with a digest: that in force, or what the load makes of it. It may be nil.
+	Outages   func(content Digest) Digest
+	Documents Documents
 }
 
 func (l *Load) verdict(part Part) Verdict {
@@ -110,6 +112,12 @@ func (l *Load) keepsUnseen(part Part) bool {
 	own, latest := l.own(part), l.latest.Parts[part.Path]
 	return part.KeepsOutages != nil && bytes.Equal(own.GetResult(), own.GetSource()) && !l.descends(part) &&
 		isLatest(Part{Source: own.GetSource()}, latest) && bytes.Equal(part.InForce, latest.Result) && part.KeepsOutages()
+}
+
+// replacesUnseen reports whether --replace has kept outages that the folder never had.
+func (l *Load) replacesUnseen(part Part, result Digest) bool {
+	return part.Outages != nil && covers(l.request.Replace, part.Path) && !l.descends(part) &&
+		!bytes.Equal(part.Source, result) && !bytes.Equal(l.own(part).GetOutages(), part.Outages(part.InForce))
 }
 
 // descends reports whether the folder is known to descend from what is in force.

@@ -75,6 +75,11 @@ func (f *folderChange) considerFile(ctx context.Context, s store.Store, compress
 		KeepsOutages: func() bool { return held.keepsStated(source) },
 		Documents:    func() ([]byte, []byte) { return source, withoutRecorded(held.file) },
 	}
+	contents := map[string][]byte{string(part.InForce): held.file}
+	part.Outages = func(content folder.Digest) folder.Digest {
+		outages, _ := json.Marshal(outagesIn(contents[string(content)], stated)) // They were JSON a moment ago.
+		return folder.Sum(outages)
+	}
 	due, err := f.load.Consider(part)
 	if err != nil || !due {
 		return err
@@ -83,7 +88,9 @@ func (f *folderChange) considerFile(ctx context.Context, s store.Store, compress
 	if err != nil {
 		return err
 	}
-	if f.results[f.file] = digestOf(next.file, recorded); !bytes.Equal(next.file, held.file) {
+	f.results[f.file] = digestOf(next.file, recorded)
+	contents[string(f.results[f.file])] = next.file
+	if !bytes.Equal(next.file, held.file) {
 		f.change.Put = append(f.change.Put, next.entries...)
 		f.notes, f.subject = append(f.notes, next.note.Text), next.note.Subject
 	}

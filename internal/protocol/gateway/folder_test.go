@@ -426,3 +426,51 @@ func TestAFolderThatHasKeptAColleaguesOutageCannotEndIt(t *testing.T) {
 		}
 	}
 }
+
+// --replace keeps the outages in force, and must not pass for having had them.
+func TestAReplacingLoadLetsAFolderEndOnlyTheOutagesThatItHasHad(t *testing.T) {
+	const units, outage = `{"thermal_generators":{"g":{},"h":{}},`, `"outages":{"g":[{"from":2}]}}`
+	for name, c := range map[string]struct {
+		own, colleagues, revised string
+		mayEnd                   bool
+	}{
+		"a colleague's, loaded":   {own: `"demand":1}`, colleagues: outage, revised: `"demand":2}`},
+		"a colleague's, revised":  {own: `"demand":1}`, revised: outage},
+		"another than its own":    {own: `"outages":{"h":[{"from":1}]}}`, revised: outage},
+		"its own, and a forecast": {own: outage, revised: `"demand":2}`, mayEnd: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, f := storetest.Memory{}, &study{name: "a", loader: "first", files: map[string]string{"": units + c.own}}
+			err := f.load(s)
+			if c.colleagues != "" {
+				err = errors.Join(err, (&study{name: "b", loader: "second", lineage: f.lineage, files: map[string]string{"": units + c.colleagues}}).load(s))
+			}
+			loadAlone(t, s, "", units+c.revised)
+			err = errors.Join(err, f.load(s))
+			f.files[""] = units + `"demand":3}`
+			request := f.request()
+			request.Id, request.Replace, f.lineage = "replacing", []string{"."}, append(slices.Clip(f.lineage), "replacing")
+			err = errors.Join(err, loadAll(s, request), f.load(s))
+
+			f.files[""] = units + `"demand":4}`
+			report, reporting := LoadFolder(t.Context(), s, "north", f.request())
+			for _, part := range report.GetParts() {
+				if part.Foreign {
+					t.Errorf("the folder's own load of %s passes for somebody else's", part.Path)
+				}
+			}
+			if err := errors.Join(err, reporting, f.load(s)); err != nil {
+				t.Fatal(err)
+			}
+
+			f.files[""] = units + `"outages":{}}`
+			report, _ = LoadFolder(t.Context(), s, "north", f.request())
+			if saved := slices.ContainsFunc(report.Parts, (*pb.LoadFolderResponse_Part).GetForeign); saved == c.mayEnd {
+				t.Errorf("before the outage is ended, the file in force is saved: %t", saved)
+			}
+			if err := f.load(s); (err == nil) != c.mayEnd || strings.Contains(filesOf(t, s)[""], `"from":2`) == c.mayEnd {
+				t.Errorf("to end the outage gives %v, and leaves %s", err, filesOf(t, s)[""])
+			}
+		})
+	}
+}
