@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from tieline.area.model.inputs import AreaInputs
 from tieline.study import parse_area
+from tieline.v1.worker_pb2 import GetInputsResponse
 
 from tests.area.model.test_stores import AREA, PERIODS, PRICES, STORE, inputs, planned, time
 
@@ -84,6 +85,65 @@ def test_a_stored_plans_step_is_not_taken_for_spill(first):
     )
     stored = replace(plan, initial=plan.initial.model_copy(update={"accounts": {}}))
     assert opening_mwh(store, stored, first) == pytest.approx(490 + (first - 1) * 80)
+
+
+def without_accounts(plan):
+    return replace(plan, initial=plan.initial.model_copy(update={"accounts": {}}))
+
+
+def upgraded_mwh(store, base, first, hour=0, checked=None):
+    """The opening level, after plans that were stored without accounts."""
+    file = AREA | {"storage": {"s": STORE | store}, "start": time(0), "time_periods": 24}
+    message = GetInputsResponse(
+        area="a",
+        brief=inputs(store, base, first, hour).brief,
+        area_json=json.dumps(file).encode(),
+        base_plan_json=without_accounts(base).to_json(),
+    )
+    given = AreaInputs.from_message(message, stored=bool(checked), plan=checked)
+    return given.file.storage["s"].initial_mwh
+
+
+@pytest.mark.parametrize("level_mwh", [100, 900])
+def test_a_measurement_from_before_a_stored_roll_bounds_the_level(level_mwh):
+    rolled = version(LAKE, version(LAKE), hour=3)
+    opening = upgraded_mwh(LAKE | measured(2, level_mwh), rolled, 1, 3)
+    assert level_mwh - 2 * 20 <= opening <= level_mwh - 20
+
+
+def test_a_measurement_that_an_earlier_stored_plan_has_counted_counts_once():
+    earlier = version(store := LAKE | measured(1, 300), version(LAKE), first=2)
+    assert upgraded_mwh(store, version(store, earlier, hour=3), 1, 3) == 300 - 3 * 20
+
+
+def test_an_older_measurement_does_not_undo_a_stored_plans_step():
+    rolled = version(LAKE, version(LAKE), hour=3)
+    plan = version(LAKE | measured(4, 200), rolled, first=1, hour=3)
+    assert upgraded_mwh(LAKE | measured(2, 400), plan, 2, 3) == 200 - 20
+
+
+@pytest.mark.parametrize(("first", "hour"), [(2, 0), (0, 2)])
+def test_a_stored_plans_step_outlasts_a_file_that_lacks_its_measurement(first, hour):
+    plan = version(LAKE | measured(1, 300), version(LAKE), first=2)
+    assert upgraded_mwh(LAKE, plan, first, hour) == 300 - 20
+
+
+def test_a_stored_version_that_lost_a_step_is_checked_as_it_was_made():
+    plan = version(LAKE | measured(1, 300), version(LAKE), first=2)
+    assert upgraded_mwh(LAKE, plan, 2, checked=without_accounts(plan)) == 500 - 2 * 20
+
+
+def test_a_lower_forecast_of_inflow_makes_no_step_in_a_stored_plan():
+    plan = version(LAKE | {"inflow_mw": 100, "final_mwh": 980})
+    assert upgraded_mwh(LAKE | {"inflow_mw": 10}, plan, 2) == 500 + 2 * 80
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue W557: the changes since are unknown"
+)
+def test_a_measurement_from_before_a_stored_roll_is_followed_by_the_published_changes():
+    rolled = version(LAKE, version(LAKE), hour=3)
+    assert upgraded_mwh(LAKE | measured(2, 300), rolled, 1, 3) == 300 - 2 * 20
 
 
 @pytest.mark.parametrize("seed", range(20))
