@@ -1,12 +1,14 @@
 """Model files and PyPSA networks in runs that follow one another."""
 
 import json
+from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
+from tieline.adapter.pypsa.history import RECOUNTED, SUBJECT, counter_name
 from tieline.area.engines.own.engine import OwnEngine
 from tieline.area.engines.own.model import OwnModel
 from tieline.area.model.inputs import AreaInputs
@@ -121,6 +123,53 @@ def test_a_budget_that_now_limits_another_fuel_is_not_charged_with_the_old_one(t
     for from_period in (2, 3):
         days.run(limiting("gas", 150), 0, from_period)
         assert days.committed("generators/gas/p").sum() == pytest.approx(150)
+
+
+def as_stored(plan: Plan, counters: dict[str, Floats]) -> Plan:
+    """With these counters of an earlier release, and without those that it lacked."""
+    series = {n: row for n, row in plan.series.items() if SUBJECT not in n and n != RECOUNTED}
+    return replace(plan, series=series | counters)
+
+
+@pytest.mark.parametrize("runs", [[(0, 2), (0, 3), (2, 0)], [(2, 0), (2, 1), (5, 0)]], ids=str)
+def test_a_stored_plans_count_of_cyclic_storage_is_taken_off_its_budget(tmp_path, runs):
+    lake = {"bus": "b", "p_nom": 50, "max_hours": 20, "carrier": "coal"}
+    lake |= {"cyclic_state_of_charge": True, "state_of_charge_initial": 0}
+    file = network(
+        generators={"coal": COAL | {"p_nom": 50}},
+        storage_units={"lake": lake | {"p_min_pu": 0, "p_max_pu": 0}},
+        global_constraints=budget(180),
+    )
+    days = Days(tmp_path)
+    series, level_mwh = days.run(file).series, np.full(4, 500.0)
+    use = series["generators/coal/p"] - np.diff(level_mwh, prepend=0)
+    counters = {LEVEL: level_mwh}
+    counters |= {counter_name(k, "storage_units/lake"): level_mwh for k in ("level", "cycle")}
+    for kind, values in ("use", use), ("used", use.cumsum()):
+        counters[counter_name(kind, "global_constraints/co2")] = values
+    assert days.plan
+    days.plan = as_stored(days.plan, counters)
+    for hour, from_period in runs:
+        days.run(file, hour, from_period)
+    assert days.committed("generators/coal/p").sum() == pytest.approx(180)
+
+
+def test_a_stored_plans_trip_counts_from_its_own_period(tmp_path):
+    coal = COAL | {"committable": True, "p_min_pu": 0.4, "min_down_time": 3}
+    file, days = network(generators={"coal": coal}), Days(tmp_path)
+    days.run(file)
+    file["recorded_outages"] = {"coal": {"from": time(1), "until": time(2)}}
+    counter, status = counter_name("periods_on", "generators/coal"), "generators/coal/status"
+    plan = days.run(file, 0, 1)
+    early = {counter: np.array([plan.series[counter][0], -2, -3, -4])}
+    days.plan = stored = as_stored(plan, early)
+    given = days.inputs(file, 0, 2)
+    assert validate(given, stored).violations == ()  # as a later version of that release
+    assert standing_plan(given, np.zeros((1, 2))) is None
+    for hour, from_period in (0, 2), (0, 3), (2, 0):
+        days.run(file, hour, from_period)
+        assert days.committed(status)[:4].tolist() == [1, 0, 0, 0]
+    assert days.committed(status)[4] == 1
 
 
 def test_a_budget_outlasts_the_horizon_and_begins_again_with_its_file(tmp_path: Path) -> None:

@@ -342,6 +342,13 @@ class NetworkFile(Model):
             f"transformers/{n}/s": (t, t.x / t.s_nom) for n, t in self.transformers.items()
         }
 
+    def weight(self, constraint: GlobalConstraint, item: Generator | StorageUnit | Store) -> float:
+        """That of a MWh in a constraint."""
+        if constraint.type != "primary_energy":
+            return float(item.carrier == constraint.carrier_attribute)
+        weight = self.carriers.get(item.carrier, {}).get(constraint.carrier_attribute, 0)
+        return weight / getattr(item, "efficiency", 1)
+
     def counted(self, constraint: GlobalConstraint) -> Iterator[tuple[str, Component, float]]:
         """Each output or level that a constraint counts, its component, and a MWh's weight.
 
@@ -351,11 +358,7 @@ class NetworkFile(Model):
             if isinstance(component, Generator) or (
                 isinstance(component, StorageUnit | Store) and not component.is_cyclic
             ):
-                weight = float(component.carrier == constraint.carrier_attribute)
-                if constraint.type == "primary_energy":
-                    carrier = self.carriers.get(component.carrier, {})
-                    weight = carrier.get(constraint.carrier_attribute, 0)
-                    weight /= getattr(component, "efficiency", 1)
+                weight = self.weight(constraint, component)
                 if weight:
                     yield f"{kind}/{name}/{_COUNTED_SERIES[kind]}", component, weight
 

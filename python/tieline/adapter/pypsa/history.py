@@ -24,7 +24,7 @@ from tieline.adapter.pypsa.gap import limits_of, unavailable
 from tieline.adapter.pypsa.outage_periods import outages_before
 from tieline.area.model.assemble import DECIMALS
 from tieline.area.model.gap_rules import SKIPPED_DAY, Standing, across_gap, periods_in_service
-from tieline.common.arrays import Bools, Floats
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.common.pypsa_plans import PLANNED
 from tieline.common.solver_interface import GAP
 from tieline.study.errors import FieldError
@@ -34,13 +34,16 @@ _CYCLIC = {"storage_units": "cyclic_state_of_charge", "stores": "e_cyclic"}
 _FOR_EVER = 1_000_000  # periods
 # The kind of counter that says what a budget limited. Plans that earlier releases stored lack it.
 SUBJECT = "subject"
+# Marks a plan whose run has corrected the counters that such a plan left.
+RECOUNTED = "history/periods/recounted"
 
 
 class History:
     """The past of one run, as it bears on the components of today's file."""
 
-    def __init__(self, file: NetworkFile, area: Area) -> None:
+    def __init__(self, file: NetworkFile, area: Area, *, recounts: bool = True) -> None:
         self._file, self._area = file, area
+        self._recounts, self._has_recounted = recounts, False
         self._length = max(map(len, area.past.values()), default=0)
         # The latest output or level of each component that is not new.
         self.latest: dict[str, float] = {}
@@ -61,12 +64,31 @@ class History:
         # After a gap, `latest` has the least output that each can have reached. Its first step up
         # may be longer by so much, since it can also have reached more.
         self.leeway_mw: dict[str, float] = {}
+        self._counted_on = {name: self._count_on(name) for name in file.generators}
         self.after_gap: dict[str, Standing] = {}  # by committable generator
         if gap := int(self._last(GAP)):
             self._cross_gap(gap)
         self._planned = self._last(PLANNED) or self._length
         # How much of each budget the file's periods before the open ones have used.
         self.spent = {name: self._spent(name) for name in file.global_constraints}
+
+    def as_seen_by(self, plan: Mapping[str, ArrayLike]) -> "History":
+        """A plan that an earlier release stored is checked by the counters that it was given."""
+        return History(self._file, self._area, recounts=False) if self.is_miscounted(plan) else self
+
+    def is_miscounted(self, plan: Mapping[str, ArrayLike]) -> bool:
+        return self._has_recounted and not np.any(plan.get(RECOUNTED, 0))
+
+    def _count_on(self, name: str) -> int:
+        """Earlier releases counted a trip from the period before, in which the unit still ran."""
+        counts = self._past(counter_name("periods_on", f"generators/{name}"))
+        counted = int(counts[-1]) if self._length else 0
+        if self._recounts and counted < 0 and (ran := np.flatnonzero(counts > 0)).size:
+            rested = self._length - 1 - int(ran[-1])
+            if counted == -rested - 1 and not self._past(GAP)[ran[-1] :].any():
+                self._has_recounted = True
+                return -rested
+        return counted
 
     def _cross_gap(self, gap: int) -> None:
         for kind, name, item in self._file.components():
@@ -130,7 +152,7 @@ class History:
     def periods_on(self, name: str, generator: Generator) -> int:
         """For how long it has been on before the first open period, or off if that is negative."""
         item = f"generators/{name}"
-        counted = int(self._last(counter_name("periods_on", item)))
+        counted = self._counted_on[name]
         if not generator.committable:
             return max(counted, 1)
         if unit := self.after_gap.get(name):
@@ -177,6 +199,8 @@ class History:
             counters[counter_name("used", item)] = self.spent[name] + use.cumsum()
             counters[counter_name("counted", item)] = area.from_period + steps
             counters[counter_name(SUBJECT, item)] = ones * _subject(constraint)
+        if self._has_recounted:
+            counters[RECOUNTED] = ones
         return counters | dict(self._of_absent(counters))
 
     def _of_absent(self, present: Mapping[str, Floats]) -> Iterator[tuple[str, Floats]]:
@@ -199,10 +223,14 @@ class History:
         use = np.where(periods > 0, self._past(counter_name("use", item)), self._use(constraint))
         # A total serves only if it was counted from the period at which today's file begins.
         in_file = np.arange(count - self._length, count) + 1
+        is_old = (periods > 0) & (self._past(counter_name(SUBJECT, item)) == 0) & (in_file > 0)
+        excess = self._cyclic_use(constraint, in_file) * (is_old & self._recounts)
+        self._has_recounted |= bool(excess.any())
+        use -= excess
         if (totals := np.flatnonzero((periods == in_file) & (in_file > 0))).size:
-            return float(
-                self._past(counter_name("used", item))[totals[-1]] + use[totals[-1] + 1 :].sum()
-            )
+            last = totals[-1]
+            total = self._past(counter_name("used", item))[last]
+            return float(total - is_old[last] * excess[: last + 1].sum() + use[last + 1 :].sum())
         if min(count, self._planned) > self._length:
             raise FieldError(
                 f"counts from the file's start, but its use is known only for the last "
@@ -222,6 +250,18 @@ class History:
                 stated = _stated_level(component)
                 levels = np.where(self._existed(series), self._values(series), stated)
                 use -= weight * np.diff(levels, prepend=stated)
+        return use
+
+    def _cyclic_use(self, constraint: GlobalConstraint, in_file: Ints) -> Floats:
+        """What earlier releases counted of cyclic storage. The first entry has all before it too,
+        if the budget has run since the first plan, which counted from the stated level."""
+        use = np.zeros(self._length)
+        for series, store in self._file.levels().items() if self._length else ():
+            if store.is_cyclic and (weight := self._file.weight(constraint, store)):
+                stated = _stated_level(store)
+                levels = np.where(self._existed(series), self._values(series), stated)
+                is_first = self._past(PLANNED)[0] <= in_file[0]
+                use -= weight * np.diff(levels, prepend=stated if is_first else levels[0])
         return use
 
     def _existed(self, series: str) -> Bools:

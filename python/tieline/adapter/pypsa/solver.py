@@ -1,6 +1,6 @@
 """The adapter itself. Reading and checking need no PyPSA, which takes seconds to import."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import replace
 from importlib import import_module
 from importlib.util import find_spec
@@ -18,6 +18,7 @@ from tieline.adapter.pypsa.reach import level_limits, with_reachable_set_points
 from tieline.adapter.pypsa.rules import Rules
 from tieline.adapter.pypsa.translation import PypsaTranslation
 from tieline.area.model.level_price import Miss, write_off_price
+from tieline.common.arrays import Floats
 from tieline.study.errors import FieldError
 
 if TYPE_CHECKING:
@@ -117,8 +118,12 @@ class PypsaSolver(Solver):
     def missed_levels(self, dispatch: Dispatch) -> dict[str, Miss]:
         return self._rules(dispatch).missed_levels()
 
+    def is_miscounted(self, plan: Mapping[str, Floats]) -> bool:
+        return self._history.is_miscounted(plan)
+
     def _rules(self, dispatch: Dispatch) -> Rules:
-        return Rules(self._area, self._file, self._history, self._allowances, dispatch)
+        history = self._history.as_seen_by(dispatch.plan)
+        return Rules(self._area, self._file, history, self._allowances, dispatch)
 
     @classmethod
     def warm_up(cls) -> None:

@@ -12,6 +12,7 @@ from tieline.area.validator import Verdict, validate
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.area.validator.physical import market_flows_mw
 from tieline.common.arrays import Floats
+from tieline.common.pypsa_plans import PLANNED, Recounts
 from tieline.study.errors import InputError
 
 
@@ -49,8 +50,18 @@ def standing_plan(inputs: AreaInputs, targets_mw: Floats) -> tuple[float, Floats
 
 
 def may_be_bettered(inputs: AreaInputs, plan: Plan, verdict: Verdict) -> bool:
-    """Whether an old plan misses a final level, or is charged for an overload that has gone."""
-    return verdict.misses_a_level or (verdict.valid and _overstates_overloads(inputs, plan))
+    """Whether an old plan misses a final level, is charged for an overload that has gone, or
+    follows from an earlier release's wrong counters."""
+    return verdict.misses_a_level or (
+        verdict.valid and (_overstates_overloads(inputs, plan) or _is_miscounted(inputs, plan))
+    )
+
+
+def _is_miscounted(inputs: AreaInputs, plan: Plan) -> bool:
+    if not (inputs.own and PLANNED in plan.series):
+        return False
+    series = {name: row[inputs.brief.from_period :] for name, row in plan.series.items()}
+    return isinstance(engine := inputs.own_solver(), Recounts) and engine.is_miscounted(series)
 
 
 def _overstates_overloads(inputs: AreaInputs, plan: Plan) -> bool:
