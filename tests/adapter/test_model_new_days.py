@@ -399,6 +399,38 @@ def test_a_lake_goes_on_from_a_period_with_a_negative_number(tmp_path, fields):
     assert two_days(file, "coal({t})", 50, 50).sum() == pytest.approx(3000)
 
 
+def test_a_ramp_holds_from_a_negative_number_although_it_looks_beyond_the_day(tmp_path):
+    rows = [BALANCE, *RAMPS["plain"], "coal_11 - coal_10 = -5"]
+    file = from_zero(tmp_path, "{}({})", rows, "coal_2 = 100", stores=[])
+    assert two_days(file, "coal({t})", 50, 50) == pytest.approx(110 + 10 * np.arange(16))
+
+
+def test_a_lake_whose_outflow_lags_goes_on_from_a_negative_number(tmp_path):
+    rows = [BALANCE, "lake_{t} - lake_{s} + coal_{s} = 0", "coal_{t} <= 100"]
+    file = from_zero(tmp_path, "{}({})", rows, "lake_2 = 9000;coal_2 = 0", stores=["lake({t})"])
+    assert two_days(file, "lake({t})", 50, 50) == pytest.approx(9000 - 100 * np.arange(16))
+
+
+@pytest.mark.parametrize("spelling", ["{}({})", "{}(a_{})"])
+def test_a_minimum_time_of_a_whole_day_reaches_back_by_negative_numbers(tmp_path, spelling):
+    def named(series, t):
+        return spelling.format(series, t).replace("-", "_")
+
+    rows, bounds = [], [f"{named('on', -1)} = 1"]
+    for t in range(PERIODS):
+        coal, on, stop = (named(series, t) for series in ("coal", "on", "stop"))
+        stops = " + ".join(named("stop", t - back) for back in range(PERIODS))
+        rows += [f"{coal} - out({t}) = 0", f"{coal} - 300 {on} <= 0", f"{coal} - 150 {on} >= 0"]
+        rows += [f"{named('on', t - 1)} - {on} - {stop} <= 0", f"{stops} + {on} <= 1"]
+        bounds += [f"{named('stop', -t)} = 0" if t else "", f"out({t}) free"]
+    bounds += ["Binary", *(named("on", t) for t in range(PERIODS))]
+    costs = " + ".join(f"20 {named('coal', t)} + {named('stop', t)}" for t in range(PERIODS))
+    rows = [f"c{n}: {row}" for n, row in enumerate(rows)]
+    file = packed(tmp_path, costs, rows, "\n".join(bounds), exports={"t": "out({t})"}, stores=[])
+    on = two_days(file, spelling.format("on", "{t}"), [50] * 6 + [1, 1], 50)
+    assert on == pytest.approx([1] * 6 + [0] * 8 + [1] * 2)
+
+
 def test_a_negative_number_keeps_the_place_that_it_has_in_stored_plans(tmp_path):
     file = from_zero(tmp_path, "{}({})", [BALANCE, *RAMPS["plain"]], "coal_2 = 100")
     plan = by_own_model(inputs(file, limit_mw=300))

@@ -17,7 +17,7 @@ from tieline.adapter.model_file.misnumbered import by_longer_periods, misnumbere
 from tieline.adapter.model_file.negative_numbers import with_signs
 from tieline.adapter.model_file.objective import direct_costs
 from tieline.adapter.model_file.openings import Carried, Openings
-from tieline.adapter.model_file.reading import PERIOD, read_model
+from tieline.adapter.model_file.reading import PERIOD, NamedMatrix, read_model
 from tieline.adapter.model_file.row_prices import row_duals
 from tieline.adapter.model_file.shape import Shape
 from tieline.adapter.model_file.stores import LACKED, Unfollowed, vanished
@@ -29,7 +29,7 @@ from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.common.engine_error import EngineError
 from tieline.common.known_fields import suggestion
-from tieline.common.solver_interface import HISTORY
+from tieline.common.solver_interface import CLOSING, HISTORY
 from tieline.study.errors import FieldError
 from tieline.study.fields import Amount, Model, Number, Positive, Time
 from tieline.study.times import time_text
@@ -92,7 +92,7 @@ class ModelFileSolver(Solver):
         self._openings, self._carried = Openings(self._shape), Carried()
         self._check_stores()
         if any(len(row) > area.from_period for row in area.past.values()):
-            self._carried = self._signed_openings.carried(area, self.stores, file.first_inflows)
+            self._carried = self._carried_over()
         self._typical_per_mwh: float | None = None  # set if final levels give way
 
         matrix = self._named.matrix
@@ -188,10 +188,22 @@ class ModelFileSolver(Solver):
         if found := by_longer_periods(self._named, self._numbers(), self._every_export):
             raise FieldError("does not find the period of {}, {}".format(*found), "period_pattern")
 
+    def _carried_over(self) -> Carried:
+        """A series that has a period -1 goes on from its last period, whatever it has beyond."""
+        signed = {CLOSING + name for name, each in self._signed.numbered.items() if -1 in each}
+        past = {name: row for name, row in self._area.past.items() if name not in signed}
+        area = replace(self._area, past=past)
+        return self._signed_openings.carried(area, self.stores, self._file.first_inflows)
+
+    @cached_property
+    def _signed(self) -> NamedMatrix:
+        file = self._file
+        declared = {*file.exports.values(), *(file.stores or ()), *file.first_inflows}
+        return with_signs(self._shape, declared, {*self.stores, *file.first_inflows})
+
     @cached_property
     def _signed_openings(self) -> Openings:
-        file, exports = self._file, [*self._file.exports.values()]
-        named = with_signs(self._shape, {*exports, *(file.stores or ()), *file.first_inflows})
+        named, exports = self._signed, [*self._file.exports.values()]
         if named.numbered.keys() == self._named.numbered.keys():
             return self._openings
         return Openings(Shape(named, self._shape.numbers, exports))
