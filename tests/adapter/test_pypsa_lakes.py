@@ -138,6 +138,28 @@ def test_a_lake_that_is_out_keeps_what_a_turbine_behind_parallel_tunnels_cannot_
     assert solve(inputs(file)).series["stores/lake/e"][2] == pytest.approx(3 * (130 - 100))
 
 
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("until", [2, 3])
+def test_two_lakes_in_a_row_that_are_out_keep_what_their_turbine_cannot_take(solve, order, until):
+    file = flooded_valley([TUNNEL, TURBINE], p_min_pu=1)
+    stores = [*file["stores"].items(), ("lower", {"bus": "forebay", "e_nom": 4000})]
+    file["stores"] = dict(stores[::order])
+    file["recorded_outages"]["lower"] = {"from": 0, "until": until}
+    series = solve(inputs(file)).series
+    assert series["stores/lake/e"][1] + series["stores/lower/e"][1] == pytest.approx(2 * 30)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=(InfeasibleAreaError, NoSolutionError),
+    reason="known issue H533: a pond counts as if it could take anything",
+)
+def test_a_lake_that_is_out_keeps_what_a_small_pond_below_it_cannot_take(solve):
+    file = flooded_valley([TUNNEL, TURBINE], p_min_pu=1)
+    file["stores"]["pond"] = {"bus": "forebay", "e_nom": 20}
+    assert solve(inputs(file)).series["stores/lake/e"][2] >= 3 * (130 - 100) - 20 - 1e-3
+
+
 def test_a_battery_that_is_out_is_not_charged_by_the_sun_beside_it(solve):
     file = valley([link("cells", "x")])
     file["stores"] = {"battery": {"bus": "cells", "e_nom": 4000}}

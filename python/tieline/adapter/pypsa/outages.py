@@ -51,11 +51,10 @@ def taken_out(
                 update |= _idle(item, out) | ramps
             members[name] = item.model_copy(update=update)
     file = file.model_copy(update=changes)  # A store's inflow depends on the others' outages.
-    stores = {
-        name: _idle_store(store, file, out_periods(file, area, name))
-        for name, store in file.stores.items()
-    }
-    return file.model_copy(update={"stores": stores}), courses
+    for name, store in file.stores.items():  # One by one, so that no two keep the same water.
+        idle = _idle_store(store, file, out_periods(file, area, name))
+        file = file.model_copy(update={"stores": file.stores | {name: idle}})
+    return file, courses
 
 
 def _idle_store(store: Store, file: NetworkFile, out: Bools) -> Store:

@@ -146,13 +146,18 @@ def _fed_mw(store: Store, file: NetworkFile, seen: set[str] | None = None) -> Fl
 def _passable_mw(link: Link, bus: str, rate: Floats, file: NetworkFile, seen: set[str]) -> Floats:
     """A link's range, as far as one of its buses can balance that. No possible flow is outside it.
 
-    Each bus narrows one link only, so the range may be too wide where links form a loop.
+    Each bus narrows one link only, so the range may be too wide where links form a loop, and a
+    store without a set point counts as if it could take anything.
     """
     stated_mw = _stated_mw(link)
-    if bus in seen or bus in file.grid_buses() or any(s.bus == bus for s in file.levels().values()):
+    stores = [store for store in file.levels().values() if store.bus == bus]
+    is_free = any(isinstance(s, StorageUnit) or np.isnan(s.p_set).all() for s in stores)
+    if bus in seen or bus in file.grid_buses() or is_free:
         return stated_mw
     seen.add(bus)
     rest_mw = np.zeros_like(stated_mw)
+    for store in stores:
+        rest_mw += np.where(np.isnan(store.p_set), [[-np.inf], [np.inf]], store.p_set)
     for generator in (each for each in file.generators.values() if each.bus == bus):
         low, high = _stated_mw(generator)
         rest_mw += (low.clip(max=0), high.clip(min=0)) if generator.committable else (low, high)
