@@ -1,7 +1,7 @@
 """Each version's flow is its number, so a day's flows show where they came from."""
 
 from contextlib import suppress
-from datetime import UTC, date, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta, tzinfo
 from random import Random
 from zoneinfo import ZoneInfo
 
@@ -149,3 +149,49 @@ def test_a_day_of_one_areas_ties_shows_no_other_tie_as_idle():
     for whole in Schedule.from_message(room.detail(2)), room.day("2030-01-03"):
         found = day_as_of(room, "2030-01-02", whole.of_area("a"))
         assert found.flows_mw == {"t": [1] * 4 + [2] * 92}
+
+
+def test_a_tie_that_is_reversed_during_a_day_runs_as_in_its_last_version():
+    room = Room("2030-01-01", "2030-01-02")
+    tie = room.details[2].grid.ties[0]
+    tie.from_area, tie.to_area = "b", "a"
+    for number, version in room.details.items():
+        version.prices[0].from_per_mwh[:] = [10 * number] * 192
+        version.prices[0].to_per_mwh[:] = [10 * number + 1] * 192
+    found = room.day("2030-01-02")
+    assert found.ties["t"].from_area == "b"
+    assert found.flows_mw["t"] == [-1] * 4 + [2] * 92
+    assert found.end_prices_per_mwh["t"]["from"] == [11] * 4 + [20] * 92
+
+
+def test_a_tie_that_gets_other_ends_spoils_the_day_only_for_the_areas_at_those():
+    room = Room("2030-01-01", "2030-01-02")
+    for version, end in zip(room.details.values(), "cd", strict=True):
+        version.grid.areas.extend("cd")
+        version.grid.ties.add(name="far", from_area="b", to_area=end)
+        version.flows.add(tie="far", mw=[50] * 192)
+    whole = room.day("2030-01-03")
+    assert day_as_of(room, "2030-01-02", whole.of_area("a")).flows_mw == {"t": [1] * 4 + [2] * 92}
+    with pytest.raises(BadRequestError, match="tie far changed its ends"):
+        day_as_of(room, "2030-01-02", whole.of_area("b"))
+
+
+class LikePytz(tzinfo):
+    """Local mean time, until it has converted a time from UTC."""
+
+    def utcoffset(self, _):
+        return timedelta(minutes=-15)
+
+    def dst(self, _):
+        return None
+
+    def tzname(self, _):
+        return "LMT"
+
+    def fromutc(self, moment):
+        return moment.replace(tzinfo=UTC).astimezone(BERLIN)
+
+
+def test_a_day_begins_at_midnight_in_any_kind_of_zone():
+    found = Room("2030-07-01").day("2030-07-02", zone=LikePytz())
+    assert found.time_of(0) == datetime(2030, 7, 1, 22, tzinfo=UTC)

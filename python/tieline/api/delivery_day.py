@@ -22,9 +22,7 @@ def delivery_day(room: ControlRoom, day: date, zone: tzinfo, as_of: Schedule) ->
     area, as_of = as_of.only_area, as_of.as_of or as_of
     if not 2000 <= day.year < 2200:
         raise BadRequestError("--day: must be in the years 2000 to 2199")
-    begin, end = (
-        datetime.combine(day + timedelta(days), time(), zone).astimezone(UTC) for days in (0, 1)
-    )
+    begin, end = (_midnight(day + timedelta(days), zone) for days in (0, 1))
     period = as_of.time_of(1) - as_of.time_of(0)
     if (begin - as_of.time_of(0)) % period or (end - begin) % period:
         raise BadRequestError(f"--day: {day} in {zone} begins or ends within a period")
@@ -51,10 +49,39 @@ def delivery_day(room: ControlRoom, day: date, zone: tzinfo, as_of: Schedule) ->
         lacking = f"{(until - period).astimezone(zone):%H:%M} on {day} in {zone}"
         raise BadRequestError(f"--day: neither {as_of.name} nor any before it has {lacking}")
     number = revision(versions, lambda run: start_of(run) < end <= start_of(run) + horizon)
-    whole = _joined(parts).of_area(area) if area else _joined(parts)
+    whole = _joined(_with_the_same_ends(parts, area))
+    whole = whole.of_area(area) if area else whole
     # Whichever run first plans all of a day is that day's day-ahead run.
     intraday = whole.intraday and (number != 1 or whole.from_period > 0)
     return replace(whole, start=begin, day=day, revision=number, intraday=intraday, as_of=as_of)
+
+
+def _midnight(day: date, zone: tzinfo) -> datetime:
+    """The day's first moment, in UTC. Only a conversion from UTC is right for every kind of zone:
+    one of pytz that is attached to a time stands for local mean time."""
+    moment = datetime.combine(day - timedelta(days=1), time(), UTC)
+    while moment.astimezone(zone).date() < day:
+        moment += timedelta(minutes=1)
+    return moment
+
+
+def _with_the_same_ends(parts: _Parts, area: str | None) -> _Parts:
+    """Each tie runs as in the last version that has it. A reversed tie is still the same tie."""
+    latest = {name: tie for schedule, _ in parts for name, tie in schedule.ties.items()}
+
+    def turned(schedule: Schedule) -> Schedule:
+        flows_mw, prices = dict(schedule.flows_mw), dict(schedule.end_prices_per_mwh)
+        for name, tie in schedule.ties.items():
+            was, now = ((each.from_area, each.to_area) for each in (tie, latest[name]))
+            if was == now[::-1]:
+                flows_mw[name] = [0.0 - mw for mw in flows_mw[name]]
+                if ends := prices.get(name):
+                    prices[name] = {"from": ends["to"], "to": ends["from"]}
+            elif was != now and area in (None, *was, *now):
+                raise BadRequestError(f"--day: tie {name} changed its ends during that day")
+        return replace(schedule, flows_mw=flows_mw, end_prices_per_mwh=prices)
+
+    return [(turned(schedule), periods) for schedule, periods in parts]
 
 
 def _joined(parts: _Parts) -> Schedule:
@@ -73,9 +100,6 @@ def _joined(parts: _Parts) -> Schedule:
     last, own = parts[-1]
     periods, ends = sum(len(ks) for _, ks in parts), {end: at_end(end) for end in ("from", "to")}
     ties = {name: tie for schedule, _ in parts for name, tie in schedule.ties.items()}
-    for name, tie in (item for schedule, _ in parts for item in schedule.ties.items()):
-        if (tie.from_area, tie.to_area) != (ties[name].from_area, ties[name].to_area):
-            raise BadRequestError(f"--day: tie {name} changed its ends during that day")
     return replace(
         last,
         periods=periods,

@@ -52,7 +52,11 @@ class Report(Account):
         thermal = {name: unit.output_mw for name, unit in plan.thermal.items()}
         stores = {name: store.output_mw for name, store in plan.storage.items()}
         own = {name: mw for name, mw in plan.series.items() if not name.startswith(HISTORY)}
-        series = {**thermal, **plan.renewable_mw, **stores, **own}
+        renewable = {
+            f"{name} (renewable)" if name in thermal else name: mw
+            for name, mw in plan.renewable_mw.items()
+        }
+        series = {**thermal, **renewable, **stores, **own}
         return self.schedule.table({name: mw.tolist() for name, mw in series.items()}, "generator")
 
     @property

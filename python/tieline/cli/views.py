@@ -124,7 +124,8 @@ def export(
     if start:
         schedule = schedule.starting(options.time("--start", start))
     if day:
-        schedule = client.day(options.day(day), options.zone(zone), schedule)
+        shown = schedule.of_area(area) if area and form != "limits" else schedule
+        schedule = client.day(options.day(day), options.zone(zone), shown)
     if area is None and client.access.is_one_area():
         area = client.access.own_area()
     if form == "csv":

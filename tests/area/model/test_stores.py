@@ -13,7 +13,7 @@ from tieline.area.engines.own.pglib_view import PglibView
 from tieline.area.model.assemble import assemble_plan
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.plan import Plan
+from tieline.area.model.plan import Plan, UnitPlan
 from tieline.area.tasks.transit import with_transit
 from tieline.area.validator import validate
 from tieline.solvers.columns import ColumnRelaxation
@@ -149,6 +149,31 @@ def test_the_report_says_by_how_much_a_final_level_is_missed(level_mwh, missed):
     schedule.of_area.return_value = schedule
     report = Report(schedule, GetPlanResponse(inputs=sources, json=planned(given).to_json()))
     assert report.missed_final_mwh == pytest.approx(missed)
+
+
+def test_the_reports_output_has_each_unit_although_kinds_share_a_name():
+    sun = {"power_output_minimum": 7, "power_output_maximum": 7}
+    units = {"renewable_generators": {"g": sun}}
+    given, file = inputs(**units), json.dumps(AREA | {"storage": {"s": STORE}} | units).encode()
+    sources, plan = GetInputsResponse(area="a", brief=given.brief, area_json=file), planned(given)
+    coal = UnitPlan(np.ones(PERIODS, bool), np.full(PERIODS, 9.0), np.zeros(PERIODS))
+    plan = replace(plan, thermal={"g": coal})
+    schedule = Mock(flows_mw={"t0": [0] * PERIODS}, end_prices_per_mwh={}, period_minutes=60)
+    schedule.of_area.return_value, schedule.table = schedule, lambda columns, _: columns
+    output = Report(schedule, GetPlanResponse(inputs=sources, json=plan.to_json())).output
+    assert output == {
+        "g": [9] * PERIODS,
+        "g (renewable)": [7] * PERIODS,
+        "s": plan.storage["s"].output_mw.tolist(),
+    }
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="known issue H566: it passes for a typo")
+def test_a_level_may_be_measured_above_a_capacity_that_has_been_cut():
+    plan = planned(inputs({"capacity_mwh": 900, "initial_mwh": 500}, hour=0))
+    measured = {"at": time(1), "level_mwh": plan.storage["s"].level_mwh[0]}
+    given = inputs({"capacity_mwh": 400, "measured": measured}, plan, 1, hour=0)
+    assert given.file.storage["s"].initial_mwh == pytest.approx(500 - 20)
 
 
 def test_the_final_level_does_not_drift_as_the_horizon_rolls():
