@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from tieline.area.engines.own.planner import OwnPlanner
 from tieline.area.engines.planner import Bids
+from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.validator import validate
 from tieline.external.program import ExternalProgram
@@ -22,10 +23,27 @@ from tests.adapter.price_taker import inputs
 from tests.area.model.test_rolling import timed
 from tests.area.model.test_trips import with_outage
 from tests.catalogue.handmade import unit_document
-from tests.cluster.rig import NORTH, Rig
+from tests.cluster.rig import NORTH, Rig, write_json
 from tests.docs.markdown import ROOT
 
 COMMAND = shlex.join([sys.executable, str(ROOT / "examples/egret/egret_engine.py")])
+
+
+@pytest.mark.skipif(not find_spec("egret"), reason="`make test` installs it")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue H560: only workers know of the program"
+)
+def test_a_derating_that_a_program_cannot_plan_is_noticed_before_a_run(tmp_path: Path) -> None:
+    rig = Rig(tmp_path, 1, "--replicas", 1, "--engine", f"{NORTH}={COMMAND}")
+    rig.study = tmp_path / "study"
+    generate(rig.study, Settings(2, (12, 14), periods=4, seed=2))
+    units = AreaInputs.from_study(load_study(rig.study), NORTH).file.thermal_generators
+    name, unit = next(iter(units.items()))
+    derated = {"available_mw": [unit.power_output_minimum] * 4}
+    write_json(patch := tmp_path / "patch.json", {"thermal_generators": {name: derated}})
+    with rig.running():
+        revised = rig("revise", patch, "--patch", "--area", NORTH)
+        assert revised.status or rig("status").status or not rig.run().status
 
 
 @pytest.mark.skipif(not find_spec("egret"), reason="`make test` installs it")
