@@ -9,7 +9,7 @@ In that study two limits stayed 1.2 MW off, which was worth 1,230 against a tole
 
 In a rarer form no test was reached at all. The weights differed so much between ties and periods that no multiple of them made the clearing converge, and the flows jumped by 100 MW in each round.
 
-H535's fix did not cause this. Without it that one study passes, but others of its kind fail.
+H535's fix did not cause this. Without it that one study passes, but 19 of the first 86 studies below were refused, against 10 with it.
 
 **Fix.** Once pricing has failed two tests, or has had two setbacks, it asks each clearing for an accuracy in money: a quarter of the test's tolerance. The clearing measures its own error in two parts, that of the limits and that of the ramps.
 It adds one stiffness to all its weights, which it doubles while the first part is larger and halves otherwise. After at most forty passes it returns the best that it has seen. See `coupling/refine.go`.

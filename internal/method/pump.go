@@ -61,8 +61,9 @@ func (p *pump) stroke(b *branch) {
 		p.moveFlows(b, func(k, t int) float64 { return sharedMW[k][t] - m.FlowsMW[k][t] })
 		return
 	}
-	// Areas follow a long jump at any cost, and keep the units that it took. So the first attempt begins with short ones.
-	gentle := b.Attempt.Number == 0 && b.StageRounds <= b.run.Settings.Confirm.Patience && !b.run.Budget.roundsAreLong() && m.every(called)
+	// Areas follow a long jump at any cost, and keep the units that it took. So the first attempt takes short ones
+	// for as long as it keeps closing periods, which among many areas is far longer than among few.
+	gentle := b.Attempt.Number == 0 && b.StageRounds <= p.NarrowedAt+b.run.Settings.Confirm.Patience && !b.run.Budget.roundsAreLong() && m.every(called)
 	p.moveFlows(b, func(k, t int) float64 {
 		if from, to := m.ends(k); b.StageRounds <= p.HeldUntil && (pinned(from) || pinned(to)) {
 			return m.shiftToEndMW(k, t, pinned)

@@ -112,3 +112,27 @@ func TestAMissThatMovesToAFreshPeriodRaisesEveryPremium(t *testing.T) {
 		t.Errorf("the premium of the other period went from %g to %g", before[0][0], after[0][0])
 	}
 }
+
+// A large system closes its periods one by one, and may be at the last of them after many rounds.
+func TestJumpsStayShortWhileThePumpKeepsClosingPeriods(t *testing.T) {
+	m := newTrial(t, 1)
+	m.play()
+	longestMW := func(narrowedAt int) (longest float64) {
+		for round := range uint32(20) {
+			b := &branch{run: m.run, Market: m.run.Equilibrium.Market.copy(), StageRounds: 30, Round: round}
+			p := startPump(b)
+			for _, a := range b.Market.Areas {
+				a.Latest.ExportsMW = a.Terms.ExportsMW.Map(func(i, t int) float64 { return a.Terms.ExportsMW[i][t] })
+			}
+			b.Market.Areas[0].Latest.ExportsMW[0][0]++
+			p.Misses[0], p.Fewest, p.NarrowedAt = b.StageRounds-1, 1, narrowedAt
+			before := b.Market.FlowsMW
+			p.stroke(b)
+			longest = max(longest, b.Market.FlowsMW.Minus(before).Largest())
+		}
+		return longest
+	}
+	if closing, circling := longestMW(28), longestMW(1); closing > 3.001 || circling < 10 {
+		t.Errorf("for 1 MW the flows moved by %g MW, and by %g MW once no period had closed for long", closing, circling)
+	}
+}
