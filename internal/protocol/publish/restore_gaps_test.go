@@ -2,6 +2,7 @@ package publish
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -92,4 +93,20 @@ func TestABackupThatHasSignedNothingUnderASecondIdentityIsStillTheServices(t *te
 	trials := Base{Version: proto.CloneOf(p[0].Version), Basis: p[0].Basis}
 	trials.Version.Key.Run = "a trial's"
 	restored(past{trials}).ordering(refounded).wantWait(t, p.memories("a", "b"), errOtherHistory, "version 1")
+}
+
+func TestVoidNumbersDoNotEndTheListOfVersions(t *testing.T) {
+	p := past{}.then(founding, two, two, two)
+	restored := p.backup(t).ordering(&records.RestoreOrders{GiveUpThrough: 8})
+	restored.wantRecovered(t, p.memories("a", "b"), p, 4, 5, 6, 7, 8, 9)
+	for before, want := range map[uint64][]uint64{0: {10, 3}, 10: {3, 2}, 5: {3, 2}, 2: {1}, 1: nil} {
+		runs, err := Ledger{Store: restored}.Committed(t.Context(), before, 2)
+		var got []uint64
+		for _, run := range runs {
+			got = append(got, run.Version)
+		}
+		if err != nil || !slices.Equal(got, want) {
+			t.Errorf("before %d it lists %v, and not %v: %v", before, got, want, err)
+		}
+	}
 }

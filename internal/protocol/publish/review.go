@@ -79,15 +79,10 @@ func (l Ledger) Committed(ctx context.Context, before uint64, limit int) ([]*pb.
 	if before > 0 {
 		newest = min(newest, before-1)
 	}
-	versions := make([]*pb.Version, min(newest, uint64(limit)))
-	queries := make([]store.Query, len(versions))
-	for i := range versions {
-		queries[i] = store.One(versionKey(newest-uint64(i)), &versions[i])
-	}
-	if err := store.Read(ctx, l.Store, queries...); err != nil {
+	versions, err := l.listable(ctx, newest, limit)
+	if err != nil {
 		return nil, err
 	}
-	versions = slices.DeleteFunc(versions, func(version *pb.Version) bool { return version == nil || version.Void || repeatsNothing(version) })
 	ids := make([]string, len(versions))
 	for i, version := range versions {
 		ids[i] = version.Key.GetRun()
@@ -97,6 +92,23 @@ func (l Ledger) Committed(ctx context.Context, before uint64, limit int) ([]*pb.
 		runs[i] = maker(versions[i], run)
 	}
 	return runs, err
+}
+
+// listable reads the last versions up to a number. It reads on past void numbers, since callers take an empty page for the end.
+func (l Ledger) listable(ctx context.Context, newest uint64, limit int) (found []*pb.Version, _ error) {
+	for newest > 0 && len(found) < limit {
+		versions := make([]*pb.Version, min(newest, uint64(limit-len(found))))
+		queries := make([]store.Query, len(versions))
+		for i := range versions {
+			queries[i] = store.One(versionKey(newest), &versions[i])
+			newest--
+		}
+		if err := store.Read(ctx, l.Store, queries...); err != nil {
+			return nil, err
+		}
+		found = append(found, slices.DeleteFunc(versions, func(version *pb.Version) bool { return version == nil || version.Void || repeatsNothing(version) })...)
+	}
+	return found, nil
 }
 
 // maker returns the run that committed a version, or a stand-in if a restore made the version.
