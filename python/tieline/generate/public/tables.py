@@ -27,7 +27,7 @@ _REFUSED = {
 }
 
 _NAMES = "|".join(_READ)
-_BLOCK_COMMENT = re.compile(r"^[ \t]*%\{[ \t]*$.*?^[ \t]*%\}[ \t]*$", re.MULTILINE | re.DOTALL)
+_BLOCK_MARK = re.compile(r"[ \t]*[%#]([{}])[ \t]*")
 # A line that is continued keeps its dots and its end, so that the lines keep their numbers.
 # No comment begins inside a string. A quote that follows a value transposes it.
 _COMMENT = re.compile(r"""[%#].*|(\.\.\.).*|((?<![\w\])}.'])(?:'[^'\n]*')+|"[^"\n]*")""")
@@ -41,7 +41,7 @@ _INDICES = r"\((?:[^=]|[<>=~!]=)*\)"
 _ASSIGNMENT = re.compile(
     rf"\bmpc(?:\.(?:{_NAMES})\s*(?:{_INDICES})?|\.{_INDICES})?\s*\.?[-+*/]?=(?!=)"
     r"|\bmpc\b[^\[\]=;\n]*\]\s*=(?!=)"
-    r"|(?<=\n)[ \t]*(?:if|for|while|switch|return)\b"
+    r"|(?<=[\n;,])[ \t]*(?:if|for|while|switch|return)\b"
     rf"(?=(?s:.*?)\bmpc\.(?:{_NAMES})\s*=)"
 )
 # A block that depends on one variable, and has no other block in it.
@@ -74,8 +74,7 @@ def _of_mat_file(file: str, path: Path) -> tuple[dict[str, Floats], set[str]]:
 
 
 def _of_program(file: str, text: str) -> tuple[dict[str, Floats], set[str]]:
-    text = _BLOCK_COMMENT.sub(_blank, text)
-    text = _without_dead_blocks(_COMMENT.sub(lambda match: match[1] or match[2] or "", text))
+    text = _without_dead_blocks(_COMMENT.sub(_code_in, _without_block_comments(file, text)))
     if not (header := _HEADER.search(text)):
         raise InputError(file, "", "is not a MATPOWER case of version 2, saved as UTF-8 text")
     # The function may give its result any name.
@@ -90,6 +89,27 @@ def _of_program(file: str, text: str) -> tuple[dict[str, Floats], set[str]]:
         tables[table[1]] = _rows(file, f"mpc.{table[1]}", table[2])
     tables["baseMVA"] = np.array([base or np.nan for base in _BASE.findall(text)[-1:]], float)
     return tables, set(_EXTENSION.findall(text))
+
+
+def _without_block_comments(file: str, text: str) -> str:
+    """They nest. The lines keep their numbers."""
+    lines: list[str] = []
+    opened: list[int] = []
+    for number, line in enumerate(text.split("\n"), 1):
+        mark = _BLOCK_MARK.fullmatch(line)
+        lines.append("" if opened else line)
+        if mark and mark[1] == "{":
+            opened.append(number)
+        elif mark and opened:
+            opened.pop()
+    if opened:
+        raise InputError(file, f"line {opened[0]}", "opens a comment that never ends")
+    return "\n".join(lines)
+
+
+def _code_in(comment: re.Match[str]) -> str:
+    """No statement begins after a string's punctuation."""
+    return comment[1] or re.sub("[;,]", " ", comment[2] or "")
 
 
 def _blank(match: re.Match[str]) -> str:
