@@ -15,6 +15,6 @@
 `--superseded` now never raises a replica's generation above that of the certificate that it keeps, as was already so for spared keys.
 
 **Cost.** The older key stays valid until the new one is in use, as it does for a running replica. `revoke NAME` ends it at once.
-Where two certificates share a generation, only nodes can tell them apart. A stopped worker is not waited for, since nothing says that it will return.
+See also [S568](bug-s568-a-waiting-revocation-is-reported-as-stored.md) and [S569](bug-s569-a-revoked-key-of-the-same-generation.md), which this fix caused, and [B573](bug-b573-a-blind-revocation-and-a-stopped-worker.md).
 
 **Tests.** `test_a_blind_revocation_waits_for_a_stopped_replica_to_take_up_its_new_key` and `test_clients_accept_the_new_key_that_an_old_copy_has_numbered_like_the_revoked_one` failed first.

@@ -14,7 +14,7 @@
 **Rejected.** To exchange cards at a fixed pace needs no new field. But each trust file signs the card afresh, so the coordinator would see when an area had changed something private.
 
 **Cost.** Two more numbers in each answer to a probe, and two hashes on each side. This was not measured. While the cards differ, each link carries them every ten seconds.
-Addresses and generations still come from the card with the higher serial.
+Addresses still come from the later card. For generations, see [S570](bug-s570-taken-revocations-miss-the-clients.md).
 
 **Tests.** `test_a_revocation_is_admitted_although_a_copy_has_used_its_serial`, and on real processes `test_a_revocation_is_followed_although_a_copy_has_used_its_serial`
 and `test_a_gateway_follows_a_revocation_although_a_copy_has_used_its_serial`. All failed first.

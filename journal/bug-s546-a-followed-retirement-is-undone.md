@@ -13,7 +13,7 @@ A certificate of the retired authority was served again.
 That card is kept beside the latest, and never goes for room.
 
 **What stays the service's choice.** If it admits a card from before the rotation, the old authority is the only one on it, and is trusted. That is how an area returns that has lost its new key.
-If it has admitted the retirement itself, and then admits a later card with both authorities, it may trust both again, since its folder does not remember retired ones.
+A retirement that it has admitted itself [lasts too](bug-s572-an-admitted-retirement-is-undone.md).
 
 **Cost.** One more card for each area, until the service admits the end of the rotation.
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import json
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -95,16 +95,18 @@ def admit(
     as_json: options.Json = False,
 ) -> None:
     """Trust another party's card, or accept a newer card from a party that you trust."""
-    from tieline.operations.party.cards import read_signatures
+    from tieline.operations.party.cards import read_signatures, why_not_later
 
     sent = confirmed_card(card, fingerprint)
     with _changing(folder) as group:
         _check_sender(group, sent, area)
         group.party.admit(sent, read_signatures(card))
-    line = f"Admitted {sent.title}."
-    if group.party.trust.partner(sent.area) != sent:
-        line = f"Took only the revocations: the admitted card of {sent.title} is at least as late."
-    _publish(group.party, as_json, line, may_wait=not group.may_run())
+    line, known = f"Admitted {sent.title}.", group.party.trust.partner(sent.area)
+    if known and known != sent:
+        line = f"NOT admitted: {why_not_later(sent, known)}. Took only its revocations."
+    _publish(group.party, as_json, line, may_wait=not group.may_run(), admitted=known == sent)
+    if known != sent:
+        raise Exit(Status.REFUSED)
 
 
 @party_app.command()
@@ -207,17 +209,26 @@ def revoke(
     as_json: options.Json = False,
 ) -> None:
     """Revoke a holder's certificates, and end the connections that were made with them."""
+    from tieline.operations.party import blind
+
     if not name and not superseded:
         raise BadRequestError("give a NAME, --superseded or both")
     if superseded:
         _await_new_keys(folder, name)
     with _changing(folder, wait_for_all=superseded) as group:
         party, revoked = group.party, _revoke(group, name, superseded)
-        group.note_if_blind(name, superseded=superseded)
+        noted = group.note_if_blind(name, superseded=superseded)
     lines = _revocation_lines(revoked) or ["There was nothing to revoke."]
     if party.trust.changes[-1] == "revoke" and party.card.serial == party.trust.own.serial:
         lines.append(card_line(party))
-    _publish(party, as_json, *lines)
+
+    def shortfall() -> str:
+        if noted in blind.unfinished(folder):
+            return "a node has not been seen with its new key"
+        late = [each for each in party.outnumbered() if name in ("", each)]
+        return f"clients accept the old key of {late[0]} until it has its renewal" if late else ""
+
+    _publish(party, as_json, *lines, shortfall=shortfall)
 
 
 @party_app.command()
@@ -270,10 +281,11 @@ def status(folder: Own, as_json: options.Json = False) -> None:
     """Publish the trust file again, and show the replicas and certificates.
 
     The exit status is 0 only if every replica has caught up, so that any one may be stopped.
-    It is 3 if they have, but a certificate or an authority expires within 30 days.
+    It is 3 if they have, but a certificate or an authority expires within 30 days, or a
+    revocation is not in force yet.
     """
     from tieline.cli import expiries, screen
-    from tieline.operations.party import expiry
+    from tieline.operations.party import blind, expiry
     from tieline.operations.party.group import catch_up
     from tieline.operations.party.party import Party
 
@@ -306,6 +318,8 @@ def status(folder: Own, as_json: options.Json = False) -> None:
     lines.append(f"Own card: {party.card.fingerprint}. Its authority expires on {min(ends)}.")
     in_use = [each for reply in replies.values() for each in reply.expiries]
     warnings = expiries.warnings([*expiry.of_party(party), *in_use])
+    if party.is_founded() and (blind.unfinished(folder) or party.outnumbered()):
+        warnings.append("a revocation is not in force yet: repeat `tieline party revoke`")
     lines += (f"Warning: {warning}." for warning in warnings)
     facts = {"replicas": replicas, "certificates": certificates, "partners": partners}
     dates = {"authority_expires": min(ends), "warnings": warnings}
@@ -454,22 +468,31 @@ def card_line(party: Party) -> str:
     return f"Send {party.folder / 'card.json'} to {to}. Fingerprint: {party.card.fingerprint}"
 
 
-def _publish(party: Party, as_json: bool, *lines: str, may_wait: bool = False) -> None:
+def _publish(
+    party: Party,
+    as_json: bool,
+    *lines: str,
+    may_wait: bool = False,
+    shortfall: Callable[[], str] = str,
+    **facts: object,
+) -> None:
     """The change is made either way. The exit status is 4 if the replicas have yet to store it.
 
     With `may_wait` no replica need be running, since each will get the change when it is enrolled.
+    `shortfall` says why a revocation is not in force although the trust file is stored.
     """
     from tieline.operations.party import blind
 
     replies = exchange.publish(party.folder, _PUBLISH_S, wait_for_all=False)
-    if exchange.is_stored(replies) and blind.unfinished(party.folder):  # They are back just now.
-        outdated = card_line(party)
-        with _changing(party.folder) as group:
-            replies = group.replies
+    if exchange.is_stored(replies) and (blind.unfinished(party.folder) or party.outnumbered()):
+        outdated, replies = card_line(party), _finish(party)
         lines = tuple(card_line(party) if line == outdated else line for line in lines)
     stored, waits = exchange.is_stored(replies), may_wait and not exchange.is_anybody_there(replies)
     troubles = [f"{name}: {reply.trouble}" for name, reply in replies.items() if reply.trouble]
-    if stored:
+    if stored and (reason := shortfall()):
+        stored = False
+        outcome = [*troubles, f"The revocation is NOT in force yet: {reason}. Repeat this command."]
+    elif stored:
         outcome = [*troubles, "The group has stored the change."]
     elif waits:
         outcome = ["No replica has the change yet. Each gets it when it is enrolled."]
@@ -479,9 +502,20 @@ def _publish(party: Party, as_json: bool, *lines: str, may_wait: bool = False) -
             *troubles,
             "The group has NOT stored the change yet: run `tieline party status`.",
         ]
-    _say(as_json, [*lines, *outcome], stored=stored, fingerprint=party.card.fingerprint)
+    _say(as_json, [*lines, *outcome], stored=stored, fingerprint=party.card.fingerprint, **facts)
     if not stored and not waits:
         raise Exit(Status.UNAVAILABLE)
+
+
+def _finish(party: Party) -> exchange.Replies:
+    """Takes the steps of a revocation that had to wait until the replicas had stored it."""
+    give_up = time.monotonic() + _PUBLISH_S
+    while True:
+        with _changing(party.folder) as group:
+            is_done = exchange.is_stored(group.replies) and not party.outnumbered()
+        if is_done or time.monotonic() > give_up:
+            return group.replies
+        time.sleep(0.5)
 
 
 def _say(as_json: bool, lines: list[str], **facts: object) -> None:

@@ -49,7 +49,8 @@ class Access:
         if area is None:
             return cls(folder, _followed(folder, trust.own, keys))
         to_coordinator = replace(keys, ca=folder / "coordination-ca.pem")
-        coordinator = _followed(folder, coordination, to_coordinator) if coordination else None
+        dialled = trust.as_dialled(coordination) if coordination else None
+        coordinator = _followed(folder, dialled, to_coordinator) if dialled else None
         return cls(folder, coordinator, {area: _followed(folder, trust.own, keys)})
 
     @property
@@ -95,4 +96,4 @@ def _followed(folder: Path, card: Card, keys: Credentials) -> Endpoint:
 def _reread(folder: Path, area: str | None, keys: Credentials) -> Endpoint | None:
     trust = Trust.read(folder)
     card = trust.own if trust.own.area == area else trust.partner(area)
-    return card.endpoint(keys) if card else None
+    return trust.as_dialled(card).endpoint(keys) if card else None

@@ -6,7 +6,7 @@ It is read without pydantic or cryptography, whose import would double a command
 import hashlib
 import json
 import re
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 from typing import Any, Self
 
@@ -98,6 +98,8 @@ class Trust:
     changes: tuple[str, ...] = ("",)  # what made each of those, and then this one
     # By partner, what its other cards revoked and its latest omits.
     still_revoked: dict[str, tuple[str, ...]] = field(default_factory=dict, compare=False)
+    # By a partner's replica, its generation on another card, if that is higher.
+    generations: dict[str, int] = field(default_factory=dict, compare=False)
 
     @classmethod
     def parse(cls, document: bytes, source: object) -> Self:
@@ -107,7 +109,8 @@ class Trust:
             renewals = tuple(Renewal(**fields) for fields in cards.get("renewals", ()))
             origin = tuple(cards.get("ancestors", ())), tuple(cards.get("changes", [""]))
             kept = {name: tuple(each) for name, each in cards.get("still_revoked", {}).items()}
-            return cls(Card.of(cards["own"]), partners, document, renewals, *origin, kept)
+            beside = kept, dict(cards.get("generations", {}))
+            return cls(Card.of(cards["own"]), partners, document, renewals, *origin, *beside)
         except (ValueError, KeyError, TypeError, AttributeError) as error:
             raise BadRequestError(f"{source}: is not a trust file: {error!r}") from None
 
@@ -131,6 +134,14 @@ class Trust:
 
     def partner(self, area: str | None) -> Card | None:
         return next((card for card in self.partners if card.area == area), None)
+
+    def as_dialled(self, card: Card) -> Card:
+        """A card, with the generations that a client must ask its replicas for."""
+        replicas = (
+            replace(r, generation=max(r.generation, self.generations.get(r.name, 0)))
+            for r in card.replicas
+        )
+        return replace(card, replicas=tuple(replicas))
 
     def write(self, folder: Path) -> None:
         """Also writes the authorities as gRPC and curl want them."""

@@ -30,12 +30,13 @@ class Revocation:
         return [issued for issued in every if issued.certificate.public_key() not in keys]
 
 
-def note(folder: Path, name: str, *, superseded: bool = False) -> None:
+def note(folder: Path, name: str, *, superseded: bool = False) -> Revocation:
     """Returns in the next second, because a certificate's time has only whole ones."""
     *_, digest = Trust.read(folder).lineage
     made = Revocation(name, superseded, math.floor(time.time()) + 1, digest)
     files.write_json(folder / _FILE, [*map(asdict, (*unfinished(folder), made))])
     time.sleep(max(0.0, made.unix_s - time.time()))
+    return made
 
 
 def unfinished(folder: Path) -> list[Revocation]:

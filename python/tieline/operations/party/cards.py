@@ -81,14 +81,32 @@ def check_admissible(card: Card, signatures: Iterable[str], partners: Iterable[C
             raise BadRequestError(f"the card names {card.title}, but has {known.title}'s authority")
 
 
+def is_later(card: Card, known: Card) -> bool:
+    """No rotation goes back, so a retirement outranks a serial, which a copy may have used."""
+    return _retires(card, known) or (card.serial > known.serial and not _retires(known, card))
+
+
+def why_not_later(card: Card, known: Card) -> str:
+    if _retires(known, card):
+        return "the card has an authority whose retirement has been admitted already"
+    return f"the card has serial {card.serial}, and {known.serial} has been admitted already"
+
+
+def _retires(card: Card, rotating: Card) -> bool:
+    return [pem in card.authorities for pem in rotating.authorities] == [False, True]
+
+
 def revokes_more(card: Card, known: Card, trust: Trust) -> bool:
     """Whether a card revokes something that neither the admitted one nor another has."""
     omitted = {*card.revoked} - {*known.revoked}
     if len(omitted) > _MOST_OMITTED:
         raise BadRequestError(
-            f"the card has serial {card.serial}, and {known.serial} has been admitted already. It "
-            f"revokes over {_MOST_OMITTED} certificates more: ask for one with a higher serial"
+            f"{why_not_later(card, known)}. It revokes over {_MOST_OMITTED} certificates more: "
+            "ask for a later one"
         )
+    asked = {r.name: r.generation for r in trust.as_dialled(known).replicas}
+    if any(r.generation > asked.get(r.name, r.generation) for r in card.replicas):
+        return True
     return not omitted <= {*trust.still_revoked.get(card.area or "", ())}
 
 
@@ -109,6 +127,26 @@ def still_revoked(
             serials = [*(s for s in serials if s not in outranked.revoked), *outranked.revoked]
         if omitted := [serial for serial in dict.fromkeys(serials) if serial not in card.revoked]:
             kept[name] = omitted[-_MOST_OMITTED:]
+    return kept
+
+
+def generations(
+    partners: Iterable[Card], earlier: list[Trust], outranked: Card | None = None
+) -> dict[str, int]:
+    """By replica, where a card that was not later has a higher generation than the admitted one.
+
+    They go with that one, or a party that starts again from a backup could not be reached.
+    """
+    kept = {}
+    for card in partners:
+        others = [trust.as_dialled(card) for trust in earlier if card in trust.partners]
+        others += [outranked] if outranked and outranked.area == card.area else []
+        for own in card.replicas:
+            stated = (
+                r.generation for other in others for r in other.replicas if r.name == own.name
+            )
+            if (highest := max(stated, default=0)) > own.generation:
+                kept[own.name] = highest
     return kept
 
 

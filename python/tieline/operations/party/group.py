@@ -55,10 +55,11 @@ class Group:
         """That one, or for "" all."""
         return [name] if name else self.party.register.names()
 
-    def note_if_blind(self, name: str, *, superseded: bool = False) -> None:
+    def note_if_blind(self, name: str, *, superseded: bool = False) -> blind.Revocation | None:
         """Has a revocation finished later, unless the replicas have said which keys they know."""
-        if not exchange.is_stored(self.replies):
-            blind.note(self.party.folder, name, superseded=superseded)
+        if exchange.is_stored(self.replies):
+            return None
+        return blind.note(self.party.folder, name, superseded=superseded)
 
     def unrenewed(self, names: list[str]) -> list[str]:
         """Those of these running nodes that have yet to take up their new keys.
@@ -74,14 +75,14 @@ class Group:
         return [used.name for used in self.in_use() if used.name in names and not is_renewed(used)]
 
     def silent_and_unrenewed(self, names: list[str]) -> list[str]:
-        """Those of these replicas that have not answered, and were seen only with an older key."""
+        """Those of these nodes that are not connected, and were seen only with an older key."""
         seen, register = self._seen_keys(), self.party.register
-        silent = [
-            name for name, reply in self.replies.items() if name in names and not reply.serial
-        ]
-        keys = {name: [i.certificate.public_key() for i in register.of(name)] for name in silent}
-        held = [i.name for i in self.party.in_force() if i.certificate.public_key() in seen]
-        return [name for name in silent if name in held and keys[name][-1] not in seen]
+        held = [i for i in self.party.in_force() if i.certificate.public_key() in seen]
+        workers = {i.name for i in held if i.role == "worker"} - {i.name for i in self.in_use()}
+        replicas = {name for name, reply in self.replies.items() if not reply.serial}
+        silent = {i.name for i in held} & (workers | replicas)
+        keys = {name: register.of(name)[-1].certificate.public_key() for name in silent}
+        return [name for name in names if name in silent and keys[name] not in seen]
 
     def _seen_keys(self) -> list[object]:
         ders = {seen.der for reply in self.replies.values() for seen in reply.seen}
@@ -134,6 +135,8 @@ def consulted(folder: Path, *, wait_for_all: bool = False) -> Iterator[Group]:
             group = _consult(party, wait_for_all=wait_for_all)
             if _finish_revocations(group):
                 group = _consult(party, wait_for_all=wait_for_all)
+            while exchange.is_stored(group.replies) and party.outnumber(group.in_use()):
+                group = _consult(party, wait_for_all=wait_for_all)
         yield group
 
 
@@ -158,7 +161,7 @@ def _finish_revocations(group: Group) -> bool:
             is_known = each.name in party.register.names() or party.workers_at(each.name)
             revoked += party.revoke(each.name, each.spares(party.register)) if is_known else ()
         else:
-            # Nobody has chosen this moment, at which a replica may just be slow to start.
+            # Nobody has chosen this moment, at which a node may just be slow to start.
             names = group.holders(each.name)
             waiting = {*group.unrenewed(names), *group.silent_and_unrenewed(names)}
             ready = [name for name in names if name not in waiting]

@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 from tieline.client.trust import Card, Replica, Trust
+from tieline.operations.party import cards
 
 
 def can_merge(ours: Trust, stored: Trust) -> bool:
@@ -36,6 +37,6 @@ def _partner(
         return own
     if own and other:
         is_same_party = {*own.authorities} & {*other.authorities}
-        return own if is_same_party and own.serial > other.serial else other
+        return own if is_same_party and cards.is_later(own, other) else other
     # To have taken a party's later card is no reason to undo its expulsion.
     return own if f"admit {area or ''}" in blind else other

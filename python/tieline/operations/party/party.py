@@ -140,7 +140,7 @@ class Party:
         A folder from a backup could otherwise neither renew nor revoke what was issued since.
         """
         for renewal in self.renewals():
-            self.register.add(renewal)
+            self.register.learn(renewal.certificate, renewal.generation)
         own = self.trust.own
         for certificate in sorted(seen, key=lambda each: each.not_valid_before_utc):
             signature = base64.b64encode(certificate.signature).decode()
@@ -173,7 +173,7 @@ class Party:
         if known == card:
             return
         cards.check_admissible(card, signatures, trust.partners)
-        if known and card.serial <= known.serial:
+        if known and not cards.is_later(card, known):
             self._take_revocations(card, known)
             return
         change = f"{'update' if known else 'admit'} {card.area or ''}"
@@ -185,9 +185,7 @@ class Party:
         if cards.revokes_more(card, known, trust):
             self._sign_trust(change, trust.own, trust.partners, outranked=card)
         elif trust.changes[-1] != change:
-            raise BadRequestError(
-                f"the card has serial {card.serial}, and {known.serial} has been admitted already"
-            )
+            raise BadRequestError(cards.why_not_later(card, known))
 
     def expel(self, area: str | None) -> None:
         """Stops trusting a party."""
@@ -258,7 +256,7 @@ class Party:
         It comes `after` so many of the holder's that are not yet in the register.
         """
         trust, earlier = self.trust, self.register.of(name)
-        generation = earlier[-1].generation + 1 + after if earlier else 1
+        generation = max(i.generation for i in earlier) + 1 + after if earlier else 1
         hosts: list[str] = []
         for index, replica in enumerate(trust.own.replicas):
             if replica.name == name:
@@ -309,6 +307,44 @@ class Party:
             self._sign_trust("renew", trust.own, trust.partners, *renewals)
             self.learn(())
 
+    def outnumbered(self) -> dict[str, int]:
+        """By replica, the generation that would end a revoked certificate that clients accept.
+
+        Clients go by generations, and an old copy of the folder may have given the replica's one
+        valid key no higher a number than the revoked one has.
+        """
+        own, wanted = self.trust.own, {}
+        for replica in own.replicas:
+            held = self.register.of(replica.name)
+            last = max((i.generation for i in held if i.serial in own.revoked), default=0)
+            keys = [i.certificate.public_key() for i in held if _is_in_force(i, own)]
+            if last >= replica.generation and keys and all(key == keys[0] for key in keys):
+                wanted[replica.name] = last + 1
+        return wanted
+
+    def outnumber(self, in_use: Sequence[Issued]) -> bool:
+        """Takes the next step for those, once the group has stored the last. False if none is due.
+
+        The valid key is renewed first, since no client could bring it the renewal afterwards.
+        """
+        if not (wanted := self.outnumbered()):
+            return False
+        trust = self.trust
+        in_force = sorted(self.in_force(), key=lambda issued: issued.generation)
+        valid = {issued.name: issued for issued in in_force if issued.name in wanted}
+        if made := [self._again(i) for name, i in valid.items() if i.generation < wanted[name]]:
+            renewals = (Renewal(issued.name, issued.generation, chain) for issued, chain in made)
+            self._sign_trust("renew", trust.own, trust.partners, *renewals)
+            self.learn(())
+            return True
+        if any(issued.generation < wanted.get(issued.name, 0) for issued in in_use):
+            return False
+        raised = (
+            replace(r, generation=wanted.get(r.name, r.generation)) for r in trust.own.replicas
+        )
+        self._sign_trust("revoke", replace(trust.own, replicas=tuple(raised)), trust.partners)
+        return True
+
     def revoke_superseded(self, names: list[str], spared: Sequence[Issued] = ()) -> list[Issued]:
         """Revokes the certificates of all but the newest key of each of these holders."""
         held = [[i for i in self._issued_to(name) if i not in spared] for name in names]
@@ -336,7 +372,7 @@ class Party:
     def merge(self, stored: Trust) -> None:
         """Makes a file that has the changes of this folder's, and of the group's rival one."""
         for renewal in stored.renewals:
-            self.register.add(_issued_by(renewal))
+            self.register.learn(_issued_by(renewal).certificate, renewal.generation)
         own, partners = merged(self.trust, stored)
         # Either side may have renewed a key that the other has revoked.
         every = self.register.all()
@@ -442,9 +478,9 @@ class Party:
         if all(replica.api.startswith(_LOOPBACK) for replica in own.replicas):
             machines.discard(origin.this_machine())
         fresh = [i for i in unrevoked if i in held or i in workers or i.machine in machines]
-        after = {issued.name: issued.generation + 1 for issued in held}
+        after = {i.name: i.generation + 1 for i in sorted(held, key=lambda i: i.generation)}
         for issued in (i for i in every if i in (*spared, *kept) and i.name in after):
-            after[issued.name] = min(after[issued.name], issued.generation)  # Clients ask for it.
+            after[issued.name] = min(after[issued.name], issued.generation)  # See `outnumbered`.
         members = tuple(
             replace(r, generation=max(r.generation, after.get(r.name, 1))) for r in own.replicas
         )
@@ -505,6 +541,7 @@ class Party:
             "partners": [asdict(card) for card in partners],
             "renewals": [asdict(r) for r in renewals if _is_in_force(_issued_by(r), own)],
             "still_revoked": cards.still_revoked(partners, earlier, outranked),
+            "generations": cards.generations(partners, earlier, outranked),
             "ancestors": [*lineage],
             "changes": [*lineage.values(), change],
         }

@@ -1,4 +1,7 @@
-"""The certificates that a party has issued: issued/<name>/<generation>.pem in its folder."""
+"""The certificates that a party has issued: issued/<name>/<place>.pem in its folder.
+
+A certificate's place is its generation, unless that would put it after a key that has replaced it.
+"""
 
 from dataclasses import dataclass
 from pathlib import Path
@@ -51,28 +54,41 @@ class Register:
 
     def of(self, name: str) -> list[Issued]:
         """Oldest first."""
-        found = [
-            Issued(name, int(p.name.split(".")[0]), x509.load_pem_x509_certificate(p.read_bytes()))
-            for p in self._holder(name).glob(_CERTIFICATES)
-        ]
-        return sorted(found, key=lambda i: (i.generation, i.certificate.not_valid_before_utc))
+        return [issued for _, issued in self._placed(name)]
 
     def add(self, issued: Issued) -> None:
-        """Two copies of the party's folder may have given two certificates the same number."""
-        path = self._holder(issued.name) / f"{issued.generation}.pem"
-        if all(known.certificate != issued.certificate for known in self.of(issued.name)):
-            free = path.with_suffix(f".{issued.serial}.pem") if path.exists() else path
-            files.write(free, issued.certificate.public_bytes(PEM))
+        """Adds a certificate that this folder has just issued."""
+        self._file(issued.name, issued.generation, issued.certificate)
 
-    def learn(self, certificate: x509.Certificate) -> None:
+    def learn(self, certificate: x509.Certificate, generation: int = 0) -> None:
         """Adds a certificate that another copy of the party's folder may have issued."""
         name, at = _holder_of(certificate)[1], certificate.not_valid_before_utc
-        known = [(i.generation, i.certificate.not_valid_before_utc) for i in self.of(name)]
-        next_free = max((number for number, since in known if since <= at), default=0) + 1
-        # It must not pass one that was issued later, even if the two then share a number.
-        in_turn = min([next_free, *(number for number, since in known if since > at)])
-        stated = map(generation_in, _names_in(certificate).get_values_for_type(x509.DNSName))
-        self.add(Issued(name, max(stated, default=in_turn), certificate))
+        known = [(place, issued.certificate) for place, issued in self._placed(name)]
+        next_free = max((p for p, c in known if c.not_valid_before_utc <= at), default=0) + 1
+        key = certificate.public_key()
+        own = max((i + 1 for i, (_, c) in enumerate(known) if c.public_key() == key), default=0)
+        # It must not pass a key that was certified later, even if the two then share a place.
+        later = (place for place, c in known[own:] if c.not_valid_before_utc > at)
+        self._file(
+            name, min([generation or _stated(certificate) or next_free, *later]), certificate
+        )
+
+    def _placed(self, name: str) -> list[tuple[int, Issued]]:
+        found = []
+        for path in self._holder(name).glob(_CERTIFICATES):
+            place = int(path.name.split(".")[0])
+            certificate = x509.load_pem_x509_certificate(path.read_bytes())
+            found.append((place, Issued(name, _stated(certificate) or place, certificate)))
+        return sorted(found, key=lambda each: (each[0], each[1].certificate.not_valid_before_utc))
+
+    def _file(self, name: str, place: int, certificate: x509.Certificate) -> None:
+        """Two copies of the party's folder may have given two certificates the same number."""
+        path = self._holder(name) / f"{place}.pem"
+        if all(known.certificate != certificate for known in self.of(name)):
+            free = (
+                path.with_suffix(f".{certificate.serial_number:x}.pem") if path.exists() else path
+            )
+            files.write(free, certificate.public_bytes(PEM))
 
     def mark_unused(self, name: str, *, unused: bool) -> None:
         """Notes whether a holder's newest certificate is with a machine that may not start yet."""
@@ -92,6 +108,12 @@ class Register:
 
 def _names_in(certificate: x509.Certificate) -> x509.SubjectAlternativeName:
     return certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+
+
+def _stated(certificate: x509.Certificate) -> int:
+    """The generation in a replica's certificate, or 0 for any other."""
+    hosts = _names_in(certificate).get_values_for_type(x509.DNSName)
+    return max(map(generation_in, hosts), default=0)
 
 
 def _holder_of(certificate: x509.Certificate) -> tuple[str, str]:
