@@ -8,6 +8,6 @@
 
 **Fix.** None is exempt, as the command's help says. A rescue goes to another disk, which works since [H553](bug-h553-rescue-from-a-full-disk.md).
 
-**Test.** `TestABackupUnderANewNameDoesNotFillTheStoresDisk`. The original case now stops after ten backups, with 122 MB free.
+**Test.** `TestABackupUnderANewNameDoesNotFillTheStoresDisk`. The original case now stops in time.
 
 **Cost.** A first backup onto a nearly full store's own disk is refused.

@@ -6,7 +6,7 @@
 
 **Cause.** The store was installed before the archive was unpacked.
 
-**Fix.** The archive is unpacked once the backup has been accepted, and the store is installed last. An interrupted restore can simply be repeated.
+**Fix.** The archive is unpacked once the backup has been accepted, and the store is installed last. An interrupted restore can be repeated. One with `--refounded` that is killed just after its store is in place needs `data/` emptied first, as the runbook says.
 
 **Test.** `test_a_restore_that_stops_in_the_archive_leaves_no_store_and_can_be_repeated`. The original case now has every version.
 

@@ -17,6 +17,7 @@ import (
 	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/replica"
+	"tieline/internal/platform/replica/disk"
 	"tieline/internal/platform/replica/rejoin"
 )
 
@@ -96,6 +97,9 @@ func backup(command *cobra.Command, node *config.Node, args []string) error {
 		if err := generations.Prune(int(kept), own.Has); err != nil {
 			return err
 		}
+	}
+	for _, other := range []string{node.DataDir, path} { // A killed backup may have been checked beside either.
+		disk.RemoveAbandoned(filepath.Dir(other))
 	}
 	previous, err := generations.Add(node.DataDir, func(file *os.File) (err error) {
 		source, err = replica.Backup(command.Context(), node, file, generations.Scratch(node.DataDir), func(copied store.Store) error {

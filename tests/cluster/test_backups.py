@@ -331,6 +331,15 @@ def test_a_person_can_vouch_for_a_version_that_a_backup_cannot_verify(tmp_path: 
         assert rig.schedule()["flows"] == schedule["flows"]
 
 
+def test_a_backup_removes_the_copies_that_killed_ones_have_left(rig, tmp_path):
+    replica = Cluster.open(rig.folder).replicas(NORTH)[0]
+    left = [folder / "unchecked123" for folder in (replica.data_dir.parent, tmp_path)]
+    for copy in left:
+        copy.write_text("half a database")
+    nodes.back_up(replica, tmp_path / "backup")
+    assert not any(copy.exists() for copy in left)
+
+
 def test_a_restore_that_stops_in_the_archive_leaves_no_store_and_can_be_repeated(tmp_path):
     with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
         cluster = Cluster.open(rig.folder)

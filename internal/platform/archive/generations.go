@@ -22,6 +22,9 @@ type Generations string
 
 const generationSuffix = ".20060102T150405.000Z"
 
+// copiesToRejoin is how many more copies of its store a replica needs room for.
+const copiesToRejoin = 2
+
 // Add makes what `write` writes the newest backup, and returns the new name of the one before, if there was one.
 // An error or a power cut loses none. No backup may take the space that the store in dataDir needs.
 func (g Generations) Add(dataDir string, write func(*os.File) error) (previous string, err error) {
@@ -33,7 +36,7 @@ func (g Generations) Add(dataDir string, write func(*os.File) error) (previous s
 	folder := filepath.Dir(string(g))
 	err = errors.Join(write(partial), partial.Sync())
 	earlier, _ := g.Earlier()
-	if err == nil && room(folder, dataDir) < 0 {
+	if err == nil && room(folder, dataDir, copiesToRejoin) < 0 {
 		err = fmt.Errorf("%w for a backup in %s. Write it to another disk, or free some of this one", errNoRoom, folder)
 	}
 	if len(earlier) > 0 && (errors.Is(err, errNoRoom) || errors.Is(err, syscall.ENOSPC)) {
@@ -54,7 +57,7 @@ func (g Generations) Add(dataDir string, write func(*os.File) error) (previous s
 // Scratch is the folder in which a backup is checked. The store's disk is local and keeps room for that, but the one
 // that is being rescued may be full or read-only.
 func (g Generations) Scratch(dataDir string) string {
-	if beside := filepath.Dir(dataDir); unix.Access(beside, unix.W_OK) == nil && room(beside, dataDir) > 0 {
+	if beside := filepath.Dir(dataDir); unix.Access(beside, unix.W_OK) == nil && room(beside, dataDir, 1) > 0 {
 		return beside
 	}
 	return filepath.Dir(string(g))

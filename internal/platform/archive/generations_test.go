@@ -98,14 +98,24 @@ func TestABackupFromAFastClockDoesNotOutliveLaterOnes(t *testing.T) {
 	expectContents(t, g, err, "third", "second")
 }
 
-func needTheWholeDisk(dataDir string) error {
+// grow makes the store so large that the disk's free space holds so many more copies of it.
+func grow(dataDir string, copies float64) error {
 	database := filepath.Join(dataDir, "db") // It is sparse.
-	return errors.Join(os.WriteFile(database, nil, 0o600), os.Truncate(database, room(dataDir, "")))
+	return errors.Join(os.WriteFile(database, nil, 0o600), os.Truncate(database, int64(float64(room(dataDir, "", 0))/copies)))
+}
+
+// The manual asks for a disk of three times the database, which leaves room for two more copies.
+func TestADiskOfTheDocumentedSizeTakesABackupAndItsCheck(t *testing.T) {
+	g, dataDir := Generations(filepath.Join(t.TempDir(), "backup")), t.TempDir()
+	expectContents(t, g, errors.Join(grow(dataDir, 2.5), add(g, dataDir, "first", nil)), "first")
+	if scratch := g.Scratch(dataDir); scratch != filepath.Dir(dataDir) {
+		t.Errorf("it is checked in %s", scratch)
+	}
 }
 
 func TestABackupUnderANewNameDoesNotFillTheStoresDisk(t *testing.T) {
 	g, dataDir := Generations(filepath.Join(t.TempDir(), "backup-2027-01-09")), t.TempDir()
-	err := needTheWholeDisk(dataDir)
+	err := grow(dataDir, 1.5)
 	if refused := add(g, dataDir, "first", nil); !errors.Is(refused, errNoRoom) {
 		t.Error(refused)
 	}
@@ -118,14 +128,14 @@ func TestABackupIsCheckedBesideItsFileIfTheStoresDiskIsFull(t *testing.T) {
 	if scratch := g.Scratch(dataDir); scratch != filepath.Dir(dataDir) {
 		t.Errorf("with room, it is checked in %s", scratch)
 	}
-	if err := needTheWholeDisk(dataDir); err != nil || g.Scratch(dataDir) != folder {
+	if err := grow(dataDir, 0.5); err != nil || g.Scratch(dataDir) != folder {
 		t.Errorf("without room, it is checked in %s: %v", g.Scratch(dataDir), err)
 	}
 }
 
 func TestEarlierBackupsDoNotFillTheStoresDisk(t *testing.T) {
 	g, dataDir := Generations(filepath.Join(t.TempDir(), "backup")), t.TempDir()
-	err := errors.Join(add(g, dataDir, "first", nil), add(g, dataDir, "second", nil), needTheWholeDisk(dataDir))
+	err := errors.Join(add(g, dataDir, "first", nil), add(g, dataDir, "second", nil), grow(dataDir, 1))
 	if refused := add(g, dataDir, "third", nil); !errors.Is(refused, errNoRoom) || !strings.Contains(refused.Error(), "earlier backups") {
 		t.Error(refused)
 	}

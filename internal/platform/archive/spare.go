@@ -84,7 +84,7 @@ func (s spares) keep(keys []string) error {
 			toCopy, size = append(toCopy, key), size+source.Size()
 		}
 	}
-	if len(toCopy) > 0 && size > room(string(s.folder), s.dataDir)/2 { // Years of earlier files must leave some for the next.
+	if len(toCopy) > 0 && size > room(string(s.folder), s.dataDir, reserve)/2 { // Years of earlier files must leave some for the next.
 		return fmt.Errorf("%w for %d KiB of copies", errNoRoom, size>>10+1)
 	}
 	for _, key := range toCopy {
@@ -127,8 +127,8 @@ func (s spares) copy(key string) error {
 	return durable.WriteFile(s.folder.path(key), content)
 }
 
-// room is how many bytes copies may take in a folder, which may be on the store's disk.
-func room(folder, dataDir string) int64 {
+// room is how many bytes copies may take in a folder, and leave so many times the size of data_dir if that is on the same disk.
+func room(folder, dataDir string, times int64) int64 {
 	var system syscall.Statfs_t
 	if syscall.Statfs(folder, &system) != nil {
 		return 0
@@ -138,7 +138,7 @@ func room(folder, dataDir string) int64 {
 		_ = fs.WalkDir(os.DirFS(dataDir), ".", func(_ string, entry fs.DirEntry, err error) error {
 			if err == nil {
 				if file, err := entry.Info(); err == nil {
-					room -= reserve * file.Size()
+					room -= times * file.Size()
 				}
 			}
 			return nil // The store's files come and go.

@@ -149,5 +149,5 @@ func (r *Recovery) Refresh() {}
 // awaitsConfirmation is why runs are refused after a group has been reconciled.
 func awaitsConfirmation(group, person string) string {
 	return group + " was restored from a backup, and publishes nothing until its files have been loaded or confirmed again: " +
-		person + " must enter any outages since the backup, and then run `tieline load` or `tieline confirm`"
+		person + " must enter any outages and revisions since the backup, and then run `tieline load` or `tieline confirm`"
 }

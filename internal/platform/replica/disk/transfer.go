@@ -56,7 +56,7 @@ func readTransfer(r io.Reader, database io.Writer) (Log, error) {
 // CheckTransfer reads a transfer, and checks it as Receive would, in a temporary file in a folder.
 // If it is sound, each of `then` may look at it.
 func CheckTransfer(r io.Reader, folder string, then ...func(Image) error) error {
-	removeAbandoned(folder)
+	RemoveAbandoned(folder)
 	file, err := os.CreateTemp(folder, unchecked)
 	if err != nil {
 		return err
@@ -75,9 +75,9 @@ func CheckTransfer(r io.Reader, folder string, then ...func(Image) error) error 
 	return errors.Join(err, os.Remove(file.Name()), file.Close())
 }
 
-// removeAbandoned deletes the copies that killed checks have left, each of which can be as large as the store.
+// RemoveAbandoned deletes the copies that killed checks have left, each of which can be as large as the store.
 // One that is in use is locked before anything is written to it.
-func removeAbandoned(folder string) {
+func RemoveAbandoned(folder string) {
 	files, _ := os.ReadDir(folder) // The check itself says what is wrong with the folder.
 	for _, entry := range files {
 		number, named := strings.CutPrefix(entry.Name(), unchecked)

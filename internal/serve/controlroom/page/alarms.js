@@ -30,7 +30,7 @@ function restored() {
   return html`<div class="alarm standing" role="alert">
     <b class="word">RESTORED</b>
     <div><strong>The coordinator was restored from a backup, and publishes nothing.</strong>
-      <p>A dispatcher must enter any outages since the backup again, and then load or confirm its files.</p></div>
+      <p>A dispatcher must enter any outages and revisions since the backup again, and then load or confirm its files.</p></div>
   </div>`;
 }
 
@@ -40,7 +40,7 @@ function restoredGateways() {
   return html`<div class="alarm standing" role="alert">
     <b class="word">RESTORED</b>
     <div><strong>The gateway of ${few(areas, 2)} was restored from a backup, and refuses every run that would publish.</strong>
-      <p>Its operator must enter any outages since the backup again, and then load or confirm its files.</p></div>
+      <p>Its operator must enter any outages and revisions since the backup again, and then load or confirm its files.</p></div>
   </div>`;
 }
 

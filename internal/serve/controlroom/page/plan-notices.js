@@ -63,7 +63,7 @@ export function planNotices() {
       word: "RESTORED",
       headline:
         "Your gateway was restored from a backup, and refuses every run that would publish.",
-      more: "Enter any outages since the backup again, and then load or confirm your files.",
+      more: "Enter any outages and revisions since the backup again, and then load or confirm your files.",
     },
     coordinatorUnconfirmed && {
       look: "standing",

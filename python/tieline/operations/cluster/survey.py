@@ -95,7 +95,8 @@ class Survey:
 def awaits_confirmation(area: str | None) -> str:
     return (
         f"{area or 'the coordinator'} was restored from a backup, and publishes nothing until its "
-        "files have been loaded or confirmed again, with `tieline load` or `tieline confirm`"
+        "files have been loaded or confirmed again, with `tieline load` or `tieline confirm`. "
+        "Repeat any outages and revisions since the backup first"
     )
 
 

@@ -1,0 +1,11 @@
+# H580: the runbook's undo left `data/next` to replace the old store
+
+**Found by** an independent test of [L552's fix](bug-l552-half-a-copy-before-the-upgrade.md).
+
+**How it showed.** A replica was killed while it switched stores. After the undo, the old release finished that switch, and could not open the result. The data survived in the new format.
+
+**Cause.** `next` is a complete replacement, which any release installs at its start. The undo did not mention it.
+
+**Fix.** Both ways back now delete it first. The product is unchanged, since it is the old release that acts.
+
+**Test.** None in the suite, since only the manual changed. The original case passes with that step.
