@@ -104,6 +104,28 @@ def test_a_shared_limit_that_changes_is_marked_until_the_next_run(pair, page):
     expect(page.locator(".alarm")).to_have_count(0)
 
 
+@pytest.mark.parametrize(
+    ("word", "name", "limited"),
+    [
+        ("LIMIT", "one", lambda mw: grid(limit_mw=[10, mw, mw, mw])),
+        ("OUTAGE", "one", lambda mw: grid(limit_mw=[0, mw, mw, mw], reverse_limit_mw=0)),
+        ("LIMIT", "border", lambda mw: grid(shared_mw=[10, mw, mw, mw])),
+    ],
+)
+def test_a_notice_about_the_kept_period_hides_no_later_change(pair, page, word, name, limited):
+    times = {"start": "2090-01-01T00:00Z"}  # So the kept period has yet to end.
+    for document, first in (grid(), 0), (limited(20), 1):
+        write_json(pair.study / "grid.json", document | times)
+        assert pair("load").status == 0
+        pair.run("--from-period", first).json()
+    write_json(pair.study / "grid.json", limited(40) | times)
+    assert pair("load").status == 0
+    for link in pair.link(), pair.link(*OWN):
+        page.goto(link)
+        expect(alarm(page, word)).to_contain_text("Its run kept that period")
+        expect(alarm(page, "OUTDATED")).to_contain_text(f"change to {name}")
+
+
 def test_the_control_room_says_that_an_area_would_decline_the_next_run(pair, page):
     load_as_dispatcher(pair, grid(limit_mw=500))
     page.goto(pair.link())

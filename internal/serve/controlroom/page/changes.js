@@ -57,6 +57,9 @@ export const unchecked = () =>
     headline: "The page cannot tell whether the outages or the files have changed.",
   };
 
+/** Only such a use raises an alarm that asks for a run. Any other must not take the place of OUTDATED. */
+export const needsRun = (schedule, { periods }) => periods.at(-1) >= schedule.fromPeriod;
+
 /**
  * Ties or units that a version uses although it must not. Each of `uses` is {name, periods, mw}, where the periods
  * have yet to end. A run does not change those that it keeps, so if there are no others, nobody can act on it.
@@ -64,7 +67,7 @@ export const unchecked = () =>
 export function misuse(schedule, version, word, verb, uses) {
   if (!uses.length) return null;
   const [first, ...others] = uses.toSorted((a, b) => a.periods[0] - b.periods[0]);
-  const kept = uses.every((use) => use.periods.at(-1) < schedule.fromPeriod);
+  const kept = !uses.some((use) => needsRun(schedule, use));
   const extent = ({ periods, mw }) =>
     `up to ${whole(Math.max(...periods.map((t) => Math.abs(mw(t)))))} MW in ${stretches(schedule, periods)}`;
   const names = others.map((use) => `${use.name} (${extent(use)})`);
@@ -123,7 +126,7 @@ function matters(latest, today, live) {
 
 /**
  * How a schedule fits today's limits of the ties that have changed. `out` and `over` are as `misuse` takes them, and
- * `others` names the rest of those whose change matters.
+ * `others` names those with a change that matters, and that no alarm reports.
  */
 export function tieFindings(latest, changed = []) {
   const live = livePeriods(latest);
@@ -139,10 +142,13 @@ export function tieFindings(latest, changed = []) {
       }))
       .filter(({ periods }) => periods.length);
   const [out, over] = [uses("out"), uses("over")];
-  const others = changed
-    .filter((tie) => live.length && matters(latest, tie, live))
-    .map(({ name }) => name)
-    .filter((name) => ![...out, ...over].some((use) => use.name === name));
+  const open = live.filter((t) => t >= latest.fromPeriod);
+  const isUnreported = (tie) => {
+    const own = [...out, ...over].filter(({ name }) => name === tie.name);
+    if (own.some((use) => needsRun(latest, use))) return false;
+    return matters(latest, tie, own.length ? open : live);
+  };
+  const others = changed.filter((tie) => live.length && isUnreported(tie)).map(({ name }) => name);
   return { out, over, others };
 }
 
@@ -161,7 +167,7 @@ export function gridNotices(latest) {
   const breached = breachedLimits(latest);
   const changed = limits
     .map(({ name }) => name)
-    .filter((name) => !breached.some((use) => use.name === name));
+    .filter((name) => !breached.some((use) => use.name === name && needsRun(latest, use)));
   changed.unshift(...others);
   return [
     uncovered(latest, version),

@@ -8,6 +8,7 @@ import {
   isOverLimit,
   livePeriods,
   misuse,
+  needsRun,
   nextRunAdvice,
   tieFindings,
   unchecked,
@@ -118,7 +119,7 @@ function sharedFindings(flows, changed = []) {
     periods: live.filter((t) => mw && mw[t] - (limitMw[t] ?? limitMw[0]) > TOLERANCE_MW),
     mw: (t) => mw[t],
   }));
-  const others = uses.filter(({ periods }) => live.length && !periods.length);
+  const others = uses.filter((use) => live.length && !needsRun(flows, use));
   return {
     over: uses.filter(({ periods }) => periods.length),
     others: others.map(({ name }) => name),
