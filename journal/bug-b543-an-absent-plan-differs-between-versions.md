@@ -23,9 +23,11 @@ The manual promises both: a version that "opens periods that had passed when you
 The check asked instead whether the period had begun when the *version* was decided. To pass it, version 10 would have had to state a false past, which was [W415](bug-w415-a-late-plan-rewrote-the-past.md).
 A plan has no prices before its first open period, which would explain the case in which only they differed.
 
-**Fix.** The check also accepts two plans if the gateway's last word before that period began was that it was still planning, or was given before it had those files.
-If it had said that its plan was ready, they must agree as before. Earlier periods must agree in any case.
+**Fix.** The check also accepts two plans if the gateway had never said, before that period began, that it had a plan for those files. It must have answered within the last 2 s, or still be planning when it next does.
+The dispatch of earlier periods must agree in any case. Prices are not compared then, since each plan has its own.
+A first form took any last word of "planning", however old and for whichever files. A second reader found that too wide.
 
 **Test.** `TestAnAbsentAreaStaysOnItsOldPlanOnlyIfItsNewOneCameLate`.
 
 **Cost.** The check hears from each replica once a second. It would miss a plan that was ready within that second before its period, and was then wrongly passed over.
+It also believes a gateway that says that it is planning. The case in which only prices differed is inferred, and was not traced.

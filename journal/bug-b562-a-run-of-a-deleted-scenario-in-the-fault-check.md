@@ -10,5 +10,8 @@
 The promise *deleted* requires the rejection, but the other two assumed that the harness never asks for such a run.
 
 **Fix.** They accept a rejection that calls the run's own scenario unknown, if its deletion had been asked for and that key has no run. The workload is unchanged.
+A first form covered only the API's submission. The next run, at 737fab93, met the same rejection at the command line, and in clients that go on to follow a run without an id, which broke *durable*. Those are now covered too.
 
-**Test.** Four cases in `TestDoctoredEventsBreakExactlyTheirPromises`.
+**Cost.** If a first attempt started a run but got no reply, and its repeat was wrongly rejected, the check would not notice unless that run committed.
+
+**Test.** Six cases in `TestDoctoredEventsBreakExactlyTheirPromises`.

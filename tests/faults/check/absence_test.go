@@ -135,7 +135,10 @@ func TestAnAbsentAreaStaysOnItsOldPlanOnlyIfItsNewOneCameLate(t *testing.T) {
 		kept        bool
 	}{
 		{"it was still planning", stayed, []record.Call{says("n", 9.7, true), says("n", 10.5, false)}, true},
-		{"its last word was about older files", stayed, []record.Call{says("n", 7, false), says("n", 10.5, false)}, true},
+		{"its last word was about older files", stayed, []record.Call{says("n", 8.05, false), says("n", 10.5, false)}, true},
+		{"its last word is old", stayed, []record.Call{says("n", 7, true), says("n", 10.5, false)}, false},
+		{"it is old, but the next is the same", stayed, []record.Call{says("n", 7, true), says("n", 10.5, true)}, true},
+		{"it was planning for later files", stayed, []record.Call{says("n", 8.5, false), says("n", 9.7, true)}, false},
 		{"it had planned before the version", stayed, []record.Call{says("n", 8.2, true), says("n", 8.5, false)}, false},
 		{"it had planned before the period", stayed, []record.Call{says("n", 9.2, true), says("n", 9.7, false)}, false},
 		{"it planned again later", stayed, []record.Call{says("n", 9.7, false), says("n", 10.5, true)}, false},

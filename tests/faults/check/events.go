@@ -187,7 +187,8 @@ func (h *history) scenarioDeleted(r *run) bool {
 // A client that repeats the latest version's scenario cannot know that. A key that has a run must still find it.
 func (h *history) namesADeletedScenario(call record.Call) bool {
 	name := call.Request.Scenario
-	if call.Op != record.Submit || call.Code != record.BadInput || name == "" || !strings.Contains(call.Error, `"`+name+`" is unknown`) {
+	isRejection := call.Op == record.Submit && call.Code == record.BadInput || call.Op == record.Command && call.Code == record.ExitBadInput
+	if !isRejection || name == "" || !strings.Contains(call.Error, `"`+name+`" is unknown`) {
 		return false
 	}
 	deletes := func(c record.Call) bool {
@@ -197,9 +198,9 @@ func (h *history) namesADeletedScenario(call record.Call) bool {
 	return slices.ContainsFunc(h.Calls, deletes) && !slices.ContainsFunc(h.Calls, hasRun)
 }
 
-// isRightlyRejected reports whether a submission deserves its code of bad input.
-func (h *history) isRightlyRejected(call record.Call) bool {
-	return h.nothingLeftToPlan(call) || h.namesADeletedScenario(call)
+// neverBegan reports whether that was all that came of a key. Its client then asks about a run without an id.
+func (h *history) neverBegan(r *run) bool {
+	return r != nil && slices.ContainsFunc(r.calls, h.namesADeletedScenario)
 }
 
 // summariseEvents shows that the checks above had cases to judge.

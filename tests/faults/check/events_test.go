@@ -60,6 +60,16 @@ func TestDoctoredEventsBreakExactlyTheirPromises(t *testing.T) {
 	expect(t, faithfulEvents, []doctoring{
 		{"nothing", func(*story) {}, nil},
 		{"a new run names a deleted scenario", callUnknown("new", record.Fleeting, 92), nil},
+		{"so does a command, whose client then follows no run", func(s *story) {
+			callUnknown("new", record.Fleeting, 92)(s)
+			last := &s.Calls[len(s.Calls)-1]
+			last.Op, last.Code = record.Command, record.ExitBadInput
+			s.add(record.Call{Span: span(93, 94), Op: record.Follow, Request: last.Request, Code: record.NotFound})
+		}, nil},
+		{"a run of a deleted scenario is not found", func(s *story) {
+			callUnknown("gone", record.Fleeting, 95)(s)
+			s.add(record.Call{Span: span(96, 97), Op: record.Follow, Request: s.Calls[len(s.Calls)-1].Request, Code: record.NotFound})
+		}, []string{"durable", "honest errors"}},
 		{"a scenario is unknown before its deletion", callUnknown("new", record.Fleeting, 80), unexplained},
 		{"another scenario is unknown", callUnknown("new", "gale", 92), unexplained},
 		{"a key loses its run with its scenario", callUnknown("gone", record.Fleeting, 95), []string{"honest errors"}},

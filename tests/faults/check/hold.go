@@ -74,18 +74,28 @@ func (h *history) reopens(area string, r, other *run) bool {
 	return h.hasNewPlan(area, r) && opens.Before(h.plansFrom(other)) && (opens.Before(r.Decided) || h.wasStillPlanning(area, r, opens))
 }
 
-// wasStillPlanning reports whether an absent area's last word before some time was that it had no plan for a version's
-// files, or was given before it had those files.
-func (h *history) wasStillPlanning(area string, r *run, at time.Time) (planning bool) {
-	given, asked := h.lastVote(area, r.Version), time.Time{}
-	for _, call := range h.voteReads {
-		for _, vote := range call.Votes {
-			if h.group(call) == area && vote.Area == area && vote.Version == given.Version && call.End.Before(at) && call.Start.After(asked) {
-				asked, planning = call.Start, vote.Replanning
-			}
+// lateness is the most by which the word of a gateway may be old, although each of its replicas is asked every second.
+const lateness = 2 * time.Second
+
+// wasStillPlanning reports whether an absent area lacked a plan for a version's files at some time. It had never said that
+// it had one, and it either spoke just before or was still planning when it next did.
+func (h *history) wasStillPlanning(area string, r *run, at time.Time) (spoke bool) {
+	given := h.lastVote(area, r.Version)
+	for _, call := range h.voteReads { // They are in the order of their ends.
+		i := slices.IndexFunc(call.Votes, func(v record.Vote) bool { return v.Area == area && v.Version == given.Version })
+		if i < 0 || h.group(call) != area {
+			continue
 		}
+		if !call.End.Before(at) {
+			return spoke || call.Votes[i].Replanning
+		}
+		ofOlderFiles := call.Start.Before(r.Decided) && h.mayHaveChangedFiles(area, given, record.Span{Start: call.Start, End: r.Decided})
+		if !call.Votes[i].Replanning && !ofOlderFiles {
+			return false
+		}
+		spoke = spoke || at.Sub(call.Start) <= lateness
 	}
-	return planning || !asked.IsZero() && asked.Before(r.Decided) && h.mayHaveChangedFiles(area, given, record.Span{Start: asked, End: r.Decided})
+	return spoke
 }
 
 func (h *history) isWorker(node string) bool { return h.Setup.Groups[node] == "" }

@@ -23,7 +23,7 @@ const (
 func oneOutcome(h *history, complain complain) {
 	for _, r := range h.runs {
 		// Only a day of operation reaches the limits, and admission judges what it turns away.
-		if r.Outcome == "" && (h.Setup.Day == nil || !r.turnedAway() && !h.isRightlyRejected(r.calls[len(r.calls)-1])) {
+		if r.Outcome == "" && (h.Setup.Day == nil || !r.turnedAway() && !h.nothingLeftToPlan(r.calls[len(r.calls)-1]) && !h.neverBegan(r)) {
 			complain("%s has no outcome", r)
 		}
 		for _, call := range r.calls {

@@ -55,7 +55,7 @@ func durable(h *history, complain complain) {
 	seen := h.sightings()
 	for _, call := range h.Calls {
 		switch {
-		case call.Code != record.NotFound:
+		case call.Code != record.NotFound, h.neverBegan(h.byKey[call.Request.Key]):
 		case call.Request.Key != "":
 			// A client asks about a run only once it has been told of it.
 			complain("%s: %s", describe(call), call.Error)
