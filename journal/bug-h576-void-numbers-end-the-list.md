@@ -10,6 +10,6 @@
 
 **Fix.** It reads on until the page is full or it has reached version 1, as a gateway does.
 
-**Cost.** A page that spans void numbers reads them all. The time was not measured.
+**Cost.** A page that spans void numbers reads them all, 100 at a time. The time was not measured.
 
 **Test.** `TestVoidNumbersDoNotEndTheListOfVersions` failed first.

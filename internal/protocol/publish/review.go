@@ -20,6 +20,9 @@ const (
 	whatIfsDetailed = 200
 
 	refusalsShown, whatIfsShown = 10, 20
+
+	// A restore can make thousands of numbers void, which are too many to read one by one.
+	voidsPerRead = 100
 )
 
 // Overview reads the open runs, and the last few that ended without a version.
@@ -96,8 +99,8 @@ func (l Ledger) Committed(ctx context.Context, before uint64, limit int) ([]*pb.
 
 // listable reads the last versions up to a number. It reads on past void numbers, since callers take an empty page for the end.
 func (l Ledger) listable(ctx context.Context, newest uint64, limit int) (found []*pb.Version, _ error) {
-	for newest > 0 && len(found) < limit {
-		versions := make([]*pb.Version, min(newest, uint64(limit-len(found))))
+	for batch := limit; newest > 0 && len(found) < limit; batch = voidsPerRead {
+		versions := make([]*pb.Version, min(newest, uint64(batch)))
 		queries := make([]store.Query, len(versions))
 		for i := range versions {
 			queries[i] = store.One(versionKey(newest), &versions[i])
@@ -108,7 +111,7 @@ func (l Ledger) listable(ctx context.Context, newest uint64, limit int) (found [
 		}
 		found = append(found, slices.DeleteFunc(versions, func(version *pb.Version) bool { return version == nil || version.Void || repeatsNothing(version) })...)
 	}
-	return found, nil
+	return found[:min(len(found), limit)], nil
 }
 
 // maker returns the run that committed a version, or a stand-in if a restore made the version.
