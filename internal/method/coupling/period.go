@@ -30,7 +30,7 @@ type period struct {
 	factored                             bool
 	compliances, shares, inverses, schur []float64
 
-	step, gradient, potentials, prices []float64
+	start, step, gradient, potentials, prices []float64
 }
 
 // A row is the constraint weights·z ≤ mostMW + (leastGive + give)·price, or with `equal` the same equation.
@@ -43,11 +43,11 @@ type row struct {
 func (r *row) excessMW(z []float64) float64 { return floats.Dot(r.weights, z) - r.mostMW }
 
 func newPeriod(network *laplacian) *period {
-	ties, nodes := table.Zeros(8, len(network.ends)), table.Zeros(3, len(network.node))
+	ties, nodes := table.Zeros(9, len(network.ends)), table.Zeros(3, len(network.node))
 	return &period{
 		network: network, linear: ties[0], split: ties[1], low: ties[2], high: ties[3], z: ties[4], net: nodes[0], noiseMW: 1e-6,
 		held: make([]bool, len(network.ends)), compliances: ties[5], shares: make([]float64, len(network.later)+1), inverses: nodes[1],
-		step: ties[6], gradient: ties[7], potentials: nodes[2],
+		start: ties[8], step: ties[6], gradient: ties[7], potentials: nodes[2],
 	}
 }
 
@@ -59,12 +59,11 @@ func (p *period) slope(k int) float64 {
 // solve takes z to the optimum. It guesses the whole working set from each solution, which mostly ends in a few steps
 // whatever the size (Hintermüller, Ito and Kunisch 2002). Where that goes round in circles, the primal active-set method
 // takes over (Nocedal and Wright 2006, section 16.5). Rounding can make that cycle too, but it is safe to stop.
+// It begins again from the start, since a guess that binds many dependent rows can leave the flows anywhere.
 func (p *period) solve() {
 	const boldGuesses, mostGuesses = 6, 40
-	for k, mw := range p.z {
-		p.z[k] = table.Clamp(mw, p.low[k], p.high[k])
-		p.hold(k, p.z[k] == p.low[k] || p.z[k] == p.high[k])
-	}
+	copy(p.start, p.z)
+	p.begin()
 	for guess := range mostGuesses {
 		p.findStep()
 		floats.Add(p.z, p.step)
@@ -73,11 +72,24 @@ func (p *period) solve() {
 			return
 		}
 	}
+	p.begin()
+	for i := range p.rows {
+		if r := &p.rows[i]; !r.equal {
+			r.binds, r.price, p.factored = false, 0, false
+		}
+	}
 	p.bindPassedRows(len(p.rows))
 	for range 10 * (len(p.z) + len(p.rows)) {
 		if p.findStep(); !p.advance() && !p.release() {
 			return
 		}
+	}
+}
+
+func (p *period) begin() {
+	for k, mw := range p.start {
+		p.z[k] = table.Clamp(mw, p.low[k], p.high[k])
+		p.hold(k, p.z[k] == p.low[k] || p.z[k] == p.high[k])
 	}
 }
 
