@@ -169,6 +169,20 @@ This reader wrote none of them. Only `planted/catch` had changed since 2311b5bf,
 | The fault check *admission* | Unchanged, and it agrees with the manual. All the harness's what-ifs come from one dispatcher, who holds the whole limit when it is reached, and so gets none of the 16 spare places. `TestAFullQueueHasALittleRoomForOtherDispatchers` checks those. |
 | Expected failures without `raises` | Those of W217, W447, H208, H495, H528, H533, KW6 and KH11 now name their error, and each was seen to fail by its own bug. W217's no longer takes a command that fails. |
 
-The two tightened judges have had no second reader. With them `tests/chains` passed, and so did eleven of twelve unseen chains with standing votes, from 84002 to 84023. Those had only one revocation.
+The two tightened judges were read as the next section says. With them `tests/chains` passed, and so did eleven of twelve unseen chains with standing votes, from 84002 to 84023. Those had only one revocation.
 Chain 84003 **failed** elsewhere. A store's capacity had been cut from 900 to 400 MWh, and its gateway was then restored without its plans. `load` rejected its true level of 502 MWh, as over 5% above that capacity.
-Whether the product or the chain should give way has not been settled.
+The chain is right: that is H566 in [the known issues](../README.md#known-issues).
+
+## Checks that were corrected after a failed run
+
+A reader who wrote none of them judged each from the manual, and ran their unit tests.
+
+| Change | Verdict |
+|---|---|
+| The fault check *absent*, for [B543](bug-b543-an-absent-plan-differs-between-versions.md) | The old check demanded a false `followed`. The new one is **looser:** two missed versions may differ if the gateway was still planning when the period began. Its first form believed a word of any age, and skipped prices. 1036095c narrowed that. |
+| The chains' judge of refusals, for [H544](bug-h544-refused-for-other-ties.md) | Right, since a frozen flow on a removed tie cannot be kept. It is stricter about commits. |
+| The chains' `reopens` and `_can_meet_tail` | Stricter, but for a tolerance of 10 in money that the first has gained. |
+| The fault check's audit is given the rehearsal's day | As strict. It had taken the day for 24 hours, and so judged units by the wrong state after a gap. `tieline check` still does that to a rehearsal with a shortened day, which no result records. |
+| The fault checks of a run for a deleted scenario (B562) | The old checks contradicted *deleted*. Slightly **looser:** a wrongly rejected retry passes if its first attempt got no reply and its run was refused. |
+| `TestEarlierBackupsDoNotFillTheStoresDisk` | As strict about the refusal. It no longer expects two backups onto a full disk, which was [B551](bug-b551-dated-backups-fill-the-disk.md). |
+| The tests of S518, W531, H521, H533, H540 and H541 | They lost their marks, and kept their assertions. The worker's rig no longer ignores SIGINT, so no test reaches the solver's own reset of it. |
