@@ -6,7 +6,7 @@
 
 **Cause.** Since [W370's fix](bug-w370-reopened-periods.md) that version needs a worker, and later ones keep its past.
 
-**Fix.** None is built. To give up sooner than the present three minutes would publish a plan for older files, which is worse than the refusal.
+**Fix.** None is built. It waits until a worker is back, and three minutes run only with one. To give up sooner would publish a plan for older files, which is worse than the refusal.
 Nor can the later versions get their plans first: the held version keeps the periods that the awaited plan publishes.
 
 **Test.** `TestAnAreaWithoutAWorkerIsHeldWhileAnEarlierVersionAwaitsItsPlan` is expected to fail.

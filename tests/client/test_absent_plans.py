@@ -42,3 +42,13 @@ def test_a_follower_waits_for_its_own_plan_through_a_failover(gateway, tmp_path:
     gateway.plan.side_effect = [no_leader, AWAITED, PLAN]
     schedules._show_persistently(MagicMock(), "a", MISSED, tmp_path, 60, as_json=True)
     assert json.loads((tmp_path / "dispatch/a.json").read_bytes())["area"] == "a"
+
+
+def test_an_area_without_a_worker_does_not_hold_up_a_reader_of_all(gateway, tmp_path, caplog):
+    gateway.status.return_value.workers = []
+    gateway.plan.side_effect = [AWAITED, PLAN]
+    results.save_version(MagicMock(), MISSED, ["a"], tmp_path)
+    assert "has no worker" in caplog.text
+    assert not (tmp_path / "dispatch/a.json").exists()
+    results.save_version(MagicMock(), MISSED, ["a"], tmp_path)
+    assert (tmp_path / "dispatch/a.json").exists()
