@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
 )
 
 var errVoid = fmt.Errorf("%w: its number was given up when the coordinator was restored", ErrNotFound)
@@ -16,10 +17,14 @@ type Versions interface {
 	Schedule(ctx context.Context, number uint64) (*pb.Schedule, error)
 	// CountKey is written whenever the group gains a version.
 	CountKey() string
+	reader() store.Store
 }
 
 func (Ledger) CountKey() string { return latestKey }
 func (Area) CountKey() string   { return installedKey }
+
+func (l Ledger) reader() store.Store { return l.Store }
+func (a Area) reader() store.Store   { return a.Store }
 
 // Next reads the first version after a number, passing over those that were given up. It returns nil if
 // there is none yet. The latest version is asked for last, so that an area which is cut off still gives what it has.
@@ -28,6 +33,9 @@ func Next(ctx context.Context, versions Versions, after uint64) (*pb.Schedule, e
 		schedule, err := versions.Schedule(ctx, max(after, after+1)) // It must not wrap round to 0, the latest.
 		if errors.Is(err, errVoid) || errors.Is(err, errGivenUp) {
 			after++
+			if errors.Is(err, errVoid) {
+				after += voidsFrom(ctx, versions.reader(), after+1, upwards)
+			}
 			continue
 		}
 		if !errors.Is(err, ErrNotFound) || latest > after {

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"context"
 	"errors"
 	"math"
 	"testing"
@@ -25,6 +26,49 @@ func TestTheNextVersionPassesOverVoidNumbersAndNoOthers(t *testing.T) {
 	for _, after := range []uint64{4, 7, math.MaxUint64} {
 		if next, err := Next(t.Context(), ledger, after); !errors.Is(err, ErrNotFound) {
 			t.Errorf("after %d: got %v, %v", after, next, err)
+		}
+	}
+}
+
+type countedReads struct {
+	store.Store
+	reads *int
+}
+
+func (c countedReads) Read(ctx context.Context, spans []store.Span) ([][]store.Entry, error) {
+	*c.reads++
+	return c.Store.Read(ctx, spans)
+}
+
+func TestManyVoidNumbersTakeFewReads(t *testing.T) {
+	const last = 452
+	for _, archived := range []uint64{0, 250, last} {
+		ctx, reads, memory, shelf := t.Context(), 0, storetest.Memory{}, memoryShelf{}
+		change := store.Change{Put: []store.Entry{store.Counter(latestKey, last), store.Counter(installedKey, last), store.Counter(archivedKey, archived)}}
+		for number := uint64(1); number <= last; number++ {
+			entry := store.Record(versionKey(number), &pb.Version{Number: number, Key: &pb.PlanKey{}, Void: number != 1 && number != last})
+			if number <= archived {
+				_ = shelf.Put(entry.Key, "", entry.Value)
+			} else {
+				change.Put = append(change.Put, entry)
+			}
+		}
+		_, _ = memory.Write(ctx, change)
+		archive := Archive{Store: countedReads{memory, &reads}, Shelf: shelf}
+		for _, versions := range []Versions{Ledger{Store: archive}, Area{Store: archive}} {
+			reads = 0
+			if next, err := Next(ctx, versions, 1); err != nil || next.GetVersion() != last || reads > 20 {
+				t.Errorf("%T with %d archived: got %v in %d reads: %v", versions, archived, next, reads, err)
+			}
+		}
+		reads = 0
+		if runs, err := (Area{Store: archive}).Committed(ctx, last+1, 5); err != nil || len(runs) != 2 || runs[1].Version != 1 || reads > 20 {
+			t.Errorf("with %d archived, an area lists %v in %d reads: %v", archived, runs, reads, err)
+		}
+		if delete(shelf, versionKey(177)); archived > 0 {
+			if next, err := Next(ctx, Ledger{Store: archive}, 1); !errors.Is(err, errArchive) {
+				t.Errorf("it passed over a missing file, to %v: %v", next, err)
+			}
 		}
 	}
 }

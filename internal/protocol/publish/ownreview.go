@@ -64,6 +64,8 @@ func (a Area) Committed(ctx context.Context, before uint64, limit int) (runs []*
 		}
 		if version.GetKey() != nil && !version.Void {
 			runs = append(runs, ownRun(version))
+		} else {
+			number -= voidsFrom(ctx, a.Store, number-1, downwards)
 		}
 	}
 	return runs, nil

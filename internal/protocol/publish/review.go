@@ -20,9 +20,6 @@ const (
 	whatIfsDetailed = 200
 
 	refusalsShown, whatIfsShown = 10, 20
-
-	// A restore can make thousands of numbers void, which are too many to read one by one.
-	voidsPerRead = 100
 )
 
 // Overview reads the open runs, and the last few that ended without a version.

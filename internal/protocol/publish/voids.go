@@ -1,0 +1,47 @@
+package publish
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+)
+
+// A restore can make thousands of numbers void, which are too many to read one by one.
+const voidsPerRead = 100
+
+func upwards(number uint64) uint64   { return number + 1 }
+func downwards(number uint64) uint64 { return number - 1 }
+
+// voidsFrom counts the void numbers in a row, beginning with this one. It stops at a number that it cannot read, whose
+// error the caller will meet. It opens no archived file beyond that, since such a file may be large, or may hang.
+func voidsFrom(ctx context.Context, s store.Store, number uint64, step func(uint64) uint64) (count uint64) {
+	archive, isArchive := s.(Archive)
+	if isArchive {
+		s = archive.Store
+	}
+	for number > 0 {
+		var spans []store.Span
+		for ; number > 0 && len(spans) < voidsPerRead; number = step(number) {
+			spans = append(spans, store.Key(versionKey(number)))
+		}
+		var gone extent
+		found, err := s.Read(ctx, spans)
+		if err != nil || isArchive && store.Read(ctx, s, gone.queries()...) != nil {
+			return count
+		}
+		for i, entries := range found {
+			if len(entries) == 0 && gone.covers(spans[i].Key) && ctx.Err() == nil {
+				entries, err = archive.fetch(ctx, spans[i].Key, gone)
+			}
+			var version pb.Version
+			if err != nil || len(entries) == 0 || proto.Unmarshal(entries[0].Value, &version) != nil || !version.Void || version.Unread {
+				return count
+			}
+			count++
+		}
+	}
+	return count
+}
