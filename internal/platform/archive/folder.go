@@ -2,7 +2,8 @@
 //
 // A version leaves the store only once a majority of the group has read its files back. No file is ever overwritten: if
 // one is damaged or holds something else, the version stays in the store until a person moves that file away. A restore
-// puts back the files that the folder lacks, and renames a damaged one to *.damaged.
+// puts back the files that the folder lacks, and renames a damaged one to *.damaged. If only a run's file is damaged, only
+// that run stays.
 package archive
 
 import (
@@ -38,7 +39,7 @@ func (f Folder) path(key string) string {
 // readPatience leaves a replica time to say that it is unavailable, within the 4 s that a call has.
 const readPatience = 3 * time.Second
 
-var errDamaged = errors.New("damaged")
+var errDamaged = publish.ErrFileDamaged
 
 // writable is W_OK of access(2).
 const writable = 2

@@ -22,6 +22,9 @@ const (
 // ErrShelfHangs means that a shelf did not answer in time.
 var ErrShelfHangs = errors.New("i/o timeout")
 
+// ErrFileDamaged means that a shelf has a file, but not as it was written.
+var ErrFileDamaged = errors.New("damaged")
+
 // Shelf is durable storage that all of a group's replicas share. See archive.Folder.
 type Shelf interface {
 	// Put never replaces a file. It returns fs.ErrExist for a key that has one.

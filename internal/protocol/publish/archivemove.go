@@ -60,6 +60,7 @@ func (a Archive) MoveOne(ctx context.Context, keep uint64, readBack ReadBack) (b
 	if err != nil || len(entries) == 0 { // Another replica has just moved it.
 		return err == nil, err
 	}
+	entries = slices.DeleteFunc(entries, func(entry store.Entry) bool { return a.staysInStore(entry.Key, gone) })
 	if err := a.shelve(ctx, version, entries, gone); err != nil {
 		return false, err
 	}
@@ -84,6 +85,16 @@ func (a Archive) MoveOne(ctx context.Context, keep uint64, readBack ReadBack) (b
 	}
 	_, err = a.Store.Write(ctx, change)
 	return err == nil, err
+}
+
+// staysInStore reports whether a key is that of a run whose file is damaged. A restore has rebuilt such a run, so the
+// store has the only copy. It is small, and must not hold up every later version.
+func (a Archive) staysInStore(key string, gone extent) bool {
+	if !strings.HasPrefix(key, runPrefix) {
+		return false
+	}
+	_, err := a.get(key, gone)
+	return errors.Is(err, ErrFileDamaged)
 }
 
 // entriesOf reads a version, and then what goes with it: a basis and a run, or in an area a plan.

@@ -30,12 +30,12 @@ func (a Archive) Walk(ctx context.Context, visit func(key string, file File) err
 				return nil
 			}
 		}
-		err = a.unlessLost(number, a.walkVersion(number, gone, visit))
+		err = a.unlessLost(number, a.walkVersion(ctx, number, gone, visit))
 	}
 	return err
 }
 
-func (a Archive) walkVersion(number uint64, gone extent, visit func(key string, file File) error) error {
+func (a Archive) walkVersion(ctx context.Context, number uint64, gone extent, visit func(key string, file File) error) error {
 	var version pb.Version
 	file, err := a.get(versionKey(number), gone)
 	if err == nil {
@@ -53,6 +53,8 @@ func (a Archive) walkVersion(number uint64, gone extent, visit func(key string, 
 			err = visit(key, file)
 		} else if number > gone.versions || errors.Is(err, fs.ErrNotExist) && key != basisKey(number) {
 			continue // The store still has it, or it never existed: see fetch.
+		} else if kept := false; errors.Is(err, ErrFileDamaged) && store.Read(ctx, a.Store, store.Has(key, &kept)) == nil && kept {
+			continue // See staysInStore.
 		}
 		if err != nil {
 			return err

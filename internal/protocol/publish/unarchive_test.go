@@ -66,3 +66,40 @@ func TestAKeyOutlastsTheArchiveAndASecondRestore(t *testing.T) {
 		})
 	}
 }
+
+type damagedShelf struct {
+	memoryShelf
+	key string
+}
+
+func (s damagedShelf) Get(key string) (File, error) {
+	if key == s.key {
+		return File{}, ErrFileDamaged
+	}
+	return s.memoryShelf.Get(key)
+}
+
+func TestADamagedRunFileHoldsUpNeitherArchivingNorBackups(t *testing.T) {
+	ctx, p, shelf := t.Context(), past{}.then(founding, two, two), memoryShelf{}
+	first, areas, run := p[:0].backup(t), p.memories("a", "b"), p[0].Version.Key.Run
+	first.wantRecovered(t, areas, p)
+	if moved, err := (Archive{Store: first, Shelf: shelf}).MoveOne(ctx, 1, Alone); !moved {
+		t.Fatal(err)
+	}
+
+	archive := Archive{Store: p[:0].backup(t), Shelf: damagedShelf{shelf, runPrefix + run}}
+	ledger, _ := Ledger{Store: archive}.Identified(ctx)
+	done := func(context.Context) error { return nil }
+	if err := ledger.Recover(ctx, 0, after(0, areas), areas.areas(), clock.Alone(time.Now), done); err != nil {
+		t.Fatal(err)
+	}
+	if moved, err := archive.MoveOne(ctx, 1, Alone); !moved {
+		t.Fatalf("the version stays: %v", err)
+	}
+	if got, err := ledger.Run(ctx, run); err != nil || got.Version != 1 {
+		t.Errorf("the run is %v: %v", got, err)
+	}
+	if err := archive.Walk(ctx, func(string, File) error { return nil }); err != nil {
+		t.Errorf("a backup fails: %v", err)
+	}
+}
