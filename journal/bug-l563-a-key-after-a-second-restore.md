@@ -14,6 +14,6 @@
 - The version was given up, so the archive has only a void number. The run is now kept, if an area can still prove it.
 - The backup ends with a refusal of the run that never reached a majority, so the run was pruned later.
 
-**Cost.** Not measured. No format changes. By reading, a damaged run file now stops the archiving of its version until it is removed, as a damaged version file does.
+**Cost.** Not measured. No format changes. It caused [H585](bug-h585-a-damaged-run-file-stops-archiving.md).
 
 **Test.** `TestAKeyOutlastsTheArchiveAndASecondRestore` failed first in each case. The case that showed the bug passes on a real cluster. The other three have only that test.
