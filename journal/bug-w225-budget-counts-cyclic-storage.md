@@ -7,7 +7,7 @@
 **Cause.** PyPSA leaves cyclic storage out of global constraints. The adapter counted its ignored initial level less its freely
 chosen final one.
 
-**Fix.** It is left out, also in later runs, in which the cycle has been closed. What stored plans counted of it is
-[taken off again](bug-w558-stored-counters.md).
+**Fix.** It is left out, also in later runs, in which the cycle has been closed. What stored plans counted as used stays so until
+the budget begins again ([W558](bug-w558-stored-counters.md)).
 
 **Test.** `test_a_budget_leaves_out_cyclic_storage`.

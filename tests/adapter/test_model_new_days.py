@@ -431,6 +431,39 @@ def test_a_minimum_time_of_a_whole_day_reaches_back_by_negative_numbers(tmp_path
     assert on == pytest.approx([1] * 6 + [0] * 8 + [1] * 2)
 
 
+@pytest.mark.parametrize(
+    "first",
+    [
+        101,
+        pytest.param(
+            1,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="known issue W531: the sign passes for a part of the name",
+            ),
+        ),
+    ],
+)
+def test_a_minimum_time_of_three_days_is_not_forgotten_at_midnight(tmp_path, first):
+    def stop(t):
+        return f"stop(a_{t})".replace("-", "_")
+
+    hours, down = range(first, first + PERIODS), 3 * PERIODS
+    rows, bounds = [], [f"on({first - 1}) = 1", *(f"{stop(first - t)} = 0" for t in range(1, down))]
+    for t in hours:
+        rows += [f"coal({t}) - out({t}) = 0", f"coal({t}) - 300 on({t}) <= 0"]
+        rows += [f"coal({t}) - 150 on({t}) >= 0", f"on({t - 1}) - on({t}) - {stop(t)} <= 0"]
+        rows += [" + ".join(stop(t - back) for back in range(down)) + f" + on({t}) <= 1"]
+        bounds += [f"out({t}) free"]
+    bounds += ["Binary", *(f"on({t})" for t in hours)]
+    costs = " + ".join(f"20 coal({t}) + {stop(t)}" for t in hours)
+    rows = [f"c{n}: {row}" for n, row in enumerate(rows)]
+    file = packed(tmp_path, costs, rows, "\n".join(bounds), exports={"t": "out({t})"}, stores=[])
+    with pytest.raises(InputError, match="reaches back"):
+        two_days(file, "on({t})", [50] * 6 + [1, 1], 50)
+
+
 def test_a_negative_number_keeps_the_place_that_it_has_in_stored_plans(tmp_path):
     file = from_zero(tmp_path, "{}({})", [BALANCE, *RAMPS["plain"]], "coal_2 = 100")
     plan = by_own_model(inputs(file, limit_mw=300))

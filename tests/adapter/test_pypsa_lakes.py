@@ -149,6 +149,15 @@ def test_two_lakes_in_a_row_that_are_out_keep_what_their_turbine_cannot_take(sol
     assert series["stores/lake/e"][1] + series["stores/lower/e"][1] == pytest.approx(2 * 30)
 
 
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_lake_that_is_out_makes_no_room_for_a_set_point_that_has_lapsed(solve, order):
+    file = flooded_valley([TUNNEL, TURBINE | {"p_nom": 150}], p_min_pu=1)
+    lower = {"bus": "forebay", "e_nom": 4000, "e_initial": 2000, "p_set": [60] * 3 + [0] * 5}
+    file["stores"] = dict([*file["stores"].items(), ("lower", lower)][::order])
+    file["recorded_outages"]["lower"] = {"from": 0, "until": 3}
+    assert solve(inputs(file)).series["links/l1/p"][:3] == pytest.approx(130)
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=(InfeasibleAreaError, NoSolutionError),

@@ -3,11 +3,13 @@
 from contextlib import suppress
 from datetime import UTC, date, datetime, timedelta, tzinfo
 from random import Random
+from unittest.mock import Mock
 from zoneinfo import ZoneInfo
 
 import pytest
 from tieline import BadRequestError, Schedule
 from tieline.api.delivery_day import delivery_day
+from tieline.cli import views
 from tieline.v1.control_room_pb2 import AbandonedHorizon, GetDetailResponse
 from tieline.v1.coordinator_pb2 import Run
 
@@ -174,6 +176,21 @@ def test_a_tie_that_gets_other_ends_spoils_the_day_only_for_the_areas_at_those()
     assert day_as_of(room, "2030-01-02", whole.of_area("a")).flows_mw == {"t": [1] * 4 + [2] * 92}
     with pytest.raises(BadRequestError, match="tie far changed its ends"):
         day_as_of(room, "2030-01-02", whole.of_area("b"))
+
+
+def test_an_area_that_has_left_has_its_past_days_exported(monkeypatch, tmp_path):
+    room = Room("2030-01-01", "2030-01-02")
+    room.details[1].grid.areas.append("c")
+    room.details[1].grid.ties.add(name="far", from_area="b", to_area="c")
+    room.details[1].flows.add(tie="far", mw=[50] * 192)
+    reader = Mock(day=lambda *arguments: delivery_day(room, *arguments))  # type: ignore[arg-type]
+    reader.schedule.return_value = Schedule.from_message(room.detail(2))
+    monkeypatch.setattr(views, "Reader", lambda _: reader)
+    out = tmp_path / "day.csv"
+    views.export(tmp_path, area="c", day="2030-01-01", zone="UTC", out=out)
+    assert out.read_text() == room.day("2030-01-01", 1, UTC).of_area("c").to_csv()
+    with pytest.raises(BadRequestError, match="--area: must be one of a, b"):
+        views.export(tmp_path, area="c", day="2030-01-02", zone="UTC", out=out)
 
 
 class LikePytz(tzinfo):

@@ -6,7 +6,7 @@ import json
 import logging
 import math
 import os
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -124,8 +124,10 @@ def export(
     if start:
         schedule = schedule.starting(options.time("--start", start))
     if day:
-        shown = schedule.of_area(area) if area and form != "limits" else schedule
-        schedule = client.day(options.day(day), options.zone(zone), shown)
+        if area and form != "limits":
+            has_left = area not in schedule.areas  # It may still have had a part in that day.
+            schedule = replace(schedule, only_area=area) if has_left else schedule.of_area(area)
+        schedule = client.day(options.day(day), options.zone(zone), schedule)
     if area is None and client.access.is_one_area():
         area = client.access.own_area()
     if form == "csv":

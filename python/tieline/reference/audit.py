@@ -141,7 +141,6 @@ def _inputs(
         day_ms=day_ms,
         unplanned_until_unix_ms=passed_ms,
         left=plan.initial.left_by_tail if plan.initial else None,
-        made=plan,
     )
 
 
@@ -168,7 +167,7 @@ def _after_an_absence(
     if base and _longest(json.loads(result.plan_json[area])[FOLLOWED]) > start:
         own.add("format", FOLLOWED, "goes beyond the periods that the run keeps")
     return AreaInputs.from_study(
-        study, area, start, plan, brief.starting_flows, day_ms=brief.day_ms, made=plan
+        study, area, start, plan, brief.starting_flows, day_ms=brief.day_ms
     )
 
 

@@ -24,7 +24,7 @@ from tieline.adapter.pypsa.gap import limits_of, unavailable
 from tieline.adapter.pypsa.outage_periods import outages_before
 from tieline.area.model.assemble import DECIMALS
 from tieline.area.model.gap_rules import SKIPPED_DAY, Standing, across_gap, periods_in_service
-from tieline.common.arrays import Bools, Floats, Ints
+from tieline.common.arrays import Bools, Floats
 from tieline.common.pypsa_plans import PLANNED
 from tieline.common.solver_interface import GAP
 from tieline.study.errors import FieldError
@@ -223,14 +223,10 @@ class History:
         use = np.where(periods > 0, self._past(counter_name("use", item)), self._use(constraint))
         # A total serves only if it was counted from the period at which today's file begins.
         in_file = np.arange(count - self._length, count) + 1
-        is_old = (periods > 0) & (self._past(counter_name(SUBJECT, item)) == 0) & (in_file > 0)
-        excess = self._cyclic_use(constraint, in_file) * (is_old & self._recounts)
-        self._has_recounted |= bool(excess.any())
-        use -= excess
         if (totals := np.flatnonzero((periods == in_file) & (in_file > 0))).size:
-            last = totals[-1]
-            total = self._past(counter_name("used", item))[last]
-            return float(total - is_old[last] * excess[: last + 1].sum() + use[last + 1 :].sum())
+            return float(
+                self._past(counter_name("used", item))[totals[-1]] + use[totals[-1] + 1 :].sum()
+            )
         if min(count, self._planned) > self._length:
             raise FieldError(
                 f"counts from the file's start, but its use is known only for the last "
@@ -250,18 +246,6 @@ class History:
                 stated = _stated_level(component)
                 levels = np.where(self._existed(series), self._values(series), stated)
                 use -= weight * np.diff(levels, prepend=stated)
-        return use
-
-    def _cyclic_use(self, constraint: GlobalConstraint, in_file: Ints) -> Floats:
-        """What earlier releases counted of cyclic storage. The first entry has all before it too,
-        if the budget has run since the first plan, which counted from the stated level."""
-        use = np.zeros(self._length)
-        for series, store in self._file.levels().items() if self._length else ():
-            if store.is_cyclic and (weight := self._file.weight(constraint, store)):
-                stated = _stated_level(store)
-                levels = np.where(self._existed(series), self._values(series), stated)
-                is_first = self._past(PLANNED)[0] <= in_file[0]
-                use -= weight * np.diff(levels, prepend=stated if is_first else levels[0])
         return use
 
     def _existed(self, series: str) -> Bools:

@@ -51,7 +51,15 @@ def taken_out(
                 update |= _idle(item, out) | ramps
             members[name] = item.model_copy(update=update)
     file = file.model_copy(update=changes)  # A store's inflow depends on the others' outages.
-    for name, store in file.stores.items():  # One by one, so that no two keep the same water.
+    stated = file.stores
+    lapsed = {  # An outage cancels a set point, so no other store may make room for that.
+        name: store.model_copy(
+            update={"p_set": np.where(out_periods(file, area, name), np.nan, store.p_set)}
+        )
+        for name, store in stated.items()
+    }
+    file = file.model_copy(update={"stores": lapsed})
+    for name, store in stated.items():  # One by one, so that no two keep the same water.
         idle = _idle_store(store, file, out_periods(file, area, name))
         file = file.model_copy(update={"stores": file.stores | {name: idle}})
     return file, courses

@@ -79,15 +79,10 @@ class AreaInputs:
         *,
         stored: bool = False,
         left: Mapping[str, float] | None = None,
-        made: Plan | None = None,
     ) -> Self:
-        """Bring a file and a base plan to the run's horizon, or raise InputError.
-
-        `made` is the run's own plan, if that is to be checked.
-        """
+        """Bring a file and a base plan to the run's horizon, or raise InputError."""
         if isinstance(file, AreaFile) and base and bool(base.start) == bool(brief.start_unix_ms):
-            in_full = not made or bool(made.initial and made.initial.accounts)
-            base = with_accounts(base, file, brief, in_full=in_full)
+            base = with_accounts(base, file, brief)
         stated, earlier = file, base if base and is_gap_after(base, file, brief) else None
         base = roll(base, brief) if base else None
         initial = base.initial if base else None
@@ -150,7 +145,7 @@ class AreaInputs:
         left = plan.initial.left_by_tail if plan and plan.initial else None
         if held := inputs.followed_tail_json:
             left = left_by_tail(file, brief, Plan.from_json(name, brief.periods, held))
-        read = cls.over_horizon(name, file, brief, base, stored=stored, left=left, made=plan)
+        read = cls.over_horizon(name, file, brief, base, stored=stored, left=left)
         if base and read.initial and (read.base or read.rolled) and not stored:
             past = read.base or replace(base, initial=read.initial)
             check_format_of_past(file, brief, past, read.initial)
@@ -168,13 +163,12 @@ class AreaInputs:
         day_ms: int = DAY_MS,
         unplanned_until_unix_ms: int = 0,
         left: Mapping[str, float] | None = None,
-        made: Plan | None = None,
     ) -> Self:
         brief = study.brief(name, from_period)
         brief.day_ms, brief.unplanned_until_unix_ms = day_ms, unplanned_until_unix_ms
         brief.starting_flows.extend(starting_flows)
         brief.rolled = from_period == 0 and bool(brief.starting_flows)
-        inputs = cls.over_horizon(name, study.areas[name], brief, base, left=left, made=made)
+        inputs = cls.over_horizon(name, study.areas[name], brief, base, left=left)
         return replace(inputs, program=study.programs.get(name))
 
     @property

@@ -15,7 +15,6 @@ from tieline.area.model.plan import Initial, Plan, Reading, StoreAccount
 from tieline.common.arrays import Floats
 from tieline.study import AreaFile
 from tieline.study.placing import measured_period
-from tieline.study.store import Store
 from tieline.study.timeline import Timeline
 from tieline.study.times import hours, unix_ms
 from tieline.v1.border_pb2 import Brief
@@ -156,50 +155,23 @@ def _horizon_of(plan: Plan, brief: Brief) -> Brief:
     return horizon
 
 
-def with_accounts(plan: Plan, file: AreaFile, brief: Brief, *, in_full: bool) -> Plan:
-    """Give accounts to a plan that was stored without them.
-
-    `in_full` is for stores without a measurement in its horizon too. Versions that were themselves
-    made without accounts knew nothing of those.
-    """
+def with_accounts(plan: Plan, file: AreaFile, brief: Brief) -> Plan:
+    """Give accounts to a plan that was stored without them."""
     if not (record := plan.initial) or record.accounts or not plan.storage:
         return plan
     horizon, h, accounts = _horizon_of(plan, brief), hours(brief), {}
-    for name in (name for name in plan.storage if name in file.storage):
-        done, store = plan.storage[name], file.storage[name]
-        reading = _stated_reading(plan.area, name, file, horizon)
-        if not (reading or in_full):
-            continue
-        inflow_mwh = h * _or_highest(store.inflow_mw, file, horizon)
-        added_mwh = h * done.charge_mw * store.charge_efficiency
-        added_mwh -= h * done.discharge_mw / store.discharge_efficiency
-        kept_mwh = np.diff(done.level_mwh, prepend=record.storage[name]) - added_mwh
-        idle_mwh = done.level_mwh - added_mwh
-        if reading and (reading.period >= 0 or not in_full):
+    for name, done in plan.storage.items():
+        if reading := _stated_reading(plan.area, name, file, horizon):
+            store = file.storage[name]
+            inflow_mwh = h * _or_highest(store.inflow_mw, file, horizon)
+            added_mwh = h * done.charge_mw * store.charge_efficiency
+            added_mwh -= h * done.discharge_mw / store.discharge_efficiency
+            kept_mwh = np.diff(done.level_mwh, prepend=record.storage[name]) - added_mwh
             capacity_mwh = _or_highest(store.capacity_mwh, file, horizon)
             accounts[name] = _counted(
                 reading, done.level_mwh, added_mwh + inflow_mwh, capacity_mwh
-            ) or _by_steps(reading, idle_mwh, kept_mwh, inflow_mwh)
-        # A rise may be an inflow that was forecast then, so only a fall shows a measurement.
-        elif falls := np.flatnonzero(kept_mwh < -_ROUNDING_MWH).tolist():
-            began_mwh = (idle_mwh - inflow_mwh).clip(min=0).tolist()
-            accounts[name] = StoreAccount(openings_mwh={p: began_mwh[p] for p in falls})
-        elif reading and record.carried and reading.period >= -brief.periods:
-            accounts[name] = _within_powers(reading, record.storage[name], store, h)
+            ) or _by_steps(reading, done.level_mwh - added_mwh, kept_mwh, inflow_mwh)
     return replace(plan, initial=record.model_copy(update={"accounts": accounts}))
-
-
-def _within_powers(reading: Reading, opening_mwh: float, store: Store, h: float) -> StoreAccount:
-    """The changes before such a plan's horizon are unknown. If no powers lead from a measurement
-    to its opening level, it has not counted that, and the nearest level that they reach stands in.
-    """
-    rise_mwh = h * (store.charge_mw.max() * store.charge_efficiency + store.inflow_mw.max())
-    fall_mwh = h * store.discharge_mw.max() / store.discharge_efficiency
-    needed_mwh = (opening_mwh - reading.level_mwh) / -reading.period
-    change_mwh = float(np.clip(needed_mwh, -fall_mwh, rise_mwh))
-    if abs(change_mwh - needed_mwh) <= _ROUNDING_MWH:
-        return StoreAccount()
-    return StoreAccount(earlier_changes_mwh=[change_mwh] * -reading.period)
 
 
 def _counted(
