@@ -333,7 +333,7 @@ def test_a_person_can_vouch_for_a_version_that_a_backup_cannot_verify(tmp_path: 
 
 def test_a_backup_removes_the_copies_that_killed_ones_have_left(rig, tmp_path):
     replica = Cluster.open(rig.folder).replicas(NORTH)[0]
-    left = [folder / "unchecked123" for folder in (replica.data_dir.parent, tmp_path)]
+    left = [folder / ".tieline-unchecked-123" for folder in (replica.data_dir.parent, tmp_path)]
     for copy in left:
         copy.write_text("half a database")
     nodes.back_up(replica, tmp_path / "backup")

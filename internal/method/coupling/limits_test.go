@@ -178,3 +178,28 @@ func BenchmarkRound(b *testing.B) {
 		measure("loops", func() { c.WithoutLoops(flowsMW, func(int, int) bool { return true }) })
 	}
 }
+
+// Far more limits pass close to zero flows than the areas have net exports, so any few of them depend on each other.
+func TestAClearingAmongManyDependentLimitsIsTheBest(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 10))
+	for trial := range 40 {
+		c, curves := lattice(random, 4+random.IntN(5), 4, 4)
+		for range 100 {
+			limit := Limit{MostMW: slices.Repeat([]float64{float64(1 + random.IntN(3))}, c.Periods)}
+			for _, area := range random.Perm(len(c.Ends))[:3] {
+				limit.Areas = append(limit.Areas, Weight{area, []float64{0.65*random.Float64() - 0.2}})
+			}
+			c.Limits = append(c.Limits, limit)
+		}
+		c.network = nil
+		flowsMW, rents := c.Clear(curves, table.Zeros(len(c.Ties), c.Periods), nil)
+		earned, multipliers := 0.0, make([]table.Table, len(curves))
+		for area, curve := range curves {
+			multipliers[area] = curve.MultipliersAt(c.Exports(area, flowsMW))
+			earned += multipliers[area].Dot(c.Exports(area, flowsMW))
+		}
+		if most := c.Bound(multipliers, c.LimitPrices(rents)); !(math.Abs(most-earned) <= 1e-4*most) || !c.KeepsLimits(flowsMW) {
+			t.Errorf("trial %d: the flows earn %g, and others %g. They pass a limit by %g MW", trial, earned, most, worstExcessMW(c, flowsMW))
+		}
+	}
+}

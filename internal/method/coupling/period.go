@@ -30,8 +30,11 @@ type period struct {
 	factored                             bool
 	compliances, shares, inverses, schur []float64
 
-	start, step, gradient, potentials, prices []float64
+	step, gradient, potentials, prices []float64
 }
+
+// roundingMW is a flow's distance from its best that is only rounding.
+const roundingMW = 1e-7
 
 // A row is the constraint weights·z ≤ mostMW + (leastGive + give)·price, or with `equal` the same equation.
 type row struct {
@@ -43,11 +46,11 @@ type row struct {
 func (r *row) excessMW(z []float64) float64 { return floats.Dot(r.weights, z) - r.mostMW }
 
 func newPeriod(network *laplacian) *period {
-	ties, nodes := table.Zeros(9, len(network.ends)), table.Zeros(3, len(network.node))
+	ties, nodes := table.Zeros(8, len(network.ends)), table.Zeros(3, len(network.node))
 	return &period{
 		network: network, linear: ties[0], split: ties[1], low: ties[2], high: ties[3], z: ties[4], net: nodes[0], noiseMW: 1e-6,
 		held: make([]bool, len(network.ends)), compliances: ties[5], shares: make([]float64, len(network.later)+1), inverses: nodes[1],
-		start: ties[8], step: ties[6], gradient: ties[7], potentials: nodes[2],
+		step: ties[6], gradient: ties[7], potentials: nodes[2],
 	}
 }
 
@@ -57,41 +60,29 @@ func (p *period) slope(k int) float64 {
 }
 
 // solve takes z to the optimum. It guesses the whole working set from each solution, which mostly ends in a few steps
-// whatever the size (Hintermüller, Ito and Kunisch 2002). Where that goes round in circles, the primal active-set method
-// takes over (Nocedal and Wright 2006, section 16.5). Rounding can make that cycle too, but it is safe to stop.
-// It begins again from the start, since a guess that binds many dependent rows can leave the flows anywhere.
+// whatever the size (Hintermüller, Ito and Kunisch 2002). Where that goes round in circles, or binds so many dependent rows
+// that the flows go astray, a slower method takes over.
 func (p *period) solve() {
 	const boldGuesses, mostGuesses = 6, 40
-	copy(p.start, p.z)
-	p.begin()
+	for k, mw := range p.z {
+		p.z[k] = table.Clamp(mw, p.low[k], p.high[k])
+		p.hold(k, p.z[k] == p.low[k] || p.z[k] == p.high[k])
+	}
 	for guess := range mostGuesses {
 		p.findStep()
-		floats.Add(p.z, p.step)
+		if floats.Add(p.z, p.step); p.astray() {
+			break
+		}
 		released := guess < boldGuesses && p.release()
 		if !p.holdPassedTies() && !p.bindPassedRows(guess+2) && !released && (guess < boldGuesses || !p.release()) {
 			return
 		}
 	}
-	p.begin()
-	for i := range p.rows {
-		if r := &p.rows[i]; !r.equal {
-			r.binds, r.price, p.factored = false, 0, false
-		}
-	}
-	p.bindPassedRows(len(p.rows))
-	for range 10 * (len(p.z) + len(p.rows)) {
-		if p.findStep(); !p.advance() && !p.release() {
-			return
-		}
-	}
+	p.solveOneByOne()
 }
 
-func (p *period) begin() {
-	for k, mw := range p.start {
-		p.z[k] = table.Clamp(mw, p.low[k], p.high[k])
-		p.hold(k, p.z[k] == p.low[k] || p.z[k] == p.high[k])
-	}
-}
+// astray is also true of flows that are no numbers.
+func (p *period) astray() bool { return !(floats.Norm(p.z, 1) < 1e12) }
 
 func (p *period) hold(k int, held bool) {
 	if p.held[k] != held {
@@ -138,40 +129,12 @@ func (p *period) bindPassedRows(most int) (some bool) {
 	return some
 }
 
-// advance takes as much of the step as the ties and rows allow, and reports whether one of them blocked it.
-func (p *period) advance() (blocked bool) {
-	share, tie, blocking := 1.0, -1, -1
-	for k, mw := range p.z {
-		if reached := table.Clamp(mw+p.step[k], p.low[k], p.high[k]); reached != mw+p.step[k] && (reached-mw)/p.step[k] < share {
-			share, tie = (reached-mw)/p.step[k], k
-		}
-	}
-	for i := range p.rows {
-		if r := &p.rows[i]; !r.binds {
-			if riseMW := floats.Dot(r.weights, p.step); riseMW > 0 && r.excessMW(p.z)+share*riseMW > p.noiseMW {
-				share, tie, blocking = max(-r.excessMW(p.z)/riseMW, 0), -1, i
-			}
-		}
-	}
-	for k, mw := range p.z {
-		if p.z[k] = table.Clamp(mw+share*p.step[k], p.low[k], p.high[k]); k == tie {
-			p.z[k] = table.Clamp(mw+p.step[k], p.low[k], p.high[k])
-			p.hold(k, true)
-		}
-	}
-	if blocking >= 0 {
-		p.bind(blocking)
-	}
-	return tie >= 0 || blocking >= 0
-}
-
 // release frees the ties and rows that the flows would move away from, and reports whether there were any.
 func (p *period) release() (released bool) {
-	const negligibleMW = 1e-7
 	p.findGradient()
 	p.addRowPrices()
 	for k, pull := range p.gradient {
-		if p.held[k] && (pull > 0 && p.z[k] > p.low[k] || pull < 0 && p.z[k] < p.high[k]) && math.Abs(pull) > negligibleMW*p.slope(k) {
+		if p.held[k] && (pull > 0 && p.z[k] > p.low[k] || pull < 0 && p.z[k] < p.high[k]) && math.Abs(pull) > roundingMW*p.slope(k) {
 			p.hold(k, false)
 			released = true
 		}

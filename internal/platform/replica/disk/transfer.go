@@ -53,11 +53,14 @@ func readTransfer(r io.Reader, database io.Writer) (Log, error) {
 	return log, err
 }
 
+// scratchCopy begins the name of a transfer that is being checked. It may lie among a user's files.
+const scratchCopy = ".tieline-unchecked-"
+
 // CheckTransfer reads a transfer, and checks it as Receive would, in a temporary file in a folder.
 // If it is sound, each of `then` may look at it.
 func CheckTransfer(r io.Reader, folder string, then ...func(Image) error) error {
 	RemoveAbandoned(folder)
-	file, err := os.CreateTemp(folder, unchecked)
+	file, err := os.CreateTemp(folder, scratchCopy)
 	if err != nil {
 		return err
 	}
@@ -80,7 +83,7 @@ func CheckTransfer(r io.Reader, folder string, then ...func(Image) error) error 
 func RemoveAbandoned(folder string) {
 	files, _ := os.ReadDir(folder) // The check itself says what is wrong with the folder.
 	for _, entry := range files {
-		number, named := strings.CutPrefix(entry.Name(), unchecked)
+		number, named := strings.CutPrefix(entry.Name(), scratchCopy)
 		if _, err := strconv.ParseUint(number, 10, 32); !named || err != nil {
 			continue
 		}

@@ -27,7 +27,7 @@ func TestACheckRemovesTheCopiesOfKilledChecksAndNothingElse(t *testing.T) {
 	var transfer bytes.Buffer
 	must(t, Send(&transfer, image.Log, bytes.NewReader(database)))
 	folder := t.TempDir()
-	for _, name := range []string{"unchecked123", "unchecked-bills.txt"} {
+	for _, name := range []string{".tieline-unchecked-123", "unchecked123"} {
 		must(t, os.WriteFile(filepath.Join(folder, name), database, 0o600))
 	}
 	must(t, CheckTransfer(bytes.NewReader(transfer.Bytes()), folder, func(first Image) error {
@@ -35,7 +35,7 @@ func TestACheckRemovesTheCopiesOfKilledChecksAndNothingElse(t *testing.T) {
 		_, err := os.Stat(first.Database)
 		return errors.Join(second, err)
 	}))
-	if left, _ := os.ReadDir(folder); len(left) != 1 || left[0].Name() != "unchecked-bills.txt" {
+	if left, _ := os.ReadDir(folder); len(left) != 1 || left[0].Name() != "unchecked123" {
 		t.Errorf("the folder has %v", left)
 	}
 }
