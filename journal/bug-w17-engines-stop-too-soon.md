@@ -136,6 +136,18 @@ began only at four typical prices. It now begins at a tenth of one, in the first
 A case of `test_the_first_attempt_reaches_the_optimum` shows it. Without the two limits of time, 281 of 2,200 modelled days with whole units became over 0.2% cheaper, and their mean times grew by 6 to 20%.
 To plan again at a narrower gap mended none of ten dear studies, and to do so while the gap does not narrow mended one. A warm run, or one under a wider limit, can still be dearer than its target allows.
 
+## Seed 90070: fourteen times the least cost
+
+`make differential ARGS="--seeds 90070"` publishes 1,511,157 where 107,371 is the least, after 868 s and with `wide_gap` set. It sheds 467 MWh needlessly: a schedule without shedding costs 108,040.
+The check does not count that as needless, because the optimum itself sheds 0.294 MWh. So its count of such studies can be too low.
+
+Area a is an engine at 40 s a call. In period 4, its smaller unit and full ties leave it 0.294 MW short. Pricing takes 18 of its calls and 785 s, which leaves time for two more.
+Asked to confirm an import of 100 MW from b in that period, it answers with an export of 98 MW, which needs its large unit. Why it moves so far was not traced.
+Area b follows, but its remaining 61 MW are below its only unit's minimum of 120 MW. That unit stops for its minimum down time of three periods, and b sheds load in all three.
+The engine's last call confirms those flows, and no time is left to better them. Nothing was changed.
+
+Seed 90045 is feasible, at 23,422, but its first run was refused at its deadline, in round 900. It has lossy ties and shared limits, and no engine. It was not traced.
+
 ## Tests that no longer exist
 
 - `TestWithNoTimeForImprovingALossFromWholeUnitsDoesNotDelayTheFirstAgreement` has given way to `TestWithNoTimeForImprovingOnlyReliefDelaysTheFirstAgreement`.
