@@ -486,7 +486,8 @@ def _publish(
     replies = exchange.publish(party.folder, _PUBLISH_S, wait_for_all=False)
     if exchange.is_stored(replies) and (blind.unfinished(party.folder) or party.outnumbered()):
         outdated, replies = card_line(party), _finish(party)
-        lines = tuple(card_line(party) if line == outdated else line for line in lines)
+        if card_line(party) != outdated:
+            lines = (*(line for line in lines if line != outdated), card_line(party))
     stored, waits = exchange.is_stored(replies), may_wait and not exchange.is_anybody_there(replies)
     troubles = [f"{name}: {reply.trouble}" for name, reply in replies.items() if reply.trouble]
     if stored and (reason := shortfall()):

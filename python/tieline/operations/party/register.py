@@ -67,8 +67,9 @@ class Register:
         next_free = max((p for p, c in known if c.not_valid_before_utc <= at), default=0) + 1
         key = certificate.public_key()
         own = max((i + 1 for i, (_, c) in enumerate(known) if c.public_key() == key), default=0)
-        # It must not pass a key that was certified later, even if the two then share a place.
-        later = (place for place, c in known[own:] if c.not_valid_before_utc > at)
+        # It must not pass a key that was first certified later, even if the two then share a place.
+        older = [c.public_key() for _, c in known if c.not_valid_before_utc <= at]
+        later = (place for place, c in known[own:] if c.public_key() not in older)
         self._file(
             name, min([generation or _stated(certificate) or next_free, *later]), certificate
         )
