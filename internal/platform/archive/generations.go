@@ -57,7 +57,7 @@ func (g Generations) Add(dataDir string, write func(*os.File) error) (previous s
 // Scratch is the folder in which a backup is checked. The store's disk is local and keeps room for that, but the one
 // that is being rescued may be full or read-only.
 func (g Generations) Scratch(dataDir string) string {
-	if beside := filepath.Dir(dataDir); unix.Access(beside, unix.W_OK) == nil && room(beside, dataDir, 1) > 0 {
+	if beside := filepath.Dir(dataDir); unix.Access(beside, unix.W_OK) == nil && room(beside, dataDir, 0) > sizeOf(dataDir) {
 		return beside
 	}
 	return filepath.Dir(string(g))

@@ -141,3 +141,17 @@ func TestEarlierBackupsDoNotFillTheStoresDisk(t *testing.T) {
 	}
 	expectContents(t, g, err, "second", "first")
 }
+
+func TestABackupIsNotCheckedInASmallFolderAboveTheStoresOwnVolume(t *testing.T) {
+	above, err := os.MkdirTemp("/dev/shm", "")
+	volume, folder := t.TempDir(), t.TempDir()
+	if err != nil || sameDevice(above, volume) {
+		t.Skip("there is no second file system", err)
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(above) })
+	dataDir, database := filepath.Join(above, "data"), filepath.Join(volume, "db")
+	err = errors.Join(os.Symlink(volume, dataDir), os.WriteFile(database, nil, 0o600), os.Truncate(database, 2*room(above, "", 0)))
+	if scratch := Generations(filepath.Join(folder, "backup")).Scratch(dataDir); err != nil || scratch != folder {
+		t.Errorf("it is checked in %s: %v", scratch, err)
+	}
+}

@@ -135,16 +135,21 @@ func room(folder, dataDir string, times int64) int64 {
 	}
 	room := int64(system.Bavail) * int64(system.Bsize)
 	if sameDevice(folder, dataDir) {
-		_ = fs.WalkDir(os.DirFS(dataDir), ".", func(_ string, entry fs.DirEntry, err error) error {
-			if err == nil {
-				if file, err := entry.Info(); err == nil {
-					room -= times * file.Size()
-				}
-			}
-			return nil // The store's files come and go.
-		})
+		room -= times * sizeOf(dataDir)
 	}
 	return room
+}
+
+func sizeOf(dataDir string) (size int64) {
+	_ = fs.WalkDir(os.DirFS(dataDir), ".", func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil {
+			if file, err := entry.Info(); err == nil {
+				size += file.Size()
+			}
+		}
+		return nil // The store's files come and go.
+	})
+	return size
 }
 
 func syncFolders(folders map[string]bool) (err error) {
