@@ -9,8 +9,8 @@ but did not say to send the card. An area's Python clients went on accepting tha
 
 **Cause.** The line about the card was brought up to date, but never added.
 
-**Fix.** It is printed whenever finishing the revocation has changed the card. A revocation that is finished as a command begins, as by `party status`, is still only logged.
+**Fix.** It is printed whenever finishing the revocation has changed the card. Any other command that finishes one, such as `party status`, says so on its standard error.
 
 **Cost.** None.
 
-**Test.** `test_a_revocation_that_is_finished_while_it_is_published_asks_for_the_card`.
+**Tests.** `test_a_revocation_that_is_finished_while_it_is_published_asks_for_the_card` and `test_a_revocation_that_a_later_command_finishes_asks_for_the_card`.

@@ -8,6 +8,7 @@ import pytest
 from tieline.cli import parties
 from tieline.client import exchange
 from tieline.client.trust import server_name
+from tieline.operations.party import group
 from tieline.operations.party.party import Party
 
 from tests.deploy.test_keys_of_old_copies import NAME, admit, await_seen, name_asked_by, use_serials
@@ -83,6 +84,21 @@ def test_a_revocation_that_is_finished_while_it_is_published_asks_for_the_card(
     party = Party(service.folder)
     assert party.card.revoked
     assert parties.card_line(party) in said[-1].splitlines()
+
+
+def test_a_revocation_that_a_later_command_finishes_asks_for_the_card(service, monkeypatch):
+    machine, said = service.begin(1).machines[NAME], []
+    await_seen(machine, machine)
+    service.stop(NAME)
+    service.lose_folder()
+    time.sleep(1)  # Certificates are ordered by the second of their issue.
+    service.enrol(NAME)
+    with group.consulted(service.folder) as silent:
+        silent.note_if_blind("", superseded=True)
+    monkeypatch.setattr(group.log, "warning", lambda text, *values: said.append(text % values))
+    service.start(NAME)
+    eventually(lambda: service.states() and Party(service.folder).card.revoked)
+    assert any(Party(service.folder).card.fingerprint in line for line in said)
 
 
 @pytest.mark.xfail(

@@ -15,7 +15,7 @@ from tieline.client.trust import FILE, Trust
 from tieline.common import changed, files
 from tieline.operations.party import blind, origin
 from tieline.operations.party.merging import can_merge
-from tieline.operations.party.party import Party
+from tieline.operations.party.party import CARD, Party
 from tieline.operations.party.register import Issued
 
 log = logging.getLogger(__name__)
@@ -133,10 +133,14 @@ def consulted(folder: Path, *, wait_for_all: bool = False) -> Iterator[Group]:
     with locked(folder) as party:
         with changed.unnoted():
             group = _consult(party, wait_for_all=wait_for_all)
+            card = party.card
             if _finish_revocations(group):
                 group = _consult(party, wait_for_all=wait_for_all)
             while exchange.is_stored(group.replies) and party.outnumber(group.in_use()):
                 group = _consult(party, wait_for_all=wait_for_all)
+            if party.card != card:
+                text = "a revocation has changed %s: send it to your partners. Fingerprint: %s"
+                log.warning(text, folder / CARD, party.card.fingerprint)
         yield group
 
 
