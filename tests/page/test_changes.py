@@ -104,7 +104,7 @@ def test_after_a_restore_it_is_the_backup_that_may_be_out_of_date(
     amend(page, "GetOverview", lambda overview: overview | {"filesUnconfirmed": True})
     amend(page, "GetChanges", lambda changes: changes | {"ties": [{"name": "spur"}]})
     page.goto(timed.link())
-    expect(alarm(page, "RESTORED")).to_contain_text("enter any outages and revisions since")
+    expect(alarm(page, "RESTORED")).to_contain_text("outages and revisions since the backup")
     expect(alarm(page, "OUTDATED")).to_contain_text("The backup differs from version")
 
 
