@@ -158,6 +158,15 @@ def test_a_lake_that_is_out_makes_no_room_for_a_set_point_that_has_lapsed(solve,
     assert solve(inputs(file)).series["links/l1/p"][:3] == pytest.approx(130)
 
 
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_lake_that_is_out_keeps_the_water_that_a_pond_was_set_to_pass_on(solve, order):
+    file = flooded_valley([TUNNEL, TURBINE], p_min_pu=1)
+    pond = {"bus": "forebay", "e_nom": 50, "e_initial": 25, "p_set": 0}
+    file["stores"] = dict([*file["stores"].items(), ("pond", pond)][::order])
+    file["recorded_outages"]["pond"] = {"from": 0, "until": 3}
+    assert solve(inputs(file)).series["stores/lake/e"][2] == pytest.approx(3 * (130 - 100))
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=(InfeasibleAreaError, NoSolutionError),

@@ -52,9 +52,9 @@ def taken_out(
             members[name] = item.model_copy(update=update)
     file = file.model_copy(update=changes)  # A store's inflow depends on the others' outages.
     stated = file.stores
-    lapsed = {  # An outage cancels a set point, so no other store may make room for that.
+    lapsed = {  # An outage takes a set point to 0, so no other store may make room for it.
         name: store.model_copy(
-            update={"p_set": np.where(out_periods(file, area, name), np.nan, store.p_set)}
+            update={"p_set": np.multiply(store.p_set, ~out_periods(file, area, name))}
         )
         for name, store in stated.items()
     }
