@@ -193,6 +193,21 @@ def test_an_area_that_has_left_has_its_past_days_exported(monkeypatch, tmp_path)
         views.export(tmp_path, area="c", day="2030-01-02", zone="UTC", out=out)
 
 
+def test_an_area_that_leaves_during_a_day_has_that_day():
+    room = Room("2030-01-01", "2030-01-02")
+    room.details[1].grid.areas.append("c")
+    room.details[1].grid.ties.add(name="far", from_area="b", to_area="c")
+    room.details[1].flows.add(tie="far", mw=[50] * 192)
+    assert room.day("2030-01-02").of_area("c").flows_mw == {"far": [50] * 4 + [0] * 92}
+
+
+def test_a_day_lacks_an_area_of_which_a_later_version_hides_a_tie():
+    room = Room("2030-01-01", "2030-01-02")
+    room.details[2].grid.areas.append("c")
+    room.details[2].grid.ties.add(name="hidden", from_area="b", to_area="c")
+    assert room.day("2030-01-02").areas == ["a"]
+
+
 class LikePytz(tzinfo):
     """Local mean time, until it has converted a time from UTC."""
 

@@ -84,6 +84,15 @@ def _with_the_same_ends(parts: _Parts, area: str | None) -> _Parts:
     return [(turned(schedule), periods) for schedule, periods in parts]
 
 
+def _areas_that_left(parts: _Parts) -> list[str]:
+    """A version also omits an area whose ties the reader is shown only in part. That one stayed."""
+    areas = {area for schedule, _ in parts for area in schedule.areas}
+    for schedule, _ in parts:
+        ends = {end for tie in schedule.ties.values() for end in (tie.from_area, tie.to_area)}
+        areas -= ends.difference(schedule.areas)
+    return sorted(areas.difference(parts[-1][0].areas))
+
+
 def _joined(parts: _Parts) -> Schedule:
     """A tie that a version lacks was idle in it, and had no price."""
 
@@ -104,6 +113,7 @@ def _joined(parts: _Parts) -> Schedule:
         last,
         periods=periods,
         from_period=periods - sum(k >= last.from_period for k in own),
+        areas=[*last.areas, *_areas_that_left(parts)],
         ties=dict(sorted(ties.items())),
         flows_mw=join(lambda s: s.flows_mw, 0.0),
         prices_per_mwh=join(lambda s: s.prices_per_mwh, math.nan),
