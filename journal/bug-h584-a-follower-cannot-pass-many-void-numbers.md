@@ -14,6 +14,6 @@ The same case then took 0.15 to 0.45 s a call, and all nine such calls succeeded
 
 **Cost.** Each stretch of void numbers reads up to 100 versions from the store that are not needed.
 
-**What remains.** By reading, each archived void number still costs one file, and versions under `lost-through-N` are still passed one by one. Neither was timed, and thousands of either could exceed a call's 4 s.
+**What remains.** Each archived void number still costs one file. For that, and for versions under `lost-through-N`, see [H602](bug-h602-a-follower-cannot-pass-many-lost-versions.md).
 
 **Test.** `TestManyVoidNumbersTakeFewReads`. With 3,000 numbers, the old code made 3,001 to 9,003 reads.

@@ -33,9 +33,7 @@ func Next(ctx context.Context, versions Versions, after uint64) (*pb.Schedule, e
 		schedule, err := versions.Schedule(ctx, max(after, after+1)) // It must not wrap round to 0, the latest.
 		if errors.Is(err, errVoid) || errors.Is(err, errGivenUp) {
 			after++
-			if errors.Is(err, errVoid) {
-				after += voidsFrom(ctx, versions.reader(), after+1, upwards)
-			}
+			after += voidsFrom(ctx, versions.reader(), after+1, upwards, passLost)
 			continue
 		}
 		if !errors.Is(err, ErrNotFound) || latest > after {

@@ -59,13 +59,15 @@ func (a Area) Committed(ctx context.Context, before uint64, limit int) (runs []*
 	}
 	for number := min(newest, installed); number > 0 && len(runs) < limit; number-- {
 		version, err := a.version(ctx, number)
-		if err != nil {
+		if errors.Is(err, errGivenUp) && len(runs) > 0 { // As in Ledger.listable.
+			break
+		} else if err != nil {
 			return nil, err
 		}
 		if version.GetKey() != nil && !version.Void {
 			runs = append(runs, ownRun(version))
 		} else {
-			number -= voidsFrom(ctx, a.Store, number-1, downwards)
+			number -= voidsFrom(ctx, a.Store, number-1, downwards, stopAtLost)
 		}
 	}
 	return runs, nil

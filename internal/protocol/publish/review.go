@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -95,17 +96,25 @@ func (l Ledger) Committed(ctx context.Context, before uint64, limit int) ([]*pb.
 }
 
 // listable reads the last versions up to a number. It reads on past void numbers, since callers take an empty page for the end.
+// A version that is lost for good ends the page, and fails one that would be empty: callers would take it for void.
 func (l Ledger) listable(ctx context.Context, newest uint64, limit int) (found []*pb.Version, _ error) {
-	for batch := limit; newest > 0 && len(found) < limit; batch = voidsPerRead {
+	for batch, later := limit, voidsPerRead; newest > 0 && len(found) < limit; batch = later {
 		versions := make([]*pb.Version, min(newest, uint64(batch)))
 		queries := make([]store.Query, len(versions))
 		for i := range versions {
-			queries[i] = store.One(versionKey(newest), &versions[i])
-			newest--
+			queries[i] = store.One(versionKey(newest-uint64(i)), &versions[i])
 		}
-		if err := store.Read(ctx, l.Store, queries...); err != nil {
+		err := store.Read(ctx, l.Store, queries...)
+		switch lost := errors.Is(err, errGivenUp); {
+		case lost && len(versions) > 1:
+			later = 1 // Those above the lost one can still be read.
+			continue
+		case lost && len(found) > 0:
+			return found, nil
+		case err != nil:
 			return nil, err
 		}
+		newest -= uint64(len(versions))
 		found = append(found, slices.DeleteFunc(versions, func(version *pb.Version) bool { return version == nil || version.Void || repeatsNothing(version) })...)
 	}
 	return found[:min(len(found), limit)], nil

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"errors"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,9 +16,12 @@ const voidsPerRead = 100
 func upwards(number uint64) uint64   { return number + 1 }
 func downwards(number uint64) uint64 { return number - 1 }
 
+// Whether a version that is lost for good counts as void.
+const passLost, stopAtLost = true, false
+
 // voidsFrom counts the void numbers in a row, beginning with this one. It stops at a number that it cannot read, whose
 // error the caller will meet. It opens no archived file beyond that, since such a file may be large, or may hang.
-func voidsFrom(ctx context.Context, s store.Store, number uint64, step func(uint64) uint64) (count uint64) {
+func voidsFrom(ctx context.Context, s store.Store, number uint64, step func(uint64) uint64, lostToo bool) (count uint64) {
 	archive, isArchive := s.(Archive)
 	if isArchive {
 		s = archive.Store
@@ -34,7 +38,10 @@ func voidsFrom(ctx context.Context, s store.Store, number uint64, step func(uint
 		}
 		for i, entries := range found {
 			if len(entries) == 0 && gone.covers(spans[i].Key) && ctx.Err() == nil {
-				entries, err = archive.fetch(ctx, spans[i].Key, gone)
+				if entries, err = archive.fetch(ctx, spans[i].Key, gone); lostToo && errors.Is(err, errGivenUp) {
+					count, err = count+1, nil
+					continue
+				}
 			}
 			var version pb.Version
 			if err != nil || len(entries) == 0 || proto.Unmarshal(entries[0].Value, &version) != nil || !version.Void || version.Unread {
