@@ -1,6 +1,7 @@
 # KH2: a solar day of sixty quick areas was refused
 
-**State:** fixed. On eight cores, with one replica a group and a deadline of 900 s, that day was refused at 4052f596, 1,443 MW apart. At 9a697c9f it committed after 336 s, with a gap bound of 0.61%.
+**State:** partly open. On 32 cores with a deadline of 240 s, a60cfe41 was refused three times of three, and 8b50670c once, 3,427 MW apart. Its other two runs took 131 and 173 s, with gap bounds of 0.19 and 1.2%.
+That refusal was not traced. On eight cores, with one replica a group and a deadline of 900 s, that day was refused at 4052f596, 1,443 MW apart. At 9a697c9f it committed after 336 s, with a gap bound of 0.61%.
 
 **Found by** [the benchmarks](final-figures.md), with `python -m bench targets continent --seed 43017 --count 1`.
 
