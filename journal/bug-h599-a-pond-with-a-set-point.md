@@ -10,4 +10,4 @@
 
 **Test.** `test_a_lake_that_is_out_keeps_the_water_that_a_pond_was_set_to_pass_on`. The original case commits.
 
-**Cost.** None is known.
+**Cost.** In the mirror case, a full lake above a large basin with a set point, the run is refused as it was before H533's fix. `test_a_full_lake_that_is_out_passes_its_water_to_a_basin_that_is_out_too` is expected to fail.

@@ -8,7 +8,7 @@
 
 **Cause.** A day had the ties of all its versions, but only the areas of the last.
 
-**Fix.** It also has the areas of the earlier ones, unless a version shows the reader only some of such an area's ties. The ties are idle after the area has left.
+**Fix.** It also has the areas of the earlier ones, unless a version hides one of such an area's ties from the reader: see [W603](bug-w603-a-false-net-export-for-a-day.md). The ties are idle after the area has left.
 
 **Cost.** One more pass over the day's ties. The time was not measured.
 

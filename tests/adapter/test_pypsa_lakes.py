@@ -178,6 +178,19 @@ def test_a_lake_that_is_out_keeps_what_a_small_pond_below_it_cannot_take(solve):
     assert solve(inputs(file)).series["stores/lake/e"][2] >= 3 * (130 - 100) - 20 - 1e-3
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=(InfeasibleAreaError, NoSolutionError),
+    reason="known issue H533: the store that keeps the water is chosen whatever its room",
+)
+def test_a_full_lake_that_is_out_passes_its_water_to_a_basin_that_is_out_too(solve):
+    file = flooded_valley([TUNNEL, TURBINE], p_min_pu=1)
+    file["stores"]["lake"]["e_nom"] = 50
+    file["stores"]["basin"] = {"bus": "forebay", "e_nom": 4000, "p_set": [-30] * 3 + [0] * 5}
+    file["recorded_outages"]["basin"] = {"from": 0, "until": 3}
+    assert solve(inputs(file)).series["stores/basin/e"][2] >= 3 * (130 - 100) - 50 - 1e-3
+
+
 def test_a_battery_that_is_out_is_not_charged_by_the_sun_beside_it(solve):
     file = valley([link("cells", "x")])
     file["stores"] = {"battery": {"bus": "cells", "e_nom": 4000}}

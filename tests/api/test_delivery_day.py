@@ -208,6 +208,17 @@ def test_a_day_lacks_an_area_of_which_a_later_version_hides_a_tie():
     assert room.day("2030-01-02").areas == ["a"]
 
 
+@pytest.mark.parametrize(("shown", "hidden"), [(1, 2), (2, 1)])
+def test_a_day_lacks_an_area_whose_tie_moves_out_of_sight_or_into_it(shown, hidden):
+    room = Room("2030-01-01", "2030-01-02")
+    for each in room.details.values():
+        each.grid.areas.extend("cd")
+    room.details[shown].grid.ties.add(name="near", from_area="a", to_area="c")
+    room.details[shown].flows.add(tie="near", mw=[50] * 192)
+    room.details[hidden].grid.ties.add(name="far", from_area="d", to_area="c")
+    assert room.day("2030-01-02").areas == ["a", "b"]
+
+
 class LikePytz(tzinfo):
     """Local mean time, until it has converted a time from UTC."""
 

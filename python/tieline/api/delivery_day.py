@@ -84,13 +84,11 @@ def _with_the_same_ends(parts: _Parts, area: str | None) -> _Parts:
     return [(turned(schedule), periods) for schedule, periods in parts]
 
 
-def _areas_that_left(parts: _Parts) -> list[str]:
-    """A version also omits an area whose ties the reader is shown only in part. That one stayed."""
-    areas = {area for schedule, _ in parts for area in schedule.areas}
-    for schedule, _ in parts:
-        ends = {end for tie in schedule.ties.values() for end in (tie.from_area, tie.to_area)}
-        areas -= ends.difference(schedule.areas)
-    return sorted(areas.difference(parts[-1][0].areas))
+def _areas_in_sight(parts: _Parts) -> list[str]:
+    """Those of any version, unless one hides a tie of theirs. The last version's come first."""
+    unknown = {area for schedule, _ in parts for area in schedule.unknown_areas}
+    areas = dict.fromkeys(area for schedule, _ in parts[::-1] for area in schedule.areas)
+    return [area for area in areas if area not in unknown]
 
 
 def _joined(parts: _Parts) -> Schedule:
@@ -113,7 +111,7 @@ def _joined(parts: _Parts) -> Schedule:
         last,
         periods=periods,
         from_period=periods - sum(k >= last.from_period for k in own),
-        areas=[*last.areas, *_areas_that_left(parts)],
+        areas=_areas_in_sight(parts),
         ties=dict(sorted(ties.items())),
         flows_mw=join(lambda s: s.flows_mw, 0.0),
         prices_per_mwh=join(lambda s: s.prices_per_mwh, math.nan),

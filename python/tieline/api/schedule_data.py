@@ -48,6 +48,7 @@ class ScheduleData:
     revision: int = 1  # counts the versions that have planned that day
     limits_lost: bool = False  # a restore has lost any shared limits and their shadow prices
     only_area: str | None = field(default=None, compare=False)  # as given to `of_area`
+    unknown_areas: frozenset[str] = field(default=frozenset(), compare=False)  # with hidden ties
 
     @classmethod
     def from_message(cls, detail: GetDetailResponse) -> Self:
@@ -74,6 +75,7 @@ class ScheduleData:
             from_period=run.request.from_period,
             intraday=bool(run.request.from_period) and run.slot.kind != Slot.KIND_DAY_AHEAD,
             areas=[area for area in grid.areas if area not in unknown],
+            unknown_areas=frozenset(unknown),
             ties={tie.name: tie for tie in grid.ties if tie.name in flows_mw},
             flows_mw=flows_mw,
             prices_per_mwh={price.tie: list(price.per_mwh) for price in detail.prices},
