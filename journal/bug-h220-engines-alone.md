@@ -1,6 +1,7 @@
 # H220: engines with no quick area might never agree
 
-**State:** fixed.
+**State:** partly open. Pricing ends, and rehearsals agree. On a cluster the original case was still confirming at its deadline of two minutes in five runs of seven,
+two of three of them at 3c8f91ec. Its earlier pass was chance. That has not been traced, and `test_two_engines_agree_on_a_cluster` is expected to fail.
 
 **Found by** an independent test of small studies.
 

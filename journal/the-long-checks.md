@@ -39,7 +39,48 @@ They took the newest code as they began, so none has run on the last commit.
 | `go test -race`, without the simulator and the fault runs | a7b9f16c | No race in 33 packages. Nine **failed to build**, since the build cache was cleared meanwhile. They passed at d9c8e825, and so did the simulator with 200 schedules. |
 | `make chains`, seeds 82000 to 82199 | 5a5e777c | No pricing stalled. Two **failed** on a refusal's reason: one by the judge's mistake, and [H544](bug-h544-refused-for-other-ties.md). |
 
-**Not run:** KH3 and KH4, KH2 at 900 s, and `make test` three times in a row.
+Later, `faults-absent` passed at 5a5e777c, the day of 96 runs passed with five areas, and `.ci/run` passed at 24a9fc82 and 3c8f91ec.
+
+## The second pass
+
+The machine was full throughout. The code after fb60d12c differs only in the listing of lost versions, a day's areas and a PyPSA store's set point.
+
+| Check | Commit, cores | Result |
+|---|---|---|
+| `faults-chains` | 3c8f91ec, 3 | Passed. |
+| `faults-events`, `-storage` | 3c8f91ec, 3 | **Broke** *feasible* and *bounded*, since the judge took the rehearsal's day for 24 hours. Judged again, both records keep every promise. |
+| `faults-absent-day` | 3c8f91ec, 5f54c27c and 737fab93, 6 | **Failed** three times by the judge's mistakes, B543 and B562. Judged again, the records keep every promise. |
+| `faults-absent-day` | 890d42aa, 6 | Passed. |
+| `faults-pool` | 265ef960, 3 | Passed. |
+| `faults-flips` | 267a5d78, 4 | **Broke** *available* and *prompt*, and ended early. Other tests had been put on its cores. A price call took 11 ms before that, and 155 to 208 ms in the minutes without a commit. Not run again. |
+| `faults-events` | fb60d12c, 4 | **Broke** *available* and *prompt*, and ended early. Slots of 4 s kept passing the awaited run in the queue, which took 145 s. Price calls took 42 to 63 ms, as in the run that had kept both, so load alone does not explain it. |
+| `faults-events` | 82f474d9, 6 | Passed. |
+| `faults-day` | 6be51216, 3 | **Broke** *available* at once, and ended early. Price calls took 111 to 140 ms, and nearly every slot missed its deadline. |
+| `faults` | fb60d12c, 3 | Passed, in 47 minutes. |
+| `faults-hold`; `-restores` | 6be51216, 4; 82f474d9, 3 | Passed. |
+| `faults-archive`; `-bids`, twice | 841b73ec, 4; also ccd1498f | Passed. |
+| `make chains`, seeds 85000 to 85099 | 82f474d9, 6 | All passed. |
+| `make differential`, seeds 90000 to 90199 | fff118ef, 3 | **Failed** for W17: one study shed load needlessly, three were over 5% too dear, seven dearer when warm and nine under a wider limit. One run of about 1,550 was unfinished. A second checker objected to an intraday run that missed two final levels, which the manual allows at a price. One of those was forced, by arithmetic. |
+| The independent record | 6be51216, 4 | No promise broke. 56 held wholly, 57 as far as it reached, 33 cannot be judged from it, and 69 were not exercised. |
+| The cases that first showed the bugs up to 251 | 82f474d9, 4 | H203 and H220 **still show.** W226's script does not expect its run's refusal. The last few were still running. |
+| KH2, KH3 and KH4 at 900 s | 8 cores | KH2 was **refused** before its fix, and committed after it. The others committed. See their own files. |
+| `.ci/run` | fb60d12c, 12 | Passed. |
+
+`faults-absent`, `-storage`, `planted` and `-day` on six cores had not ended when this was written.
+**Not run in this pass:** `-loops`, `-slow`, `-clocks`, `-partitions`, `-disks`, `-copies`, `-held-bids`, `-race`, the suite on two cores, and `make test` three times in a row.
+
+## What the fixes cost together
+
+a60cfe41 and 8b50670c ran in turn, three times each, on 32 cores that did nothing else. The figures are medians, from `python -m bench targets`.
+
+| Case and seed | Cold, s | Update, s |
+|---|---|---|
+| `hours` 91100, ordinary | 2.6 and 2.7 | 1.6 and 1.7 |
+| `hours` 91101, scarce | 2.4 and 2.4 | 1.7 and 1.8 |
+| `hours` 91102, solar | 3.0 and 3.0 | 2.3 and 2.4 |
+| `continent` 91200, ordinary | 33.8 and 32.4 | 25.1 and 25.2 |
+
+No difference shows beyond the runs' own spread. Slow areas and engines [do take longer](when-to-stop.md#what-it-costs).
 
 ## The judges' mistakes
 
@@ -58,7 +99,7 @@ Readers who had not written them found these changed checks less strict, though 
 | `test_short_deadline.py` | It is a rehearsal with fixed times, and no longer a real cluster. |
 | `tests/run` | The fault tests have a session of their own, and so a larger share of the processor. |
 
-## Independent tests
+## Independent tests of the first pass
 
 Three searches at 2311b5bf made fifteen finds: nine in the clients and connectors, three in `load` and `revise`, and three under a recorded load of about 120,000 calls.
 That record was held against all 216 promises. It kept 41 wholly and 50 as far as it reached, and broke seven, by H509, H510 and W508. Of the rest, 47 cannot be judged from such a record, and 70 were not exercised.
@@ -69,11 +110,14 @@ W508, H474, W514, KH24, KH26, B473, B496, W499, W501, W505 and H507 were only re
 
 ## Leads
 
-- An area could not be held on a version from before a timetable with a short `day`.
 - After a what-if's job is dropped, the next new plan takes 12 to 17 s. So does `outage` in an area that is cut off with an undecided vote.
 - One of six studies of like units is still refused at 15 s on one core, as in H487.
-- By reading: finishing a blind `--superseded` could revoke a stopped replica's key, and an old card can undo a retirement that was only followed.
 - By reading: a long step now delays its own run's refusal, and a fast feed reaches a cut-off area's limit of 192 changes sooner since W508.
 - `ListRuns` leaves out the runs of archived versions without saying so.
 - After a gateway with stores is restored, `status` advises `--start` but not the level that the run also needs.
-- By reading: since H528, a daily model's unit that is off in its first hour every day counts as tripped, and so loses its ramp across midnight.
+- `schedule --in-force` gives no warning on a revoked vote, though `status` does. Repeating a rebuilt run's key warns of an empty key.
+- A page of `ListVersions` that would begin with a lost version fails. Far more than 3,000 lost or archived void numbers could pass a read's 4 s.
+- The MATPOWER reader takes a table from a `catch` block, and lets `#}` close `%{`.
+- A reader of all areas may pass over a returned area's plan, with a warning, in the moment after its gateway restarts.
+- When `party status` merges a backup's fork, the card changes without a word.
+- A shared limit that is broken only in the kept hour had no quiet LIMIT notice, once.

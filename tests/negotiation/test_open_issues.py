@@ -8,6 +8,7 @@ from tieline.study import load_study
 from tieline.study.documents import write_json
 
 from bench.rehearsal import Setting, rehearse
+from tests.cluster.rig import Rig
 from tests.differential.costs import linear_trial
 from tests.negotiation.test_mismatched_past import day_ahead
 from tests.negotiation.test_when_to_stop import study_of, tie, unit
@@ -17,7 +18,8 @@ def known_issue(reason):
     return pytest.mark.xfail(raises=AssertionError, strict=False, reason=reason)
 
 
-def test_two_engines_agree_within_a_hundred_calls(tmp_path, negotiator):
+def large_units_behind_a_ramp(tmp_path):
+    """Neither area may shed load. A central solve costs 109,100."""
     small, large = unit(50, 70, 25, start=500, on=0, lasts=2), unit(400, 10, 240, start=2000, on=0)
     others = unit(200, 60, 120, start=500), unit(400, 50, 200, start=500, on=0)
     study_of(
@@ -30,9 +32,22 @@ def test_two_engines_agree_within_a_hundred_calls(tmp_path, negotiator):
         area = json.loads(path.read_text())
         del area["shedding_price"]
         write_json(path, area)
-    study = load_study(tmp_path)
+    return load_study(tmp_path)
+
+
+def test_two_engines_agree_within_a_hundred_calls(tmp_path, negotiator):
+    study = large_units_behind_a_ramp(tmp_path)
     setting = Setting(negotiator, floor=lambda *_: 0.5, floors_only=True, bids_only=("a", "b"))
     assert rehearse(study, replace(setting, deadline_s=50, improve_for_s=0)).result
+
+
+@known_issue("known issue H220: on a cluster, their confirming often goes on until the deadline")
+def test_two_engines_agree_on_a_cluster(tmp_path):
+    rig = Rig(tmp_path, 1, "--replicas", 1, "--bids-only", "all", "--solve-floor", 0.5)
+    large_units_behind_a_ramp(study := tmp_path / "engines")
+    rig.study = study
+    with rig.running():
+        assert rig.run(deadline="50s").status == 0
 
 
 @known_issue("known issue H19: a slow engine's weights grow until a ramping tie's flows only creep")
