@@ -66,7 +66,8 @@ The machine was full throughout. The code after fb60d12c differs only in the lis
 | KH2, KH3 and KH4 at 900 s | 8 cores | KH2 was **refused** before its fix, and committed after it. The others committed. See their own files. |
 | `.ci/run` | fb60d12c, 12 | Passed. |
 
-`faults-absent`, `-storage`, `planted` and `-day` on six cores had not ended when this was written.
+Then `faults-absent` passed at fb60d12c. At ccd1498f so did `-day` on six cores, `-hostile` and `make demo`, while `make fuzz` **failed** with [H606](bug-h606-tampered-answers-make-fixing-panic.md), and so left its later targets out.
+`faults-storage` and `planted` had not ended when this was written.
 **Not run in this pass:** `-loops`, `-slow`, `-clocks`, `-partitions`, `-disks`, `-copies`, `-held-bids`, `-race`, the suite on two cores, and `make test` three times in a row.
 
 ## What the fixes cost together
