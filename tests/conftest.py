@@ -1,3 +1,4 @@
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -12,3 +13,11 @@ def named_engines() -> Iterator[None]:
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("PYTHONPATH", f"{ROOT}:{ROOT / 'examples/valley'}:{ROOT / 'examples/engines'}")
         yield
+
+
+@pytest.fixture
+def tmp_path(tmp_path: Path) -> Iterator[Path]:
+    """Delete the replicas' stores after each test: together they take 13 GB. The logs stay."""
+    yield tmp_path
+    for wal in list(tmp_path.rglob("data/*/wal")):
+        shutil.rmtree(wal.parent, ignore_errors=True)
