@@ -9,3 +9,5 @@
 **Fix.** The step now ends with `load` or `confirm`, and the refusal, `status` and the pages name revisions too. The product is unchanged: it cannot know of a revision that its backup lacks.
 
 **Test.** `test_a_restored_gateway_waits_for_its_operator` shows that a `revise` does not reopen publishing. It passed before too, since the fault was the manual's. The original case gives 10 MW in the new order.
+
+**Cost.** None: only texts changed.

@@ -9,3 +9,5 @@
 **Fix.** An area which that version lacks is looked up once the day has been put together.
 
 **Test.** `test_an_area_that_has_left_has_its_past_days_exported`.
+
+**Cost.** No format changed. Its time was not measured.

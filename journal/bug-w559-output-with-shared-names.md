@@ -9,3 +9,5 @@
 **Fix.** The thermal unit keeps the name. The renewable gets the suffix `(renewable)`. A store may not have a generator's name. Other columns are as before.
 
 **Test.** `test_the_reports_output_has_each_unit_although_kinds_share_a_name` failed first.
+
+**Cost.** A program that read the renewable under the shared name must add the suffix.

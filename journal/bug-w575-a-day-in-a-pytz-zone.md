@@ -9,3 +9,5 @@
 **Fix.** The day's first minute is found by converting from UTC, which every kind of zone does right.
 
 **Test.** `test_a_day_begins_at_midnight_in_any_kind_of_zone` failed first.
+
+**Cost.** No format changed. Its time was not measured.

@@ -9,3 +9,5 @@
 **Fix.** That fix is undone, and W557 is open again.
 
 **Test.** `test_a_derated_store_does_not_count_a_stored_plans_measurement_again`.
+
+**Cost.** W557.

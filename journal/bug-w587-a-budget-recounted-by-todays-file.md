@@ -9,3 +9,5 @@
 **Fix.** Budgets are no longer recounted, and that part of W558 is open again.
 
 **Test.** `test_a_revised_store_does_not_change_what_a_stored_plan_has_counted`.
+
+**Cost.** W558.

@@ -9,3 +9,5 @@
 **Fix.** That fix is undone, and W557 is open again.
 
 **Test.** `test_a_raised_efficiency_makes_no_step_in_a_stored_plan`.
+
+**Cost.** W557.

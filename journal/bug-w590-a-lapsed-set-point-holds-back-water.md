@@ -9,3 +9,5 @@
 **Fix.** Each store's set points are cleared where it is out, before any is idled.
 
 **Test.** `test_a_lake_that_is_out_makes_no_room_for_a_set_point_that_has_lapsed`.
+
+**Cost.** No format changed. Its time was not measured.
