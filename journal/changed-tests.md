@@ -18,7 +18,7 @@ Two excuses have been narrowed. What is still wider than at 5489f1a is marked **
 | | A refusal for a restore is excused. | Only in a record with a restore, which no run of 5489f1a has. |
 | `check/day.go` | `horizon_moved` is excused in fewer cases, and *admission* has a clause more. | Stricter. Each case that is excused now was excused then. |
 | `check/validator.go` | A bound may be missing after a restore ([T10](bug-t10-a-commands-lost-bound.md)). Proofs are audited. | The excuse needs a restore in the record, so the runs of 5489f1a are judged as before. A bound that a command printed is now audited even then. |
-| `check/audit.py` | Results with a past get a central solve. Proofs and carried state are checked. | Stricter. Every old complaint is still made under the same condition. |
+| `check/audit.py` | Results with a past get a central solve. Proofs and carried state are checked. | Stricter than at 5489f1a. It later became [looser than at a60cfe41](#the-audit-had-become-looser) in two ways. |
 | The validator that it calls | It is the product's own, and follows [W1](bug-w1-carried-state.md) and [W3](bug-w3-early-trip.md). An end's first step has an allowance, a unit trips when its outage begins, and a start after a roll may be a hot one. | **Wider** by the allowance, and for a rest that an earlier build recorded as 0 periods old. The fixes change the rule for trips and starts in both directions. |
 | `check/check.go`, `check/history.go` | Four more promises. What a restore may lose is taken out of the record. | A record without a restore is not touched. |
 | `check/service.go` | Unchanged, but replicas now survive panics, which it saw only as exits. | Was weaker. Restored. A replica that starts again in place is no exit, as at 5489f1a, and now does so for a stuck leader too. |
@@ -186,3 +186,25 @@ A reader who wrote none of them judged each from the manual, and ran their unit 
 | The fault checks of a run for a deleted scenario (B562) | The old checks contradicted *deleted*. Slightly **looser:** a wrongly rejected retry passes if its first attempt got no reply and its run was refused. |
 | `TestEarlierBackupsDoNotFillTheStoresDisk` | As strict about the refusal. It no longer expects two backups onto a full disk, which was [B551](bug-b551-dated-backups-fill-the-disk.md). |
 | The tests of S518, W531, H521, H533, H540 and H541 | They lost their marks, and kept their assertions. The worker's rig no longer ignores SIGINT, so no test reaches the solver's own reset of it. |
+
+## The audit had become looser
+
+A second reader compared five more files with a60cfe41.
+
+| File | Verdict |
+|---|---|
+| `check/audit.py`: *carried* | **Looser,** with no basis in the manual. Once any plan of a horizon had `followed`, even an empty one, only that area's ties were compared. **Restored** as far as the manual allows: see below. |
+| `check/audit.py`: timed results without a bound | **Looser.** Since 28d0cb29 they skipped *steady*, and were not priced for the comparison between results. **Restored** on unchanged data. |
+| `chains/chain.py` | **Mixed.** It allows a plan for reopened periods to cost 1% more than the best, which the manual does not state. Its frozen rival has no slack on the flows. |
+| `differential/shadow_prices.py` | Stricter overall. |
+| `PROMISE-LIST.md` | Stricter overall. P82 is **looser** by the 16 places that other dispatchers share. |
+| `hostile/answers_test.go` | Unchanged in strictness. |
+
+*Carried* compares units and stores again. One excuse is left, which the manual requires: an area that was cut off may have followed a plan of its own in the periods that a roll drops, and only its `initial` shows that.
+So a plan with `followed` may state another start, unless the area voted in person for a version of the old horizon that was submitted after those periods. A later plan without `followed` must keep that start, or the committed one.
+The stated start itself is not checked, since the record has no plan that was in force during an absence. The chains check it.
+
+*Steady* is about unchanged data, so a timed result is excused after a roll, on other files, with a tie that may be out, or with a store in a period that has passed. At a60cfe41 those were compared too, without a promise behind it.
+The comparison between results is as it was. It has nothing to judge in a day, where each result with a bound has a central solve of its own.
+
+Five new cases in `test_audit.py` plant these mistakes, and each fails with the looser audit. This restoration has had no second reader.

@@ -167,40 +167,68 @@ def overlaid(published: Any, followed: Any) -> Any:
     return published | {key: overlaid(published[key], part) for key, part in followed.items()}
 
 
+def initial_state(plan: Read) -> dict[str, float]:
+    initial = plan["initial"]
+    units = {name: unit["mw"] for name, unit in initial["thermal"].items()}
+    return initial["flows"] | units | initial.get("storage", {})
+
+
+def may_have_departed(area: str, last: Read, read: Read) -> bool:
+    """Whether an area may have followed, before `read`'s horizon, a plan that `last` does not show.
+
+    It cannot have if it voted in person for a run that was submitted after that time.
+    """
+    submitted, start = map(datetime.fromisoformat, (last["submitted"], read["start"]))
+    return area in last.get("standing", {}) or submitted < start
+
+
 def miscarried(study: Study, spool: Path, read: Read) -> Iterator[str]:
     """Where a plan's `initial` is not what was committed for the period before its horizon."""
-    last: Read | None = read
-    departed = set()  # the areas that say they followed a plan of their own while cut off
+    last = base = version_in(spool, read["base"])
     while last and last["start"] == read["start"]:
-        departed |= {area for area, plan in last["plans"].items() if "followed" in plan}
         last = version_in(spool, last["base"])
     period = periods_between(study, start_of(last or read), start_of(read)) - 1
-    if not last or not 0 <= period < study.grid.periods:
+    if not base or not last or not 0 <= period < study.grid.periods:
         return
     for area, plan in read["plans"].items():
-        then, initial = last["plans"][area], plan["initial"]
+        then, recorded = last["plans"][area], initial_state(plan)
         then = overlaid(then, then.get("followed", {}))
-        committed = {tie: mw[period] for tie, mw in then["flows"].items()}
-        committed |= {name: unit["mw"][period] for name, unit in then["thermal"].items()}
-        recorded = initial["flows"] | {
-            name: unit["mw"] for name, unit in initial["thermal"].items()
-        }
+        committed = {name: unit["mw"][period] for name, unit in then["thermal"].items()}
         committed |= {n: store["level_mwh"][period] for n, store in then.get("storage", {}).items()}
-        recorded |= initial.get("storage", {})
-        # A plan of its own may have left its units anywhere, but not its ties.
-        judged = then["flows"] if area in departed else committed
-        for name in sorted(judged.keys() & recorded.keys()):
-            if abs(recorded[name] - committed[name]) > 0.005:
+        # A plan that says so may start its units and stores elsewhere, and later ones inherit that.
+        stated = {}
+        if "followed" in plan and may_have_departed(area, last, read):
+            stated = recorded
+        elif base is not last and may_have_departed(area, last, read):
+            stated = initial_state(base["plans"][area])
+        allowed = {name: [mw, stated.get(name, mw)] for name, mw in committed.items()}
+        allowed |= {tie: [mw[period]] for tie, mw in then["flows"].items()}
+        for name in sorted(allowed.keys() & recorded.keys()):
+            if all(abs(recorded[name] - mw) > 0.005 for mw in allowed[name]):
                 yield (
                     f"carried: {read['name']}: {area} starts {name} from {recorded[name]}, "
-                    f"but {last['name']} left it at {committed[name]}"
+                    f"but {last['name']} left it at {allowed[name][0]}"
                 )
+
+
+def has_no_cause_to_move(study: Study, read: Read, before: Read) -> bool:
+    """Whether a run has the problem that the version before it had."""
+    if not read["follows"] or before["scenario"] != read["scenario"]:
+        return False
+    if "start" not in read:
+        return True
+    has_stores = any(plan.get("storage") for plan in read["plans"].values())
+    return (
+        before["start"] == read["start"]
+        and problem_of(before) == problem_of(read)
+        and not read.get("closed")
+        and not (has_stores and unplanned_until_unix_ms(study, read))
+    )
 
 
 def violations(folder: Path, read: Read, before: Read | None) -> tuple[list[str], float | None]:
     """Each promise that a result breaks, and its cost. `before` is the one it continues."""
-    scenario, from_period = read["scenario"], read["from_period"]
-    study, timed = revised(folder, read), "start" in read
+    study, from_period, timed = revised(folder, read), read["from_period"], "start" in read
     base = as_result(before) if before else None
     if base is None and (from_period or (timed and read["base"])):
         return [f"feasible: {read['name']}: the version before it was never read"], None
@@ -216,11 +244,11 @@ def violations(folder: Path, read: Read, before: Read | None) -> tuple[list[str]
         least = None if read["full_size"] else rival_cost(study, read, base)
         if least is not None:
             found += false_bound(read, cost, least)
-    if timed:
-        return found, None  # The files never stay the same, so nothing else compares with it.
+        if timed:
+            return found, None  # The files never stay the same, so nothing else compares with it.
 
-    if before and base and read["follows"] and before["scenario"] == scenario:
-        kept = audit(study, base, from_period, base)
+    if before and base and has_no_cause_to_move(study, read, before):
+        kept = audit(study, base, from_period, base, day_ms=day_of(read))
         if kept.valid and read["flows"] != before["flows"] and cost >= (kept.cost or 0):
             moved = f"its flows moved on unchanged data, from {kept.cost} to {cost}"
             found.append(f"steady: {read['name']}: {moved}")

@@ -45,11 +45,13 @@ class Spool:
         return rival_cost(load_study(self._study, scenario), read, base)
 
     def broken(self, promise: str, read: dict[str, Any]) -> list[str]:
+        return [line for line in self.judged(read)[0] if line.startswith(promise)]
+
+    def judged(self, read: dict[str, Any]) -> tuple[list[str], dict[str, Any]]:
         usual = {"scenario": "", "from_period": 0, "start": FIRST, "gap_bound": 0, "base": 0}
-        flags = dict.fromkeys(("unbounded", "full_size", "follows"), False)
-        write_json(path := self._folder / "spool" / read["name"], usual | flags | read)
-        found, _ = judge(self._study, self._folder, path)
-        return [line for line in found if line.startswith(promise)]
+        usual |= dict.fromkeys(("unbounded", "full_size", "follows"), False) | {"submitted": FIRST}
+        write_json(path := self._folder / "spool" / read["name"], usual | read)
+        return judge(self._study, self._folder, path)
 
 
 @pytest.fixture
@@ -126,3 +128,66 @@ def test_a_rolled_plan_must_start_from_what_was_committed(spool: Spool) -> None:
     assert spool.broken("", spool.optimum(1)) == []
     assert spool.broken("carried", spool.optimum(2)) == []
     assert spool.broken("carried", spool.optimum(2) | {"start": ROLLED})
+
+
+def rolled_with_store(spool: Spool, version: int) -> dict[str, Any]:
+    """A plan for the next horizon that starts exactly where version 1 leaves off."""
+    rolled = spool.optimum(version, "store") | {"scenario": "store", "start": ROLLED}
+    for area, then in spool.optimum(1, "store")["plans"].items():
+        initial = rolled["plans"][area]["initial"]
+        initial["flows"] = {tie: mw[1] for tie, mw in then["flows"].items()}
+        initial["storage"] = {
+            n: each["level_mwh"][1] for n, each in then.get("storage", {}).items()
+        }
+        for name, unit in then["thermal"].items():
+            initial["thermal"][name]["mw"] = unit["mw"][1]
+    return rolled
+
+
+def start_elsewhere(read: dict[str, Any], by: float) -> None:
+    initial = read["plans"]["south"]["initial"]
+    initial["storage"]["s"] += by
+    next(iter(initial["thermal"].values()))["mw"] += by
+
+
+@pytest.mark.parametrize(
+    ("last", "complaints"),
+    [
+        pytest.param({"submitted": ROLLED}, 2, id="it voted after those periods"),
+        pytest.param({"submitted": ROLLED, "standing": {"south": "store"}}, 0, id="it was absent"),
+        pytest.param({"submitted": ROLLED, "standing": {"north": "store"}}, 2, id="another was"),
+        pytest.param({}, 0, id="no version was committed since"),
+    ],
+)
+def test_followed_excuses_only_a_start_that_no_version_can_have_shown(spool, last, complaints):
+    spool.broken("", spool.optimum(1, "store") | {"scenario": "store"} | last)
+    rolled = rolled_with_store(spool, 2)
+    assert spool.broken("carried", rolled) == []
+    start_elsewhere(rolled, 1)
+    assert len(spool.broken("carried", rolled)) == 2
+    rolled["plans"]["south"]["followed"] = {}
+    assert len(spool.broken("carried", rolled)) == complaints
+
+
+def test_later_plans_keep_the_start_that_an_area_has_stated(spool: Spool) -> None:
+    spool.broken("", spool.optimum(1, "store") | {"scenario": "store"})
+    rolled, later = rolled_with_store(spool, 2), rolled_with_store(spool, 3)
+    rolled["plans"]["south"]["followed"] = {}
+    start_elsewhere(rolled, 1)
+    start_elsewhere(later, 1)
+    assert spool.broken("carried", rolled) == spool.broken("carried", later) == []
+    start_elsewhere(later, 1)
+    assert len(spool.broken("carried", later)) == 2
+
+
+def test_a_timed_version_without_a_bound_must_not_move_its_flows_without_cause(spool: Spool):
+    assert spool.broken("", spool.optimum(1)) == []
+    dearer = spool.optimum(2, "closed") | {"unbounded": True, "follows": True}
+    assert len(spool.broken("steady", dearer)) == 1
+    assert spool.broken("steady", dearer | {"closed": {spool.ties[0]: [0]}}) == []
+    assert spool.broken("steady", dearer | {"start": "2030-01-01T04:00:00Z"}) == []
+
+
+def test_a_timed_result_without_a_bound_is_priced_for_comparison(spool: Spool) -> None:
+    _, brief = spool.judged(spool.optimum(1) | {"unbounded": True, "full_size": True})
+    assert brief["cost"] == pytest.approx(TINY["pair"].optimal_cost, abs=1)
