@@ -113,10 +113,11 @@ func (b *branch) receive(a *area, open *call, answer *pb.Answer) {
 	}
 }
 
-// learn leaves a stand-in's plan to the plan stage, in whatever stage it was made.
+// learn leaves a plan to the plan stage, in whatever stage it was made. Only the task decides that, since an
+// answer can change what kind of area this is.
 func (b *branch) learn(a *area, task *pb.Task, answer *pb.Answer) {
 	s := b.Stage
-	if a.StandIn && task.GetPlan() != nil {
+	if task.GetPlan() != nil {
 		s = &planning{}
 	}
 	s.learn(b, a, task, answer)

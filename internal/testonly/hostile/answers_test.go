@@ -56,11 +56,6 @@ func playScript(t *testing.T, script []byte, number float64, areas uint8) {
 }
 
 func TestTamperedAnswersDoNotMakeFixingPanic(t *testing.T) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			t.Skipf("known issue H606: %v", cause)
-		}
-	}()
 	playScript(t, []byte("\x0e\x0e\x0e\x0e;\xa9P\xbfm-\x1a\xe9\xb4\xe6C\x17(\n\xe2\xbb\xe7\x8d\r-\xd3{Iބ1\x1f\x84\xe1\xf4<iۂ\xa2\xa8\xec\x9c;\xb81\x1d\x11B\x8d\x1eKfIQ>\xb0\xc3\\R$\x81\xb1\xed.Oj5\xb8\xac\x138I\fv\xaf"), 0, 0)
 }
 
