@@ -170,7 +170,7 @@ def overlaid(published: Any, followed: Any) -> Any:
 def initial_state(plan: Read) -> dict[str, float]:
     initial = plan["initial"]
     units = {name: unit["mw"] for name, unit in initial["thermal"].items()}
-    return initial["flows"] | units | initial.get("storage", {})
+    return {**initial["flows"], **units, **initial.get("storage", {})}
 
 
 def may_have_departed(area: str, last: Read, read: Read) -> bool:

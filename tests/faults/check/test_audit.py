@@ -132,7 +132,8 @@ def test_a_rolled_plan_must_start_from_what_was_committed(spool: Spool) -> None:
 
 def rolled_with_store(spool: Spool, version: int) -> dict[str, Any]:
     """A plan for the next horizon that starts exactly where version 1 leaves off."""
-    rolled = spool.optimum(version, "store") | {"scenario": "store", "start": ROLLED}
+    rolled = spool.optimum(version, "store")
+    rolled.update(scenario="store", start=ROLLED)
     for area, then in spool.optimum(1, "store")["plans"].items():
         initial = rolled["plans"][area]["initial"]
         initial["flows"] = {tie: mw[1] for tie, mw in then["flows"].items()}
