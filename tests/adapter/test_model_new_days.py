@@ -431,30 +431,29 @@ def test_a_minimum_time_of_a_whole_day_reaches_back_by_negative_numbers(tmp_path
     assert on == pytest.approx([1] * 6 + [0] * 8 + [1] * 2)
 
 
-@pytest.mark.parametrize(
-    "first",
-    [
-        101,
-        pytest.param(
-            1,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="known issue W531: the sign passes for a part of the name",
-            ),
-        ),
-    ],
-)
-def test_a_minimum_time_of_three_days_is_not_forgotten_at_midnight(tmp_path, first):
+LONG_RESTS = {
+    "a row for each period": lambda t, back, _: [[t - each for each in back]],
+    "a row for each pair": lambda t, back, _: [[t - each] for each in back],
+    "one row in all": lambda t, back, last: [[t - each for each in back]] * (t == last),
+}
+
+
+@pytest.mark.parametrize("first", [0, 1, 101])
+@pytest.mark.parametrize("form", LONG_RESTS)
+def test_a_minimum_time_of_three_days_is_not_forgotten_at_midnight(tmp_path, first, form):
+    def on(t):
+        return f"on({t})".replace("-", "_")
+
     def stop(t):
         return f"stop(a_{t})".replace("-", "_")
 
     hours, down = range(first, first + PERIODS), 3 * PERIODS
-    rows, bounds = [], [f"on({first - 1}) = 1", *(f"{stop(first - t)} = 0" for t in range(1, down))]
+    rows, bounds = [], [f"{on(first - 1)} = 1", *(f"{stop(first - t)} = 0" for t in range(1, down))]
     for t in hours:
         rows += [f"coal({t}) - out({t}) = 0", f"coal({t}) - 300 on({t}) <= 0"]
-        rows += [f"coal({t}) - 150 on({t}) >= 0", f"on({t - 1}) - on({t}) - {stop(t)} <= 0"]
-        rows += [" + ".join(stop(t - back) for back in range(down)) + f" + on({t}) <= 1"]
+        rows += [f"coal({t}) - 150 on({t}) >= 0", f"{on(t - 1)} - on({t}) - {stop(t)} <= 0"]
+        for numbers in LONG_RESTS[form](t, range(down), hours[-1]):
+            rows += [" + ".join(map(stop, numbers)) + f" + on({t}) <= 1"]
         bounds += [f"out({t}) free"]
     bounds += ["Binary", *(f"on({t})" for t in hours)]
     costs = " + ".join(f"20 coal({t}) + {stop(t)}" for t in hours)
@@ -462,6 +461,38 @@ def test_a_minimum_time_of_three_days_is_not_forgotten_at_midnight(tmp_path, fir
     file = packed(tmp_path, costs, rows, "\n".join(bounds), exports={"t": "out({t})"}, stores=[])
     with pytest.raises(InputError, match="reaches back"):
         two_days(file, "on({t})", [50] * 6 + [1, 1], 50)
+
+
+@pytest.mark.parametrize("spelling", ["upper({})", "upper(a_{})"])
+@pytest.mark.parametrize("delay", [PERIODS + 1, 2 * PERIODS, 3 * PERIODS])
+def test_a_river_that_takes_over_a_day_is_not_filled_again_at_midnight(tmp_path, spelling, delay):
+    """With periods from 1, no variable has the number 0."""
+
+    def upper(t):
+        return spelling.format(t).replace("-", "_")
+
+    hours = range(1, 1 + PERIODS)
+    rows = [f"b{t}: {upper(t)} + lower({t}) + oil({t}) - out({t}) = 0" for t in hours]
+    rows += [f"r{t}: lower({t}) - {upper(t - delay)} = 0" for t in hours]
+    bounds = "\n".join(f"{upper(t - delay)} = 100\nout({t}) free" for t in hours)
+    costs = " + ".join(f"20 {upper(t)} + 200 oil({t})" for t in hours)
+    file = packed(tmp_path, costs, rows, bounds, exports={"t": "out({t})"}, stores=[])
+    with pytest.raises(InputError, match="reaches back"):
+        two_days(file, "lower({t})", 1, 1)
+
+
+@pytest.mark.parametrize("ahead", [0, 1, 2 * PERIODS])
+def test_a_series_that_looks_far_ahead_has_no_negative_numbers(tmp_path, ahead):
+    """`coal["a+", t]` stands beside `coal["a", t]`, and only that has an opening."""
+    hours = range(1, 1 + PERIODS)
+    rows = [f"b{t}: coal(a_{t}) + coal(a__{t}) - out({t}) = 0" for t in hours]
+    rows += [f"r{t}: coal(a_{t}) - coal(a_{t - 1}) <= 10" for t in hours]
+    rows += [f"s{t}: coal(a__{t}) - coal(a__{t - 1}) <= 5" for t in range(2, 1 + PERIODS + ahead)]
+    rows += [f"p{t}_{s}: coal(a__{s}) + coal(a_{t}) <= 900" for t in hours for s in hours[:t]]
+    rows += ["all: coal(a_0) + " + " + ".join(f"coal(a__{t})" for t in hours) + " <= 9000"]
+    costs = " + ".join(f"20 coal(a_{t}) + 200 coal(a__{t})" for t in hours)
+    file = packed(tmp_path, costs, rows, "coal(a_0) = 100", exports={"t": "out({t})"}, stores=[])
+    assert two_days(file, "coal(a_{t})", 50, 50) == pytest.approx(110 + 10 * np.arange(16))
 
 
 def test_a_negative_number_keeps_the_place_that_it_has_in_stored_plans(tmp_path):

@@ -42,7 +42,8 @@ Give an opening its number if later periods' limits use it too, other than as a 
 that the model opens at 0, and whose maximum is 0 in every period, has tripped: no ramp leads down
 to that. For a shorter trip, leave out the first period's ramp.
 With a `start` only a level is taken over, unless the model fixes it. Before a series that begins at
-0, `coal(_1)` or `coal__1` counts as number -1, as Pyomo and PuLP write it.
+0, `coal(_1)` or `coal__1` counts as number -1, as Pyomo and PuLP write it. So it does wherever its
+rows count down as the periods go on. A roll is refused if a row reaches back more than a horizon.
 
 If a store opens at a constant, that includes the first period's inflow. Say how much that is, as in
 `"first_inflows": {"lake_{t}": 20}`, and the store goes on from its published level. Otherwise the
