@@ -1,5 +1,6 @@
 """Egret, a third party's engine, as the external program of an area with a pglib-uc file."""
 
+import json
 import shlex
 import sys
 from dataclasses import replace
@@ -13,6 +14,7 @@ from tieline.area.engines.planner import Bids
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.validator import validate
+from tieline.client import Access, Gateway
 from tieline.external.program import ExternalProgram
 from tieline.generate import Networks, Settings, generate
 from tieline.reference.audit import audit
@@ -30,9 +32,6 @@ COMMAND = shlex.join([sys.executable, str(ROOT / "examples/egret/egret_engine.py
 
 
 @pytest.mark.skipif(not find_spec("egret"), reason="`make test` installs it")
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue H560: only workers know of the program"
-)
 def test_a_derating_that_a_program_cannot_plan_is_noticed_before_a_run(tmp_path: Path) -> None:
     rig = Rig(tmp_path, 1, "--replicas", 1, "--engine", f"{NORTH}={COMMAND}")
     rig.study = tmp_path / "study"
@@ -41,9 +40,25 @@ def test_a_derating_that_a_program_cannot_plan_is_noticed_before_a_run(tmp_path:
     name, unit = next(iter(units.items()))
     derated = {"available_mw": [unit.power_output_minimum] * 4}
     write_json(patch := tmp_path / "patch.json", {"thermal_generators": {name: derated}})
+    whole = json.loads((rig.study / f"areas/{NORTH}.json").read_text())
+    whole["thermal_generators"][name] |= derated
+    write_json(file := tmp_path / "whole.json", whole)
+    refusal = f"thermal_generators.{name}.available_mw: needs the built-in solver"
     with rig.running():
-        revised = rig("revise", patch, "--patch", "--area", NORTH)
-        assert revised.status or rig("status").status or not rig.run().status
+        for arguments in [patch, "--patch"], [patch, "--scenario", "derated"], [file]:
+            revised = rig("revise", *arguments, "--area", NORTH)
+            assert revised.status
+            assert refusal in revised.stderr
+        assert not rig("status").status
+        with Gateway(Access.open(rig.folder).endpoint(NORTH)) as gateway:  # This checks nothing.
+            gateway.load_area(patch.read_bytes(), "derated")
+            assert f"scenarios/derated/areas/{NORTH}.json: {refusal}" in rig("status").stdout
+            gateway.load_area(file.read_bytes())
+        assert (status := rig("status")).status
+        assert refusal in status.stdout
+        write_json(patch, {"thermal_generators": {name: {"available_mw": None}}})
+        rig("revise", patch, "--patch", "--area", NORTH, "--json").json()
+        assert not rig("status").status
 
 
 @pytest.mark.skipif(not find_spec("egret"), reason="`make test` installs it")

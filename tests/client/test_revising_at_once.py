@@ -24,7 +24,9 @@ def test_only_a_recorded_outage_may_come_in_during_the_check(monkeypatch, change
         gateway.area.return_value = held
 
     hold(1, {"demand": 1})
-    monkeypatch.setattr(revising, "_check_revision", lambda *_: hold(2, {"demand": 1} | change))
+    monkeypatch.setattr(
+        revising, "_check_revision", lambda *_, **__: hold(2, {"demand": 1} | change)
+    )
     revising.replace_file(gateway, Source("file", b'{"demand": 3}'))
     (sent,), options = gateway.load_area.call_args
     assert (options["replaces"], options["mark"]) == (replaces, str(replaces))

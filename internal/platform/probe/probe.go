@@ -101,6 +101,18 @@ func (l *Links[Answer]) Distances() (distances []placement.Distance) {
 	return distances
 }
 
+// Answers returns the last one over each link that is not cut.
+func (l *Links[Answer]) Answers() (answers []Answer) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for name, answer := range l.answers {
+		if !l.links[name].Distance(time.Now()).IsCut() {
+			answers = append(answers, answer)
+		}
+	}
+	return answers
+}
+
 // Result returns what is known of the link to a node. One that has never answered is cut.
 func (l *Links[Answer]) Result(name string) Result[Answer] {
 	l.mu.Lock()

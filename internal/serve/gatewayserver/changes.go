@@ -104,7 +104,7 @@ func (s *Service) GetArea(ctx context.Context, request *pb.GetAreaRequest) (*pb.
 		file, err = gateway.ReadPatch(ctx, s.area.Store, request.Scenario)
 	}
 	if err == nil {
-		file.Mark = mark
+		file.Mark, file.ForProgram = mark, s.leadership.plansByProgram()
 	}
 	return file, err
 }

@@ -38,7 +38,7 @@ var (
 type leadership struct {
 	node        *config.Node
 	coordinator *coordinatorGroup
-	workerLinks *probe.Links[struct{}]
+	workerLinks *probe.Links[bool] // A worker answers whether it has a program.
 	keeper      *archive.Keeper
 	clocks      func() clock.Group
 	doubt       *publish.Doubt

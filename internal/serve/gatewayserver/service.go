@@ -45,7 +45,7 @@ type Service struct {
 func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Service {
 	coordinator := dialCoordinator(node, r.Standing(func(p placement.Position) placement.Distance { return p.Coordinator }), log)
 	toWorkers := r.Standing(func(p placement.Position) placement.Distance { return p.Workers })
-	workerLinks := probe.NewLinks[struct{}](func(worker string) placement.Standing {
+	workerLinks := probe.NewLinks[bool](func(worker string) placement.Standing {
 		s := toWorkers(worker)
 		s.Spare = !s.Leads // A probe costs a worker several times what it costs a replica.
 		return s

@@ -2,6 +2,7 @@ package gatewayserver
 
 import (
 	"context"
+	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/platform/identity"
@@ -15,13 +16,18 @@ func (ls *leadership) Probe(ctx context.Context, request *pb.ProbeRequest) (*pb.
 	worker := identity.FromContext(ctx).Name
 	ls.noteProbe(worker, true) // Also after a call that timed out, as all may on an overloaded machine.
 	if request.FollowsReply {
-		ls.workerLinks.Answered(worker, struct{}{})
+		ls.workerLinks.Answered(worker, request.HasProgram)
 		if ls.workerLinks.Rest(ctx, worker, placement.Links.WorkerPause); ctx.Err() != nil {
 			ls.noteProbe(worker, false)
 		}
 	}
 	ls.workerLinks.Sent(worker)
 	return &pb.ProbeResponse{HasQuestion: ls.questions.NeedsWorker()}, nil
+}
+
+// plansByProgram says whether any worker that is in touch with this replica has a program.
+func (ls *leadership) plansByProgram() bool {
+	return slices.Contains(ls.workerLinks.Answers(), true)
 }
 
 // noteProbe tells the leader, if this replica has one.

@@ -10,6 +10,7 @@ from typing import Any
 from tieline.client import Gateway
 from tieline.study import AreaFile, GridFile, InputError, OwnFile, Study, model_file, usual_values
 from tieline.study.documents import Source, list_lengths, merge_patch, validated
+from tieline.study.for_program import check_for_program
 from tieline.study.grid_file import path_of
 from tieline.study.own_file import Start
 from tieline.study.patch_start import check_same_start, is_dated_by_its_file
@@ -66,7 +67,8 @@ class Outlook:
 
     def add_gateway(self, area: str, gateway: Gateway, listed: ListTieOutagesResponse) -> None:
         """An own solver's file is not opened, since that may need code which only workers have."""
-        source, horizon = Source(f"areas/{area}.json", gateway.area().json), _next_horizon(listed)
+        held, horizon = gateway.area(), _next_horizon(listed)
+        source = Source(f"areas/{area}.json", held.json)
         if not source.content:
             return
         try:
@@ -74,6 +76,8 @@ class Outlook:
             validated(Start.model_validate, document, source.name)
             read = partial(_read_loaded, horizon=horizon, ties=_ties_of(area, listed))
             file = OwnFile(document) if is_own else validated(read, document, source.name)
+            if held.for_program and not is_own:
+                _check_for_program(source.name, document, horizon)
             if horizon.start_unix_ms:
                 self._add_file(source.name, file, horizon)
             if horizon.from_period < horizon.periods:
@@ -82,15 +86,18 @@ class Outlook:
             self.obstacles.append(f"a run would be refused: {error}")
             return
         dated = Source(source.name, json.dumps({"start": document.get("start")}).encode())
+        checked_keys = _CHECKED_KEYS | {"storage"} if held.for_program else _CHECKED_KEYS
         for scenario in gateway.scenarios().scenarios:
             patch = Source(
                 f"scenarios/{scenario}/{source.name}", gateway.area(scenario).json or b"{}"
             )
             try:
                 changes = patch.decode()
-                if not (is_own or "solver" in changes) and _CHECKED_KEYS & changes.keys():
+                if not (is_own or "solver" in changes) and checked_keys & changes.keys():
                     patched = merge_patch(document, changes)
                     validated(partial(_read_loaded, horizon=horizon), patched, patch.name)
+                    if held.for_program:
+                        _check_for_program(patch.name, patched, horizon)
                 if b"start" in patch.content:
                     check_same_start(dated, patch)
             except InputError as error:
@@ -138,6 +145,12 @@ def _read_loaded(document: dict[str, Any], horizon: Brief, ties: Sequence[Tie] =
     file = AreaFile.over(document, horizon.periods)
     file.check_plannable(Brief(from_period=horizon.from_period, ties=ties))
     return file
+
+
+def _check_for_program(name: str, document: dict[str, Any], horizon: Brief) -> None:
+    check_for_program(
+        name, validated(partial(AreaFile.over, periods=horizon.periods), document, name)
+    )
 
 
 def _check_reach(area: str, file: AreaFile | OwnFile, horizon: Brief) -> None:

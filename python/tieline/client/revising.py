@@ -19,9 +19,10 @@ from tieline.client.errors import BadRequestError, UnavailableError
 from tieline.client.gateway import Gateway
 from tieline.common.engine_error import EngineError
 from tieline.study import usual_values
-from tieline.study.area_file import parse_area_sources
+from tieline.study.area_file import AreaFile, parse_area_sources
 from tieline.study.documents import Source, merge_patch
 from tieline.study.errors import InputError
+from tieline.study.for_program import check_for_program
 from tieline.study.forecast.patch import forecast_patch
 from tieline.study.forecast.sheet import Notation
 from tieline.study.patch_start import check_start_is_stated
@@ -43,7 +44,7 @@ def replace_file(
 ) -> int:
     """Loads a whole file, and returns its revision. The outages in force stay."""
     before = before or gateway.area()
-    _check_revision(gateway, coordinator, file)
+    _check_revision(gateway, coordinator, file, for_program=before.for_program)
     return load_keeping_outages(gateway, file.content, before)
 
 
@@ -85,7 +86,7 @@ def _patch_held(
     brief = _accepted(gateway) if usual_values.NOTE in old else None
     if brief and usual_values.follow_patch(old, changes, brief.period_ms * MS):
         patch = Source(patch.name, json.dumps(changes).encode())
-    _check_revision(gateway, coordinator, file, patch)
+    _check_revision(gateway, coordinator, file, patch, for_program=held.for_program)
     patched = merge_patch(old, changes)
     if "start" not in patched:
         patched = unit_outages.with_dates(patched, old, changes)
@@ -118,7 +119,7 @@ def load_patch(
     if held.has_moved:
         check_start_is_stated(file, patch)
     patch = _without_recorded(file, patch)
-    _check_revision(gateway, coordinator, file, patch, scenario)
+    _check_revision(gateway, coordinator, file, patch, scenario, for_program=held.for_program)
     gateway.load_area(patch.content, scenario, mark=(before or held).mark, revised=True)
     return held.revision
 
@@ -210,12 +211,14 @@ def _check_revision(
     file: Source,
     patch: Source | None = None,
     scenario: str = "",
+    *,
+    for_program: bool,
 ) -> None:
     """An area accepts a tie before the grid has it, and may do so long after the grid has lost it.
     Neither must hold up its forecasts. Nor must a tie keep it from withdrawing a consent."""
     brief = _accepted(gateway, scenario)
     try:
-        _check(brief, file, patch)
+        _check(brief, file, patch, for_program=for_program)
     except InputError as error:
         if brief is None:
             raise
@@ -233,7 +236,7 @@ def _check_revision(
     needed = _as_consented(needed, merge_patch(file.decode(), patch.decode() if patch else {}))
     if needed == brief:
         raise misfit
-    _check(needed, file, patch)
+    _check(needed, file, patch, for_program=for_program)
     log.warning("runs with all the ties that you have accepted will be declined: %s", misfit)
 
 
@@ -247,7 +250,12 @@ def _as_consented(brief: Brief, document: dict[str, Any]) -> Brief:
 
 
 def _check(
-    brief: Brief | None, file: Source, patch: Source | None = None, *, stored: bool = False
+    brief: Brief | None,
+    file: Source,
+    patch: Source | None = None,
+    *,
+    stored: bool = False,
+    for_program: bool = False,
 ) -> None:
     """Without a brief, the file is checked by itself, which an own solver cannot do."""
     if brief is None:
@@ -258,4 +266,6 @@ def _check(
             return
         periods = new.get("time_periods")
         brief = Brief(periods=periods if isinstance(periods, int) and 0 < periods < 2**17 else 0)
-    parse_area_sources(brief, file, patch, stored=stored)
+    area = parse_area_sources(brief, file, patch, stored=stored)
+    if for_program and isinstance(area, AreaFile):
+        check_for_program((patch or file).name, area)

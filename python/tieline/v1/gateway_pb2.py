@@ -30,7 +30,7 @@ from tieline.v1 import ticket_pb2 as tieline_dot_v1_dot_ticket__pb2
 from tieline.v1 import worker_pb2 as tieline_dot_v1_dot_worker__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18tieline/v1/gateway.proto\x12\ntieline.v1\x1a\x1btieline/v1/acceptance.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\x1a\x17tieline/v1/worker.proto\"\x90\x01\n\x0fLoadAreaRequest\x12\x10\n\x08scenario\x18\x01 \x01(\t\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12\x10\n\x08replaces\x18\x03 \x01(\x04\x12\x16\n\x0eoutage_changes\x18\n \x01(\t\x12\x0f\n\x07revised\x18= \x01(\x08\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"$\n\x10LoadAreaResponse\x12\x10\n\x08revision\x18\x01 \x01(\x04\"\"\n\x0eGetAreaRequest\x12\x10\n\x08scenario\x18\x01 \x01(\t\"R\n\x0fGetAreaResponse\x12\x10\n\x08revision\x18\x01 \x01(\x04\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12\x11\n\thas_moved\x18\x03 \x01(\x08\x12\x0c\n\x04mark\x18< \x01(\t\"g\n\x0eGetPlanRequest\x12\x11\n\x07version\x18\x01 \x01(\x04H\x00\x12\x15\n\x0bwhat_if_run\x18\x02 \x01(\tH\x00\x12\x13\n\x0bwith_inputs\x18\x03 \x01(\x08\x12\x10\n\x08in_force\x18( \x01(\x08\x42\x04\n\x02of\"t\n\x0fGetPlanResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12-\n\x06inputs\x18\x03 \x01(\x0b\x32\x1d.tieline.v1.GetInputsResponse\x12\x13\n\x0brolled_json\x18( \x01(\x0c\" \n\x11GetFailureRequest\x12\x0b\n\x03run\x18\x01 \x01(\t\"\"\n\x12GetFailureResponse\x12\x0c\n\x04text\x18\x01 \x01(\t\"%\n\x12GetBulletinRequest\x12\x0f\n\x07version\x18\x01 \x01(\x04\"P\n\x13GetBulletinResponse\x12&\n\x08\x62ulletin\x18\x01 \x01(\x0b\x32\x14.tieline.v1.Bulletin\x12\x11\n\tobjection\x18\x02 \x01(\t\"*\n\x17GetReachedLimitsRequest\x12\x0f\n\x07version\x18\x01 \x01(\x04\"E\n\x18GetReachedLimitsResponse\x12)\n\x06limits\x18\x01 \x01(\x0b\x32\x19.tieline.v1.ReachedLimits\"G\n\x12\x46orgetEpochRequest\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"\x15\n\x13\x46orgetEpochResponse\"2\n\x0cLeaveRequest\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"\x0f\n\rLeaveResponse2\xb9\n\n\x0eGatewayService\x12\x45\n\x08LoadArea\x12\x1b.tieline.v1.LoadAreaRequest\x1a\x1c.tieline.v1.LoadAreaResponse\x12\x42\n\x07GetArea\x12\x1a.tieline.v1.GetAreaRequest\x1a\x1b.tieline.v1.GetAreaResponse\x12T\n\rListScenarios\x12 .tieline.v1.ListScenariosRequest\x1a!.tieline.v1.ListScenariosResponse\x12Q\n\x0c\x43onfirmFiles\x12\x1f.tieline.v1.ConfirmFilesRequest\x1a .tieline.v1.ConfirmFilesResponse\x12N\n\x0bGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12\x42\n\x07GetPlan\x12\x1a.tieline.v1.GetPlanRequest\x1a\x1b.tieline.v1.GetPlanResponse\x12K\n\nGetFailure\x12\x1d.tieline.v1.GetFailureRequest\x1a\x1e.tieline.v1.GetFailureResponse\x12N\n\x0bGetBulletin\x12\x1e.tieline.v1.GetBulletinRequest\x1a\x1f.tieline.v1.GetBulletinResponse\x12]\n\x10GetReachedLimits\x12#.tieline.v1.GetReachedLimitsRequest\x1a$.tieline.v1.GetReachedLimitsResponse\x12K\n\nAcceptTies\x12\x1d.tieline.v1.AcceptTiesRequest\x1a\x1e.tieline.v1.AcceptTiesResponse\x12K\n\nCapWhatIfs\x12\x1d.tieline.v1.CapWhatIfsRequest\x1a\x1e.tieline.v1.CapWhatIfsResponse\x12T\n\rGetAcceptance\x12 .tieline.v1.GetAcceptanceRequest\x1a!.tieline.v1.GetAcceptanceResponse\x12Q\n\x0cListAnswered\x12\x1f.tieline.v1.ListAnsweredRequest\x1a .tieline.v1.ListAnsweredResponse\x12<\n\x05Leave\x12\x18.tieline.v1.LeaveRequest\x1a\x19.tieline.v1.LeaveResponse\x12N\n\x0b\x46orgetEpoch\x12\x1e.tieline.v1.ForgetEpochRequest\x1a\x1f.tieline.v1.ForgetEpochResponse\x12H\n\tListAudit\x12\x1c.tieline.v1.ListAuditRequest\x1a\x1d.tieline.v1.ListAuditResponse\x12H\n\tGetStatus\x12\x1c.tieline.v1.GetStatusRequest\x1a\x1d.tieline.v1.GetStatusResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18tieline/v1/gateway.proto\x12\ntieline.v1\x1a\x1btieline/v1/acceptance.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\x1a\x17tieline/v1/worker.proto\"\x90\x01\n\x0fLoadAreaRequest\x12\x10\n\x08scenario\x18\x01 \x01(\t\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12\x10\n\x08replaces\x18\x03 \x01(\x04\x12\x16\n\x0eoutage_changes\x18\n \x01(\t\x12\x0f\n\x07revised\x18= \x01(\x08\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"$\n\x10LoadAreaResponse\x12\x10\n\x08revision\x18\x01 \x01(\x04\"\"\n\x0eGetAreaRequest\x12\x10\n\x08scenario\x18\x01 \x01(\t\"g\n\x0fGetAreaResponse\x12\x10\n\x08revision\x18\x01 \x01(\x04\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12\x11\n\thas_moved\x18\x03 \x01(\x08\x12\x13\n\x0b\x66or_program\x18\x04 \x01(\x08\x12\x0c\n\x04mark\x18< \x01(\t\"g\n\x0eGetPlanRequest\x12\x11\n\x07version\x18\x01 \x01(\x04H\x00\x12\x15\n\x0bwhat_if_run\x18\x02 \x01(\tH\x00\x12\x13\n\x0bwith_inputs\x18\x03 \x01(\x08\x12\x10\n\x08in_force\x18( \x01(\x08\x42\x04\n\x02of\"t\n\x0fGetPlanResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12-\n\x06inputs\x18\x03 \x01(\x0b\x32\x1d.tieline.v1.GetInputsResponse\x12\x13\n\x0brolled_json\x18( \x01(\x0c\" \n\x11GetFailureRequest\x12\x0b\n\x03run\x18\x01 \x01(\t\"\"\n\x12GetFailureResponse\x12\x0c\n\x04text\x18\x01 \x01(\t\"%\n\x12GetBulletinRequest\x12\x0f\n\x07version\x18\x01 \x01(\x04\"P\n\x13GetBulletinResponse\x12&\n\x08\x62ulletin\x18\x01 \x01(\x0b\x32\x14.tieline.v1.Bulletin\x12\x11\n\tobjection\x18\x02 \x01(\t\"*\n\x17GetReachedLimitsRequest\x12\x0f\n\x07version\x18\x01 \x01(\x04\"E\n\x18GetReachedLimitsResponse\x12)\n\x06limits\x18\x01 \x01(\x0b\x32\x19.tieline.v1.ReachedLimits\"G\n\x12\x46orgetEpochRequest\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"\x15\n\x13\x46orgetEpochResponse\"2\n\x0cLeaveRequest\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"\x0f\n\rLeaveResponse2\xb9\n\n\x0eGatewayService\x12\x45\n\x08LoadArea\x12\x1b.tieline.v1.LoadAreaRequest\x1a\x1c.tieline.v1.LoadAreaResponse\x12\x42\n\x07GetArea\x12\x1a.tieline.v1.GetAreaRequest\x1a\x1b.tieline.v1.GetAreaResponse\x12T\n\rListScenarios\x12 .tieline.v1.ListScenariosRequest\x1a!.tieline.v1.ListScenariosResponse\x12Q\n\x0c\x43onfirmFiles\x12\x1f.tieline.v1.ConfirmFilesRequest\x1a .tieline.v1.ConfirmFilesResponse\x12N\n\x0bGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12\x42\n\x07GetPlan\x12\x1a.tieline.v1.GetPlanRequest\x1a\x1b.tieline.v1.GetPlanResponse\x12K\n\nGetFailure\x12\x1d.tieline.v1.GetFailureRequest\x1a\x1e.tieline.v1.GetFailureResponse\x12N\n\x0bGetBulletin\x12\x1e.tieline.v1.GetBulletinRequest\x1a\x1f.tieline.v1.GetBulletinResponse\x12]\n\x10GetReachedLimits\x12#.tieline.v1.GetReachedLimitsRequest\x1a$.tieline.v1.GetReachedLimitsResponse\x12K\n\nAcceptTies\x12\x1d.tieline.v1.AcceptTiesRequest\x1a\x1e.tieline.v1.AcceptTiesResponse\x12K\n\nCapWhatIfs\x12\x1d.tieline.v1.CapWhatIfsRequest\x1a\x1e.tieline.v1.CapWhatIfsResponse\x12T\n\rGetAcceptance\x12 .tieline.v1.GetAcceptanceRequest\x1a!.tieline.v1.GetAcceptanceResponse\x12Q\n\x0cListAnswered\x12\x1f.tieline.v1.ListAnsweredRequest\x1a .tieline.v1.ListAnsweredResponse\x12<\n\x05Leave\x12\x18.tieline.v1.LeaveRequest\x1a\x19.tieline.v1.LeaveResponse\x12N\n\x0b\x46orgetEpoch\x12\x1e.tieline.v1.ForgetEpochRequest\x1a\x1f.tieline.v1.ForgetEpochResponse\x12H\n\tListAudit\x12\x1c.tieline.v1.ListAuditRequest\x1a\x1d.tieline.v1.ListAuditResponse\x12H\n\tGetStatus\x12\x1c.tieline.v1.GetStatusRequest\x1a\x1d.tieline.v1.GetStatusResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -44,31 +44,31 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_GETAREAREQUEST']._serialized_start=383
   _globals['_GETAREAREQUEST']._serialized_end=417
   _globals['_GETAREARESPONSE']._serialized_start=419
-  _globals['_GETAREARESPONSE']._serialized_end=501
-  _globals['_GETPLANREQUEST']._serialized_start=503
-  _globals['_GETPLANREQUEST']._serialized_end=606
-  _globals['_GETPLANRESPONSE']._serialized_start=608
-  _globals['_GETPLANRESPONSE']._serialized_end=724
-  _globals['_GETFAILUREREQUEST']._serialized_start=726
-  _globals['_GETFAILUREREQUEST']._serialized_end=758
-  _globals['_GETFAILURERESPONSE']._serialized_start=760
-  _globals['_GETFAILURERESPONSE']._serialized_end=794
-  _globals['_GETBULLETINREQUEST']._serialized_start=796
-  _globals['_GETBULLETINREQUEST']._serialized_end=833
-  _globals['_GETBULLETINRESPONSE']._serialized_start=835
-  _globals['_GETBULLETINRESPONSE']._serialized_end=915
-  _globals['_GETREACHEDLIMITSREQUEST']._serialized_start=917
-  _globals['_GETREACHEDLIMITSREQUEST']._serialized_end=959
-  _globals['_GETREACHEDLIMITSRESPONSE']._serialized_start=961
-  _globals['_GETREACHEDLIMITSRESPONSE']._serialized_end=1030
-  _globals['_FORGETEPOCHREQUEST']._serialized_start=1032
-  _globals['_FORGETEPOCHREQUEST']._serialized_end=1103
-  _globals['_FORGETEPOCHRESPONSE']._serialized_start=1105
-  _globals['_FORGETEPOCHRESPONSE']._serialized_end=1126
-  _globals['_LEAVEREQUEST']._serialized_start=1128
-  _globals['_LEAVEREQUEST']._serialized_end=1178
-  _globals['_LEAVERESPONSE']._serialized_start=1180
-  _globals['_LEAVERESPONSE']._serialized_end=1195
-  _globals['_GATEWAYSERVICE']._serialized_start=1198
-  _globals['_GATEWAYSERVICE']._serialized_end=2535
+  _globals['_GETAREARESPONSE']._serialized_end=522
+  _globals['_GETPLANREQUEST']._serialized_start=524
+  _globals['_GETPLANREQUEST']._serialized_end=627
+  _globals['_GETPLANRESPONSE']._serialized_start=629
+  _globals['_GETPLANRESPONSE']._serialized_end=745
+  _globals['_GETFAILUREREQUEST']._serialized_start=747
+  _globals['_GETFAILUREREQUEST']._serialized_end=779
+  _globals['_GETFAILURERESPONSE']._serialized_start=781
+  _globals['_GETFAILURERESPONSE']._serialized_end=815
+  _globals['_GETBULLETINREQUEST']._serialized_start=817
+  _globals['_GETBULLETINREQUEST']._serialized_end=854
+  _globals['_GETBULLETINRESPONSE']._serialized_start=856
+  _globals['_GETBULLETINRESPONSE']._serialized_end=936
+  _globals['_GETREACHEDLIMITSREQUEST']._serialized_start=938
+  _globals['_GETREACHEDLIMITSREQUEST']._serialized_end=980
+  _globals['_GETREACHEDLIMITSRESPONSE']._serialized_start=982
+  _globals['_GETREACHEDLIMITSRESPONSE']._serialized_end=1051
+  _globals['_FORGETEPOCHREQUEST']._serialized_start=1053
+  _globals['_FORGETEPOCHREQUEST']._serialized_end=1124
+  _globals['_FORGETEPOCHRESPONSE']._serialized_start=1126
+  _globals['_FORGETEPOCHRESPONSE']._serialized_end=1147
+  _globals['_LEAVEREQUEST']._serialized_start=1149
+  _globals['_LEAVEREQUEST']._serialized_end=1199
+  _globals['_LEAVERESPONSE']._serialized_start=1201
+  _globals['_LEAVERESPONSE']._serialized_end=1216
+  _globals['_GATEWAYSERVICE']._serialized_start=1219
+  _globals['_GATEWAYSERVICE']._serialized_end=2556
 # @@protoc_insertion_point(module_scope)

@@ -110,12 +110,15 @@ class GetAreaResponse(_message.Message):
     REVISION_FIELD_NUMBER: _builtins.int
     JSON_FIELD_NUMBER: _builtins.int
     HAS_MOVED_FIELD_NUMBER: _builtins.int
+    FOR_PROGRAM_FIELD_NUMBER: _builtins.int
     MARK_FIELD_NUMBER: _builtins.int
     revision: _builtins.int
     json: _builtins.bytes
     """Empty if there is no such file or patch."""
     has_moved: _builtins.bool
     """An earlier revision of the file had another `start`. Not set for a patch."""
+    for_program: _builtins.bool
+    """A worker that is in touch with this replica plans with a program, which cannot take every field of a pglib-uc file."""
     mark: _builtins.str
     """For the Ticket of a change."""
     def __init__(
@@ -124,11 +127,12 @@ class GetAreaResponse(_message.Message):
         revision: _builtins.int = ...,
         json: _builtins.bytes = ...,
         has_moved: _builtins.bool = ...,
+        for_program: _builtins.bool = ...,
         mark: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["has_moved", b"has_moved", "json", b"json", "mark", b"mark", "revision", b"revision"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["for_program", b"for_program", "has_moved", b"has_moved", "json", b"json", "mark", b"mark", "revision", b"revision"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -387,16 +387,20 @@ class ProbeRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     FOLLOWS_REPLY_FIELD_NUMBER: _builtins.int
+    HAS_PROGRAM_FIELD_NUMBER: _builtins.int
     follows_reply: _builtins.bool
     """False in the first call, and after one that failed."""
+    has_program: _builtins.bool
+    """The worker's configuration names a program."""
     def __init__(
         self,
         *,
         follows_reply: _builtins.bool = ...,
+        has_program: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["follows_reply", b"follows_reply"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["follows_reply", b"follows_reply", "has_program", b"has_program"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

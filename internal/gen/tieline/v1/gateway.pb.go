@@ -211,6 +211,8 @@ type GetAreaResponse struct {
 	Json []byte `protobuf:"bytes,2,opt,name=json,proto3" json:"json,omitempty"`
 	// An earlier revision of the file had another `start`. Not set for a patch.
 	HasMoved bool `protobuf:"varint,3,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`
+	// A worker that is in touch with this replica plans with a program, which cannot take every field of a pglib-uc file.
+	ForProgram bool `protobuf:"varint,4,opt,name=for_program,json=forProgram,proto3" json:"for_program,omitempty"`
 	// For the Ticket of a change.
 	Mark          string `protobuf:"bytes,60,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -264,6 +266,13 @@ func (x *GetAreaResponse) GetJson() []byte {
 func (x *GetAreaResponse) GetHasMoved() bool {
 	if x != nil {
 		return x.HasMoved
+	}
+	return false
+}
+
+func (x *GetAreaResponse) GetForProgram() bool {
+	if x != nil {
+		return x.ForProgram
 	}
 	return false
 }
@@ -908,11 +917,13 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\x10LoadAreaResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\",\n" +
 	"\x0eGetAreaRequest\x12\x1a\n" +
-	"\bscenario\x18\x01 \x01(\tR\bscenario\"r\n" +
+	"\bscenario\x18\x01 \x01(\tR\bscenario\"\x93\x01\n" +
 	"\x0fGetAreaResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04json\x18\x02 \x01(\fR\x04json\x12\x1b\n" +
-	"\thas_moved\x18\x03 \x01(\bR\bhasMoved\x12\x12\n" +
+	"\thas_moved\x18\x03 \x01(\bR\bhasMoved\x12\x1f\n" +
+	"\vfor_program\x18\x04 \x01(\bR\n" +
+	"forProgram\x12\x12\n" +
 	"\x04mark\x18< \x01(\tR\x04mark\"\x90\x01\n" +
 	"\x0eGetPlanRequest\x12\x1a\n" +
 	"\aversion\x18\x01 \x01(\x04H\x00R\aversion\x12 \n" +

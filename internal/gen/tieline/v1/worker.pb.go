@@ -802,7 +802,9 @@ func (*FinishJobResponse) Descriptor() ([]byte, []int) {
 type ProbeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False in the first call, and after one that failed.
-	FollowsReply  bool `protobuf:"varint,1,opt,name=follows_reply,json=followsReply,proto3" json:"follows_reply,omitempty"`
+	FollowsReply bool `protobuf:"varint,1,opt,name=follows_reply,json=followsReply,proto3" json:"follows_reply,omitempty"`
+	// The worker's configuration names a program.
+	HasProgram    bool `protobuf:"varint,2,opt,name=has_program,json=hasProgram,proto3" json:"has_program,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -840,6 +842,13 @@ func (*ProbeRequest) Descriptor() ([]byte, []int) {
 func (x *ProbeRequest) GetFollowsReply() bool {
 	if x != nil {
 		return x.FollowsReply
+	}
+	return false
+}
+
+func (x *ProbeRequest) GetHasProgram() bool {
+	if x != nil {
+		return x.HasProgram
 	}
 	return false
 }
@@ -956,9 +965,11 @@ const file_tieline_v1_worker_proto_rawDesc = "" +
 	"\x15confirmed_from_period\x18\x8c\x01 \x01(\rR\x13confirmedFromPeriod\x12-\n" +
 	"\x12prepared_plan_json\x18\x8d\x01 \x01(\fR\x10preparedPlanJson\x12#\n" +
 	"\reve_plan_json\x18\x8e\x01 \x01(\fR\vevePlanJson\"\x13\n" +
-	"\x11FinishJobResponse\"3\n" +
+	"\x11FinishJobResponse\"T\n" +
 	"\fProbeRequest\x12#\n" +
-	"\rfollows_reply\x18\x01 \x01(\bR\ffollowsReply\"2\n" +
+	"\rfollows_reply\x18\x01 \x01(\bR\ffollowsReply\x12\x1f\n" +
+	"\vhas_program\x18\x02 \x01(\bR\n" +
+	"hasProgram\"2\n" +
 	"\rProbeResponse\x12!\n" +
 	"\fhas_question\x18\x01 \x01(\bR\vhasQuestion2\xe9\x02\n" +
 	"\rWorkerService\x12B\n" +

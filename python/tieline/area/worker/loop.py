@@ -11,6 +11,7 @@ from tieline.area.worker.config import WorkerConfig
 from tieline.area.worker.lane import PublishingLane, WhatIfLane
 from tieline.area.worker.questions import Questions
 from tieline.area.worker.watchdog import LOOK_S
+from tieline.external.program import ExternalProgram
 
 # A gateway's leader answers a worker at least every second, and an election takes two.
 OUT_OF_TOUCH_S = 5.0
@@ -29,7 +30,11 @@ class Worker:
     def serve(self) -> NoReturn:
         if self._config.monitor:
             monitor.serve(self._config.monitor, self._obstacle)
-        probes.answer_probes(self._gateway, self._publishing.has_solver, self._questions.take_from)
+        of_use, has_program = (
+            self._publishing.has_solver,
+            bool(ExternalProgram.from_solver(self._config.solver)),
+        )
+        probes.answer_probes(self._gateway, of_use, self._questions.take_from, has_program)
         threading.Thread(target=self._look_after_solvers, daemon=True).start()
         threading.Thread(target=self._what_ifs.serve, daemon=True).start()
         try:

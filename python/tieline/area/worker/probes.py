@@ -25,15 +25,20 @@ Asked = Callable[[grpc.Channel], None]
 
 
 def answer_probes(
-    gateway: Replicas[WorkerServiceStub], of_use: threading.Event, asked: Asked
+    gateway: Replicas[WorkerServiceStub], of_use: threading.Event, asked: Asked, has_program: bool
 ) -> None:
     """Returns at once, and goes on in the background while `of_use` is set."""
     for index in range(len(gateway.channels)):
-        threading.Thread(target=_answer, args=(gateway, index, of_use, asked), daemon=True).start()
+        arguments = gateway, index, of_use, asked, has_program
+        threading.Thread(target=_answer, args=arguments, daemon=True).start()
 
 
 def _answer(
-    gateway: Replicas[WorkerServiceStub], index: int, of_use: threading.Event, asked: Asked
+    gateway: Replicas[WorkerServiceStub],
+    index: int,
+    of_use: threading.Event,
+    asked: Asked,
+    has_program: bool,
 ) -> NoReturn:
     follows_reply = False
     while True:
@@ -41,7 +46,8 @@ def _answer(
         of_use.wait()
         try:
             stub = gateway.stubs()[index]
-            reply = stub.Probe(ProbeRequest(follows_reply=follows_reply), timeout=_PATIENCE_S)
+            request = ProbeRequest(follows_reply=follows_reply, has_program=has_program)
+            reply = stub.Probe(request, timeout=_PATIENCE_S)
             follows_reply = True
             if reply.has_question:
                 asked(list(gateway.channels.values())[index])

@@ -5,7 +5,7 @@ initial conditions. It therefore needs no notion of an intraday run, and Tieline
 checks its plans.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from types import SimpleNamespace
 from typing import Any, cast
 
@@ -22,9 +22,8 @@ from tieline.common.arrays import Bools, Floats
 from tieline.common.solver_interface import Area
 from tieline.solvers.money import typical_price
 from tieline.solvers.problem import Unit
-from tieline.study import InputError
+from tieline.study.for_program import check_for_program
 from tieline.study.network import Network
-from tieline.study.series import all_series
 from tieline.study.times import MS, start_of
 
 
@@ -32,7 +31,7 @@ class PglibView:
     """Writes the file for one run, and reads the plans that come back."""
 
     def __init__(self, inputs: AreaInputs) -> None:
-        _check_expressible(inputs)
+        check_for_program(f"areas/{inputs.name}.json", inputs.file)
         self._inputs, self.problem = inputs, build_problem(inputs)
 
     def area(self) -> Area:
@@ -168,26 +167,6 @@ def _initial_mw(unit: Unit, last_mw: float) -> float:
     if unit.initial_most_mw is None or not unit.initially_on or unit.must_be_off.any():
         return unit.initial_mw
     return min(max(last_mw, unit.initial_mw), unit.initial_most_mw)
-
-
-def _check_expressible(inputs: AreaInputs) -> None:
-    """A program would ignore what pglib-uc has no words for, and prove false bounds."""
-    source, units = f"areas/{inputs.name}.json", inputs.file.thermal_generators
-    beyond = [
-        *((source, f"storage.{name}") for name in inputs.file.storage),
-        *((source, field) for field, _ in all_series(units, "thermal_generators")),
-        *((source, f"network.{field}") for field in _beyond_plain(inputs.file.network)),
-    ]
-    for file, field in beyond:
-        raise InputError(file, field, "needs the built-in solver, but the worker names a program")
-
-
-def _beyond_plain(network: Network | None) -> Iterator[str]:
-    """The fields that make a network more than lines with hard limits."""
-    if network is None:
-        return
-    yield from (f"load_share.{bus}" for bus, share in network.load_share.items() if np.ptp(share))
-    yield from (field for field in ("contingencies", "overload_price") if getattr(network, field))
 
 
 def _overcharge(unit: Unit, held_periods: int) -> float:
