@@ -3,6 +3,7 @@
 import json
 from unittest.mock import Mock
 
+import numpy as np
 import pytest
 from tieline.api.report import Report
 from tieline.v1.gateway_pb2 import GetPlanResponse
@@ -47,10 +48,27 @@ def test_levels_that_are_numbered_by_beginnings_are_shown_at_the_ends(tmp_path):
     )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue B532: no plan has that level"
-)
 def test_a_final_level_that_is_a_number_is_shown(tmp_path):
     rows = ["w1: lake_2 + hydro_1 = 1500", *FROM_THE_SECOND[:-1], "w8: hydro_8 - lake_8 = -700"]
     report = report_of(valley(tmp_path, rows, stores=["lake_{t}"]))
     assert report.levels["lake_{t}"][-1] == pytest.approx(700)
+
+
+def lake_by_its_ends(inflows, final):
+    """It opens at 1,500 MWh, and its last level is a number."""
+    rows = [f"w{t}: lake_{t} + hydro_{t} - lake_{t - 1} = {inflows[t - 1]}" for t in range(1, 8)]
+    return [*rows, "open: lake_0 = 1500", f"w8: hydro_8 - lake_7 = {inflows[7] - final}"]
+
+
+@pytest.mark.parametrize("final", [0, 900])
+def test_such_a_level_is_told_from_an_inflow_that_all_periods_share(tmp_path, final):
+    rows = lake_by_its_ends([10] * PERIODS, final)
+    report = report_of(valley(tmp_path, rows, stores=["lake_{t}"]))
+    drawn = report.plan.series["hydro_{t}"].cumsum() - 10 * np.arange(1, 9)
+    assert report.levels["lake_{t}"] == pytest.approx([*(1500 - drawn[:-1]), final])
+
+
+def test_such_a_level_is_not_known_beside_inflows_that_vary(tmp_path):
+    rows = lake_by_its_ends(range(PERIODS), 900)
+    levels = report_of(valley(tmp_path, rows, stores=["lake_{t}"])).levels["lake_{t}"]
+    assert np.isnan(levels).tolist() == [False] * 7 + [True]

@@ -16,8 +16,8 @@ from tieline.area.explain.congestion import Congestion, congestion
 from tieline.area.explain.published import Published
 from tieline.area.validator.cost import shortage_cost
 from tieline.common.solver_interface import CLOSING, HISTORY
-from tieline.study import AreaFile, parse_area
-from tieline.study.own_file import OwnFile
+from tieline.study import AreaFile, model_file, parse_area
+from tieline.study.own_file import HasFinalNumbers, OwnFile
 from tieline.v1.border_pb2 import EndPrices
 from tieline.v1.explanation_pb2 import OwnVersion
 from tieline.v1.gateway_pb2 import GetPlanResponse
@@ -61,14 +61,21 @@ class Report(Account):
 
     @property
     def levels(self) -> DataFrame:
-        """MWh by store, at the end of each period."""
+        """MWh by store, at the end of each period. It is NaN where a model file does not tell."""
         plan, file = self.plan.published or self.plan, self._inputs.content
         levels = {name: store.level_mwh for name, store in plan.storage.items()}
         if isinstance(file, OwnFile):
             for name, series in file.level_series().items():
                 if series in plan.series:
                     levels[name] = plan.series.get(CLOSING + series, plan.series[series])
-        return self.schedule.table({name: mwh.tolist() for name, mwh in levels.items()}, "store")
+        columns = {name: mwh.tolist() for name, mwh in levels.items()}
+        if columns and isinstance(file, OwnFile) and file.solver == model_file.SOLVER:
+            engine = self._inputs.own_solver()
+            assert isinstance(engine, HasFinalNumbers)
+            for name, mwh in columns.items():
+                if (final_mwh := engine.final_number(name, plan.series)) is not None:
+                    mwh[-1] = final_mwh
+        return self.schedule.table(columns, "store")
 
     @cached_property
     def missed_final_mwh(self) -> dict[str, float]:

@@ -53,6 +53,13 @@ class ChecksPast(Protocol):
 
 
 @runtime_checkable
+class HasFinalNumbers(Protocol):
+    """An own solver whose model may have a store's last level as a number, which no plan has."""
+
+    def final_number(self, store: str, plan: Mapping[str, Floats]) -> float | None: ...
+
+
+@runtime_checkable
 class ListsStores(Protocol):
     """An own solver that knows which of its series may be levels."""
 

@@ -102,6 +102,33 @@ class Openings:
             return {last: first, **closing}
         return closing
 
+    def final_number(self, name: str, plan: Mapping[str, Floats]) -> float | None:
+        """A store's last level in a plan that ends with the model, if that is only a number.
+
+        The last balance has one number for that and the inflow, so it is NaN if the inflows vary.
+        """
+        shape, levels, last = self._shape, self._ends(name), self._numbers[-1]
+        if last in levels or not (
+            rows := shape.balances(levels.get(last - 2), levels.get(last - 1))
+        ):
+            return None
+        terms = shape.terms(rows[0])
+        series = {shape.names[v] for v in terms}
+        lasts = shape.rows(levels[last - 1]).keys() - shape.rows(levels[last - 2])
+        if not any({shape.names[v] for v in shape.terms(row)} == series for row in lasts):
+            return None  # The store has gone.
+        if any(np.ptp(inflows) > TOLERANCE_MW for inflows in self._inflows(levels)):
+            return nan
+
+        def a_period_later(variable: int) -> float:
+            values = plan.get(shape.names[variable], ())
+            back = last - shape.number_of.get(variable, last - 1)
+            return float(values[-back]) if 0 < back <= len(values) else nan
+
+        weight = terms.pop(levels[last - 1])
+        rest = sum(x * a_period_later(v) for v, x in terms.items())
+        return (shape.constant(rows[0]) - rest) / weight
+
     def carried(
         self, area: Area, levels: Collection[str], first_inflows: Mapping[str, float]
     ) -> Carried:

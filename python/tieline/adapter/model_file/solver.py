@@ -181,6 +181,9 @@ class ModelFileSolver(Solver):
             for row in np.flatnonzero(duals).tolist()
         ]
 
+    def final_number(self, store: str, plan: Mapping[str, Floats]) -> float | None:
+        return None if self._later_numbers else self._openings.final_number(store, plan)
+
     def check_follows_past(self) -> None:
         self._carried.check()
 
