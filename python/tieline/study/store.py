@@ -44,7 +44,11 @@ class Store(Model):
         if self.final_mwh is not None and self.final_mwh > self.capacity_mwh.max():
             raise FieldError("is above capacity_mwh", "final_mwh")
         if self.measured and not self.could_hold(self.measured.level_mwh):
-            raise FieldError("is over 5% above the highest capacity_mwh", "measured", "level_mwh")
+            reason = (
+                "is over 5% above the highest capacity_mwh. If that has been cut, and the level is "
+                "right, give it as a series whose first period has room for the level"
+            )
+            raise FieldError(reason, "measured", "level_mwh")
         return self
 
     def could_hold(self, level_mwh: float) -> bool:

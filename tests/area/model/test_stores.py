@@ -176,6 +176,18 @@ def test_a_level_may_be_measured_above_a_capacity_that_has_been_cut():
     assert given.file.storage["s"].initial_mwh == pytest.approx(500 - 20)
 
 
+def test_the_error_says_how_to_state_such_a_level():
+    measured = {"at": time(1), "level_mwh": 480}
+    plan = planned(inputs({"capacity_mwh": 900, "initial_mwh": 500}, hour=0))
+    with pytest.raises(InputError, match="a series whose first period has room"):
+        inputs({"capacity_mwh": 400, "measured": measured}, plan, 1, hour=0)
+    given = inputs({"capacity_mwh": [480] + [400] * 23, "measured": measured}, plan, 1, hour=0)
+    assert given.file.storage["s"].initial_mwh == pytest.approx(480)
+    assert planned(given, prices=PRICES[1:]).storage["s"].level_mwh[1:3] == pytest.approx(
+        [460, 440]
+    )
+
+
 def test_the_final_level_does_not_drift_as_the_horizon_rolls():
     plan = planned(inputs(hour=0))
     for hour in range(1, 6):
