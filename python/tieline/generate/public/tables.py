@@ -27,7 +27,7 @@ _REFUSED = {
 }
 
 _NAMES = "|".join(_READ)
-_BLOCK_MARK = re.compile(r"[ \t]*[%#]([{}])[ \t]*")
+_BLOCK_MARK = re.compile(r"[ \t]*([%#])([{}])[ \t]*")
 # A line that is continued keeps its dots and its end, so that the lines keep their numbers.
 # No comment begins inside a string. A quote that follows a value transposes it.
 _COMMENT = re.compile(r"""[%#].*|(\.\.\.).*|((?<![\w\])}.'])(?:'[^'\n]*')+|"[^"\n]*")""")
@@ -41,8 +41,8 @@ _INDICES = r"\((?:[^=]|[<>=~!]=)*\)"
 _ASSIGNMENT = re.compile(
     rf"\bmpc(?:\.(?:{_NAMES})\s*(?:{_INDICES})?|\.{_INDICES})?\s*\.?[-+*/]?=(?!=)"
     r"|\bmpc\b[^\[\]=;\n]*\]\s*=(?!=)"
-    r"|(?<=[\n;,])[ \t]*(?:if|for|while|switch|return)\b"
-    rf"(?=(?s:.*?)\bmpc\.(?:{_NAMES})\s*=)"
+    r"|(?<=[\n;,])[ \t]*(?:if|for|parfor|while|switch|catch|function|return)\b"
+    rf"(?=(?s:.*?)\bmpc\.(?:{_NAMES}|baseMVA)\s*=(?!=))"
 )
 # A block that depends on one variable, and has no other block in it.
 _SWITCHED = re.compile(
@@ -95,10 +95,16 @@ def _without_block_comments(file: str, text: str) -> str:
     """They nest. The lines keep their numbers."""
     lines: list[str] = []
     opened: list[int] = []
+    is_octave = False  # MATLAB knows no #, so only a comment that begins with % can be in doubt.
     for number, line in enumerate(text.split("\n"), 1):
         mark = _BLOCK_MARK.fullmatch(line)
         lines.append("" if opened else line)
-        if mark and mark[1] == "{":
+        if mark and not opened:
+            is_octave = mark[1] == "#"
+        elif mark and mark[1] == "#" and not is_octave:
+            reason = "is a comment's mark in Octave, but not in MATLAB: write % for #, or delete it"
+            raise InputError(file, f"line {number}", reason)
+        if mark and mark[2] == "{":
             opened.append(number)
         elif mark and opened:
             opened.pop()
