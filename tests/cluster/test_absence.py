@@ -70,6 +70,11 @@ def test_an_area_that_is_cut_off_plans_again_or_else_revokes_its_vote(tmp_path: 
         rig.schedule("--in-force", "--node", GATEWAY, "--out", out := rig.new_result())
         return read(out / horizon, PLAN)
 
+    def warned() -> str:
+        done = rig("schedule", "--in-force", "--node", GATEWAY, "--json")
+        assert done.json()["version"] == 1
+        return done.stderr
+
     def status() -> Any:
         return json.loads(rig("status", "--json").stdout)
 
@@ -79,6 +84,7 @@ def test_an_area_that_is_cut_off_plans_again_or_else_revokes_its_vote(tmp_path: 
     with rig.running():
         rig.commit()
         old = in_force()
+        assert not warned()
         assert in_force("next-roll")["start"] == "2090-01-02T00:00:00Z"
         with rig.paused("coordinator-0"):
             assert rig("schedule", "--node", GATEWAY).status == 4
@@ -87,5 +93,6 @@ def test_an_area_that_is_cut_off_plans_again_or_else_revokes_its_vote(tmp_path: 
             assert in_force()["flows"] == old["flows"]
             revise(9)
             eventually(lambda: "telephone a dispatcher" in str(status()["warnings"]))
+            assert "revoked its standing vote" in warned()
         eventually(lambda: "telephone" not in str(status()["warnings"]))
         assert status()["standing_votes"][NORTH]["revoked"]

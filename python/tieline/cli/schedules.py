@@ -1,6 +1,7 @@
 """`schedule`."""
 
 import json
+import logging
 import math
 import sys
 from contextlib import suppress
@@ -10,7 +11,7 @@ from typing import Annotated
 
 from typer import Option
 
-from tieline.cli import options
+from tieline.cli import options, votes
 from tieline.cli.outcome import frozen_notes
 from tieline.client import (
     Access,
@@ -26,8 +27,11 @@ from tieline.client import (
 from tieline.client.improving import gap_note_of
 from tieline.v1.coordinator_pb2 import Schedule
 
+log = logging.getLogger(__name__)
+
 # A reader is promised an answer within 10 s, and Python may be slow to start on a busy machine.
 PATIENCE_S = 7.0
+_GLANCE_S = 1.0
 
 
 def schedule(
@@ -107,11 +111,21 @@ def _in_force(area: str | None, endpoint: Endpoint, out: Path | None) -> Schedul
     if not area:
         raise BadRequestError("--in-force: needs one area's credentials, or a gateway as --node")
     with Gateway(endpoint, PATIENCE_S) as gateway:
-        if not out:
-            return gateway.flows_in_force()
-        found, plan = gateway.in_force()
-    results.save_in_force(area, found, plan, out)
+        if out:
+            found, plan = gateway.in_force()
+            results.save_in_force(area, found, plan, out)
+        else:
+            found = gateway.flows_in_force()
+    _warn_of_vote(endpoint)
     return found
+
+
+def _warn_of_vote(endpoint: Endpoint) -> None:
+    """The plan in force may not suit the latest files. The flows stand without this."""
+    with suppress(BadRequestError, UnavailableError), Gateway(endpoint, _GLANCE_S) as gateway:
+        for vote in gateway.status().standing_votes:
+            if warning := next(votes.own_warnings(vote, None), None):
+                log.warning("%s. See `tieline status`.", warning.rstrip("."))
 
 
 def _show_persistently(
