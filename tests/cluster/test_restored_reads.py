@@ -214,6 +214,7 @@ def test_status_says_that_a_restored_area_has_no_past_to_keep(tmp_path):
         rig.run().json()
         restore(rig, "a")
         for folder in (rig.folder, rig.folder / "credentials/coordination", keys(rig, "a")[1]):
-            assert eventually(partial(status_that_names_the_cure, folder)).status == 4
+            assert (done := eventually(partial(status_that_names_the_cure, folder))).status == 4
+            assert "must give the level of any store" in done.stdout
         rig.run("--start", f"{hour + timedelta(hours=2):%FT%RZ}").json()
         assert rig("status").status == 0
