@@ -50,6 +50,9 @@ func TestArchivedVersionsAndTheirRunsStayReadable(t *testing.T) {
 			t.Errorf("version %d is %v of %v: %v, %v", n, schedule, run, err, runErr)
 		}
 	}
+	if runs, err := ledger.Runs(t.Context(), "", 10); err != nil || len(runs) != 2 {
+		t.Errorf("the list should have only the runs that are in the store: %v, %v", runs, err)
+	}
 	for _, id := range []string{"run-0", "../version/000000000001", "run-9"} {
 		if _, err := ledger.Run(t.Context(), id); !errors.Is(err, publish.ErrNotFound) {
 			t.Errorf("run %s: %v", id, err)

@@ -65,7 +65,7 @@ class CoordinatorServiceStub:
     GetTrace: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetTraceRequest, _coordinator_pb2.GetTraceResponse]
     """GetTrace reads a line for each round that a run has finished, whether or not it has an outcome."""
     ListRuns: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ListRunsRequest, _coordinator_pb2.ListRunsResponse]
-    """ListRuns lists the most recent runs."""
+    """ListRuns lists the most recent runs, except those of archived versions. GetRun still reads them."""
     CancelRun: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.CancelRunRequest, _coordinator_pb2.CancelRunResponse]
     """CancelRun refuses a run, unless it already has an outcome. An operator may cancel only its area's what-ifs."""
     GetSchedule: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetScheduleRequest, _coordinator_pb2.GetScheduleResponse]
@@ -123,7 +123,7 @@ class CoordinatorServiceAsyncStub(CoordinatorServiceStub):
     GetTrace: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetTraceRequest, _coordinator_pb2.GetTraceResponse]  # type: ignore[assignment]
     """GetTrace reads a line for each round that a run has finished, whether or not it has an outcome."""
     ListRuns: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ListRunsRequest, _coordinator_pb2.ListRunsResponse]  # type: ignore[assignment]
-    """ListRuns lists the most recent runs."""
+    """ListRuns lists the most recent runs, except those of archived versions. GetRun still reads them."""
     CancelRun: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.CancelRunRequest, _coordinator_pb2.CancelRunResponse]  # type: ignore[assignment]
     """CancelRun refuses a run, unless it already has an outcome. An operator may cancel only its area's what-ifs."""
     GetSchedule: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetScheduleRequest, _coordinator_pb2.GetScheduleResponse]  # type: ignore[assignment]
@@ -250,7 +250,7 @@ class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _coordinator_pb2.ListRunsRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_coordinator_pb2.ListRunsResponse, _abc.Awaitable[_coordinator_pb2.ListRunsResponse]]:
-        """ListRuns lists the most recent runs."""
+        """ListRuns lists the most recent runs, except those of archived versions. GetRun still reads them."""
 
     @_abc_1.abstractmethod
     def CancelRun(

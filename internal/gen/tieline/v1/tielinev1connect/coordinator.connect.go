@@ -128,7 +128,7 @@ type CoordinatorServiceClient interface {
 	GetRun(context.Context, *v1.GetRunRequest) (*v1.GetRunResponse, error)
 	// GetTrace reads a line for each round that a run has finished, whether or not it has an outcome.
 	GetTrace(context.Context, *v1.GetTraceRequest) (*v1.GetTraceResponse, error)
-	// ListRuns lists the most recent runs.
+	// ListRuns lists the most recent runs, except those of archived versions. GetRun still reads them.
 	ListRuns(context.Context, *v1.ListRunsRequest) (*v1.ListRunsResponse, error)
 	// CancelRun refuses a run, unless it already has an outcome. An operator may cancel only its area's what-ifs.
 	CancelRun(context.Context, *v1.CancelRunRequest) (*v1.CancelRunResponse, error)
@@ -533,7 +533,7 @@ type CoordinatorServiceHandler interface {
 	GetRun(context.Context, *v1.GetRunRequest) (*v1.GetRunResponse, error)
 	// GetTrace reads a line for each round that a run has finished, whether or not it has an outcome.
 	GetTrace(context.Context, *v1.GetTraceRequest) (*v1.GetTraceResponse, error)
-	// ListRuns lists the most recent runs.
+	// ListRuns lists the most recent runs, except those of archived versions. GetRun still reads them.
 	ListRuns(context.Context, *v1.ListRunsRequest) (*v1.ListRunsResponse, error)
 	// CancelRun refuses a run, unless it already has an outcome. An operator may cancel only its area's what-ifs.
 	CancelRun(context.Context, *v1.CancelRunRequest) (*v1.CancelRunResponse, error)
