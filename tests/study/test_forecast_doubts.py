@@ -183,6 +183,18 @@ def test_a_forecast_that_adds_a_period_to_a_pypsa_network_must_fill_each_list():
     assert [series[4:] for series in whole["generators"]["wind"].values()] == [[0.7], [None]]
 
 
+def test_a_forecast_that_adds_a_period_lifts_no_derating():
+    def derated(available_mw):
+        coal = {"thermal_generators": {"coal": {"available_mw": available_mw}}}
+        return merge_patch(AREA | {"renewable_generators": {}}, coal)
+
+    tomorrow = "time,demand\n2030-01-13T15:00Z,50"
+    with pytest.raises(InputError, match=r"coal\.available_mw.*no number for 2030-01-13T15"):
+        patch(tomorrow, derated([None, None, 70, 70]))
+    over = patch(tomorrow, derated([None, 70, 70, None]))
+    assert over["thermal_generators"]["coal"]["available_mw"] == [None, 70, 70, None, None]
+
+
 def test_a_scenarios_constant_follows_a_file_that_a_forecast_has_lengthened():
     area = AREA | {"thermal_generators": {}, "renewable_generators": {}}
     scenario = patch("time,reserves\n2030-01-13T12:00Z,8", area)

@@ -143,7 +143,7 @@ def _patch(
             old = old + [usual[path]] * (length - len(old))
         elif is_pglib and path[-1] == "power_output_minimum" and not any(old):
             old = [0] * length  # That is no forecast.
-        elif None in old:  # Its gaps mean the default.
+        elif old[-1:] == [None]:  # It ends at the default. Any other end may be meant to last.
             old = old + [None] * (length - len(old))
         own_length = length if fills_all else max(len(old), max(numbers, default=0) + 1)
         put(patch, path, _spliced(path, old, numbers, own_length, axis))
