@@ -1,11 +1,13 @@
 """The manual names one exception for all bad input."""
 
+import pickle
 from dataclasses import replace
 from datetime import date
 
 import pytest
-from tieline import BadRequestError, Client
+from tieline import BadRequestError, Client, RefusedError, adapter, api, client, study
 from tieline.operations.party.party import Party
+from tieline.v1.coordinator_pb2 import Run
 
 from tests.api.exports.made import WEST, schedule
 
@@ -59,3 +61,22 @@ def test_text_with_an_undecodable_byte(tmp_path, method, name):
     Party.found(tmp_path, None, ["127.0.0.1:1"])
     with pytest.raises(BadRequestError, match=f"{name}: .* is not UTF-8"):
         getattr(Client(tmp_path), method)(**{name: "Z\udcfcrich"})
+
+
+ARGUMENTS = {
+    RefusedError: (Run(id="r", reason="no agreement", latest_version=3), {"a": "no plan"}),
+    study.InputError: ("a.json", "demand", "is negative"),
+}
+PUBLIC = {
+    name: getattr(each, name) for each in (api, client, study, adapter) for name in each.__all__
+}
+
+
+@pytest.mark.parametrize("name", [name for name in PUBLIC if name.endswith("Error")])
+def test_an_error_can_cross_to_another_process(name):
+    """Otherwise a `multiprocessing.Pool` hangs."""
+    error = PUBLIC[name](*ARGUMENTS.get(PUBLIC[name], ["a reason"]))
+    error.add_note("in a worker")
+    copy = pickle.loads(pickle.dumps(error))
+    assert (type(copy), str(copy), copy.args) == (type(error), str(error), error.args)
+    assert vars(copy) == vars(error)

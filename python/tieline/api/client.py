@@ -43,7 +43,11 @@ class RefusedError(Exception):
         super().__init__(
             f"run {run.id} was refused: {run.reason}; {what_is_in_force(run)}{details}"
         )
-        self.run = run
+        self.run, self._failures = run, failures
+
+    def __reduce__(self) -> tuple[object, ...]:
+        """Pickling would pass the text alone to `__init__`."""
+        return type(self), (self.run, self._failures), self.__dict__
 
 
 def _check_version(name: str, number: int | None) -> None:
