@@ -210,8 +210,10 @@ NO_PRICE_OF_ITS_OWN = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("poor", [0.8, pytest.param(0.2, marks=NO_PRICE_OF_ITS_OWN)])
-@pytest.mark.parametrize(("least_pu", "brook_mw"), [(-1, 0), (0, 10)], ids=["pumps", "shares"])
+@pytest.mark.parametrize(
+    ("poor", "least_pu", "brook_mw"),
+    [(0.8, -1, 0), pytest.param(0.2, -1, 0, marks=NO_PRICE_OF_ITS_OWN), (0.8, 0, 10), (0.2, 0, 10)],
+)
 def test_a_turbine_that_pumps_or_shares_its_forebay_runs_before_load_is_shed(
     solve, poor, least_pu, brook_mw
 ):
@@ -223,3 +225,15 @@ def test_a_turbine_that_pumps_or_shares_its_forebay_runs_before_load_is_shed(
     file["generators"]["gas"]["p_nom"] = 200 - 92 - 100 * poor
     series = solve(inputs(file, base, 4, limit_mw=0)).series
     assert series["generators/load shedding/p"].sum() == pytest.approx(0, abs=1e-3)
+
+
+@pytest.mark.parametrize(("gas_mw", "missed_mwh"), [(500, 0), (88, 4 * (100 + 60))])
+def test_a_brook_in_a_poor_turbines_forebay_excuses_no_miss(solve, gas_mw, missed_mwh):
+    """The brook gives 40 of the 100 MW that the turbine takes, and it may run in any case."""
+    file = valley([link("water", "x", 0.92), link("water", "forebay"), link("forebay", "x", 0.2)])
+    file["generators"]["brook"] = {"bus": "forebay", "p_nom": 40}
+    base = solve(inputs(file, limit_mw=0))
+    file["generators"]["gas"]["p_nom"] = gas_mw
+    series = solve(inputs(file, base, 4, limit_mw=0)).series
+    assert series["generators/load shedding/p"].sum() == pytest.approx(0, abs=1e-3)
+    assert 3000 - series["stores/lake/e"][-1] == pytest.approx(missed_mwh, abs=1e-3)
