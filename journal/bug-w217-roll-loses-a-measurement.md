@@ -18,3 +18,6 @@ While a file lacks a recorded measurement, as it does from a store's second on, 
 
 - A run went back while the file stated a measurement that lay ahead. A run is now also given the one before the latest, and counts that if the latest is ahead of it. It is not given a third.
 - A study had no times, and a new file dropped a measurement before any run. Nothing tells that from the same period of the next day, which was [W454](bug-w454-yesterdays-measurement.md). **This is still open,** and its test is expected to fail. Tying it to the latest version caused [W534](bug-w534-a-withdrawn-measurement-counted.md), and was undone.
+
+**Why no fix is possible without a new field.** The open case is three requests: a file with a measurement, the same file without it, and a run from that period. W534's mistyped period that is taken back is the same three requests, and needs the opposite answer.
+With times, the clock tells them apart. To reject the second file would leave no way to take a measurement back. So the manual gives the requests one meaning: without times, a file keeps its measurement until a run has counted it.

@@ -25,4 +25,5 @@ A fix must replay the old plan's powers under those files. Three simpler options
 
 **Why there was no third attempt.** The bug needs newer files, and those may forbid the old plan in the very periods in question, as an outage does. Nobody has then confirmed any plan that the area could have followed.
 A replay would have to guess what it did instead. With a model file or an operator's own solver, Tieline cannot even tell from the file which series an outage binds.
-So no fix is sure in every format. A replay for the built-in format alone was not tried.
+So no fix is sure in every format. A replay of a store's powers in the built-in format alone was tried for [W486](bug-w486-a-tail-only-caps-a-level.md), and failed: it credits a charge that a tripped unit could not supply.
+It was not tried here, where newer files are the bug's very trigger.

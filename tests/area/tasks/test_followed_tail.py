@@ -105,3 +105,13 @@ def test_a_battery_that_was_out_has_not_stored_what_the_tail_planned(tmp_path):
     for outages, drawn_mw in ({}, 20), (out, 0):
         plan = after_the_tail(file, file | {"outages": outages})
         assert plan["storage"]["battery"]["discharge_mw"][-1] == pytest.approx(drawn_mw, abs=0.01)
+
+
+def test_a_battery_has_not_stored_what_no_unit_could_give(tmp_path):
+    """The oil was out as the tail charged it, and load was shed. The tail is sent all the same."""
+    battery = {"discharge_mw": 20, "charge_mw": INFLOW_MW, "capacity_mwh": 160, "initial_mwh": 0}
+    file = built_in([*[10] * 8, 100], tmp_path) | {"storage": {"battery": battery}}
+    out = [{"from": "2030-01-03T00:00Z", "until": "2030-01-03T08:00Z"}]
+    short = {"outages": {"oil": out}, "demand": [*[10] * 6, 400, 10, 100], "shedding_price": 8000}
+    plan = after_the_tail(file, file | short)
+    assert plan["storage"]["battery"]["discharge_mw"][-1] == pytest.approx(0, abs=0.01)
