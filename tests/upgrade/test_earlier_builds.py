@@ -1,7 +1,10 @@
 """What earlier builds stored opens whole, and runs follow."""
 
 import json
+import re
+import shlex
 import shutil
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -10,6 +13,7 @@ from tieline.client import Gateway
 from tieline.operations.cluster import Node, processes
 
 from tests.cluster.rig import write_json
+from tests.conftest import ROOT
 from tests.upgrade.fixture import (
     BUILDS,
     Fixture,
@@ -135,6 +139,28 @@ def test_a_migration_outlasts_kills_and_a_replica_that_comes_back_with_its_old_d
         asked = eventually(lambda: old("schedule", "--node", late.name, "--json").stdout)
         assert json.loads(asked)["version"] == VERSIONS + 1
         old.assert_whole()
+
+
+@pytest.mark.xdist_group("a60cfe41")
+def test_undoing_an_upgrade_does_not_go_back_to_before_an_earlier_one(tmp_path: Path) -> None:
+    procedure = (ROOT / "docs/runbook.md").read_text().split("## Upgrade\n")[1]
+    before_stopping = procedure.split("systemctl stop")[0]
+    with unpacked("a60cfe41", tmp_path) as old:
+        old.up()
+        old.assert_a_run_follows()
+        replicas = [node for node in old.cluster.nodes if node.role != "worker"]
+
+        for command in re.findall(r"```sh\n([^`]*)```", before_stopping):
+            here = command.replace("/var/lib/tieline", shlex.quote(str(old.folder / "nodes")))
+            assert here != command, "it would run outside the test's folder"
+            subprocess.run(["sh", "-ec", here], check=True)
+        processes.stop(processes.find(replicas).values())
+        for replica in replicas:  # The undo
+            if (copy := replica.data_dir / "before-upgrade").exists():
+                shutil.rmtree(replica.data_dir / "member")
+                copy.rename(replica.data_dir / "member")
+        old.up()
+        assert old("schedule", "--json").json()["version"] == VERSIONS + 1
 
 
 def kill_at(step: str, replicas: list[Node]) -> None:
