@@ -9,7 +9,7 @@ Afterwards `renew` called the replica revoked, and `--superseded` revoked its on
 
 **Cause.** A certificate from another copy could not pass any later certificate of another key, not even the renewal of an older one.
 
-**Fix.** Only a key that was first certified later holds it back. [S594](bug-s594-a-copy-renews-an-old-key.md) is what remains.
+**Fix.** Only a key that was first certified later holds it back. [S594](bug-s594-a-copy-renews-an-old-key.md) was what remained.
 
 **Rejected.** To skip revoked certificates when choosing the newest would renew a replaced key whose successor was revoked with its machine.
 

@@ -12,6 +12,6 @@
 
 **Rejected.** To order the whole register by time would let a clock that was put right revoke the newest key.
 
-**Cost.** It caused [H591](bug-h591-a-renewed-revoked-key-is-the-newest.md). If the other copy renews the old key after the new one was signed, the old key still counts as the newest: see [S594](bug-s594-a-copy-renews-an-old-key.md).
+**Cost.** It caused [H591](bug-h591-a-renewed-revoked-key-is-the-newest.md). If the other copy renews the old key after the new one was signed, the old key still counted as the newest: see [S594](bug-s594-a-copy-renews-an-old-key.md).
 
 **Test.** `test_the_renewal_of_an_old_key_does_not_supersede_the_new_one`.

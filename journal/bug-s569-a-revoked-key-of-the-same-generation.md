@@ -11,6 +11,6 @@
 **Fix.** If a replica has one valid key, and a revoked certificate that clients accept, any command that reaches a majority renews the key. Once the renewal is stored, and in use if the replica answers, it raises the generation.
 One step would not do: no client could bring a lone replica its renewal. `revoke` waits for both steps, and otherwise exits with status 4.
 
-**Cost.** Two more trust files, and a wait of up to ten seconds, in this case alone. A replica that has been granted several keys since a blind revocation keeps its generation until `--superseded` leaves it one.
+**Cost.** Two more trust files, and a wait of up to ten seconds, in this case alone. A replica that has been granted several keys since a blind revocation kept its generation until `--superseded` left it one: see [S574](bug-s574-a-copys-card-lowers-a-generation.md).
 
 **Test.** `test_clients_refuse_a_revoked_key_that_has_the_generation_of_the_new_one`.

@@ -8,8 +8,8 @@
 
 **Cause.** Clients check only the generation, which came from the admitted card.
 
-**Fix.** The trust file keeps the higher generations of such a card in `generations`, and clients ask for those. They go when a later card is admitted: see [S574](bug-s574-a-copys-card-lowers-a-generation.md).
+**Fix.** The trust file keeps the higher generations of such a card in `generations`, and clients ask for those. They used to go when a later card was admitted: see [S574](bug-s574-a-copys-card-lowers-a-generation.md).
 
-**Cost.** One more field in the trust file, which nodes ignore. A copy's card can [cut the clients off](bug-h595-a-copys-card-raises-a-generation.md).
+**Cost.** One more field in the trust file, which nodes ignore. A copy's card could [cut the clients off](bug-h595-a-copys-card-raises-a-generation.md).
 
 **Test.** `test_clients_refuse_a_replica_that_a_card_with_a_used_serial_revokes`.

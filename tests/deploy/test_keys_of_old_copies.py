@@ -147,11 +147,6 @@ def test_clients_refuse_a_replica_that_a_card_with_a_used_serial_revokes(founded
     assert name_asked_by(north) == server_name(0, 2)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue S574: clients take the generations of the later card",
-)
 def test_clients_refuse_a_revoked_replica_after_a_later_card_from_a_copy(founded):
     north, service, copy = founded
     service.revoke(NAME)

@@ -2,24 +2,26 @@
 
 import shutil
 import time
-from contextlib import closing
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from dataclasses import replace
 
+import grpc
 import pytest
 from tieline.cli import parties
-from tieline.client import exchange
-from tieline.client.trust import server_name
+from tieline.client import Access, Gateway, UnavailableError, exchange
+from tieline.client.renewals import take_up
+from tieline.client.replicas import Replicas
+from tieline.client.trust import Trust
 from tieline.operations.party import group
 from tieline.operations.party.party import Party
+from tieline.v1.trust_pb2 import ExchangeTrustRequest
+from tieline.v1.trust_pb2_grpc import TrustServiceStub, add_TrustServiceServicer_to_server
 
-from tests.deploy.test_keys_of_old_copies import NAME, admit, await_seen, name_asked_by, use_serials
+from tests.deploy.test_keys_of_old_copies import NAME, admit, await_seen, use_serials
 from tests.deploy.test_old_copies import Service, is_let_in
+from tests.deploy.test_party import Answering
 from tests.waiting import eventually
-
-OLD_KEY_IS_NEWEST = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue S594: a copy's later renewal of an old key counts as the newest",
-)
 
 
 @pytest.fixture
@@ -41,7 +43,7 @@ def rekeyed(root, renewals):
     return party, copy
 
 
-@pytest.mark.parametrize("renewals", [1, pytest.param(0, marks=OLD_KEY_IS_NEWEST)])
+@pytest.mark.parametrize("renewals", [1, 0])
 def test_a_backups_renewal_of_a_revoked_key_does_not_supersede_the_new_one(tmp_path, renewals):
     party, backup = rekeyed(tmp_path, renewals)
     new = party.register.of(NAME)[-1]
@@ -53,12 +55,23 @@ def test_a_backups_renewal_of_a_revoked_key_does_not_supersede_the_new_one(tmp_p
     assert backup.register.of(NAME)[-1].certificate.public_key() == new.certificate.public_key()
 
 
-@OLD_KEY_IS_NEWEST
 def test_a_live_copys_renewal_of_an_old_key_does_not_supersede_the_new_one(tmp_path):
     party, copy = rekeyed(tmp_path, 0)
     new = party.register.of(NAME)[-1]
     party.merge(copy.trust)
     assert new not in party.revoke_superseded([NAME])
+
+
+def test_a_clock_that_is_put_back_does_not_make_an_old_key_the_newest(tmp_path, monkeypatch):
+    party = Party.found(tmp_path / "party", None, ["a.example"])
+    with monkeypatch.context() as ahead:
+        ahead.setattr(time, "time_ns", lambda: 2**62)
+        party.enrol(tmp_path / "old", "coordinator", NAME)
+    (old,) = party.register.of(NAME)
+    party.enrol(tmp_path / "new", "coordinator", NAME)
+    party.renew([NAME], in_use=[old])
+    revoked = party.revoke_superseded([NAME])
+    assert [i.certificate.public_key() for i in revoked] == [old.certificate.public_key()] * 2
 
 
 def test_a_revocation_that_is_finished_while_it_is_published_asks_for_the_card(
@@ -101,11 +114,6 @@ def test_a_revocation_that_a_later_command_finishes_asks_for_the_card(service, m
     assert any(Party(service.folder).card.fingerprint in line for line in said)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue H593: a backup numbers a new key below the generation that clients ask for",
-)
 def test_a_replica_is_reached_after_a_backup_has_given_it_a_lower_generation(service):
     service.begin(1).stop(NAME)
     party = Party(service.folder)
@@ -121,16 +129,25 @@ def test_a_replica_is_reached_after_a_backup_has_given_it_a_lower_generation(ser
     assert is_let_in(service.folder)
 
 
-A_COPY_RAISES_THE_GENERATION = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue H595: clients take the generations of a card that was not admitted",
-)
+def test_a_worker_reaches_a_gateway_to_which_a_backup_has_given_a_lower_generation(tmp_path):
+    with closing(Service(tmp_path, "north")) as north:
+        (name,) = north.begin(1).replicas
+        north.stop(name)
+        north.enrol(name)
+        Party(north.folder).revoke_superseded([name])
+        north.start(name)
+        north.await_ready()
+        eventually(lambda: Trust.read(north.machines["worker"]).own.revoked)
+        north.stop(name)
+        north.lose_folder()
+        north.enrol(name)
+        north.start(name)
+        north.await_ready()
+        with Gateway(Access.open(north.folder).endpoint("north")) as gateway:
+            eventually(lambda: gateway.status().workers)
 
 
-@pytest.mark.parametrize(
-    "card", ["later", pytest.param("same", marks=A_COPY_RAISES_THE_GENERATION)]
-)
+@pytest.mark.parametrize("card", ["later", "same"])
 def test_clients_reach_a_replica_whose_key_a_copys_card_does_not_revoke(tmp_path, card):
     north = Party.found(tmp_path / "north", "north", ["b.example"])
     party, copy = rekeyed(tmp_path, 0)
@@ -142,4 +159,27 @@ def test_clients_reach_a_replica_whose_key_a_copys_card_does_not_revoke(tmp_path
     if card == "later":
         party.rotate()
     admit(north, party)
-    assert name_asked_by(north) == server_name(0, 2)
+    take_up(copy.trust, tmp_path / "old" / "node.pem")  # It has the new key's generation.
+    assert is_answered_by(tmp_path / "new", north)
+    assert not is_answered_by(tmp_path / "old", north)
+
+
+def is_answered_by(machine, area):
+    """Whether an area's clients take an answer from a stand-in that has a replica's key."""
+    pair = (machine / "node.key").read_bytes(), (machine / "node.pem").read_bytes()
+    server = grpc.server(ThreadPoolExecutor(1))
+    add_TrustServiceServicer_to_server(Answering(), server)
+    port = server.add_secure_port("127.0.0.1:0", grpc.ssl_server_credentials([pair]))
+    server.start()
+    endpoint = Access.open(area.folder).endpoint()
+    endpoint = replace(endpoint, addresses={NAME: f"127.0.0.1:{port}"}, reread=None)
+    try:
+        is_offered = exchange.is_stored(exchange.offer(endpoint, area.trust))
+        with Replicas(endpoint, TrustServiceStub) as replicas, suppress(UnavailableError):
+            replicas.call(
+                lambda s: s.ExchangeTrust, ExchangeTrustRequest(), 30 if is_offered else 1
+            )
+        assert (replicas.answered_at > 0) == is_offered
+        return is_offered
+    finally:
+        server.stop(None)

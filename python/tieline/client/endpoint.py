@@ -8,6 +8,7 @@ import grpc
 
 from tieline.client.errors import BadRequestError
 from tieline.client.protocol import stamped
+from tieline.client.serials import serial_name, shown_at
 
 _CHANNEL_OPTIONS = (
     # gRPC would back off for up to two minutes, and so miss a replica's return.
@@ -47,6 +48,8 @@ class Endpoint:
     server_names: Mapping[str, str] = field(default_factory=dict)
     # Reads the group again from the trust file that gave its addresses.
     reread: Callable[[], "Endpoint | None"] | None = field(default=None, compare=False, repr=False)
+    # The serial numbers of the group's revoked certificates.
+    revoked: frozenset[str] = field(default=frozenset(), compare=False, repr=False)
 
     def current(self) -> "Endpoint":
         """The same replicas, wherever they have moved."""
@@ -54,7 +57,23 @@ class Endpoint:
             return self
         addresses = {name: now.addresses.get(name, old) for name, old in self.addresses.items()}
         names = {**self.server_names, **now.server_names}
-        return replace(self, addresses=addresses, server_names=names)
+        return replace(self, addresses=addresses, server_names=names, revoked=now.revoked)
+
+    def shown_by(self, replica: str) -> str | None:
+        """The serial number of the certificate that a replica shows now: see `serials`."""
+        if replica not in self.server_names:
+            return None
+        keys = self.credentials
+        return shown_at(self.addresses[replica], keys.ca, keys.certificate, keys.key)
+
+    def accepting(self, shown: Mapping[str, str | None]) -> "Endpoint":
+        """Asks each of these replicas for the certificate that it has shown, unless revoked."""
+        exact = {
+            replica: serial_name(name, serial)
+            for replica, name in self.server_names.items()
+            if (serial := shown.get(replica)) and serial not in self.revoked
+        }
+        return replace(self, server_names={**self.server_names, **exact})
 
     def only(self, replica: str) -> "Endpoint":
         return replace(self, addresses={replica: self.addresses[replica]})

@@ -70,6 +70,14 @@ def take_latest(folder: Path, replies: Replies) -> Trust:
 
 def offer(group: Endpoint, trust: Trust, *, wait_for_all: bool = True) -> Replies:
     request = ExchangeTrustRequest(serial=trust.own.serial, trust_json=trust.document)
+    replies = _ask_once(group, request, wait_for_all=wait_for_all)
+    shown = {name: group.shown_by(name) for name in distrusted(replies)}
+    if (exact := group.accepting(shown)) != group:
+        return _ask_once(exact, request, wait_for_all=wait_for_all)
+    return replies
+
+
+def _ask_once(group: Endpoint, request: ExchangeTrustRequest, *, wait_for_all: bool) -> Replies:
     with ExitStack() as stack:
         opened = {name: stack.enter_context(each) for name, each in group.channels().items()}
         return ask(opened, request, wait_for_all=wait_for_all)
@@ -85,6 +93,10 @@ def publish(folder: Path, patience_s: float = 0.0, *, wait_for_all: bool = True)
         if is_stored(replies) or not is_received(replies) or time.monotonic() >= give_up:
             return replies
         time.sleep(_RETRY_S)
+
+
+def distrusted(replies: Replies) -> list[str]:
+    return [name for name, reply in replies.items() if reply.trouble == DISTRUSTED]
 
 
 def is_stored(replies: Replies) -> bool:

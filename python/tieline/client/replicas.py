@@ -33,6 +33,8 @@ HEDGE_S = 0.5
 RETRY_S = 0.1
 # How long one attempt stays open. It must outlast a gateway's wait for a job.
 ATTEMPT_S = 20.0
+# How often a distrusted replica's certificate is looked at. A revoked one could stall each look.
+_LOOK_S = 5.0
 
 DISTRUSTED = "its certificate is not one that we trust"
 DISTRUSTS_US = "it seems to refuse our certificate, and its log says why"
@@ -54,6 +56,9 @@ class Replicas(Generic[Stub]):
     def __init__(self, endpoint: Endpoint, stub: Callable[[grpc.Channel], Stub]) -> None:
         self._stub = stub
         self._reconnecting = threading.Lock()
+        self._endpoint = endpoint
+        self._shown: dict[str, str | None] = {}
+        self._looked_at: dict[str, float] = {}
         self._connect(endpoint, endpoint.credentials.read())
         self._preferred = next(iter(self._stubs))
         self.answered_at = -math.inf  # by time.monotonic()
@@ -69,18 +74,24 @@ class Replicas(Generic[Stub]):
         """Connects anew if the endpoint or its files have changed. Calls under way have `linger_s`
         to end, which this waits for, and otherwise try again."""
         with self._reconnecting:
-            endpoint, old = endpoint or self._endpoint.current(), self.channels
-            keys = endpoint.credentials.read()
-            if (endpoint, keys) == (self._endpoint, self._keys):
+            self._endpoint, old = endpoint or self._endpoint.current(), self.channels
+            dialled, keys = self._endpoint.accepting(self._shown), self._endpoint.credentials.read()
+            if (dialled, keys) == (self._dialled, self._keys):
                 return False
-            self._connect(endpoint, keys)
+            self._connect(dialled, keys)
         time.sleep(linger_s)
         for channel in old.values():
             channel.close()
         return True
 
+    def look_at(self, replica: str) -> None:
+        """Has the next `refresh` accept a distrusted replica, if the nodes would: see `serials`."""
+        if time.monotonic() >= self._looked_at.get(replica, -math.inf) + _LOOK_S:
+            self._looked_at[replica] = time.monotonic()
+            self._shown[replica] = self._endpoint.shown_by(replica)
+
     def _connect(self, endpoint: Endpoint, keys: tuple[bytes, ...]) -> None:
-        self._endpoint, self._keys, self.channels = endpoint, keys, endpoint.channels()
+        self._dialled, self._keys, self.channels = endpoint, keys, endpoint.channels()
         self._stubs = {name: self._stub(channel) for name, channel in self.channels.items()}
 
     def stubs(self) -> list[Stub]:
@@ -100,7 +111,9 @@ class Replicas(Generic[Stub]):
         try:
             while time.monotonic() < give_up:
                 if replica := race.due():
-                    if race.has_failed(replica):  # Our certificate may have been replaced.
+                    if race.failure(replica) == DISTRUSTED:
+                        self.look_at(replica)
+                    if race.failure(replica):  # Our certificate may have been replaced.
                         self.refresh()
                     with self._reconnecting, interrupt_deferred():
                         attempt = method(self._stubs[replica]).future(request, timeout=ATTEMPT_S)
@@ -147,8 +160,8 @@ class _Race:
         at, replica = self._next()
         return replica if at <= time.monotonic() else None
 
-    def has_failed(self, replica: str) -> bool:
-        return replica in self._failures
+    def failure(self, replica: str) -> str | None:
+        return self._failures.get(replica)
 
     def enter(self, replica: str, attempt: grpc.Future[Any]) -> None:
         del self._retry_at[replica]

@@ -19,7 +19,7 @@ FILE = "trust.json"
 
 @dataclass(frozen=True)
 class Replica:
-    """A member of a group. Its certificates are numbered, and those below `generation` revoked."""
+    """A member of a group. Its certificates are numbered, and clients ask for `generation`."""
 
     name: str
     api: str
@@ -55,7 +55,8 @@ class Card:
 
     def endpoint(self, credentials: Credentials) -> Endpoint:
         names = {r.name: server_name(i, r.generation) for i, r in enumerate(self.replicas)}
-        return Endpoint({r.name: r.api for r in self.replicas}, credentials, names)
+        addresses = {r.name: r.api for r in self.replicas}
+        return Endpoint(addresses, credentials, names, revoked=frozenset(self.revoked))
 
 
 def server_name(replica: int, generation: int) -> str:
@@ -136,12 +137,13 @@ class Trust:
         return next((card for card in self.partners if card.area == area), None)
 
     def as_dialled(self, card: Card) -> Card:
-        """A card, with the generations that a client must ask its replicas for."""
+        """A card, with the generations and the revocations of its party's other cards."""
         replicas = (
             replace(r, generation=max(r.generation, self.generations.get(r.name, 0)))
             for r in card.replicas
         )
-        return replace(card, replicas=tuple(replicas))
+        revoked = *card.revoked, *self.still_revoked.get(card.area or "", ())
+        return replace(card, revoked=revoked, replicas=tuple(replicas))
 
     def write(self, folder: Path) -> None:
         """Also writes the authorities as gRPC and curl want them."""

@@ -48,7 +48,10 @@ def _follow(config: WorkerConfig, gateways: Replicas[WorkerServiceStub]) -> NoRe
             if config.tls.trust:
                 folder = config.tls.trust.parent
                 request = ExchangeTrustRequest(serial=Trust.read(folder).own.serial)
-                trust = exchange.take_latest(folder, exchange.ask(gateways.channels, request))
+                replies = exchange.ask(gateways.channels, request)
+                for name in exchange.distrusted(replies):
+                    gateways.look_at(name)
+                trust = exchange.take_latest(folder, replies)
                 if trust.renewals and trust.own.serial != searched:
                     from tieline.client.renewals import take_up  # slow to import
 

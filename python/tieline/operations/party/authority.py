@@ -2,7 +2,7 @@
 
 import base64
 import json
-from collections.abc import Iterable
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -17,8 +17,9 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from tieline.client import BadRequestError
+from tieline.client.serials import serial_name
 from tieline.client.signatures import ECDSA
-from tieline.client.trust import Trust, compact
+from tieline.client.trust import Trust, compact, generation_in
 from tieline.common import files
 from tieline.operations.party import origin
 
@@ -79,17 +80,21 @@ class Authority:
         key: ec.EllipticCurvePublicKey,
         holder: str,
         days: int,
-        hosts: Iterable[str] = (),
+        hosts: Sequence[str] = (),
         machine: str | None = None,
+        granted_us: int = 0,
     ) -> x509.Certificate:
         """For a holder named by its `uri`. Only a replica has `hosts`, and may serve on them."""
-        names = [x509.UniformResourceIdentifier(holder), *map(_host, hosts)]
+        serial = x509.random_serial_number()
+        exact = [serial_name(host, f"{serial:x}") for host in hosts if generation_in(host)]
+        names = [x509.UniformResourceIdentifier(holder), *map(_host, (*hosts, *exact[-1:]))]
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         if len(names) > 1:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
         subject = origin.marked(common_name(holder.split("/")[-2]), machine)
+        subject = origin.dated(subject, granted_us)
         return (
-            _builder(self.certificate.subject, subject, key, days)
+            _builder(self.certificate.subject, subject, key, days, serial)
             .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
             .add_extension(x509.SubjectAlternativeName(names), critical=False)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
@@ -125,11 +130,17 @@ def common_name(text: str) -> x509.Name:
 
 
 def _builder(
-    issuer: x509.Name, subject: x509.Name, key: ec.EllipticCurvePublicKey, days: int
+    issuer: x509.Name,
+    subject: x509.Name,
+    key: ec.EllipticCurvePublicKey,
+    days: int,
+    serial: int = 0,
 ) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
     period = now - _CLOCK_SLACK, now + timedelta(days)
-    return x509.CertificateBuilder(issuer, subject, key, x509.random_serial_number(), *period)
+    return x509.CertificateBuilder(
+        issuer, subject, key, serial or x509.random_serial_number(), *period
+    )
 
 
 def _as_authority(builder: x509.CertificateBuilder) -> x509.CertificateBuilder:

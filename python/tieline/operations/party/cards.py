@@ -2,7 +2,7 @@
 
 import base64
 import json
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -120,9 +120,8 @@ def still_revoked(
     kept = {}
     for card in partners:
         name, serials = card.area or "", list[str]()
-        for trust in earlier:
-            if (known := trust.partner(card.area)) and {*known.authorities} & {*card.authorities}:
-                serials += (*trust.still_revoked.get(name, ()), *known.revoked)
+        for trust, known in _of_its_party(card, earlier):
+            serials += (*trust.still_revoked.get(name, ()), *known.revoked)
         if outranked and outranked.area == card.area:  # These come last, and so are kept.
             serials = [*(s for s in serials if s not in outranked.revoked), *outranked.revoked]
         if omitted := [serial for serial in dict.fromkeys(serials) if serial not in card.revoked]:
@@ -133,13 +132,13 @@ def still_revoked(
 def generations(
     partners: Iterable[Card], earlier: list[Trust], outranked: Card | None = None
 ) -> dict[str, int]:
-    """By replica, where a card that was not later has a higher generation than the admitted one.
+    """By replica, where another of its party's cards has a higher generation than the admitted one.
 
-    They go with that one, or a party that starts again from a backup could not be reached.
+    That cuts off no valid certificate, since clients can ask for one by its serial number.
     """
     kept = {}
     for card in partners:
-        others = [trust.as_dialled(card) for trust in earlier if card in trust.partners]
+        others = [trust.as_dialled(known) for trust, known in _of_its_party(card, earlier)]
         others += [outranked] if outranked and outranked.area == card.area else []
         for own in card.replicas:
             stated = (
@@ -148,6 +147,13 @@ def generations(
             if (highest := max(stated, default=0)) > own.generation:
                 kept[own.name] = highest
     return kept
+
+
+def _of_its_party(card: Card, earlier: list[Trust]) -> Iterator[tuple[Trust, Card]]:
+    """The files that have admitted a card with one of this one's authorities, and those cards."""
+    for trust in earlier:
+        if (known := trust.partner(card.area)) and {*known.authorities} & {*card.authorities}:
+            yield trust, known
 
 
 def authority_keys(card: Card) -> list[object]:

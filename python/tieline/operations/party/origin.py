@@ -1,6 +1,7 @@
-"""The machine on which a key was made, so that shutting a machine out covers all its keys.
+"""Where a key was made and when it was granted, which each renewal of its certificate repeats.
 
-A request bears the machine's mark, and hands it on to each certificate for that key.
+A request bears its machine's mark, so that shutting a machine out covers all its keys. The time of
+the grant tells every copy of the party's folder which of a holder's keys is the newest.
 """
 
 import hashlib
@@ -33,6 +34,16 @@ def marked(name: x509.Name, machine: str | None) -> x509.Name:
 def machine_in(name: x509.Name) -> str | None:
     marks = (str(each.value) for each in name.get_attributes_for_oid(NameOID.DN_QUALIFIER))
     return next((mark for mark in marks if re.fullmatch("[0-9a-f]{32}", mark)), None)
+
+
+def dated(name: x509.Name, granted_us: int) -> x509.Name:
+    date = [x509.NameAttribute(NameOID.SERIAL_NUMBER, str(granted_us))] if granted_us else []
+    return x509.Name([*name, *date])
+
+
+def granted_us_in(name: x509.Name) -> int:
+    """In microseconds since 1970, or 0 in a certificate of an earlier release."""
+    return next((int(each.value) for each in name.get_attributes_for_oid(NameOID.SERIAL_NUMBER)), 0)
 
 
 def worker_name(place: str, index: int) -> str:

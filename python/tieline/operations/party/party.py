@@ -238,9 +238,8 @@ class Party:
             self.learn(())
 
     def _again(self, old: Issued, after: int = 0, mark: str | None = None) -> tuple[Issued, str]:
-        return self._certify(
-            old.certificate, old.role, old.name, term(old.certificate).days, after, mark
-        )
+        days, granted_us = term(old.certificate).days, self.register.granted_us(old)
+        return self._certify(old.certificate, old.role, old.name, days, after, mark, granted_us)
 
     def _certify(
         self,
@@ -250,10 +249,12 @@ class Party:
         days: int,
         after: int = 0,
         mark: str | None = None,
+        granted_us: int = 0,
     ) -> tuple[Issued, str]:
         """The next certificate for the key of a request or an earlier one, and its chain in PEM.
 
-        It comes `after` so many of the holder's that are not yet in the register.
+        It comes `after` so many of the holder's that are not yet in the register. Without
+        `granted_us`, its key becomes the holder's newest.
         """
         trust, earlier = self.trust, self.register.of(name)
         generation = max(i.generation for i in earlier) + 1 + after if earlier else 1
@@ -271,7 +272,9 @@ class Party:
         *older, issuer = self._authorities(trust.own)
         key, uri = holder.public_key(), authority.uri(trust.own.area, role, name)
         assert isinstance(key, ec.EllipticCurvePublicKey)
-        certificate = issuer.issue(key, uri, days, hosts, origin.machine_in(holder.subject) or mark)
+        machine = origin.machine_in(holder.subject) or mark
+        granted_us = granted_us or self.register.next_grant_us(name)
+        certificate = issuer.issue(key, uri, days, hosts, machine, granted_us)
         chain = [certificate, *(old.vouch_for(issuer) for old in older)]
         pem = b"".join(link.public_bytes(PEM) for link in chain).decode()
         return Issued(name, generation, certificate), pem
@@ -301,8 +304,11 @@ class Party:
         """Renews those that an old copy of the folder has numbered below a revoked one."""
         trust = self.trust
         live = {i.name: i for i in spared if _is_in_force(i, trust.own)}
-        behind = (name for name in live if self.register.of(name)[-1].serial in trust.own.revoked)
-        made = [self._again(live[name]) for name in behind]
+        made = [
+            self._certify(issued.certificate, issued.role, name, term(issued.certificate).days)
+            for name, issued in live.items()
+            if self.register.of(name)[-1].serial in trust.own.revoked
+        ]
         if renewals := [Renewal(issued.name, issued.generation, chain) for issued, chain in made]:
             self._sign_trust("renew", trust.own, trust.partners, *renewals)
             self.learn(())
@@ -310,15 +316,17 @@ class Party:
     def outnumbered(self) -> dict[str, int]:
         """By replica, the generation that would end a revoked certificate that clients accept.
 
-        Clients go by generations, and an old copy of the folder may have given the replica's one
-        valid key no higher a number than the revoked one has.
+        Clients ask for a generation first, and an old copy of the folder may have given a valid key
+        no higher a number than a revoked one has. A replica's only key is renewed for that. Any
+        others must be ones that clients can ask for by their serial numbers.
         """
         own, wanted = self.trust.own, {}
         for replica in own.replicas:
             held = self.register.of(replica.name)
             last = max((i.generation for i in held if i.serial in own.revoked), default=0)
-            keys = [i.certificate.public_key() for i in held if _is_in_force(i, own)]
-            if last >= replica.generation and keys and all(key == keys[0] for key in keys):
+            valid = [issued for issued in held if _is_in_force(issued, own)]
+            can_be_reached = all(i.generation > last or i.names_its_serial for i in valid)
+            if last >= replica.generation and (_have_one_key(valid) or can_be_reached):
                 wanted[replica.name] = last + 1
         return wanted
 
@@ -331,13 +339,14 @@ class Party:
             return False
         trust = self.trust
         in_force = sorted(self.in_force(), key=lambda issued: issued.generation)
-        valid = {issued.name: issued for issued in in_force if issued.name in wanted}
+        alone = {n for n in wanted if _have_one_key([i for i in in_force if i.name == n])}
+        valid = {issued.name: issued for issued in in_force if issued.name in alone}
         if made := [self._again(i) for name, i in valid.items() if i.generation < wanted[name]]:
             renewals = (Renewal(issued.name, issued.generation, chain) for issued, chain in made)
             self._sign_trust("renew", trust.own, trust.partners, *renewals)
             self.learn(())
             return True
-        if any(issued.generation < wanted.get(issued.name, 0) for issued in in_use):
+        if any(i.generation < wanted[i.name] for i in in_use if i.name in alone):
             return False
         raised = (
             replace(r, generation=wanted.get(r.name, r.generation)) for r in trust.own.replicas
@@ -559,6 +568,11 @@ def _is_in_force(issued: Issued, own: Card) -> bool:
         and issued.certificate.not_valid_after_utc > datetime.now(UTC)
         and issued.certificate.issuer in _issuers(own)
     )
+
+
+def _have_one_key(held: list[Issued]) -> bool:
+    keys = [issued.certificate.public_key() for issued in held]
+    return bool(keys) and all(key == keys[0] for key in keys)
 
 
 def _issued_by(renewal: Renewal) -> Issued:

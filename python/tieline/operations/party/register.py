@@ -1,18 +1,22 @@
 """The certificates that a party has issued: issued/<name>/<place>.pem in its folder.
 
-A certificate's place is its generation, unless that would put it after a key that has replaced it.
+A holder's certificates are ordered by when their key was granted, so no renewal changes which key
+is the newest. Those of earlier releases do not say that, and are ordered by their place. That is
+their generation, unless it would put them after a key that has replaced them.
 """
 
+import time
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import quote, unquote
 
 from cryptography import x509
 
+from tieline.client.serials import serial_in
 from tieline.client.trust import generation_in
 from tieline.common import files
 from tieline.operations.party import origin
-from tieline.operations.party.authority import PEM
+from tieline.operations.party.authority import PEM, issued_at
 
 _CERTIFICATES = "[0-9]*.pem"
 
@@ -32,6 +36,11 @@ class Issued:
     @property
     def role(self) -> str:
         return _holder_of(self.certificate)[0]
+
+    @property
+    def names_its_serial(self) -> bool:
+        """A replica's certificate does, unless an earlier release has issued it."""
+        return bool(serial_in(self.certificate.tbs_certificate_bytes))
 
     @property
     def machine(self) -> str | None:
@@ -54,7 +63,15 @@ class Register:
 
     def of(self, name: str) -> list[Issued]:
         """Oldest first."""
-        return [issued for _, issued in self._placed(name)]
+        return [issued for _, issued in self._granted(name)]
+
+    def granted_us(self, issued: Issued) -> int:
+        """When a certificate's key was granted."""
+        return next(at for at, known in self._granted(issued.name) if known == issued)
+
+    def next_grant_us(self, name: str) -> int:
+        """Now, unless the clock has been put back since the holder's last grant."""
+        return max([time.time_ns() // 1000, *(at + 1 for at, _ in self._granted(name))])
 
     def add(self, issued: Issued) -> None:
         """Adds a certificate that this folder has just issued."""
@@ -73,6 +90,17 @@ class Register:
         self._file(
             name, min([generation or _stated(certificate) or next_free, *later]), certificate
         )
+
+    def _granted(self, name: str) -> list[tuple[int, Issued]]:
+        found, undated_us, undated_key = [], 0, None
+        for _, issued in self._placed(name):
+            certificate = issued.certificate
+            stated_us = origin.granted_us_in(certificate.subject)
+            if not stated_us and certificate.public_key() != undated_key:
+                undated_us = max(undated_us + 1, int(issued_at(certificate).timestamp()) * 10**6)
+                undated_key = certificate.public_key()
+            found.append((stated_us or undated_us, issued))
+        return sorted(found, key=lambda each: each[0])
 
     def _placed(self, name: str) -> list[tuple[int, Issued]]:
         found = []
