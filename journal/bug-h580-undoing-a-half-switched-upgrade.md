@@ -8,4 +8,5 @@
 
 **Fix.** Both ways back now delete it first. The product is unchanged, since it is the old release that acts.
 
-**Test.** None in the suite, since only the manual changed. The original case passes with that step.
+**Test.** `TestTheRunbooksWaysBackOutlastAHalfFinishedSwitch` deletes what the runbook's two sentences name, on a half-switched disk, and opens it. Both fail with the earlier runbook.
+It opens the disk with this release's code. The original case, with the old release, passes with that step.
