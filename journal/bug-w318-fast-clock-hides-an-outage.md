@@ -8,4 +8,4 @@
 
 **Fix.** They are counted in the coordinator's time. See [the design](frozen-plans.md).
 
-**Tests.** `TestAPrivatePlanThatNobodyHasFollowedIsConfirmedAgainAsTimePasses`, and `TestTheMedianOutvotesAReplicasOwnClock` for a leader that has yet to hear that time.
+**Tests.** `TestAPrivatePlanThatNobodyHasFollowedIsConfirmedAgainAsTimePasses`, and `TestAKeeperTellsTheTimeWhateverAMinorityReads` for a leader that has yet to hear that time.

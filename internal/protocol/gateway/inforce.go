@@ -13,6 +13,7 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
+	"tieline/internal/host/clock"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/publish"
 )
@@ -21,37 +22,6 @@ import (
 // when it first departs from the one before: either it is in force then and is followed, or it is outdated for good. The
 // leader records which as time passes, and whatever serves or continues a plan reads only that record.
 // See journal/frozen-plans.md.
-
-// A moment is what an effect knows of the time, and of the area's link.
-type moment struct {
-	timeOfDay time.Time
-	// offset is clockOffset's if `heard`. Otherwise dates are guessed, and signed with `leader`.
-	offset time.Duration
-	heard  bool
-	leader uint64
-	// sinceLook is zero in a leader's first look.
-	silence, sinceLook time.Duration
-	// serves says that the gateway could give its operator the vote's plan in force without the coordinator.
-	serves bool
-}
-
-func (l *Leader) moment() moment {
-	now, s := l.Host.Now(), &l.standing
-	m := moment{timeOfDay: l.TimeOfDay(), leader: uint64(l.began.UnixNano())}
-	m.offset, m.heard = l.clockOffset()
-	if m.silence = min(now.Sub(l.began), now.Sub(l.agendaAt)); !s.lookedAt.IsZero() {
-		m.sinceLook = now.Sub(s.lookedAt)
-	}
-	return m
-}
-
-// now is the coordinator's time. A leader that has yet to hear it goes by the offset at the vote.
-func (m moment) now(own *records.StandingPlan) time.Time {
-	if m.heard {
-		return m.timeOfDay.Add(m.offset)
-	}
-	return m.timeOfDay.Add(time.Duration(own.GetClockOffsetMs()) * time.Millisecond)
-}
 
 func (m moment) isCutOff() bool { return m.silence >= cutOffAfter }
 
@@ -122,12 +92,7 @@ func (m moment) updated(ctx context.Context, area publish.Area, s publish.Standi
 	proto.Merge(list, s.Replans)
 	s.Replans = list
 	for _, replan := range list.Replans {
-		if m.heard && replan.GuessedBy == m.leader {
-			replan.SinceUnixMs += m.offset.Milliseconds() - s.Own.ClockOffsetMs
-		}
-		if m.heard {
-			replan.GuessedBy = 0
-		}
+		m.correct(replan, s.Own)
 	}
 	m.noteWhatIsFollowed(s)
 	return m.withReplanDue(ctx, area, s, files)
@@ -136,8 +101,8 @@ func (m moment) updated(ctx context.Context, area publish.Area, s publish.Standi
 // listOutgoingFiles lists a replan for those in force, unless a leader has. While none was at work, they may have been
 // in force for a whole absence.
 func listOutgoingFiles(ctx context.Context, st store.Store) error {
-	const noLeader = 1
-	area, m := publish.Area{Store: st}, moment{timeOfDay: audit.CallerOf(ctx).At, leader: noLeader}
+	at := audit.CallerOf(ctx).At
+	area, m := publish.Area{Store: st}, moment{timeOfDay: clock.Interval{Earliest: at, Latest: at}, leader: noLeader}
 	list := func(s publish.Standing) error {
 		var files records.Inputs
 		if err := readFiles(ctx, st, s.Own.Brief.GetScenario(), &files); err != nil || bytes.Equal(s.Files(), filesDigest(&files)) {
@@ -166,40 +131,33 @@ func listOutgoingFiles(ctx context.Context, st store.Store) error {
 
 // withReplanDue adds one to a vote's list if the files have changed, or their last plan is outdated.
 func (m moment) withReplanDue(ctx context.Context, area publish.Area, s publish.Standing, files []byte) (*records.Replans, error) {
-	list, now := s.Replans, m.now(s.Own)
+	list, earliest := s.Replans, m.now(s.Own).Add(-m.doubt())
 	newest, revised := s.Newest(), !bytes.Equal(s.Files(), files)
 	if revised && s.AwaitsPlan() {
 		newest.State = publish.Overtaken
 	}
-	if _, hasFuture := begunBy(now.UnixMilli(), s.Own.Brief, publish.RollOf(s.Own)); !revised && !(newest.GetOutdated() && hasFuture) {
+	if _, hasFuture := begunBy(earliest.UnixMilli(), s.Own.Brief, publish.RollOf(s.Own)); !revised && !(newest.GetOutdated() && hasFuture) {
 		return list, nil
 	}
+	var age time.Duration
 	if revised {
-		age, err := m.ageOfFiles(ctx, area.Store)
-		if err != nil {
+		var err error
+		if age, err = m.ageOfFiles(ctx, area.Store); err != nil {
 			return nil, err
 		}
-		now = now.Add(-age)
 	}
-	next := &records.Replans_Replan{Number: newest.GetNumber() + 1, Files: files, SinceUnixMs: now.UnixMilli()}
-	if !m.heard {
-		next.GuessedBy = m.leader
-	}
+	next := &records.Replans_Replan{Number: newest.GetNumber() + 1, Files: files}
+	m.date(next, s.Own, age)
 	list.Replans = append(list.Replans, next)
 	return list, nil
 }
 
-// ageOfFiles says how long ago they changed. Another replica's clock may have dated that in the audit log, and is believed
-// only as far as this leader has not seen otherwise.
+// ageOfFiles says how long ago they changed, by the audit log.
 func (m moment) ageOfFiles(ctx context.Context, s store.Store) (time.Duration, error) {
 	log, err := audit.List(ctx, s, &pb.ListAuditRequest{})
 	for _, entry := range log.GetEntries() {
 		if entry.By != "" && (entry.Subject == pb.AuditEntry_SUBJECT_FILES || entry.Subject == pb.AuditEntry_SUBJECT_OUTAGES) {
-			age := max(m.timeOfDay.Sub(entry.At.AsTime()), 0)
-			if m.sinceLook > 0 {
-				age = min(age, m.sinceLook)
-			}
-			return age, err
+			return m.ageOf(entry.At.AsTime()), err
 		}
 	}
 	return 0, err

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/clock"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/pool"
@@ -36,9 +37,11 @@ type Term struct {
 	Send func(*pb.Report)
 	// Random returns 64 random bits.
 	Random func() uint64
-	// TimeOfDay reads the machine's own clock, which nobody has confirmed.
-	TimeOfDay func() time.Time
-	Log       *slog.Logger
+	// TimeOfDay is that of the area's own clocks. It has a width only if nothing says which of them is right.
+	TimeOfDay func() clock.Interval
+	// Hung, if set, returns an error while the store's disk hangs. Such a group may keep its leader.
+	Hung func() error
+	Log  *slog.Logger
 }
 
 // Leader carries out the coordinator's orders. Its exported methods are its events.
@@ -207,12 +210,16 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 	l.pool.Dispatch()
 }
 
-// sendReceipt replies to the latest agenda. It may do so again.
+// sendReceipt replies to the latest agenda. It may do so again. A leader that can store nothing cannot take part in a run,
+// so it stays silent and lets the area be found absent.
 func (l *Leader) sendReceipt() {
+	if l.Hung != nil && l.Hung() != nil {
+		return
+	}
 	receipt := &pb.Receipt{
 		Ahead: l.lostVersion != nil, NoWorker: l.lacksWorkers(), FilesUnconfirmed: l.confirmation.awaited, InstalledVersion: l.installed,
 		EveRevokedThrough: l.standing.revoked.GetEveThroughVersion(),
-		RevokedThrough:    l.standing.revoked.GetThroughVersion(), RevokedRuns: l.standing.revoked.GetRuns(), TimeUnixS: l.TimeOfDay().Unix(),
+		RevokedThrough:    l.standing.revoked.GetThroughVersion(), RevokedRuns: l.standing.revoked.GetRuns(), TimeUnixS: l.TimeOfDay().Latest.Unix(),
 	}
 	for _, r := range l.runs {
 		for _, b := range r.branches {

@@ -32,6 +32,7 @@ const (
 	workerWithin, replanWithin = 10 * time.Second, 3 * time.Minute
 
 	noWorkerHasPlanned = "the files have changed, and no worker has planned again"
+	clocksDisagree     = "the files have changed, and the gateway's clocks disagree about which periods have begun"
 )
 
 // replan is one attempt to confirm a vote's flows on some files.
@@ -165,6 +166,10 @@ func (l *Leader) advanceReplan() {
 		p.servedSince = now
 	}
 	switch waited := now.Sub(p.since); {
+	case p.job == nil && waited >= wait && l.doubtsWhatHasBegun(p):
+		if waited >= workerWithin {
+			p.fail(clocksDisagree)
+		}
 	case p.job == nil && waited >= wait:
 		p.pooled = l.pool.OpenOwn(replanRun, l.agenda.GetAgenda(), p.urgent)
 		l.beginReplan(p)
@@ -195,10 +200,21 @@ func (p *replan) firstOpen(unixMS int64) int {
 	return period
 }
 
+// doubtsWhatHasBegun reports whether no plan is safe. One clock would have it change the past, and the other miss a change
+// to the periods between them.
+func (l *Leader) doubtsWhatHasBegun(p *replan) bool {
+	m := l.moment()
+	latest := m.now(p.standing.Own).Add(l.standing.lead)
+	return !p.urgent && p.firstOpen(latest.Add(-m.doubt()).UnixMilli()) != p.firstOpen(latest.UnixMilli())
+}
+
 func (l *Leader) beginReplan(p *replan) {
 	periods, opensUnixMS := int(p.given.Brief.Periods), p.listed.SinceUnixMs
 	if !p.urgent { // A plan that is to be followed can change only what is still ahead.
-		opensUnixMS = max(opensUnixMS, l.moment().now(p.standing.Own).Add(l.standing.lead).UnixMilli())
+		opensUnixMS = l.moment().now(p.standing.Own).Add(l.standing.lead).UnixMilli()
+		if !isGuessed(p.listed) { // A guess may be by a clock that has been outvoted since.
+			opensUnixMS = max(opensUnixMS, p.listed.SinceUnixMs)
+		}
 	}
 	switch from := p.firstOpen(opensUnixMS); {
 	case from < periods:

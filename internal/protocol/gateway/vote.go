@@ -39,7 +39,7 @@ func (l *Leader) prepare(r *run, b *branch) {
 	instruction, recorded := b.order, Shortages{r.answered.GetShed(), r.answered.GetReserveShort(), r.answered.GetOverload()}
 	l.stopSolving(b)
 	asked := ballot{brief: instruction.GetOrder().Brief, order: instruction.GetOrder().GetPrepare(), recorded: recorded, consent: r.consent, tail: b.tail}
-	asked.clockOffset, _ = l.clockOffset()
+	asked.clockOffset = l.moment().clockOffset()
 	l.effect(r, &b.busy, func(ctx context.Context) (func(), error) {
 		vote, err := l.vote(ctx, asked)
 		if unrecorded := (unrecordedError{}); errors.As(err, &unrecorded) {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/clock"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store/storetest"
 	"tieline/internal/protocol/acceptance"
@@ -55,7 +56,8 @@ func newBorder(t testing.TB) *border {
 	_, err = acceptance.AcceptTies(t.Context(), b.area.Store, "north", &pb.AcceptTiesRequest{Grids: map[string]*pb.Grid{"": grid}})
 	must(t, err)
 	b.north, err = gateway.NewLeader(t.Context(), gateway.Term{
-		Name: "north", Host: b, TimeOfDay: b.Now, Area: b.area, Log: slog.New(slog.NewTextHandler(panicLog{t}, nil)),
+		TimeOfDay: func() clock.Interval { return clock.Interval{Earliest: b.Now(), Latest: b.Now()} },
+		Name:      "north", Host: b, Area: b.area, Log: slog.New(slog.NewTextHandler(panicLog{t}, nil)),
 		Send:   func(report *pb.Report) { b.reports = append(b.reports, report) },
 		Random: func() uint64 { b.draws += 2; return b.draws },
 	})

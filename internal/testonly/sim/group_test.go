@@ -25,12 +25,16 @@ type group struct {
 	life int
 	// downUntil is when the group gets its majority back.
 	downUntil time.Duration
+	// hungUntil is when a gateway's disks answer again. It keeps its leader meanwhile.
+	hungUntil time.Duration
 	// deafUntil and muteUntil are when an area's links from and to the coordinator come back.
 	deafUntil, muteUntil time.Duration
 	// cannotInquire leaves it only its stream to the coordinator's leader.
 	cannotInquire bool
 	// Until misledUntil, the area is told that there is no version.
 	misledUntil time.Duration
+	// otherClock is how far a gateway's second clock is ahead of its leader's, while nothing says which is right.
+	otherClock time.Duration
 	// sharesOffers says that the files which the area loads consent to offers.
 	sharesOffers bool
 	// givesVotes says that they set standing_vote.
@@ -168,6 +172,10 @@ func (r replica) Read(_ context.Context, spans []store.Span) ([][]store.Entry, e
 func (r replica) Write(_ context.Context, change store.Change) (bool, error) {
 	w := r.world
 	w.step(step{leader: r.leader, kind: startWrite, change: change})
+	if w.now < r.group.hungUntil {
+		w.sleep(4 * time.Second)
+		return false, store.ErrUnavailable
+	}
 	if stall := w.stall; stall > 0 {
 		w.stall = 0
 		w.sleep(stall)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/clock"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/coordinator"
@@ -246,8 +247,17 @@ func (w *world) coordinatorTerm(l *leader, fenced replica) coordinator.Term {
 func (w *world) gatewayTerm(l *leader, fenced replica) gateway.Term {
 	return gateway.Term{
 		Name: l.group.area, Host: l, Area: publish.Area{Store: l.group.archived(fenced), Inquire: w.inquirer(l.group), Poll: w.poller(l.group)}, Random: w.Uint64, Log: withoutPanics,
-		Send:      func(report *pb.Report) { w.send(step{leader: l, area: l.group.area, report: report}) },
-		TimeOfDay: func() time.Time { return w.clock(&l.process) },
+		Send: func(report *pb.Report) { w.send(step{leader: l, area: l.group.area, report: report}) },
+		Hung: func() error {
+			if w.now < l.group.hungUntil {
+				return store.ErrUnavailable
+			}
+			return nil
+		},
+		TimeOfDay: func() clock.Interval {
+			now := w.clock(&l.process)
+			return clock.Interval{Earliest: now.Add(min(l.group.otherClock, 0)), Latest: now.Add(max(l.group.otherClock, 0))}
+		},
 	}
 }
 

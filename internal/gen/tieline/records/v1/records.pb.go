@@ -1799,6 +1799,8 @@ type Replans_Replan struct {
 	SinceUnixMs int64 `protobuf:"varint,4,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
 	// Unless 0, that time is a guess by the leader with this name, which had yet to hear from the coordinator.
 	GuessedBy uint64 `protobuf:"fixed64,5,opt,name=guessed_by,json=guessedBy,proto3" json:"guessed_by,omitempty"`
+	// That time again, counted from the start of that leader's term. It lets the leader correct its guess.
+	GuessedAfterMs int64 `protobuf:"varint,10,opt,name=guessed_after_ms,json=guessedAfterMs,proto3" json:"guessed_after_ms,omitempty"`
 	// When the plan first differs from the one that the area followed before, or 0 if the clock never gets there.
 	DepartsUnixMs int64 `protobuf:"varint,6,opt,name=departs_unix_ms,json=departsUnixMs,proto3" json:"departs_unix_ms,omitempty"`
 	// The area was cut off with this plan in force, or a version has it. So later plans continue it.
@@ -1872,6 +1874,13 @@ func (x *Replans_Replan) GetSinceUnixMs() int64 {
 func (x *Replans_Replan) GetGuessedBy() uint64 {
 	if x != nil {
 		return x.GuessedBy
+	}
+	return 0
+}
+
+func (x *Replans_Replan) GetGuessedAfterMs() int64 {
+	if x != nil {
+		return x.GuessedAfterMs
 	}
 	return 0
 }
@@ -2077,20 +2086,22 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x05files\x18\x06 \x01(\fR\x05files\x12\x1a\n" +
 	"\bproposal\x18\a \x01(\x06R\bproposal\x12&\n" +
 	"\x0fclock_offset_ms\x18\b \x01(\x03R\rclockOffsetMs\x12\"\n" +
-	"\reve_plan_gzip\x18\t \x01(\fR\vevePlanGzip\"\xa8\x06\n" +
+	"\reve_plan_gzip\x18\t \x01(\fR\vevePlanGzip\"\xd2\x06\n" +
 	"\aReplans\x12<\n" +
 	"\areplans\x18\x01 \x03(\v2\".tieline.records.v1.Replans.ReplanR\areplans\x12\x1c\n" +
 	"\tpublished\x18\x02 \x01(\x04R\tpublished\x121\n" +
 	"\x14published_unfollowed\x18\x03 \x01(\bR\x13publishedUnfollowed\x12#\n" +
 	"\rfollowed_tail\x18\x04 \x01(\bR\ffollowedTail\x12/\n" +
-	"\x14clock_counts_unix_ms\x18\x05 \x01(\x03R\x11clockCountsUnixMs\x1a\xcb\x03\n" +
+	"\x14clock_counts_unix_ms\x18\x05 \x01(\x03R\x11clockCountsUnixMs\x1a\xf5\x03\n" +
 	"\x06Replan\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12>\n" +
 	"\x05state\x18\x02 \x01(\x0e2(.tieline.records.v1.Replans.Replan.StateR\x05state\x12\x14\n" +
 	"\x05files\x18\x03 \x01(\fR\x05files\x12\"\n" +
 	"\rsince_unix_ms\x18\x04 \x01(\x03R\vsinceUnixMs\x12\x1d\n" +
 	"\n" +
-	"guessed_by\x18\x05 \x01(\x06R\tguessedBy\x12&\n" +
+	"guessed_by\x18\x05 \x01(\x06R\tguessedBy\x12(\n" +
+	"\x10guessed_after_ms\x18\n" +
+	" \x01(\x03R\x0eguessedAfterMs\x12&\n" +
 	"\x0fdeparts_unix_ms\x18\x06 \x01(\x03R\rdepartsUnixMs\x12\x1a\n" +
 	"\bfollowed\x18\a \x01(\bR\bfollowed\x12\x1a\n" +
 	"\boutdated\x18\t \x01(\bR\boutdated\x12C\n" +
