@@ -23,14 +23,14 @@ func (s *Service) LoadArea(ctx context.Context, request *pb.LoadAreaRequest) (*p
 		things = append(things, once.Scenarios+request.Scenario)
 	}
 	revision, err := once.Do(ctx, s.area.Store, request, things, func(ctx context.Context) error {
-		_, err := gateway.LoadArea(ctx, s.area.Store, s.node.Area, request)
+		_, err := gateway.LoadArea(s.dated(ctx), s.area.Store, s.node.Area, request)
 		return err
 	})
 	return &pb.LoadAreaResponse{Revision: revision}, err
 }
 
 func (s *Service) LoadFolder(ctx context.Context, request *pb.LoadFolderRequest) (*pb.LoadFolderResponse, error) {
-	return gateway.LoadFolder(ctx, s.area.Store, s.node.Area, request)
+	return gateway.LoadFolder(s.dated(ctx), s.area.Store, s.node.Area, request)
 }
 
 func (s *Service) ConfirmFiles(ctx context.Context, request *pb.ConfirmFilesRequest) (*pb.ConfirmFilesResponse, error) {

@@ -40,7 +40,8 @@ type leadership struct {
 	coordinator *coordinatorGroup
 	workerLinks *probe.Links[bool] // A worker answers whether it has a program.
 	keeper      *archive.Keeper
-	clocks      func() clock.Group
+	clock       *clock.Keeper
+	hung        func() error
 	doubt       *publish.Doubt
 	log         *slog.Logger
 	mismatches  rpc.Mismatches
@@ -63,9 +64,10 @@ func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
 	if err := migration.Run(ctx, term, ls.node, nil, ls.log); err != nil {
 		return err
 	}
+	ls.clock.Await(ctx)
 	loop, uplink := machine.NewLoop(ctx), ls.coordinator.newUplink()
 	leader, err := gateway.NewLeader(ctx, gateway.Term{
-		Name: ls.node.Area, Host: loop, TimeOfDay: groupTime(ctx, ls.clocks()),
+		Name: ls.node.Area, Host: loop, TimeOfDay: ls.clock.Now, Hung: ls.hung,
 		Area: publish.Area{
 			Store: archive.Behind(term, ls.node), Doubt: ls.doubt,
 			Inquire: ls.coordinator.inquire, Poll: ls.coordinator.poll, Unconfirmed: ls.coordinator.noteUnconfirmed,

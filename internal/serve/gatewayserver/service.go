@@ -12,6 +12,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/host/clock"
 	"tieline/internal/host/store"
 	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
@@ -61,7 +62,7 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 		s.leadership.doubt = s.area.Doubt
 	}
 	s.gate = rpc.Gate{Policy: Policy, Area: node.Area, Mismatches: &s.leadership.mismatches, Store: r}
-	s.leadership.clocks = r.Clocks
+	s.leadership.clock, s.leadership.hung = clock.NewKeeper(r.Clocks()), r.Hung
 	s.room, s.leadership.questions.Versions = room{s.newRoom(log), s.area}, s
 	r.LocateBy(func(own *placement.Position) {
 		own.Coordinator = coordinator.distance(coordinator.routes())
@@ -93,6 +94,7 @@ func (s *Service) Run(ctx context.Context) error {
 	probing.Go(func() { s.leadership.coordinator.probe(ctx, s.replica) })
 	go s.leadership.coordinator.reception.confirm(ctx, s.area)
 	go s.leadership.keeper.Watch(ctx)
+	go s.leadership.clock.Run(ctx)
 	return s.replica.Lead(ctx, s.leadership.lead)
 }
 

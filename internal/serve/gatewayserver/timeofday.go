@@ -3,13 +3,13 @@ package gatewayserver
 import (
 	"context"
 
-	"tieline/internal/host/clock"
+	"tieline/internal/host/audit"
 )
 
-// groupTime returns a clock that follows the group's until the context ends.
-func groupTime(ctx context.Context, clocks clock.Group) func() clock.Interval {
-	keeper := clock.NewKeeper(clocks)
-	keeper.Await(ctx)
-	go keeper.Run(ctx)
-	return keeper.Now
+// dated gives a change to the files the group's time in place of this replica's. That decides which versions the files
+// count for, and whether a measurement lies ahead. In doubt it is the later time, which cannot rewrite the past.
+func (s *Service) dated(ctx context.Context) context.Context {
+	caller := audit.CallerOf(ctx)
+	caller.At = s.leadership.clock.Await(ctx).Latest
+	return audit.WithCaller(ctx, caller)
 }
