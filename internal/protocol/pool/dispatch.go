@@ -32,7 +32,7 @@ func (p *Pool) Dispatch() {
 			if w.deliver != nil {
 				p.start(w, owner)
 			} else {
-				w.interrupt()
+				w.displace(now)
 			}
 		case w.keepsMainBranchWaiting(live):
 			w.interrupt()
@@ -47,6 +47,15 @@ func (p *Pool) Dispatch() {
 		}
 		p.announceWhatIfs(w)
 	}
+}
+
+// displace recalls a worker for its owner. That ends a call in the foreground, and one that is longer than the time
+// between urgent runs would begin again for ever. So the next try is in the background, where it can be paused.
+func (w *worker) displace(now time.Time) {
+	if r := w.foreground; r != nil && w.solves(r) && now.Sub(w.since) >= grace {
+		r.displaced = true
+	}
+	w.interrupt()
 }
 
 // pausesLong reports whether a branch is in a pause that is worth filling. An area that waited for the
@@ -85,7 +94,7 @@ func (p *Pool) start(w *worker, r *Branch) {
 	deliver := w.deliver
 	p.hear(w.name, r.job.Id)
 	response := p.response(w)
-	response.Job, response.Background = r.job, w.publishes() && r != w.owner
+	response.Job, response.Background = r.job, w.publishes() && (r != w.owner || r.displaced)
 	deliver(response)
 }
 

@@ -58,6 +58,8 @@ type Branch struct {
 	// job is the one job that the run wants solved, or nil. Either has been so `since`.
 	job   *pb.Job
 	since time.Time
+	// displaced is set once a long try at this job has been lost to a more urgent run.
+	displaced bool
 	// lastPause is how long it was without a job before its latest one.
 	lastPause time.Duration
 	// warm is the worker that last took its job, unless as a spare, or last finished one.
@@ -154,7 +156,7 @@ func (p *Pool) Offer(r *Branch, job *pb.Job) {
 	if r.job == nil && job != nil {
 		r.lastPause = p.Now().Sub(r.since)
 	}
-	r.job, r.since, r.spare = job, p.Now(), nil
+	r.job, r.since, r.spare, r.displaced = job, p.Now(), nil, false
 }
 
 // Finish notes that a worker is the first to have solved a run's job.
