@@ -208,3 +208,5 @@ The stated start itself is not checked, since the record has no plan that was in
 The comparison between results is as it was. It has nothing to judge in a day, where each result with a bound has a central solve of its own.
 
 Five new cases in `test_audit.py` plant these mistakes, and each fails with the looser audit. This restoration has had no second reader.
+
+*Admission* now counts a what-if without an outcome as open ([B609](bug-b609-admission-after-a-stop.md)). That changes only records which already break *one outcome*. It has had no second reader.

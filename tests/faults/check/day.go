@@ -260,7 +260,8 @@ func admission(h *history, complain complain) {
 		}
 		open := 0
 		for _, r := range h.runs {
-			if r.request.WhatIf && r.ID != "" && r.request.Key != call.Request.Key && r.known.Overlaps(call.Span) {
+			neverEnded := r.known.End.IsZero() && !r.known.Start.After(call.End) // oneOutcome complains of that.
+			if r.request.WhatIf && r.ID != "" && r.request.Key != call.Request.Key && (neverEnded || r.known.Overlaps(call.Span)) {
 				open++
 			}
 		}

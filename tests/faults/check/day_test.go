@@ -98,6 +98,16 @@ func refusedInTheLastPeriod(second float64) func(*story) {
 	}
 }
 
+// endlessWhatIf replaces the day's what-if with one that is still open when the record ends.
+func endlessWhatIf(second float64) func(*story) {
+	return func(s *story) {
+		s.Calls = slices.DeleteFunc(s.Calls, func(c record.Call) bool { return c.Request.Key == "what-if" })
+		s.run(record.Request{Key: "what-if", WhatIf: true, Deadline: record.Patient}, second, record.Decision{})
+		s.Calls = s.Calls[:len(s.Calls)-1]
+		s.alter("what-if", func(r *record.Run) { r.Start = at(0) })
+	}
+}
+
 func TestDoctoredDaysBreakExactlyTheirPromises(t *testing.T) {
 	const slot = "once a slot"
 	expect(t, faithfulDay, []doctoring{
@@ -145,6 +155,8 @@ func TestDoctoredDaysBreakExactlyTheirPromises(t *testing.T) {
 		{"an archived version is not served", func(s *story) { s.Shelves[0].Versions = 2 }, []string{"archived"}},
 		{"a turned-away what-if starts", func(s *story) { s.first(record.ListRuns).Keys["id"] = "more" }, []string{"admission"}},
 		{"a what-if is turned away with room", func(s *story) { s.Setup.Day.QueuedWhatIfs = 1 }, []string{"admission"}},
+		{"a what-if is turned away for one that never ends", endlessWhatIf(60), []string{"one outcome"}},
+		{"a what-if is turned away before one that never ends", endlessWhatIf(61), []string{"admission", "one outcome"}},
 		{"a what-if gets in without room", func(s *story) {
 			s.run(record.Request{Key: "another", WhatIf: true, Deadline: time.Second}, 60.2, refused("deadline", 3))
 			s.alter("another", func(r *record.Run) { r.Start = at(0) })
