@@ -210,3 +210,4 @@ The comparison between results is as it was. It has nothing to judge in a day, w
 Five new cases in `test_audit.py` plant these mistakes, and each fails with the looser audit. This restoration has had no second reader.
 
 *Admission* now counts a what-if without an outcome as open ([B609](bug-b609-admission-after-a-stop.md)). That changes only records which already break *one outcome*. It has had no second reader.
+The rival of *bounded* now starts from the past that a cut-off area says it followed ([B626](bug-b626-rival-of-a-cut-off-area.md)). That has had no second reader either.

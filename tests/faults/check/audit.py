@@ -36,6 +36,7 @@ from tieline.study.own_file import OwnFile
 Read = dict[str, Any]
 
 NOISE = 1e-6  # as a share of a cost
+TYPICAL_PRICE = "x-typical_per_mwh"
 RIVAL_EFFORT = Effort(time_limit_s=30, gap=1e-4)
 
 
@@ -167,6 +168,21 @@ def overlaid(published: Any, followed: Any) -> Any:
     return published | {key: overlaid(published[key], part) for key, part in followed.items()}
 
 
+def as_followed(base: Result | None, read: Read) -> Result | None:
+    """The past that a result continues. An area that was cut off has it in its new plan."""
+    if base is None:
+        return None
+    plan_json = dict(base.plan_json)
+    for area, plan in read["plans"].items():
+        if "followed" in plan:
+            past = overlaid(plan, plan["followed"])
+            del past["followed"]
+            # The run priced its stores' final levels by the version before.
+            past[TYPICAL_PRICE] = json.loads(plan_json[area]).get(TYPICAL_PRICE)
+            plan_json[area] = json.dumps(past).encode()
+    return replace(base, plan_json=plan_json)
+
+
 def initial_state(plan: Read) -> dict[str, float]:
     initial = plan["initial"]
     units = {name: unit["mw"] for name, unit in initial["thermal"].items()}
@@ -241,7 +257,7 @@ def violations(folder: Path, read: Read, before: Read | None) -> tuple[list[str]
     if not read["unbounded"] and read["gap_bound"] < 0:
         found.append(f"bounded: {read['name']}: its gap_bound is negative or not finite")
     elif (timed or from_period) and not read["unbounded"]:
-        least = None if read["full_size"] else rival_cost(study, read, base)
+        least = None if read["full_size"] else rival_cost(study, read, as_followed(base, read))
         if least is not None:
             found += false_bound(read, cost, least)
         if timed:

@@ -31,6 +31,9 @@ class Spool:
         write_json(self._study / "scenarios/store/areas/south.json", {"storage": {"s": store}})
         resting = {"thermal_generators": {"unit-1": {"time_down_minimum": 2, "time_down_t0": 1}}}
         write_json(self._study / "scenarios/resting/areas/north.json", resting)
+        write_json(self._study / "scenarios/no-exports/areas/north.json", resting)
+        one_way = {tie: {"limit_mw": 0} for tie in self.ties}
+        write_json(self._study / "scenarios/no-exports/grid.json", {"ties": one_way})
 
     def optimum(self, version: int, scenario: str | None = None) -> dict[str, Any]:
         result = solve_central(load_study(self._study, scenario)).result
@@ -192,3 +195,20 @@ def test_a_timed_version_without_a_bound_must_not_move_its_flows_without_cause(s
 def test_a_timed_result_without_a_bound_is_priced_for_comparison(spool: Spool) -> None:
     _, brief = spool.judged(spool.optimum(1) | {"unbounded": True, "full_size": True})
     assert brief["cost"] == pytest.approx(TINY["pair"].optimal_cost, abs=1)
+
+
+def test_a_rival_starts_where_an_area_that_was_cut_off_did(spool: Spool) -> None:
+    """The north's unit ran last in version 1. But it was stopped meanwhile, and must rest."""
+    spool.broken("", spool.optimum(1, "resting") | {"scenario": "resting"})
+
+    def false_bounds(scenario: str, *, departed: bool) -> int:
+        rolled = spool.optimum(2, scenario)
+        rolled.update(scenario="resting", start="2030-01-01T04:00:00Z")
+        for plan in rolled["plans"].values():
+            plan["start"], plan["initial"]["carried"] = rolled["start"], True
+        rolled["plans"]["north"] |= {"followed": {}} if departed else {}
+        return len(spool.broken("bounded", rolled))
+
+    assert false_bounds("resting", departed=False) == 1
+    assert false_bounds("resting", departed=True) == 0
+    assert false_bounds("no-exports", departed=True) == 1
