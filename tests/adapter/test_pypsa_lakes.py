@@ -237,3 +237,16 @@ def test_a_brook_in_a_poor_turbines_forebay_excuses_no_miss(solve, gas_mw, misse
     series = solve(inputs(file, base, 4, limit_mw=0)).series
     assert series["generators/load shedding/p"].sum() == pytest.approx(0, abs=1e-3)
     assert 3000 - series["stores/lake/e"][-1] == pytest.approx(missed_mwh, abs=1e-3)
+
+
+def test_a_grid_bus_is_no_forebay(solve):
+    """Gas can serve the town, so the lake keeps its final level."""
+    file = valley(
+        [link("water", "x", 0.92), link("water", "plant", 0.05), link("plant", "x", 0.97)]
+    )
+    file["lines"] = {"ac": {"bus0": "plant", "bus1": "x", "x": 1, "s_nom": 50}}
+    file["generators"]["wind"] = {"bus": "plant", "p_nom": 5}
+    file["generators"]["gas"]["marginal_cost"] = 120
+    base = solve(inputs(file, limit_mw=0))
+    series = solve(inputs(file, base, 1, limit_mw=0)).series
+    assert series["stores/lake/e"][-1] == pytest.approx(3000)

@@ -72,3 +72,26 @@ def test_such_a_level_is_not_known_beside_inflows_that_vary(tmp_path):
     rows = lake_by_its_ends(range(PERIODS), 900)
     levels = report_of(valley(tmp_path, rows, stores=["lake_{t}"])).levels["lake_{t}"]
     assert np.isnan(levels).tolist() == [False] * 7 + [True]
+
+
+@pytest.mark.parametrize(
+    "balance",
+    [
+        lambda t, use: (1, 1, use),
+        lambda t, use: (1 / use, 1 / use, 1),
+        lambda t, use: (1, 1 - t / 1000, use),
+    ],
+    ids=["flows", "scaled", "leaks"],
+)
+def test_such_a_level_is_found_by_the_last_periods_own_coefficients(tmp_path, balance):
+    """Each period brings 10 MWh, and the last ends at 700. A limit by the head is no balance."""
+    rows = ["open: lake_1 = 1500", "late: hydro_8 = 10"]
+    for t in range(1, 9):
+        new, old, flow = balance(t, 1.5 if t % 2 == 0 else 1)
+        level, rest = (f"{new} lake_{t + 1}", 10) if t < 8 else ("", 10 - 700)
+        rows += [f"w{t}: {level} - {old} lake_{t} + {flow} hydro_{t} = {new * rest}"]
+        rows += [f"head{t}: hydro_{t} - 0.5 lake_{t} <= 0"]
+    file = valley(tmp_path, rows, stores=["lake_{t}"])
+    assert report_of(file).levels["lake_{t}"][-1] == pytest.approx(700)
+    second = by_own_model(inputs(file, by_own_model(inputs(file, hour=0)), hour=PERIODS))
+    assert second.series["lake_{t}"][0] == pytest.approx(700)

@@ -183,6 +183,15 @@ def test_a_forecast_that_adds_a_period_to_a_pypsa_network_must_fill_each_list():
     assert [series[4:] for series in whole["generators"]["wind"].values()] == [[0.7], [None]]
 
 
+@pytest.mark.parametrize(
+    ("kind", "field"), [("storage_units", "state_of_charge_set"), ("stores", "e_set")]
+)
+def test_a_final_level_does_not_last_into_a_period_that_a_forecast_adds(kind, field):
+    network = merge_patch(NETWORK, {kind: {"lake": {field: [None, None, None, 100]}}})
+    longer = patch("time,town\n2030-01-13T15:00Z,5", network)
+    assert longer[kind]["lake"][field] == [None, None, None, 100, None]
+
+
 def test_a_forecast_that_adds_a_period_lifts_no_derating():
     def derated(available_mw):
         coal = {"thermal_generators": {"coal": {"available_mw": available_mw}}}

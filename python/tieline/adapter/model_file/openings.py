@@ -7,7 +7,7 @@ only, and to use them again would refill its stores.
 from collections.abc import Callable, Collection, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from functools import cached_property
-from math import isclose, isnan, nan
+from math import copysign, isclose, isnan, nan
 
 import numpy as np
 
@@ -103,31 +103,50 @@ class Openings:
         return closing
 
     def final_number(self, name: str, plan: Mapping[str, Floats]) -> float | None:
-        """A store's last level in a plan that ends with the model, if that is only a number.
-
-        The last balance has one number for that and the inflow, so it is NaN if the inflows vary.
-        """
+        """A store's last level in a plan that ends with the model, if that is only a number."""
         shape, levels, last = self._shape, self._ends(name), self._numbers[-1]
-        if last in levels or not (
-            rows := shape.balances(levels.get(last - 2), levels.get(last - 1))
-        ):
-            return None
-        terms = shape.terms(rows[0])
-        series = {shape.names[v] for v in terms}
-        lasts = shape.rows(levels[last - 1]).keys() - shape.rows(levels[last - 2])
-        if not any({shape.names[v] for v in shape.terms(row)} == series for row in lasts):
-            return None  # The store has gone.
-        if any(np.ptp(inflows) > TOLERANCE_MW for inflows in self._inflows(levels)):
-            return nan
 
-        def a_period_later(variable: int) -> float:
+        def value(variable: int) -> float:
             values = plan.get(shape.names[variable], ())
-            back = last - shape.number_of.get(variable, last - 1)
+            back = 1 + last - shape.number_of.get(variable, last)
             return float(values[-back]) if 0 < back <= len(values) else nan
 
-        weight = terms.pop(levels[last - 1])
-        rest = sum(x * a_period_later(v) for v, x in terms.items())
-        return (shape.constant(rows[0]) - rest) / weight
+        return None if last in levels else self._by_last_balance(levels, last, value)
+
+    def _by_last_balance(
+        self, levels: Mapping[int, int], last: int, value: Callable[[int], float]
+    ) -> float | None:
+        """The level for which a period's balance has a number, or None if the store has gone.
+
+        That number has the inflow too, so the level is NaN if the inflows vary.
+        """
+        shape, before = self._shape, levels.get(last - 1)
+        if before is None or not (models := shape.balances(levels.get(last - 2), before)):
+            return None
+        model, series = models[0], {shape.names[v] for v in shape.terms(models[0])}
+        rows = [
+            row
+            for row in sorted(shape.rows(before).keys() - shape.rows(levels[last - 2]))
+            if {shape.names[v] for v in shape.terms(row)} == series
+        ]
+        if not rows:
+            return None
+        if any(np.ptp(inflows) > TOLERANCE_MW for inflows in self._inflows(levels)):
+            return nan
+        weight, earlier = shape.rows(before)[model], shape.rows(levels[last - 2])[model]
+
+        def unlike_model(row: int) -> tuple[bool, float]:
+            """A limit by the head has the same series."""
+            apart = abs(abs(shape.terms(row)[before]) - abs(earlier))
+            return shape.is_equation(row) != shape.is_equation(model), apart
+
+        terms = shape.terms(min(rows, key=unlike_model))
+        inflow, kept = shape.constant(model) / weight, -earlier / weight
+        # Periods differ either in what leaks away, or in the scale of their rows.
+        if isclose(kept, self._kept(levels)):
+            weight = -terms[before] / kept
+        weight = copysign(weight, -terms[before])
+        return inflow - sum(x * value(v) for v, x in terms.items()) / weight
 
     def carried(
         self, area: Area, levels: Collection[str], first_inflows: Mapping[str, float]
@@ -354,7 +373,10 @@ class Openings:
         if is_noted and self._numbers[-1] in closing:
             return 0
         if level is None:
-            # The last balance has one number for the final level and the inflow, so use another's.
+            final = self._by_last_balance(closing, number, lambda v: value(shape.names[v]) or 0)
+            if final is not None:
+                return final
+            # The model has no balance for that period, so use another's.
             if any(np.ptp(inflows) > TOLERANCE_MW for inflows in self._inflows(closing)):
                 return nan
             before, level = closing.get(max(closing) - 1), closing[max(closing)]

@@ -107,7 +107,8 @@ def _outlets(file: NetworkFile, series: str) -> Iterator[tuple[str, Floats, floa
     fed |= {link.bus1 for link in file.links.values() if link.bus0 not in above}
     for name, link in file.links.items():
         way, share = above.get(link.bus0), float(link.efficiency.max())
-        if not (way and link.bus1 in grid and share > 0 and _least_mw(link).min() >= 0):
+        feeds_grid = link.bus0 not in grid and link.bus1 in grid
+        if not (way and feeds_grid and share > 0 and _least_mw(link).min() >= 0):
             continue
         if fed.isdisjoint(below := way.buses - {store.bus}):
             mwh_per_mw = file.snapshot_hours / way.share

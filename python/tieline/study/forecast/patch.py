@@ -20,6 +20,7 @@ from tieline.study.usual_values import NOTE, Document, Path, notes_on, put, usua
 from tieline.v1.border_pb2 import Brief
 
 _SUFFIXES = ".csv", ".tsv", ".txt"
+_SET_LEVELS = "e_set", "state_of_charge_set"
 _MINUTE, _HOUR = timedelta(minutes=1), timedelta(hours=1)
 
 
@@ -143,7 +144,8 @@ def _patch(
             old = old + [usual[path]] * (length - len(old))
         elif is_pglib and path[-1] == "power_output_minimum" and not any(old):
             old = [0] * length  # That is no forecast.
-        elif old[-1:] == [None]:  # It ends at the default. Any other end may be meant to last.
+        elif old[-1:] == [None] or (path[-1] in _SET_LEVELS and None in old):
+            # Any other end may be meant to last, but a final level is for its own period.
             old = old + [None] * (length - len(old))
         own_length = length if fills_all else max(len(old), max(numbers, default=0) + 1)
         put(patch, path, _spliced(path, old, numbers, own_length, axis))
