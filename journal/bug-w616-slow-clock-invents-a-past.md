@@ -23,7 +23,8 @@ counted from the start of the term, so it is corrected rightly even if the time 
 
 **Tests.** `TestAKeeperTellsTheTimeWhateverAMinorityReads`, `TestAGatewayThatCannotTellWhatHasBegunMakesNoPlanUntilItCan`,
 `TestAVoteBesideAWrongClockDoesNotMisleadALaterLeader` and `TestAGuessedDateIsCorrectedThoughTheClockWasSetMeanwhile`, each with a slow clock and a
-fast one. The test's own script passes with both too.
+fast one. The test's own script passes with both too. The case without a memory was shown only in the simulator: on a real cluster, two
+replicas that had both restarted waited for the third.
 
 **Cost.** Each replica asks the others for the time every 5 s, and four times a second until they have first agreed. Not measured.
 

@@ -48,7 +48,7 @@ func (l *Leader) moment() moment {
 	if m.heard = len(l.serviceTime) > 0; m.heard {
 		m.service = time.Unix(0, 0).Add(slices.Max(l.serviceTime) + m.led)
 	}
-	if m.silence = min(m.led, now.Sub(l.agendaAt)); !s.lookedAt.IsZero() {
+	if m.silence = min(m.led, s.contact.silence(now, l.agendaAt)); !s.lookedAt.IsZero() {
 		m.sinceLook = now.Sub(s.lookedAt)
 	}
 	return m

@@ -34,6 +34,7 @@ type standing struct {
 	seen     map[string]int64
 	lookedAt time.Time
 	hasVote  bool
+	contact  contact
 	// revoked is for the receipts.
 	revoked *records.Revocation
 	replan  *replan
@@ -48,6 +49,7 @@ func (l *Leader) watchVotes() {
 		interval = watchInterval
 	}
 	l.advanceReplan()
+	l.watchContact()
 	if !s.watching.Due(l.Host.Now()) {
 		return
 	}
@@ -68,6 +70,7 @@ func (l *Leader) watchVotes() {
 			next, err = reviewVotes(ctx, l.Area, m)
 		}
 		return func() {
+			s.contact.matters = m.contactMatters(&glance)
 			if s.revoked = glance.Revoked; err != nil {
 				s.watching.Hasten()
 				return

@@ -99,6 +99,7 @@ func versionOf(brief *pb.Brief) *pb.Version {
 type Glance struct {
 	// Revisions changes whenever any of the records about them does.
 	Revisions map[string]int64
+	Vote      *pb.StandingVote
 	Revoked   *records.Revocation
 	Replans   []*records.Replans
 	Restored  bool
@@ -115,7 +116,7 @@ func (g *Glance) Queries() []store.Query {
 	return []store.Query{
 		store.Revisions(standingPrefix, g.Revisions), store.Revisions(preparedPrefix, g.Revisions), store.One(ownRevocationKey, &g.Revoked),
 		store.All(store.Under(replansPrefix), &g.Replans), store.Has(store.RestoredKey, &g.Restored),
-		store.LastNames(standingPrefix, 1, &g.records), store.LastNames(preparedPrefix, 1, &g.prepared),
+		store.LastNames(standingPrefix, 1, &g.records), store.LastNames(preparedPrefix, 1, &g.prepared), store.One(standingVoteKey, &g.Vote),
 	}
 }
 
