@@ -10,18 +10,7 @@ from tests.page.pair import OWN, PERIODS, grid, running_pair
 pytestmark = IN_BROWSER
 
 
-class NotOutdatedError(AssertionError):
-    """Sets the known issue apart from a failure to get that far."""
-
-
-HIDDEN = pytest.mark.xfail(
-    strict=True,
-    raises=NotOutdatedError,
-    reason="known issue B598: a limit changed in a kept period hides a change to the tie's ramp",
-)
-
-
-@pytest.mark.parametrize("kept_mw", [20, pytest.param(10, marks=HIDDEN)])
+@pytest.mark.parametrize("kept_mw", [20, 10])
 def test_a_new_ramp_is_outdated_whatever_the_kept_limit(page, tmp_path, kept_mw):
     times = {"start": "2090-01-01T00:00Z"}  # So the kept period has yet to end.
     changed = grid(limit_mw=[kept_mw] + [20] * (PERIODS - 1), ramp_mw=5)
@@ -35,7 +24,4 @@ def test_a_new_ramp_is_outdated_whatever_the_kept_limit(page, tmp_path, kept_mw)
         for link in pair.link(), pair.link(*OWN):
             page.goto(link)
             expect(alarm(page, "LIMIT")).to_contain_text("Its run kept that period")
-            try:
-                expect(alarm(page, "OUTDATED")).to_contain_text("change to one", timeout=10_000)
-            except AssertionError as error:
-                raise NotOutdatedError from error
+            expect(alarm(page, "OUTDATED")).to_contain_text("change to one", timeout=10_000)

@@ -52,6 +52,9 @@ func (n News) Bulletin(area string, version uint64) *pb.Bulletin {
 	for _, tie := range n.changes.Ties {
 		if tieNamed(own, tie.Name) != nil {
 			bulletin.ChangedTies = append(bulletin.ChangedTies, tie)
+			if slices.Contains(n.changes.TiesChangedOtherwise, tie.Name) {
+				bulletin.TiesChangedOtherwise = append(bulletin.TiesChangedOtherwise, tie.Name)
+			}
 		}
 	}
 	bulletin.ChangedLimits = n.limitsOn(area)

@@ -32,8 +32,9 @@ func (d Frontend) Changes(ctx context.Context) (*pb.GetChangesResponse, error) {
 		changes.Incomparable = err.Error()
 		return changes, nil
 	}
-	changes.Ties = changedTies(planned, withOutages(grid, 0, latest))
-	changes.Limits = changedLimits(planned, grid, int(latest.Version.Origin.GetFromPeriod()))
+	from := int(latest.Version.Origin.GetFromPeriod())
+	changes.Ties, changes.TiesChangedOtherwise = changedTies(planned, withOutages(grid, 0, latest), from)
+	changes.Limits = changedLimits(planned, grid, from)
 	return changes, nil
 }
 
@@ -67,8 +68,8 @@ func changedLimits(planned, today *pb.Grid, from int) (changed []*pb.Limit) {
 }
 
 // changedTies returns today's limits of each tie that differs between two grids on one horizon. A tie that a grid
-// lacks is closed there.
-func changedTies(planned, today *pb.Grid) (changed []*pb.Tie) {
+// lacks is closed there. It also names those that differ in more than their limits, from a period on.
+func changedTies(planned, today *pb.Grid, from int) (changed []*pb.Tie, otherwise []string) {
 	none := make([]float64, planned.Periods)
 	for _, was := range planned.Ties {
 		limits := &pb.Tie{Name: was.Name, LimitMw: none, ReverseLimitMw: none}
@@ -80,7 +81,9 @@ func changedTies(planned, today *pb.Grid) (changed []*pb.Tie) {
 			limits.LimitMw, limits.ReverseLimitMw = tie.ReverseLimitMw, tie.LimitMw
 		}
 		sameLimits := slices.Equal(limits.LimitMw, was.LimitMw) && slices.Equal(limits.ReverseLimitMw, was.ReverseLimitMw)
-		if !sameLimits || tie != nil && !sameOtherwise(tie, was) {
+		if tie != nil && !sameOtherwise(tie, was, from) {
+			changed, otherwise = append(changed, limits), append(otherwise, was.Name)
+		} else if !sameLimits {
 			changed = append(changed, limits)
 		}
 	}
@@ -89,21 +92,27 @@ func changedTies(planned, today *pb.Grid) (changed []*pb.Tie) {
 			changed = append(changed, &pb.Tie{Name: tie.Name, LimitMw: tie.LimitMw, ReverseLimitMw: tie.ReverseLimitMw})
 		}
 	}
-	return changed
+	return changed, otherwise
 }
 
-// sameOtherwise compares what else binds a tie's flow. A run sets the ramps into and out of an outage: see liftRamps.
-func sameOtherwise(tie, was *pb.Tie) bool {
+// sameOtherwise compares what else binds a tie's flow from a period on. A run lifts the ramps into and out of an outage,
+// which may since have been withdrawn: see liftRamps.
+func sameOtherwise(tie, was *pb.Tie, from int) bool {
 	if tie.GetReactance() != was.GetReactance() || tie.LossFactor != was.LossFactor || len(tie.RampMw) != len(was.RampMw) {
 		return false
 	}
-	isOut := func(t int) bool { return t >= 0 && tie.LimitMw[t] == 0 && tie.ReverseLimitMw[t] == 0 }
-	for t, mw := range tie.RampMw {
-		if mw != was.RampMw[t] && !isOut(t) && !isOut(t-1) {
+	for t := from; t < len(tie.RampMw); t++ {
+		if tie.RampMw[t] != was.RampMw[t] && !atAnOutage(tie, t) && !atAnOutage(was, t) {
 			return false
 		}
 	}
 	return true
+}
+
+// atAnOutage reports whether a tie is closed in a period, or in the one before.
+func atAnOutage(tie *pb.Tie, period int) bool {
+	isOut := func(t int) bool { return t >= 0 && tie.LimitMw[t] == 0 && tie.ReverseLimitMw[t] == 0 }
+	return isOut(period) || isOut(period-1)
 }
 
 func tieNamed(grid *pb.Grid, name string) *pb.Tie {

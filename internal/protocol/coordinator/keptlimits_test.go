@@ -66,7 +66,8 @@ func TestALoweredRampIsAChangeEvenOnATieThatIsSometimesClosed(t *testing.T) {
 		return &pb.Grid{Periods: 4, Ties: []*pb.Tie{tie}}
 	}
 	tripped := ramped(20, 101, 20, 20)
-	if same, lowered := changedTies(tripped, ramped(20, 20, 20, 20)), changedTies(tripped, ramped(5, 5, 5, 5)); len(same) != 0 || len(lowered) != 1 {
+	same, _ := changedTies(tripped, ramped(20, 20, 20, 20), 0)
+	if lowered, _ := changedTies(tripped, ramped(5, 5, 5, 5), 0); len(same) != 0 || len(lowered) != 1 {
 		t.Errorf("the same ramps differ in %v, and lower ones in %v", same, lowered)
 	}
 }

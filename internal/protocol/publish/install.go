@@ -186,6 +186,11 @@ func (a Area) install(ctx context.Context, version *pb.Version, latest uint64) e
 		Put:    []store.Entry{store.Counter(installedKey, version.Number), store.Record(versionKey(version.Number), version)},
 		Delete: []store.Span{store.Under(preparedPrefix)},
 	}
+	abandoned, err := a.abandoningInstalled(ctx, version)
+	if err != nil {
+		return err
+	}
+	change.Put = append(change.Put, abandoned...)
 	// A restored area may have planned again since its backup, so it cannot tell what it followed.
 	stands := hasPlans && !restored && vote != nil && max(version.Number, version.StandingThrough) <= vote.LastVersion
 	missed := stands && (wentWithout(version, a.Name) || version.Unread) || repeatsMissed

@@ -17,7 +17,7 @@ var shown = fieldsOf(map[string]string{
 	"EndPrices":                     `from_per_mwh to_per_mwh agreed`,
 	"Expiry":                        `holder at of_authority near`,
 	"Flow":                          `tie mw prices tail_mw`,
-	"GetChangesResponse":            `version ties limits incomparable files_changed files unit_outages refused_runs coordinator_unconfirmed`,
+	"GetChangesResponse":            `version ties ties_changed_otherwise limits incomparable files_changed files unit_outages refused_runs coordinator_unconfirmed`,
 	"GetChangesResponse.UnitOutage": `unit from_period until_period`,
 	"GetDetailResponse":             `run grid flows prices physical_flows limits_lost reached_limits`,
 	"GetHealthResponse":             `node epoch replicas areas now`,
@@ -39,7 +39,7 @@ var shown = fieldsOf(map[string]string{
 	"ListScenariosResponse": `scenarios outdated revised unattributed mark`,
 	"ListTieOutagesResponse": `outages ties start period_minutes grid_revision periods mark next_grid series_ends uncovered unfit_scenarios
 		objections silent_areas unfit_votes`,
-	"ListVersionsResponse":  `runs abandoned`,
+	"ListVersionsResponse":  `runs abandoned unlisted_through`,
 	"Price":                 `tie per_mwh spread_per_mwh from_per_mwh to_per_mwh agreed`,
 	"Progress":              `stage round mismatch_mw waiting_for solves warm history checkpoint_failing stuck`,
 	"Progress.Sample":       `round stage mismatch_mw elapsed_s waited_for task branch line`,

@@ -24,5 +24,9 @@ func (r room) GetDetail(ctx context.Context, request *pb.GetDetailRequest) (*pb.
 
 func (r room) ListVersions(ctx context.Context, request *pb.ListVersionsRequest) (*pb.ListVersionsResponse, error) {
 	runs, err := r.area.Committed(ctx, request.Before, controlroom.VersionsWanted(request))
-	return &pb.ListVersionsResponse{Runs: runs}, err
+	if err != nil {
+		return nil, err
+	}
+	abandoned, unlisted, err := r.area.AbandonedHorizons(ctx)
+	return &pb.ListVersionsResponse{Runs: runs, Abandoned: abandoned, UnlistedThrough: unlisted}, err
 }

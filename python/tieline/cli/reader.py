@@ -7,7 +7,7 @@ from itertools import pairwise
 from tieline.api.client import Client
 from tieline.api.schedule import Schedule
 from tieline.client import BadRequestError, ControlRoom, Endpoint, UnavailableError
-from tieline.v1.control_room_pb2 import AbandonedHorizon
+from tieline.v1.control_room_pb2 import AbandonedHorizon, ListVersionsRequest
 from tieline.v1.coordinator_pb2 import Run
 
 log = logging.getLogger(__name__)
@@ -67,9 +67,16 @@ class _OwnRoom(ControlRoom):
         self._newest = newest
 
     def abandoned_horizons(self) -> list[AbandonedHorizon]:
-        """A gateway keeps no list of them, so this goes through all its versions."""
+        """A gateway's list may lack the oldest, which are then sought in the versions."""
+        request = ListVersionsRequest(before=1)
+        listed = self.call(lambda stub: stub.ListVersions, request, self._patience_s)
+        unlisted = listed.unlisted_through
+        sought = self._abandoned_before(min(unlisted + 1, self._newest)) if unlisted else []
+        return sought + [left for left in listed.abandoned if left.version > unlisted]
+
+    def _abandoned_before(self, last: int) -> list[AbandonedHorizon]:
         runs: list[Run] = []
-        while page := self.versions(runs[-1].version if runs else self._newest + 1, _PAGE):
+        while page := self.versions(runs[-1].version if runs else last + 1, _PAGE):
             runs += page
         return [
             AbandonedHorizon(version=left.version, start=left.start)

@@ -2183,6 +2183,7 @@ class Bulletin(_message.Message):
 
     SUPERSEDED_FIELD_NUMBER: _builtins.int
     CHANGED_TIES_FIELD_NUMBER: _builtins.int
+    TIES_CHANGED_OTHERWISE_FIELD_NUMBER: _builtins.int
     INCOMPARABLE_FIELD_NUMBER: _builtins.int
     REFUSED_RUNS_FIELD_NUMBER: _builtins.int
     NEXT_RUN_REJECTED_FIELD_NUMBER: _builtins.int
@@ -2199,6 +2200,10 @@ class Bulletin(_message.Message):
         """The area's own among the `ties` of a GetChangesResponse."""
 
     @_builtins.property
+    def ties_changed_otherwise(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """Likewise of its `ties_changed_otherwise`."""
+
+    @_builtins.property
     def refused_runs(self) -> _containers.RepeatedCompositeFieldContainer[Global___Bulletin.RefusedRun]:
         """The last few, newest first."""
 
@@ -2213,6 +2218,7 @@ class Bulletin(_message.Message):
         *,
         superseded: _builtins.bool = ...,
         changed_ties: _abc.Iterable[Global___Tie] | None = ...,
+        ties_changed_otherwise: _abc.Iterable[_builtins.str] | None = ...,
         incomparable: _builtins.bool = ...,
         refused_runs: _abc.Iterable[Global___Bulletin.RefusedRun] | None = ...,
         next_run_rejected: _builtins.bool = ...,
@@ -2221,7 +2227,7 @@ class Bulletin(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["next_grid", b"next_grid"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["changed_limits", b"changed_limits", "changed_ties", b"changed_ties", "incomparable", b"incomparable", "next_grid", b"next_grid", "next_run_rejected", b"next_run_rejected", "refused_runs", b"refused_runs", "superseded", b"superseded"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["changed_limits", b"changed_limits", "changed_ties", b"changed_ties", "incomparable", b"incomparable", "next_grid", b"next_grid", "next_run_rejected", b"next_run_rejected", "refused_runs", b"refused_runs", "superseded", b"superseded", "ties_changed_otherwise", b"ties_changed_otherwise"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

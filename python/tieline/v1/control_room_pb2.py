@@ -30,7 +30,7 @@ from tieline.v1 import coordinator_pb2 as tieline_dot_v1_dot_coordinator__pb2
 from tieline.v1 import trust_pb2 as tieline_dot_v1_dot_trust__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1dtieline/v1/control_room.proto\x12\ntieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btieline/v1/acceptance.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x16tieline/v1/trust.proto\"w\n\x05Price\x12\x0b\n\x03tie\x18\x01 \x01(\t\x12\x0f\n\x07per_mwh\x18\x02 \x03(\x01\x12\x16\n\x0espread_per_mwh\x18\x03 \x03(\x01\x12\x14\n\x0c\x66rom_per_mwh\x18\x04 \x03(\x01\x12\x12\n\nto_per_mwh\x18\x05 \x03(\x01\x12\x0e\n\x06\x61greed\x18\x06 \x03(\x08\"\x14\n\x12GetOverviewRequest\"\xa8\x02\n\x13GetOverviewResponse\x12\'\n\x03now\x18\x01 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x16\n\x0elatest_version\x18\x02 \x01(\x04\x12\"\n\topen_runs\x18\x03 \x03(\x0b\x32\x0f.tieline.v1.Run\x12!\n\x08refusals\x18\x04 \x03(\x0b\x32\x0f.tieline.v1.Run\x12!\n\x08what_ifs\x18\x05 \x03(\x0b\x32\x0f.tieline.v1.Run\x12#\n\tnext_slot\x18\x06 \x01(\x0b\x32\x10.tieline.v1.Slot\x12&\n\x0cmissed_slots\x18\x07 \x03(\x0b\x32\x10.tieline.v1.Slot\x12\x19\n\x11\x66iles_unconfirmed\x18\x0f \x01(\x08\"4\n\x13ListVersionsRequest\x12\x0e\n\x06\x62\x65\x66ore\x18\x01 \x01(\x04\x12\r\n\x05limit\x18\x02 \x01(\r\"f\n\x14ListVersionsResponse\x12\x1d\n\x04runs\x18\x01 \x03(\x0b\x32\x0f.tieline.v1.Run\x12/\n\tabandoned\x18\x02 \x03(\x0b\x32\x1c.tieline.v1.AbandonedHorizon\"N\n\x10\x41\x62\x61ndonedHorizon\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12)\n\x05start\x18\x02 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\"N\n\x10GetDetailRequest\x12\x11\n\x07version\x18\x01 \x01(\x04H\x00\x12\r\n\x03run\x18\x02 \x01(\tH\x00\x12\x12\n\nreached_by\x18( \x01(\tB\x04\n\x02of\"\x87\x02\n\x11GetDetailResponse\x12\x1c\n\x03run\x18\x01 \x01(\x0b\x32\x0f.tieline.v1.Run\x12\x1e\n\x04grid\x18\x02 \x01(\x0b\x32\x10.tieline.v1.Grid\x12\x1f\n\x05\x66lows\x18\x03 \x03(\x0b\x32\x10.tieline.v1.Flow\x12!\n\x06prices\x18\x04 \x03(\x0b\x32\x11.tieline.v1.Price\x12(\n\x0ephysical_flows\x18\x05 \x03(\x0b\x32\x10.tieline.v1.Flow\x12\x13\n\x0blimits_lost\x18\x1e \x01(\x08\x12\x31\n\x0ereached_limits\x18( \x01(\x0b\x32\x19.tieline.v1.ReachedLimits\"\x13\n\x11GetChangesRequest\"\xfb\x02\n\x12GetChangesResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x1d\n\x04ties\x18\x02 \x03(\x0b\x32\x0f.tieline.v1.Tie\x12!\n\x06limits\x18\x08 \x03(\x0b\x32\x11.tieline.v1.Limit\x12\x14\n\x0cincomparable\x18\x03 \x01(\t\x12\x15\n\rfiles_changed\x18\x04 \x01(\x08\x12\r\n\x05\x66iles\x18( \x01(\t\x12?\n\x0cunit_outages\x18\x05 \x03(\x0b\x32).tieline.v1.GetChangesResponse.UnitOutage\x12-\n\x0crefused_runs\x18\x06 \x03(\x0b\x32\x17.tieline.v1.AnsweredRun\x12\x1f\n\x17\x63oordinator_unconfirmed\x18\x07 \x01(\x08\x1a\x45\n\nUnitOutage\x12\x0c\n\x04unit\x18\x01 \x01(\t\x12\x13\n\x0b\x66rom_period\x18\x02 \x01(\r\x12\x14\n\x0cuntil_period\x18\x03 \x01(\r\"\x12\n\x10GetHealthRequest\"\xe9\x08\n\x11GetHealthResponse\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x37\n\x08replicas\x18\x03 \x03(\x0b\x32%.tieline.v1.GetHealthResponse.Replica\x12\x31\n\x05\x61reas\x18\x04 \x03(\x0b\x32\".tieline.v1.GetHealthResponse.Area\x12\'\n\x03now\x18\x05 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x1a\xcf\x02\n\x07Replica\x12\x0c\n\x04name\x18\x01 \x01(\t\x12:\n\x05state\x18\x02 \x01(\x0e\x32+.tieline.v1.GetHealthResponse.Replica.State\x12\x10\n\x08page_url\x18\x03 \x01(\t\x12\x0f\n\x07trouble\x18\x04 \x01(\t\x12\"\n\x06\x65xpiry\x18\x14 \x01(\x0b\x32\x12.tieline.v1.Expiry\x12&\n\x05store\x18\x1e \x01(\x0b\x32\x17.tieline.v1.StoreHealth\"\x8a\x01\n\x05State\x12\x15\n\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n\rSTATE_LEADING\x10\x01\x12\x13\n\x0fSTATE_FOLLOWING\x10\x02\x12\x11\n\rSTATE_JOINING\x10\x03\x12\x15\n\x11STATE_UNREACHABLE\x10\x04\x12\x18\n\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\xcf\x04\n\x04\x41rea\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x37\n\x05state\x18\x02 \x01(\x0e\x32(.tieline.v1.GetHealthResponse.Area.State\x12\x0f\n\x07replica\x18\x03 \x01(\t\x12.\n\nlast_heard\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x12\n\nrelayed_by\x18\x05 \x01(\t\x12<\n\x08gateways\x18\x06 \x03(\x0b\x32*.tieline.v1.GetHealthResponse.Area.Gateway\x12\x1c\n\x14\x63\x65rtificate_expiring\x18\x14 \x01(\x08\x12\x10\n\x08mismatch\x18\n \x01(\t\x12\x15\n\rstore_filling\x18\x1e \x01(\x08\x12\x12\n\nstore_full\x18\x1f \x01(\x08\x12\x0c\n\x04held\x18( \x01(\x08\x12\x0e\n\x06\x61\x62sent\x18) \x01(\x08\x12/\n\rstanding_vote\x18* \x01(\x0b\x32\x18.tieline.v1.StandingVote\x1a&\n\x07Gateway\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05heard\x18\x02 \x01(\x08\"\x9a\x01\n\x05State\x12\x15\n\x11STATE_UNSPECIFIED\x10\x00\x12\x13\n\x0fSTATE_ATTENDING\x10\x01\x12\x10\n\x0cSTATE_SILENT\x10\x02\x12\x10\n\x0cSTATE_ABSENT\x10\x03\x12\x0f\n\x0bSTATE_AHEAD\x10\x04\x12\x13\n\x0fSTATE_NO_WORKER\x10\x05\x12\x1b\n\x17STATE_FILES_UNCONFIRMED\x10\x06\"d\n\x12\x43reateLoginRequest\x12+\n\x08lifetime\x18\x01 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x11\n\tread_only\x18\x02 \x01(\x08\x12\x0e\n\x06secret\x18< \x01(\t\"b\n\x13\x43reateLoginResponse\x12\r\n\x05links\x18\x01 \x03(\t\x12+\n\x07\x65xpires\x18\x02 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x0f\n\x07may_act\x18\x03 \x01(\x08\x32\xe8\x03\n\x12\x43ontrolRoomService\x12N\n\x0bGetOverview\x12\x1e.tieline.v1.GetOverviewRequest\x1a\x1f.tieline.v1.GetOverviewResponse\x12Q\n\x0cListVersions\x12\x1f.tieline.v1.ListVersionsRequest\x1a .tieline.v1.ListVersionsResponse\x12H\n\tGetDetail\x12\x1c.tieline.v1.GetDetailRequest\x1a\x1d.tieline.v1.GetDetailResponse\x12K\n\nGetChanges\x12\x1d.tieline.v1.GetChangesRequest\x1a\x1e.tieline.v1.GetChangesResponse\x12H\n\tGetHealth\x12\x1c.tieline.v1.GetHealthRequest\x1a\x1d.tieline.v1.GetHealthResponse\x12N\n\x0b\x43reateLogin\x12\x1e.tieline.v1.CreateLoginRequest\x1a\x1f.tieline.v1.CreateLoginResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1dtieline/v1/control_room.proto\x12\ntieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btieline/v1/acceptance.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x16tieline/v1/trust.proto\"w\n\x05Price\x12\x0b\n\x03tie\x18\x01 \x01(\t\x12\x0f\n\x07per_mwh\x18\x02 \x03(\x01\x12\x16\n\x0espread_per_mwh\x18\x03 \x03(\x01\x12\x14\n\x0c\x66rom_per_mwh\x18\x04 \x03(\x01\x12\x12\n\nto_per_mwh\x18\x05 \x03(\x01\x12\x0e\n\x06\x61greed\x18\x06 \x03(\x08\"\x14\n\x12GetOverviewRequest\"\xa8\x02\n\x13GetOverviewResponse\x12\'\n\x03now\x18\x01 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x16\n\x0elatest_version\x18\x02 \x01(\x04\x12\"\n\topen_runs\x18\x03 \x03(\x0b\x32\x0f.tieline.v1.Run\x12!\n\x08refusals\x18\x04 \x03(\x0b\x32\x0f.tieline.v1.Run\x12!\n\x08what_ifs\x18\x05 \x03(\x0b\x32\x0f.tieline.v1.Run\x12#\n\tnext_slot\x18\x06 \x01(\x0b\x32\x10.tieline.v1.Slot\x12&\n\x0cmissed_slots\x18\x07 \x03(\x0b\x32\x10.tieline.v1.Slot\x12\x19\n\x11\x66iles_unconfirmed\x18\x0f \x01(\x08\"4\n\x13ListVersionsRequest\x12\x0e\n\x06\x62\x65\x66ore\x18\x01 \x01(\x04\x12\r\n\x05limit\x18\x02 \x01(\r\"\x80\x01\n\x14ListVersionsResponse\x12\x1d\n\x04runs\x18\x01 \x03(\x0b\x32\x0f.tieline.v1.Run\x12/\n\tabandoned\x18\x02 \x03(\x0b\x32\x1c.tieline.v1.AbandonedHorizon\x12\x18\n\x10unlisted_through\x18\x03 \x01(\x04\"N\n\x10\x41\x62\x61ndonedHorizon\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12)\n\x05start\x18\x02 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\"N\n\x10GetDetailRequest\x12\x11\n\x07version\x18\x01 \x01(\x04H\x00\x12\r\n\x03run\x18\x02 \x01(\tH\x00\x12\x12\n\nreached_by\x18( \x01(\tB\x04\n\x02of\"\x87\x02\n\x11GetDetailResponse\x12\x1c\n\x03run\x18\x01 \x01(\x0b\x32\x0f.tieline.v1.Run\x12\x1e\n\x04grid\x18\x02 \x01(\x0b\x32\x10.tieline.v1.Grid\x12\x1f\n\x05\x66lows\x18\x03 \x03(\x0b\x32\x10.tieline.v1.Flow\x12!\n\x06prices\x18\x04 \x03(\x0b\x32\x11.tieline.v1.Price\x12(\n\x0ephysical_flows\x18\x05 \x03(\x0b\x32\x10.tieline.v1.Flow\x12\x13\n\x0blimits_lost\x18\x1e \x01(\x08\x12\x31\n\x0ereached_limits\x18( \x01(\x0b\x32\x19.tieline.v1.ReachedLimits\"\x13\n\x11GetChangesRequest\"\x9b\x03\n\x12GetChangesResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x1d\n\x04ties\x18\x02 \x03(\x0b\x32\x0f.tieline.v1.Tie\x12\x1e\n\x16ties_changed_otherwise\x18\t \x03(\t\x12!\n\x06limits\x18\x08 \x03(\x0b\x32\x11.tieline.v1.Limit\x12\x14\n\x0cincomparable\x18\x03 \x01(\t\x12\x15\n\rfiles_changed\x18\x04 \x01(\x08\x12\r\n\x05\x66iles\x18( \x01(\t\x12?\n\x0cunit_outages\x18\x05 \x03(\x0b\x32).tieline.v1.GetChangesResponse.UnitOutage\x12-\n\x0crefused_runs\x18\x06 \x03(\x0b\x32\x17.tieline.v1.AnsweredRun\x12\x1f\n\x17\x63oordinator_unconfirmed\x18\x07 \x01(\x08\x1a\x45\n\nUnitOutage\x12\x0c\n\x04unit\x18\x01 \x01(\t\x12\x13\n\x0b\x66rom_period\x18\x02 \x01(\r\x12\x14\n\x0cuntil_period\x18\x03 \x01(\r\"\x12\n\x10GetHealthRequest\"\xe9\x08\n\x11GetHealthResponse\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x37\n\x08replicas\x18\x03 \x03(\x0b\x32%.tieline.v1.GetHealthResponse.Replica\x12\x31\n\x05\x61reas\x18\x04 \x03(\x0b\x32\".tieline.v1.GetHealthResponse.Area\x12\'\n\x03now\x18\x05 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x1a\xcf\x02\n\x07Replica\x12\x0c\n\x04name\x18\x01 \x01(\t\x12:\n\x05state\x18\x02 \x01(\x0e\x32+.tieline.v1.GetHealthResponse.Replica.State\x12\x10\n\x08page_url\x18\x03 \x01(\t\x12\x0f\n\x07trouble\x18\x04 \x01(\t\x12\"\n\x06\x65xpiry\x18\x14 \x01(\x0b\x32\x12.tieline.v1.Expiry\x12&\n\x05store\x18\x1e \x01(\x0b\x32\x17.tieline.v1.StoreHealth\"\x8a\x01\n\x05State\x12\x15\n\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n\rSTATE_LEADING\x10\x01\x12\x13\n\x0fSTATE_FOLLOWING\x10\x02\x12\x11\n\rSTATE_JOINING\x10\x03\x12\x15\n\x11STATE_UNREACHABLE\x10\x04\x12\x18\n\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\xcf\x04\n\x04\x41rea\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x37\n\x05state\x18\x02 \x01(\x0e\x32(.tieline.v1.GetHealthResponse.Area.State\x12\x0f\n\x07replica\x18\x03 \x01(\t\x12.\n\nlast_heard\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x12\n\nrelayed_by\x18\x05 \x01(\t\x12<\n\x08gateways\x18\x06 \x03(\x0b\x32*.tieline.v1.GetHealthResponse.Area.Gateway\x12\x1c\n\x14\x63\x65rtificate_expiring\x18\x14 \x01(\x08\x12\x10\n\x08mismatch\x18\n \x01(\t\x12\x15\n\rstore_filling\x18\x1e \x01(\x08\x12\x12\n\nstore_full\x18\x1f \x01(\x08\x12\x0c\n\x04held\x18( \x01(\x08\x12\x0e\n\x06\x61\x62sent\x18) \x01(\x08\x12/\n\rstanding_vote\x18* \x01(\x0b\x32\x18.tieline.v1.StandingVote\x1a&\n\x07Gateway\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05heard\x18\x02 \x01(\x08\"\x9a\x01\n\x05State\x12\x15\n\x11STATE_UNSPECIFIED\x10\x00\x12\x13\n\x0fSTATE_ATTENDING\x10\x01\x12\x10\n\x0cSTATE_SILENT\x10\x02\x12\x10\n\x0cSTATE_ABSENT\x10\x03\x12\x0f\n\x0bSTATE_AHEAD\x10\x04\x12\x13\n\x0fSTATE_NO_WORKER\x10\x05\x12\x1b\n\x17STATE_FILES_UNCONFIRMED\x10\x06\"d\n\x12\x43reateLoginRequest\x12+\n\x08lifetime\x18\x01 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x11\n\tread_only\x18\x02 \x01(\x08\x12\x0e\n\x06secret\x18< \x01(\t\"b\n\x13\x43reateLoginResponse\x12\r\n\x05links\x18\x01 \x03(\t\x12+\n\x07\x65xpires\x18\x02 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x0f\n\x07may_act\x18\x03 \x01(\x08\x32\xe8\x03\n\x12\x43ontrolRoomService\x12N\n\x0bGetOverview\x12\x1e.tieline.v1.GetOverviewRequest\x1a\x1f.tieline.v1.GetOverviewResponse\x12Q\n\x0cListVersions\x12\x1f.tieline.v1.ListVersionsRequest\x1a .tieline.v1.ListVersionsResponse\x12H\n\tGetDetail\x12\x1c.tieline.v1.GetDetailRequest\x1a\x1d.tieline.v1.GetDetailResponse\x12K\n\nGetChanges\x12\x1d.tieline.v1.GetChangesRequest\x1a\x1e.tieline.v1.GetChangesResponse\x12H\n\tGetHealth\x12\x1c.tieline.v1.GetHealthRequest\x1a\x1d.tieline.v1.GetHealthResponse\x12N\n\x0b\x43reateLogin\x12\x1e.tieline.v1.CreateLoginRequest\x1a\x1f.tieline.v1.CreateLoginResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -45,38 +45,38 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_GETOVERVIEWRESPONSE']._serialized_end=658
   _globals['_LISTVERSIONSREQUEST']._serialized_start=660
   _globals['_LISTVERSIONSREQUEST']._serialized_end=712
-  _globals['_LISTVERSIONSRESPONSE']._serialized_start=714
-  _globals['_LISTVERSIONSRESPONSE']._serialized_end=816
-  _globals['_ABANDONEDHORIZON']._serialized_start=818
-  _globals['_ABANDONEDHORIZON']._serialized_end=896
-  _globals['_GETDETAILREQUEST']._serialized_start=898
-  _globals['_GETDETAILREQUEST']._serialized_end=976
-  _globals['_GETDETAILRESPONSE']._serialized_start=979
-  _globals['_GETDETAILRESPONSE']._serialized_end=1242
-  _globals['_GETCHANGESREQUEST']._serialized_start=1244
-  _globals['_GETCHANGESREQUEST']._serialized_end=1263
-  _globals['_GETCHANGESRESPONSE']._serialized_start=1266
-  _globals['_GETCHANGESRESPONSE']._serialized_end=1645
-  _globals['_GETCHANGESRESPONSE_UNITOUTAGE']._serialized_start=1576
-  _globals['_GETCHANGESRESPONSE_UNITOUTAGE']._serialized_end=1645
-  _globals['_GETHEALTHREQUEST']._serialized_start=1647
-  _globals['_GETHEALTHREQUEST']._serialized_end=1665
-  _globals['_GETHEALTHRESPONSE']._serialized_start=1668
-  _globals['_GETHEALTHRESPONSE']._serialized_end=2797
-  _globals['_GETHEALTHRESPONSE_REPLICA']._serialized_start=1868
-  _globals['_GETHEALTHRESPONSE_REPLICA']._serialized_end=2203
-  _globals['_GETHEALTHRESPONSE_REPLICA_STATE']._serialized_start=2065
-  _globals['_GETHEALTHRESPONSE_REPLICA_STATE']._serialized_end=2203
-  _globals['_GETHEALTHRESPONSE_AREA']._serialized_start=2206
-  _globals['_GETHEALTHRESPONSE_AREA']._serialized_end=2797
-  _globals['_GETHEALTHRESPONSE_AREA_GATEWAY']._serialized_start=2602
-  _globals['_GETHEALTHRESPONSE_AREA_GATEWAY']._serialized_end=2640
-  _globals['_GETHEALTHRESPONSE_AREA_STATE']._serialized_start=2643
-  _globals['_GETHEALTHRESPONSE_AREA_STATE']._serialized_end=2797
-  _globals['_CREATELOGINREQUEST']._serialized_start=2799
-  _globals['_CREATELOGINREQUEST']._serialized_end=2899
-  _globals['_CREATELOGINRESPONSE']._serialized_start=2901
-  _globals['_CREATELOGINRESPONSE']._serialized_end=2999
-  _globals['_CONTROLROOMSERVICE']._serialized_start=3002
-  _globals['_CONTROLROOMSERVICE']._serialized_end=3490
+  _globals['_LISTVERSIONSRESPONSE']._serialized_start=715
+  _globals['_LISTVERSIONSRESPONSE']._serialized_end=843
+  _globals['_ABANDONEDHORIZON']._serialized_start=845
+  _globals['_ABANDONEDHORIZON']._serialized_end=923
+  _globals['_GETDETAILREQUEST']._serialized_start=925
+  _globals['_GETDETAILREQUEST']._serialized_end=1003
+  _globals['_GETDETAILRESPONSE']._serialized_start=1006
+  _globals['_GETDETAILRESPONSE']._serialized_end=1269
+  _globals['_GETCHANGESREQUEST']._serialized_start=1271
+  _globals['_GETCHANGESREQUEST']._serialized_end=1290
+  _globals['_GETCHANGESRESPONSE']._serialized_start=1293
+  _globals['_GETCHANGESRESPONSE']._serialized_end=1704
+  _globals['_GETCHANGESRESPONSE_UNITOUTAGE']._serialized_start=1635
+  _globals['_GETCHANGESRESPONSE_UNITOUTAGE']._serialized_end=1704
+  _globals['_GETHEALTHREQUEST']._serialized_start=1706
+  _globals['_GETHEALTHREQUEST']._serialized_end=1724
+  _globals['_GETHEALTHRESPONSE']._serialized_start=1727
+  _globals['_GETHEALTHRESPONSE']._serialized_end=2856
+  _globals['_GETHEALTHRESPONSE_REPLICA']._serialized_start=1927
+  _globals['_GETHEALTHRESPONSE_REPLICA']._serialized_end=2262
+  _globals['_GETHEALTHRESPONSE_REPLICA_STATE']._serialized_start=2124
+  _globals['_GETHEALTHRESPONSE_REPLICA_STATE']._serialized_end=2262
+  _globals['_GETHEALTHRESPONSE_AREA']._serialized_start=2265
+  _globals['_GETHEALTHRESPONSE_AREA']._serialized_end=2856
+  _globals['_GETHEALTHRESPONSE_AREA_GATEWAY']._serialized_start=2661
+  _globals['_GETHEALTHRESPONSE_AREA_GATEWAY']._serialized_end=2699
+  _globals['_GETHEALTHRESPONSE_AREA_STATE']._serialized_start=2702
+  _globals['_GETHEALTHRESPONSE_AREA_STATE']._serialized_end=2856
+  _globals['_CREATELOGINREQUEST']._serialized_start=2858
+  _globals['_CREATELOGINREQUEST']._serialized_end=2958
+  _globals['_CREATELOGINRESPONSE']._serialized_start=2960
+  _globals['_CREATELOGINRESPONSE']._serialized_end=3058
+  _globals['_CONTROLROOMSERVICE']._serialized_start=3061
+  _globals['_CONTROLROOMSERVICE']._serialized_end=3549
 # @@protoc_insertion_point(module_scope)

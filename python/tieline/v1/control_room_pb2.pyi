@@ -188,6 +188,9 @@ class ListVersionsResponse(_message.Message):
 
     RUNS_FIELD_NUMBER: _builtins.int
     ABANDONED_FIELD_NUMBER: _builtins.int
+    UNLISTED_THROUGH_FIELD_NUMBER: _builtins.int
+    unlisted_through: _builtins.int
+    """At a gateway that has passed over versions unread: `abandoned` may lack any version up to this one."""
     @_builtins.property
     def runs(self) -> _containers.RepeatedCompositeFieldContainer[_coordinator_pb2.Run]:
         """The run that committed each version, without its flows and history. If a restore has lost a
@@ -203,10 +206,11 @@ class ListVersionsResponse(_message.Message):
         *,
         runs: _abc.Iterable[_coordinator_pb2.Run] | None = ...,
         abandoned: _abc.Iterable[Global___AbandonedHorizon] | None = ...,
+        unlisted_through: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["abandoned", b"abandoned", "runs", b"runs"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["abandoned", b"abandoned", "runs", b"runs", "unlisted_through", b"unlisted_through"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -366,6 +370,7 @@ class GetChangesResponse(_message.Message):
 
     VERSION_FIELD_NUMBER: _builtins.int
     TIES_FIELD_NUMBER: _builtins.int
+    TIES_CHANGED_OTHERWISE_FIELD_NUMBER: _builtins.int
     LIMITS_FIELD_NUMBER: _builtins.int
     INCOMPARABLE_FIELD_NUMBER: _builtins.int
     FILES_CHANGED_FIELD_NUMBER: _builtins.int
@@ -392,8 +397,12 @@ class GetChangesResponse(_message.Message):
         """
 
     @_builtins.property
+    def ties_changed_otherwise(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """Those of them whose losses or reactance have changed, or their ramps in a period that the run did not keep."""
+
+    @_builtins.property
     def limits(self) -> _containers.RepeatedCompositeFieldContainer[_coordinator_pb2.Limit]:
-        """Likewise the shared limits, with their weights in the version's directions. One that was removed has only its name."""
+        """Like `ties`, the shared limits, with their weights in the version's directions. One that was removed has only its name."""
 
     @_builtins.property
     def unit_outages(self) -> _containers.RepeatedCompositeFieldContainer[Global___GetChangesResponse.UnitOutage]:
@@ -408,6 +417,7 @@ class GetChangesResponse(_message.Message):
         *,
         version: _builtins.int = ...,
         ties: _abc.Iterable[_border_pb2.Tie] | None = ...,
+        ties_changed_otherwise: _abc.Iterable[_builtins.str] | None = ...,
         limits: _abc.Iterable[_coordinator_pb2.Limit] | None = ...,
         incomparable: _builtins.str = ...,
         files_changed: _builtins.bool = ...,
@@ -418,7 +428,7 @@ class GetChangesResponse(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["coordinator_unconfirmed", b"coordinator_unconfirmed", "files", b"files", "files_changed", b"files_changed", "incomparable", b"incomparable", "limits", b"limits", "refused_runs", b"refused_runs", "ties", b"ties", "unit_outages", b"unit_outages", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["coordinator_unconfirmed", b"coordinator_unconfirmed", "files", b"files", "files_changed", b"files_changed", "incomparable", b"incomparable", "limits", b"limits", "refused_runs", b"refused_runs", "ties", b"ties", "ties_changed_otherwise", b"ties_changed_otherwise", "unit_outages", b"unit_outages", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

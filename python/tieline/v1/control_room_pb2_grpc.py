@@ -29,7 +29,7 @@ class ControlRoomServiceStub:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
     A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page. It also serves GetDetail and
-    ListVersions for the versions that it has, without gap bounds, shared limits or abandoned horizons.
+    ListVersions for the versions that it has, without gap bounds or shared limits.
     """
 
     def __init__(self, channel):
@@ -74,7 +74,7 @@ class ControlRoomServiceServicer:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
     A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page. It also serves GetDetail and
-    ListVersions for the versions that it has, without gap bounds, shared limits or abandoned horizons.
+    ListVersions for the versions that it has, without gap bounds or shared limits.
     """
 
     def GetOverview(self, request, context):
@@ -164,7 +164,7 @@ class ControlRoomService:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
     A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page. It also serves GetDetail and
-    ListVersions for the versions that it has, without gap bounds, shared limits or abandoned horizons.
+    ListVersions for the versions that it has, without gap bounds or shared limits.
     """
 
     @staticmethod

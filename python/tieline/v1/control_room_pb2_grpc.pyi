@@ -32,7 +32,7 @@ class ControlRoomServiceStub:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
     A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page. It also serves GetDetail and
-    ListVersions for the versions that it has, without gap bounds, shared limits or abandoned horizons.
+    ListVersions for the versions that it has, without gap bounds or shared limits.
     """
 
     @_typing.overload
@@ -57,7 +57,7 @@ class ControlRoomServiceAsyncStub(ControlRoomServiceStub):
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
     A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page. It also serves GetDetail and
-    ListVersions for the versions that it has, without gap bounds, shared limits or abandoned horizons.
+    ListVersions for the versions that it has, without gap bounds or shared limits.
     """
 
     def __init__(self, channel: _aio.Channel) -> None: ...
@@ -78,7 +78,7 @@ class ControlRoomServiceServicer(metaclass=_abc_1.ABCMeta):
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
     A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page. It also serves GetDetail and
-    ListVersions for the versions that it has, without gap bounds, shared limits or abandoned horizons.
+    ListVersions for the versions that it has, without gap bounds or shared limits.
     """
 
     @_abc_1.abstractmethod

@@ -4223,6 +4223,8 @@ type Bulletin struct {
 	Superseded bool `protobuf:"varint,1,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// The area's own among the `ties` of a GetChangesResponse.
 	ChangedTies []*Tie `protobuf:"bytes,2,rep,name=changed_ties,json=changedTies,proto3" json:"changed_ties,omitempty"`
+	// Likewise of its `ties_changed_otherwise`.
+	TiesChangedOtherwise []string `protobuf:"bytes,8,rep,name=ties_changed_otherwise,json=tiesChangedOtherwise,proto3" json:"ties_changed_otherwise,omitempty"`
 	// Today's public files cannot be compared with the version's.
 	Incomparable bool `protobuf:"varint,3,opt,name=incomparable,proto3" json:"incomparable,omitempty"`
 	// The last few, newest first.
@@ -4276,6 +4278,13 @@ func (x *Bulletin) GetSuperseded() bool {
 func (x *Bulletin) GetChangedTies() []*Tie {
 	if x != nil {
 		return x.ChangedTies
+	}
+	return nil
+}
+
+func (x *Bulletin) GetTiesChangedOtherwise() []string {
+	if x != nil {
+		return x.TiesChangedOtherwise
 	}
 	return nil
 }
@@ -5859,12 +5868,13 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x120\n" +
 	"\x14for_another_operator\x18\x03 \x01(\bR\x12forAnotherOperator\"(\n" +
 	"\fVersionQuery\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\xc8\x04\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xfe\x04\n" +
 	"\bBulletin\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x01 \x01(\bR\n" +
 	"superseded\x122\n" +
-	"\fchanged_ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\vchangedTies\x12\"\n" +
+	"\fchanged_ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\vchangedTies\x124\n" +
+	"\x16ties_changed_otherwise\x18\b \x03(\tR\x14tiesChangedOtherwise\x12\"\n" +
 	"\fincomparable\x18\x03 \x01(\bR\fincomparable\x12B\n" +
 	"\frefused_runs\x18\x04 \x03(\v2\x1f.tieline.v1.Bulletin.RefusedRunR\vrefusedRuns\x12*\n" +
 	"\x11next_run_rejected\x18\x05 \x01(\bR\x0fnextRunRejected\x125\n" +

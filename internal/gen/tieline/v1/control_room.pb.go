@@ -448,9 +448,11 @@ type ListVersionsResponse struct {
 	// run's record, only `version` is set.
 	Runs []*Run `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
 	// Every version from which the next went back to an earlier one, oldest first, whatever the request's range.
-	Abandoned     []*AbandonedHorizon `protobuf:"bytes,2,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Abandoned []*AbandonedHorizon `protobuf:"bytes,2,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// At a gateway that has passed over versions unread: `abandoned` may lack any version up to this one.
+	UnlistedThrough uint64 `protobuf:"varint,3,opt,name=unlisted_through,json=unlistedThrough,proto3" json:"unlisted_through,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListVersionsResponse) Reset() {
@@ -495,6 +497,13 @@ func (x *ListVersionsResponse) GetAbandoned() []*AbandonedHorizon {
 		return x.Abandoned
 	}
 	return nil
+}
+
+func (x *ListVersionsResponse) GetUnlistedThrough() uint64 {
+	if x != nil {
+		return x.UnlistedThrough
+	}
+	return 0
 }
 
 type AbandonedHorizon struct {
@@ -784,7 +793,9 @@ type GetChangesResponse struct {
 	// At the coordinator: the ties that grid.json, the version's scenario or the outages now describe otherwise than the
 	// version's run had them. Each has its limits of today, over the version's horizon and in its direction.
 	Ties []*Tie `protobuf:"bytes,2,rep,name=ties,proto3" json:"ties,omitempty"`
-	// Likewise the shared limits, with their weights in the version's directions. One that was removed has only its name.
+	// Those of them whose losses or reactance have changed, or their ramps in a period that the run did not keep.
+	TiesChangedOtherwise []string `protobuf:"bytes,9,rep,name=ties_changed_otherwise,json=tiesChangedOtherwise,proto3" json:"ties_changed_otherwise,omitempty"`
+	// Like `ties`, the shared limits, with their weights in the version's directions. One that was removed has only its name.
 	Limits []*Limit `protobuf:"bytes,8,rep,name=limits,proto3" json:"limits,omitempty"`
 	// Why today's files cannot be compared with the version's, as when its scenario has been deleted, or a restored
 	// gateway has lost them.
@@ -843,6 +854,13 @@ func (x *GetChangesResponse) GetVersion() uint64 {
 func (x *GetChangesResponse) GetTies() []*Tie {
 	if x != nil {
 		return x.Ties
+	}
+	return nil
+}
+
+func (x *GetChangesResponse) GetTiesChangedOtherwise() []string {
+	if x != nil {
+		return x.TiesChangedOtherwise
 	}
 	return nil
 }
@@ -1523,10 +1541,11 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x11files_unconfirmed\x18\x0f \x01(\bR\x10filesUnconfirmed\"C\n" +
 	"\x13ListVersionsRequest\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"w\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xa2\x01\n" +
 	"\x14ListVersionsResponse\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.tieline.v1.RunR\x04runs\x12:\n" +
-	"\tabandoned\x18\x02 \x03(\v2\x1c.tieline.v1.AbandonedHorizonR\tabandoned\"^\n" +
+	"\tabandoned\x18\x02 \x03(\v2\x1c.tieline.v1.AbandonedHorizonR\tabandoned\x12)\n" +
+	"\x10unlisted_through\x18\x03 \x01(\x04R\x0funlistedThrough\"^\n" +
 	"\x10AbandonedHorizon\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\"g\n" +
@@ -1545,10 +1564,11 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\vlimits_lost\x18\x1e \x01(\bR\n" +
 	"limitsLost\x12@\n" +
 	"\x0ereached_limits\x18( \x01(\v2\x19.tieline.v1.ReachedLimitsR\rreachedLimits\"\x13\n" +
-	"\x11GetChangesRequest\"\x86\x04\n" +
+	"\x11GetChangesRequest\"\xbc\x04\n" +
 	"\x12GetChangesResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
-	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12)\n" +
+	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x124\n" +
+	"\x16ties_changed_otherwise\x18\t \x03(\tR\x14tiesChangedOtherwise\x12)\n" +
 	"\x06limits\x18\b \x03(\v2\x11.tieline.v1.LimitR\x06limits\x12\"\n" +
 	"\fincomparable\x18\x03 \x01(\tR\fincomparable\x12#\n" +
 	"\rfiles_changed\x18\x04 \x01(\bR\ffilesChanged\x12\x14\n" +

@@ -116,19 +116,20 @@ export function breachedLimits(latest) {
     .filter(({ periods }) => periods.length);
 }
 
-/** A tie whose limits are the same was listed for something else, such as its ramp. */
-function matters(latest, today, live) {
+/** Whether a tie is new, or has other limits in one of these periods. */
+function hasOtherLimits(latest, today, periods) {
   const was = latest.ties.find(({ name }) => name === today.name);
   const differs = (t) =>
     was.limitMw[t] !== today.limitMw[t] || was.reverseLimitMw[t] !== today.reverseLimitMw[t];
-  return !was || live.some(differs) || ![...was.limitMw.keys()].some(differs);
+  return !was || periods.some(differs);
 }
 
 /**
  * How a schedule fits today's limits of the ties that have changed. `out` and `over` are as `misuse` takes them, and
- * `others` names those with a change that matters, and that no alarm reports.
+ * `others` names those with a change that matters, and that no alarm reports. `otherwise` names those that have
+ * changed in more than their limits.
  */
-export function tieFindings(latest, changed = []) {
+export function tieFindings(latest, changed = [], otherwise = []) {
   const live = livePeriods(latest);
   const kept = live.filter((t) => t < latest.fromPeriod); // The run itself allowed for its limits in the others.
   const uses = (kind) =>
@@ -146,7 +147,7 @@ export function tieFindings(latest, changed = []) {
   const isUnreported = (tie) => {
     const own = [...out, ...over].filter(({ name }) => name === tie.name);
     if (own.some((use) => needsRun(latest, use))) return false;
-    return matters(latest, tie, own.length ? open : live);
+    return otherwise.includes(tie.name) || hasOtherLimits(latest, tie, own.length ? open : live);
   };
   const others = changed.filter((tie) => live.length && isUnreported(tie)).map(({ name }) => name);
   return { out, over, others };
@@ -162,7 +163,8 @@ export const isOverLimit = (latest, version, uses) =>
 export function gridNotices(latest) {
   const version = latest?.run?.version;
   if (!version) return [];
-  const { out, over, others } = tieFindings(latest, changedTies(latest));
+  const { ties, tiesChangedOtherwise } = changesOf(version);
+  const { out, over, others } = tieFindings(latest, ties, tiesChangedOtherwise);
   const { limits = [], incomparable } = livePeriods(latest).length ? changesOf(version) : {};
   const breached = breachedLimits(latest);
   const changed = limits

@@ -33,7 +33,7 @@ export function planNotices() {
   } = changesOf(version);
   const bulletin = bulletinOf(version);
   const flows = ownFlows(schedule, plan);
-  const ties = tieFindings(flows, bulletin.changedTies);
+  const ties = tieFindings(flows, bulletin.changedTies, bulletin.tiesChangedOtherwise);
   const shared = sharedFindings(flows, bulletin.changedLimits);
   const refusedRuns = refusedSince(version);
   const changed = [
