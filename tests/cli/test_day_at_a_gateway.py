@@ -37,7 +37,8 @@ def test_a_late_day_needs_no_version_that_was_lost_long_ago(tmp_path):
     day = "export", 5, "--format", "iec", "--day", "2090-01-20", "--zone", "UTC"
     with rig.running():
         eventually((archive / "version" / f"{2:012}.gz").exists)  # So the first has left the store.
-        (archive / "version" / f"{1:012}.gz").unlink()
+        for copy in list(rig.folder.rglob(f"version/{1:012}.gz")):  # A lone replica has a spare.
+            copy.unlink()
         (archive / "lost-through-1").touch()
         with rig.paused(rig.leader()):
             done = tieline(*day, "--dir", cluster.organisation("b"))
