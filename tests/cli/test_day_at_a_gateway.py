@@ -52,7 +52,7 @@ class Gateway(_OwnRoom):
     def __init__(self, unlisted):
         self._newest, self._patience_s, self._unlisted = 7, 0, unlisted
 
-    def call(self, method, request, _):
+    def call(self, method, request, patience_s, hedge_s=0):
         return method(SimpleNamespace(ListVersions=self._list))(request)
 
     def _list(self, request):

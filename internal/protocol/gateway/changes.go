@@ -63,7 +63,14 @@ func Changes(ctx context.Context, area publish.Area) (*pb.GetChangesResponse, er
 		changes.Files = hex.EncodeToString(filesDigest(&inForce))
 	}
 	file, err := decompress(inForce.AreaGzip)
-	changes.UnitOutages = unitOutages(file, horizonOf(schedule, sources.GetBrief()))
+	h := horizonOf(schedule, sources.GetBrief())
+	changes.UnitOutages = unitOutages(file, h)
+	if !changes.FilesChanged && changes.Incomparable == "" {
+		changes.PlannedUnitOutages = changes.UnitOutages
+	} else if sources != nil && err == nil {
+		file, err = decompress(sources.AreaGzip)
+		changes.PlannedUnitOutages = unitOutages(file, h)
+	}
 	return changes, err
 }
 

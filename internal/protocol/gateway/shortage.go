@@ -29,14 +29,18 @@ func (s Shortages) equal(other Shortages) bool {
 func shortagesOf(planJSON []byte, fromPeriod uint32) Shortages {
 	var plan struct {
 		ShedMW         []float64 `json:"shed_mw"`
+		OwnShedMW      []float64 `json:"x-shed_mw"` // in its place, in an own solver's plan
 		ReserveShortMW []float64 `json:"reserve_short_mw"`
 		OverloadMW     []float64 `json:"overload_mw"`
 	}
 	// Most plans have none of the series, and searching takes far less time than parsing.
-	listed := bytes.Contains(planJSON, []byte(`"shed_mw"`)) || bytes.Contains(planJSON, []byte(`"reserve_short_mw"`)) ||
+	listed := bytes.Contains(planJSON, []byte(`shed_mw"`)) || bytes.Contains(planJSON, []byte(`"reserve_short_mw"`)) ||
 		bytes.Contains(planJSON, []byte(`"overload_mw"`))
 	if !listed || json.Unmarshal(planJSON, &plan) != nil {
 		return Shortages{}
+	}
+	if plan.ShedMW == nil {
+		plan.ShedMW = plan.OwnShedMW
 	}
 	return Shortages{summarise(plan.ShedMW, fromPeriod), summarise(plan.ReserveShortMW, fromPeriod), summarise(plan.OverloadMW, fromPeriod)}
 }

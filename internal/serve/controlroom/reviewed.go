@@ -17,7 +17,7 @@ var shown = fieldsOf(map[string]string{
 	"EndPrices":                     `from_per_mwh to_per_mwh agreed`,
 	"Expiry":                        `holder at of_authority near`,
 	"Flow":                          `tie mw prices tail_mw`,
-	"GetChangesResponse":            `version ties ties_changed_otherwise limits incomparable files_changed files unit_outages refused_runs coordinator_unconfirmed`,
+	"GetChangesResponse":            `version ties ties_changed_otherwise limits incomparable files_changed files unit_outages planned_unit_outages refused_runs coordinator_unconfirmed`,
 	"GetChangesResponse.UnitOutage": `unit from_period until_period`,
 	"GetDetailResponse":             `run grid flows prices physical_flows limits_lost reached_limits`,
 	"GetHealthResponse":             `node epoch replicas areas now`,

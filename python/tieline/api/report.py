@@ -118,5 +118,8 @@ class Report(Account):
         return shortage_cost(self._inputs, self.plan) if self.plan.shortage_mw else 0.0
 
     def shortage_mwh(self, name: str) -> float:
-        """The total of the plan's series `shed_mw`, `reserve_short_mw` or `overload_mw`."""
+        """The total of the plan's series `shed_mw`, `reserve_short_mw` or `overload_mw`.
+
+        Shed load is counted only if `plan.tells_shedding`, which an own solver's may not.
+        """
         return self.schedule.period_hours * self.plan.total_shortage_mw(name, self.from_period)

@@ -11,7 +11,7 @@ from tieline.client import shortages
 def show(report: Report, *, with_alone: bool) -> None:
     schedule, start = report.schedule, report.from_period
     print(f"{report.area}, {schedule.name}, periods {start} to {schedule.periods - 1}")
-    for name, shortage in shortages.of_series(report.plan.shortage_mw, start).items():
+    for name, shortage in shortages.of_series(report.plan.shortages_mw, start).items():
         (line,) = shortages.describe({name: shortage})
         print(f"{line}: {report.shortage_mwh(name):,.1f} MWh in all.")
     if not report.plan.series:

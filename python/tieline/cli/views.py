@@ -18,6 +18,7 @@ from tieline.cli import options
 from tieline.cli.exits import tell
 from tieline.cli.reader import Reader
 from tieline.client import BadRequestError
+from tieline.client.shortages import NEGLIGIBLE_MW
 
 if TYPE_CHECKING:
     from tieline.api.report import Report
@@ -203,15 +204,17 @@ def _name(schedule: Schedule) -> dict[str, object]:
 
 
 def _facts(found: Report, *, with_alone: bool) -> dict[str, object]:
+    shed_mwh = found.shortage_mwh("shed_mw") if found.plan.tells_shedding else None
+    sheds_at_own_price = bool(found.plan.series) and (shed_mwh is None or shed_mwh > NEGLIGIBLE_MW)
     facts = {
         **_name(found.schedule),
         "area": found.area,
         "from_period": found.from_period,
         "cost": _known(found.cost),
-        "shed_mwh": found.shortage_mwh("shed_mw"),
+        "shed_mwh": shed_mwh,
         "reserve_short_mwh": found.shortage_mwh("reserve_short_mw"),
         "overload_mwh": found.shortage_mwh("overload_mw"),
-        "shortage_cost": found.shortage_cost,
+        "shortage_cost": None if sheds_at_own_price else found.shortage_cost,
         "income": _known(found.income),
         "net_cost": _known(found.net_cost),
         "trades": [

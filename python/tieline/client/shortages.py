@@ -16,6 +16,7 @@ _TITLES = {
     "reserve_short_mw": "RESERVE SHORTFALL",
     "overload_mw": "LINE OVERLOAD",
 }
+_OWN_SHED = "x-shed_mw"  # the sum of those series of an own solver that shed load
 
 Shortages = dict[str, Shortage]
 """By the name of the series, and only those that are above zero in some period."""
@@ -33,8 +34,10 @@ def of_series(series: Mapping[str, Iterable[float]], from_period: int = 0) -> Sh
 
 def of_document(plan_json: bytes, from_period: int = 0) -> Shortages:
     """Most plans have none of the series, and searching takes far less time than parsing."""
-    listed = any(f'"{name}"'.encode() in plan_json for name in _TITLES)
-    return of_series(json.loads(plan_json), from_period) if listed else {}
+    if not any(f'{name}"'.encode() in plan_json for name in _TITLES):
+        return {}
+    plan = json.loads(plan_json)
+    return of_series({"shed_mw": plan.get(_OWN_SHED, ())} | plan, from_period)
 
 
 def of_entry(run: AnsweredRun) -> Shortages:

@@ -376,6 +376,7 @@ class GetChangesResponse(_message.Message):
     FILES_CHANGED_FIELD_NUMBER: _builtins.int
     FILES_FIELD_NUMBER: _builtins.int
     UNIT_OUTAGES_FIELD_NUMBER: _builtins.int
+    PLANNED_UNIT_OUTAGES_FIELD_NUMBER: _builtins.int
     REFUSED_RUNS_FIELD_NUMBER: _builtins.int
     COORDINATOR_UNCONFIRMED_FIELD_NUMBER: _builtins.int
     version: _builtins.int
@@ -409,6 +410,10 @@ class GetChangesResponse(_message.Message):
         """Those in the area's file, whether or not the version's run had them."""
 
     @_builtins.property
+    def planned_unit_outages(self) -> _containers.RepeatedCompositeFieldContainer[Global___GetChangesResponse.UnitOutage]:
+        """Those that the version's run had, as far as the gateway can tell."""
+
+    @_builtins.property
     def refused_runs(self) -> _containers.RepeatedCompositeFieldContainer[_acceptance_pb2.AnsweredRun]:
         """The publishing runs that were submitted after the version's, reached the area, and ended without a version. Newest first."""
 
@@ -423,12 +428,13 @@ class GetChangesResponse(_message.Message):
         files_changed: _builtins.bool = ...,
         files: _builtins.str = ...,
         unit_outages: _abc.Iterable[Global___GetChangesResponse.UnitOutage] | None = ...,
+        planned_unit_outages: _abc.Iterable[Global___GetChangesResponse.UnitOutage] | None = ...,
         refused_runs: _abc.Iterable[_acceptance_pb2.AnsweredRun] | None = ...,
         coordinator_unconfirmed: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["coordinator_unconfirmed", b"coordinator_unconfirmed", "files", b"files", "files_changed", b"files_changed", "incomparable", b"incomparable", "limits", b"limits", "refused_runs", b"refused_runs", "ties", b"ties", "ties_changed_otherwise", b"ties_changed_otherwise", "unit_outages", b"unit_outages", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["coordinator_unconfirmed", b"coordinator_unconfirmed", "files", b"files", "files_changed", b"files_changed", "incomparable", b"incomparable", "limits", b"limits", "planned_unit_outages", b"planned_unit_outages", "refused_runs", b"refused_runs", "ties", b"ties", "ties_changed_otherwise", b"ties_changed_otherwise", "unit_outages", b"unit_outages", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

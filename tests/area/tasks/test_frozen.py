@@ -206,3 +206,48 @@ def test_another_unit_is_started_rather_than_hold_less_reserve():
     file["thermal_generators"] = {n: unit_document(10, 100, p) for n, p in (("a", 10), ("b", 20))}
     again = frozen(file | {"reserves": 80}, confirmed(file), brief([20] * PERIODS, first=2))
     assert not any(plan_of(again)["reserve_short_mw"])
+
+
+SHEDS = {"bus": "bus", "p_nom": 500, "marginal_cost": 3000}
+STANDBY = {"bus": "bus", "p_nom": 300, "marginal_cost": 120, "p_min_pu": 0.1, "committable": True}
+
+
+def shedding_network(gas_mw, **others):
+    gas = {"bus": "bus", "p_nom": gas_mw, "marginal_cost": 10}
+    generators = {"gas": gas, "bus load shedding": SHEDS, **others}
+    return PYPSA | {"start": FILE["start"], "generators": generators}
+
+
+def shedding_model(folder, gas_mw):
+    """Its shedding is in kW."""
+    hours = range(len(DEMAND))
+    rows = [f"b{t}: gas_{t} + 0.001 shed_{t} - ab_{t} = {DEMAND[t]}" for t in hours]
+    costs = (f"+ 10 gas_{t} + 3 shed_{t}" for t in hours)
+    bounds = (f"ab_{t} free\ngas_{t} <= {gas_mw}" for t in hours)
+    lines = "Minimize", "cost:", *costs, "Subject To", *rows, "Bounds", *bounds, "End"
+    (folder / "a.lp").write_text("\n".join(lines))
+    own = {"solver": "model-file", "model_file": "a.lp", "exports": {"ab": "ab_{t}"}}
+    (path := folder / "a.json").write_text(json.dumps(own | {"typical_price": 10}))
+    return read_area_source(path).decode() | {"start": FILE["start"]}
+
+
+@pytest.mark.parametrize("solver", ["pypsa", "model-file"])
+def test_no_vote_rests_on_an_own_solver_shedding_more_load(tmp_path, solver):
+    def file(gas_mw):
+        return shedding_network(gas_mw) if solver == "pypsa" else shedding_model(tmp_path, gas_mw)
+
+    base, today = confirmed(file(160), solver), brief([20] * PERIODS)
+    assert json.loads(base)["x-shed_mw"] == pytest.approx([0] * 5 + [150 + 20 - 160], abs=1e-3)
+    assert "it would shed load" in frozen(file(100), base, today, solver).failure
+    assert "it would shed load" in tail(file(160), base, solver, mw=120).failure
+    assert plan_of(tail(file(160), base, solver))
+    stored = {key: part for key, part in json.loads(base).items() if not key.startswith("x-shed")}
+    for each in base, json.dumps(stored).encode():  # It sheds less than it did.
+        assert plan_of(frozen(file(165), each, today, solver))
+
+
+def test_a_pypsa_area_starts_a_unit_before_it_sheds_load():
+    base = confirmed(shedding_network(200, oil=STANDBY), "pypsa")
+    file = shedding_network(100, oil=STANDBY)
+    plan = plan_of(frozen(file, base, brief([20] * PERIODS), "pypsa"))
+    assert plan["series"]["generators/oil/p"][-1] == pytest.approx(150 + 20 - 100)

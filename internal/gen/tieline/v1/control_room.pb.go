@@ -806,6 +806,8 @@ type GetChangesResponse struct {
 	Files string `protobuf:"bytes,40,opt,name=files,proto3" json:"files,omitempty"`
 	// Those in the area's file, whether or not the version's run had them.
 	UnitOutages []*GetChangesResponse_UnitOutage `protobuf:"bytes,5,rep,name=unit_outages,json=unitOutages,proto3" json:"unit_outages,omitempty"`
+	// Those that the version's run had, as far as the gateway can tell.
+	PlannedUnitOutages []*GetChangesResponse_UnitOutage `protobuf:"bytes,10,rep,name=planned_unit_outages,json=plannedUnitOutages,proto3" json:"planned_unit_outages,omitempty"`
 	// The publishing runs that were submitted after the version's, reached the area, and ended without a version. Newest first.
 	RefusedRuns []*AnsweredRun `protobuf:"bytes,6,rep,name=refused_runs,json=refusedRuns,proto3" json:"refused_runs,omitempty"`
 	// The coordinator was restored, and refuses every publishing run before it reaches the area.
@@ -896,6 +898,13 @@ func (x *GetChangesResponse) GetFiles() string {
 func (x *GetChangesResponse) GetUnitOutages() []*GetChangesResponse_UnitOutage {
 	if x != nil {
 		return x.UnitOutages
+	}
+	return nil
+}
+
+func (x *GetChangesResponse) GetPlannedUnitOutages() []*GetChangesResponse_UnitOutage {
+	if x != nil {
+		return x.PlannedUnitOutages
 	}
 	return nil
 }
@@ -1564,7 +1573,7 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\vlimits_lost\x18\x1e \x01(\bR\n" +
 	"limitsLost\x12@\n" +
 	"\x0ereached_limits\x18( \x01(\v2\x19.tieline.v1.ReachedLimitsR\rreachedLimits\"\x13\n" +
-	"\x11GetChangesRequest\"\xbc\x04\n" +
+	"\x11GetChangesRequest\"\x99\x05\n" +
 	"\x12GetChangesResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x124\n" +
@@ -1573,7 +1582,9 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\fincomparable\x18\x03 \x01(\tR\fincomparable\x12#\n" +
 	"\rfiles_changed\x18\x04 \x01(\bR\ffilesChanged\x12\x14\n" +
 	"\x05files\x18( \x01(\tR\x05files\x12L\n" +
-	"\funit_outages\x18\x05 \x03(\v2).tieline.v1.GetChangesResponse.UnitOutageR\vunitOutages\x12:\n" +
+	"\funit_outages\x18\x05 \x03(\v2).tieline.v1.GetChangesResponse.UnitOutageR\vunitOutages\x12[\n" +
+	"\x14planned_unit_outages\x18\n" +
+	" \x03(\v2).tieline.v1.GetChangesResponse.UnitOutageR\x12plannedUnitOutages\x12:\n" +
 	"\frefused_runs\x18\x06 \x03(\v2\x17.tieline.v1.AnsweredRunR\vrefusedRuns\x127\n" +
 	"\x17coordinator_unconfirmed\x18\a \x01(\bR\x16coordinatorUnconfirmed\x1ad\n" +
 	"\n" +
@@ -1721,36 +1732,37 @@ var file_tieline_v1_control_room_proto_depIdxs = []int32{
 	26, // 15: tieline.v1.GetChangesResponse.ties:type_name -> tieline.v1.Tie
 	27, // 16: tieline.v1.GetChangesResponse.limits:type_name -> tieline.v1.Limit
 	16, // 17: tieline.v1.GetChangesResponse.unit_outages:type_name -> tieline.v1.GetChangesResponse.UnitOutage
-	28, // 18: tieline.v1.GetChangesResponse.refused_runs:type_name -> tieline.v1.AnsweredRun
-	17, // 19: tieline.v1.GetHealthResponse.replicas:type_name -> tieline.v1.GetHealthResponse.Replica
-	18, // 20: tieline.v1.GetHealthResponse.areas:type_name -> tieline.v1.GetHealthResponse.Area
-	20, // 21: tieline.v1.GetHealthResponse.now:type_name -> google.protobuf.Timestamp
-	29, // 22: tieline.v1.CreateLoginRequest.lifetime:type_name -> google.protobuf.Duration
-	20, // 23: tieline.v1.CreateLoginResponse.expires:type_name -> google.protobuf.Timestamp
-	0,  // 24: tieline.v1.GetHealthResponse.Replica.state:type_name -> tieline.v1.GetHealthResponse.Replica.State
-	30, // 25: tieline.v1.GetHealthResponse.Replica.expiry:type_name -> tieline.v1.Expiry
-	31, // 26: tieline.v1.GetHealthResponse.Replica.store:type_name -> tieline.v1.StoreHealth
-	1,  // 27: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
-	20, // 28: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
-	19, // 29: tieline.v1.GetHealthResponse.Area.gateways:type_name -> tieline.v1.GetHealthResponse.Area.Gateway
-	32, // 30: tieline.v1.GetHealthResponse.Area.standing_vote:type_name -> tieline.v1.StandingVote
-	3,  // 31: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
-	5,  // 32: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
-	8,  // 33: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
-	10, // 34: tieline.v1.ControlRoomService.GetChanges:input_type -> tieline.v1.GetChangesRequest
-	12, // 35: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
-	14, // 36: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
-	4,  // 37: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
-	6,  // 38: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
-	9,  // 39: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
-	11, // 40: tieline.v1.ControlRoomService.GetChanges:output_type -> tieline.v1.GetChangesResponse
-	13, // 41: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
-	15, // 42: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
-	37, // [37:43] is the sub-list for method output_type
-	31, // [31:37] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	16, // 18: tieline.v1.GetChangesResponse.planned_unit_outages:type_name -> tieline.v1.GetChangesResponse.UnitOutage
+	28, // 19: tieline.v1.GetChangesResponse.refused_runs:type_name -> tieline.v1.AnsweredRun
+	17, // 20: tieline.v1.GetHealthResponse.replicas:type_name -> tieline.v1.GetHealthResponse.Replica
+	18, // 21: tieline.v1.GetHealthResponse.areas:type_name -> tieline.v1.GetHealthResponse.Area
+	20, // 22: tieline.v1.GetHealthResponse.now:type_name -> google.protobuf.Timestamp
+	29, // 23: tieline.v1.CreateLoginRequest.lifetime:type_name -> google.protobuf.Duration
+	20, // 24: tieline.v1.CreateLoginResponse.expires:type_name -> google.protobuf.Timestamp
+	0,  // 25: tieline.v1.GetHealthResponse.Replica.state:type_name -> tieline.v1.GetHealthResponse.Replica.State
+	30, // 26: tieline.v1.GetHealthResponse.Replica.expiry:type_name -> tieline.v1.Expiry
+	31, // 27: tieline.v1.GetHealthResponse.Replica.store:type_name -> tieline.v1.StoreHealth
+	1,  // 28: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
+	20, // 29: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
+	19, // 30: tieline.v1.GetHealthResponse.Area.gateways:type_name -> tieline.v1.GetHealthResponse.Area.Gateway
+	32, // 31: tieline.v1.GetHealthResponse.Area.standing_vote:type_name -> tieline.v1.StandingVote
+	3,  // 32: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
+	5,  // 33: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
+	8,  // 34: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
+	10, // 35: tieline.v1.ControlRoomService.GetChanges:input_type -> tieline.v1.GetChangesRequest
+	12, // 36: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
+	14, // 37: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
+	4,  // 38: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
+	6,  // 39: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
+	9,  // 40: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
+	11, // 41: tieline.v1.ControlRoomService.GetChanges:output_type -> tieline.v1.GetChangesResponse
+	13, // 42: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
+	15, // 43: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
+	38, // [38:44] is the sub-list for method output_type
+	32, // [32:38] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_control_room_proto_init() }

@@ -47,7 +47,8 @@ export function shortages(plan) {
   const past = [...Array(plan.periods - live.length).keys()];
   const line = (name, seriesMw) => {
     const earlier = shortageText(plan, seriesMw, past, 3);
-    return html`<p><span class="muted">${name}:</span> ${shortageText(plan, seriesMw, live, 6) || (earlier ? "none ahead" : "none")}
+    const none = seriesMw.some(Number.isNaN) ? "not known" : earlier ? "none ahead" : "none";
+    return html`<p><span class="muted">${name}:</span> ${shortageText(plan, seriesMw, live, 6) || none}
       ${earlier ? html`<br /><span class="muted">Earlier: ${earlier}</span>` : nothing}</p>`;
   };
   return card("Shortages", "", [

@@ -16,7 +16,7 @@ import {
   usesTieThatIsOut,
 } from "./changes.js";
 import { TOLERANCE_MW } from "./detail.js";
-import { horizonOf, isOut, runsWhileOut, shortageText } from "./plan.js";
+import { horizonOf, isOut, runsWhileOut, shortageText, usedMw } from "./plan.js";
 import { state } from "./state.js";
 import { beside, count, few, sentence, when } from "./words.js";
 
@@ -29,6 +29,7 @@ export function planNotices() {
     filesChanged,
     incomparable,
     unitOutages = [],
+    plannedUnitOutages,
     coordinatorUnconfirmed,
   } = changesOf(version);
   const bulletin = bulletinOf(version);
@@ -40,7 +41,7 @@ export function planNotices() {
     filesChanged && !state.cutOff && "your files or outages",
     few([...ties.others, ...shared.others], 3) || (bulletin.incomparable && "the public files"),
   ].filter(Boolean);
-  const outage = plan && misusedUnits(plan, version, unitOutages);
+  const outage = plan && misusedUnits(plan, version, unitOutages, plannedUnitOutages);
   const shed = plan && shortageText(plan, plan.shedMw, livePeriods(plan));
   const overload = plan && shortageText(plan, plan.overloadMw, livePeriods(plan));
   const notices = [
@@ -189,14 +190,14 @@ function cutOff(version) {
   };
 }
 
-function misusedUnits(plan, version, outages) {
+function misusedUnits(plan, version, outages, planned) {
   const live = livePeriods(plan);
   const uses = [...plan.units, ...plan.components]
     .filter(({ name }) => outages.some(({ unit }) => unit === name))
     .map((unit) => ({
       name: unit.name,
-      periods: live.filter((t) => runsWhileOut(unit, t, outages)),
-      mw: (t) => unit.mw[t],
+      periods: live.filter((t) => runsWhileOut(unit, t, outages, planned)),
+      mw: (t) => usedMw(unit, t),
     }))
     .filter(({ periods }) => periods.length);
   return misuse(

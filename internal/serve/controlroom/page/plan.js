@@ -83,7 +83,10 @@ export function readPlan(area, schedule, { json, inputs }) {
   );
   const exportMw = series((t) => sum(ties.map((tie) => tie.exportMw[t])));
   const lossMw = series((t) => sum(ties.map((tie) => tie.lossMw[t])));
-  const shedMw = shortage(plan.shed_mw);
+  const tellsShedding = !plan.series || "x-shedding" in plan;
+  const shedMw = tellsShedding
+    ? shortage(plan.shed_mw ?? plan["x-shed_mw"])
+    : series(() => Number.NaN);
   return {
     version: Number(schedule.version),
     keptFrom: Number(inputs?.brief.backToVersion ?? inputs?.brief.baseVersion ?? 0),
@@ -151,9 +154,19 @@ function chart(plan, period, sheds) {
   };
 }
 
-/** A renewable unit and a store have no `on`. */
-export const runsWhileOut = (unit, t, outages) =>
-  (unit.on?.[t] ?? Math.abs(unit.mw[t]) >= LEAST_SHORTAGE_MW) && isOut(unit, t, outages);
+/** A store is in use even if it only holds reserve, or if its charging and discharging cancel. */
+export const usedMw = ({ mw, charge_mw, discharge_mw, reserve_mw }, t) =>
+  charge_mw ? Math.max(charge_mw[t], discharge_mw[t] + reserve_mw[t]) : Math.abs(mw[t]);
+
+/**
+ * A renewable unit and a store have no `on`. A PyPSA store takes its inflow while it is out, which is all that it takes
+ * in an outage that its plan allowed for. `planned` lists those.
+ */
+export function runsWhileOut(unit, t, outages, planned = []) {
+  const takesInflow = unit.kind === "stores" && unit.mw[t] < 0 && isOut(unit, t, planned);
+  const runs = unit.on?.[t] ?? usedMw(unit, t) >= LEAST_SHORTAGE_MW;
+  return runs && !takesInflow && isOut(unit, t, outages);
+}
 
 export const isOut = ({ name }, t, outages) =>
   outages.some(

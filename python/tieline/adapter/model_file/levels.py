@@ -58,15 +58,31 @@ class Costs(NamedTuple):
 
 
 def costs_of(shape: Shape, costs: Floats, typical_per_mwh: float, hours: float) -> Costs:
-    per_mwh = {
+    per_mwh = _source_costs(shape, costs, hours)
+    shedding = min((per_mwh[name] for name in _shedding_among(per_mwh)), default=math.inf)
+    return Costs([*per_mwh.values()], typical_per_mwh, shedding)
+
+
+def shedding_mw(shape: Shape, costs: Floats) -> dict[str, float]:
+    """The MW that one unit supplies, for each series that counts as load shedding."""
+    if not any(map(_SHEDDING.search, shape.named.numbered)):
+        return {}
+    names = _shedding_among(_source_costs(shape, costs, hours=1))
+    return {name: float(shape.powers[name]) for name in names}
+
+
+def _source_costs(shape: Shape, costs: Floats, hours: float) -> dict[str, float]:
+    return {
         name: float(abs(costs[[*shape.named.numbered[name].values()]]).max()) / (mw * hours)
         for name, mw in shape.powers.items()
         if mw > 0
     }
-    named = {name for name in per_mwh if _SHEDDING.search(name)}
+
+
+def _shedding_among(per_mwh: dict[str, float]) -> list[str]:
+    named = [name for name in per_mwh if _SHEDDING.search(name)]
     dearest = max((per_mwh[name] for name in per_mwh.keys() - named), default=0)
-    shedding = min((per_mwh[name] for name in named if per_mwh[name] > dearest), default=math.inf)
-    return Costs([*per_mwh.values()], typical_per_mwh, shedding)
+    return [name for name in named if per_mwh[name] > dearest]
 
 
 class Levels:

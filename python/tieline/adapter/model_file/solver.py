@@ -11,7 +11,7 @@ from pydantic import Field
 from tieline.adapter import Area, Dispatch, Request, Solution, Solver
 from tieline.adapter.big_m import BigMs
 from tieline.adapter.matrix import ABSENT, Matrix, MatrixArea, MatrixModel
-from tieline.adapter.model_file.levels import Levels, costs_of
+from tieline.adapter.model_file.levels import Levels, costs_of, shedding_mw
 from tieline.adapter.model_file.lost_level import Past
 from tieline.adapter.model_file.misnumbered import by_longer_periods, misnumbered
 from tieline.adapter.model_file.negative_numbers import with_signs
@@ -180,6 +180,14 @@ class ModelFileSolver(Solver):
             )
             for row in np.flatnonzero(duals).tolist()
         ]
+
+    def shedding_series(self) -> dict[str, float] | None:
+        """A model without such a series may yet shed load under another name."""
+        return self._shedding_mw or None
+
+    @cached_property
+    def _shedding_mw(self) -> dict[str, float]:
+        return shedding_mw(self._shape, direct_costs(self._named))
 
     def final_number(self, store: str, plan: Mapping[str, Floats]) -> float | None:
         return None if self._later_numbers else self._openings.final_number(store, plan)

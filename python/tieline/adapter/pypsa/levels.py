@@ -64,11 +64,19 @@ def giving_way(
 
 def _costs(file: NetworkFile) -> tuple[list[float], float]:
     """Those of all generators, and the lowest of any that is named as load shedding."""
-    costs = {name: float(np.abs(g.marginal_cost).max()) for name, g in file.generators.items()}
-    named = {name for name, g in file.generators.items() if _named_as_shedding(name, g)}
-    dearest = max((costs[name] for name in costs.keys() - named), default=0)
-    shedding = min((costs[name] for name in named if costs[name] > dearest), default=math.inf)
-    return [*costs.values()], shedding
+    shedding = min(shedding_costs(file).values(), default=math.inf)
+    return [*map(_cost, file.generators.values())], shedding
+
+
+def shedding_costs(file: NetworkFile) -> dict[str, float]:
+    """Of the generators that are named as load shedding, and are dearer than all the others."""
+    named = {name: _cost(g) for name, g in file.generators.items() if _named_as_shedding(name, g)}
+    dearest = max((_cost(g) for name, g in file.generators.items() if name not in named), default=0)
+    return {name: cost for name, cost in named.items() if cost > dearest}
+
+
+def _cost(generator: Generator) -> float:
+    return float(np.abs(generator.marginal_cost).max())
 
 
 def _named_as_shedding(name: str, generator: Generator) -> bool:

@@ -50,7 +50,7 @@ class TranslatedEngine(BuiltinEngine):
         translation: Translation,
         settings: SearchSettings,
     ) -> None:
-        self._statuses, self._translation = own.decisions, translation
+        self._own, self._translation = own, translation
         super().__init__(inputs, "default", settings)
         if not self.terms.has_own_price:
             self.terms.own_price, self.terms.has_own_price = own.typical_price, True
@@ -59,7 +59,7 @@ class TranslatedEngine(BuiltinEngine):
         if (base := self._inputs.base) is None:
             return None
         on = np.zeros((self.decisions, self._problem.periods), bool)
-        for row, unit, status in zip(on, self._problem.units, self._statuses, strict=True):
+        for row, unit, status in zip(on, self._problem.units, self._own.decisions, strict=True):
             was_on = base.series.get(status, row)[-len(row) :] > 0.5
             row[:] = (was_on | unit.must_be_on) & ~unit.must_be_off
         return on
@@ -81,4 +81,4 @@ class TranslatedEngine(BuiltinEngine):
     def _plan(self, solution: Solution) -> Plan:
         ties = self._problem.ties
         series = self._translation.series(ties, solution)
-        return plan_of_series(self._inputs, solution.exports_mw[: len(ties)], series)
+        return plan_of_series(self._inputs, self._own, solution.exports_mw[: len(ties)], series)

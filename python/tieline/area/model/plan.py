@@ -20,6 +20,8 @@ from tieline.study.times import time_text
 # A plan's series of demand that is not served, and of reserve that is not held.
 SHED, RESERVE_SHORT = "shed_mw", "reserve_short_mw"
 OVERLOAD = "overload_mw"  # and of the sum of its lines' priced overloads
+# An own solver's plan notes which of its series are shed load, and for its readers their sum.
+_SHEDDING, _OWN_SHED = "x-shedding", "x-shed_mw"
 IDLE_MW = 1e-3  # a unit that produced no more than this does not contradict a maximum of 0
 
 
@@ -153,16 +155,31 @@ class Plan:
     typical_per_mwh: float | None = None
     # A plan is read as the area follows it. This is as its version has it, if the two pasts differ.
     published: "Plan | None" = None
+    # The MW of shed load in one unit of some of `series`. None if an own solver cannot tell.
+    shedding: Mapping[str, float] | None = None
 
     def shortage(self, name: str) -> Floats | float:
         """A shortage that the plan does not list is zero."""
-        return self.shortage_mw.get(name, 0.0)
+        return self.shortages_mw.get(name, 0.0)
+
+    @property
+    def shortages_mw(self) -> Mapping[str, Floats]:
+        """Those that it lists, and the load that an own solver's series shed."""
+        shed_mw = [
+            mw * self.series[name].clip(min=0)
+            for name, mw in (self.shedding or {}).items()
+            if name in self.series
+        ]
+        return {**self.shortage_mw, SHED: np.sum(shed_mw, axis=0)} if shed_mw else self.shortage_mw
+
+    @property
+    def tells_shedding(self) -> bool:
+        return not self.series or self.shedding is not None
 
     def total_shortage_mw(self, name: str, from_period: int) -> float:
         """Its sum over the periods from `from_period` on."""
-        return (
-            float(self.shortage_mw[name][from_period:].sum()) if name in self.shortage_mw else 0.0
-        )
+        mw = self.shortages_mw.get(name)
+        return 0.0 if mw is None else float(mw[from_period:].sum())
 
     @overhead
     def to_json(self) -> bytes:
@@ -181,6 +198,10 @@ class Plan:
             }
         if self.series:
             document["series"] = {name: row.tolist() for name, row in self.series.items()}
+        if self.shedding is not None:
+            document[_SHEDDING] = dict(self.shedding)
+            if (shed_mw := self.shortages_mw.get(SHED)) is not None:
+                document[_OWN_SHED] = shed_mw.tolist()
         if self.start:
             document["start"] = time_text(self.start)
         if self.typical_per_mwh:
@@ -227,6 +248,7 @@ class Plan:
                 {name: mw for name, mw in shortage_mw.items() if mw is not None},
                 {name: StorePlan(**dict(store)) for name, store in read.storage.items()},
                 read.typical_per_mwh,
+                shedding=read.shedding,
             )
 
         return parse(validate, Source(f"dispatch/{area}.json", plan_json))
@@ -267,4 +289,5 @@ class _Dispatch(Model):
     series: dict[str, FiniteSeries] = Field(default_factory=dict)
     start: Time | None = None
     typical_per_mwh: float | None = Field(default=None, gt=0, alias="x-typical_per_mwh")
+    shedding: dict[str, Number] | None = Field(default=None, alias="x-shedding")
     initial: Initial | None = None

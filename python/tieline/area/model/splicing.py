@@ -45,6 +45,7 @@ def spliced(plan: Plan, later: Plan, periods: int, start: int, lead: int = 0) ->
         thermal=each(unit, UnitPlan.off(periods), plan.thermal, later.thermal),
         renewable_mw=each(row, zeros, plan.renewable_mw, later.renewable_mw),
         series=each(row, zeros, plan.series, later.series),
+        shedding=plan.shedding if later.shedding is None else later.shedding,
         shortage_mw=each(row, zeros, plan.shortage_mw, later.shortage_mw),
         storage=each(store, StorePlan(zeros, zeros, zeros, zeros), plan.storage, later.storage),
     )

@@ -218,7 +218,11 @@ class FrozenJob:
         self, judged: AreaInputs, plan: Plan, hint: Plan | None = None
     ) -> list[Violation]:
         """Neighbours might have served that load, so no vote may rest on shedding more of it."""
-        known = [each.shortage(SHED) for each in (judged.base, hint) if each]
+        earlier = (each for each in (judged.base, hint) if each)
+        known = [  # A stored plan of an own solver may not say which of its series shed load.
+            replace(each, shedding=each.shedding or plan.shedding).shortage(SHED)
+            for each in earlier
+        ]
         excess_mw = plan.shortage(SHED) - np.maximum(known[0], known[-1])
         periods = np.flatnonzero(excess_mw > TOLERANCE_MW).tolist()
         return [Violation("shortage", self._name, t, "it would shed load") for t in periods]

@@ -43,7 +43,8 @@ class OwnPlanner:
     def __init__(self, inputs: AreaInputs) -> None:
         self._to_plan: Callable[[Floats, Mapping[str, Floats]], Plan]
         if inputs.own:
-            self._engine, self._to_plan = inputs.own_solver(), partial(plan_of_series, inputs)
+            self._engine = inputs.own_solver()
+            self._to_plan = partial(plan_of_series, inputs, self._engine)
             self._overcharge = 0.0
         else:
             view = PglibView(inputs)
