@@ -19,6 +19,8 @@ Eighteen models in four spellings were rolled and planned again, with periods fr
 
 150 random models had minimum times in three forms, rivers, ramps, lakes, and a real series with a name like a signed one. Each was rolled and planned again, in up to four spellings and with periods from 0 and from 1. Of 1,049 histories, 219 differed from the same model numbered from 101 before the fix, and none after it. In 597 the right answer was a rejection.
 
+**A fourth round.** An independent test of that found the river filled again if it ends in a pond, whose first balance has no level before it. A row now also recurs if its numbered variables are part of a later one. `test_such_a_river_is_not_filled_again_above_a_pond` failed first. The random models were not run again.
+
 **Limits.** Such a level opens with its first value, and an earlier one of that series keeps its stated value. If an earlier release has committed a day that breaks a minimum time across midnight, an intraday run can be refused until that time has passed.
 
 **Tests.** `test_a_ramp_holds_from_a_period_with_a_negative_number` failed first, as did those for a river, a lake and the three forms of the second round. So did `test_a_minimum_time_of_three_days_is_not_forgotten_at_midnight` and `test_a_river_that_takes_over_a_day_is_not_filled_again_at_midnight`. `test_a_series_that_looks_far_ahead_has_no_negative_numbers` guards the other side. The cost in time was not measured.

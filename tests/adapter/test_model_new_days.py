@@ -481,6 +481,24 @@ def test_a_river_that_takes_over_a_day_is_not_filled_again_at_midnight(tmp_path,
         two_days(file, "lower({t})", 1, 1)
 
 
+@pytest.mark.parametrize("opening", ["", "- pond_init"])
+def test_such_a_river_is_not_filled_again_above_a_pond(tmp_path, opening):
+    hours = range(1, 1 + PERIODS)
+    upper = {t: f"upper(a_{t})".replace("-", "_") for t in range(-20, 1 + PERIODS)}
+    before = {t: f"- pond({t - 1})" for t in hours} | {1: opening}
+    rows = [f"b{t}: {upper[t]} + lower({t}) + oil({t}) - out({t}) = 0" for t in hours]
+    rows += [f"r{t}: pond({t}) {before[t]} + lower({t}) - {upper[t - 10]} = 0" for t in hours]
+    bounds = "\n".join(f"{upper[t - 10]} = 100\nout({t}) free" for t in hours)
+    costs = " + ".join(f"20 {upper[t]} + 200 oil({t})" for t in hours)
+    fields = {"exports": {"t": "out({t})"}, "stores": ["pond({t})"]}
+    if opening:
+        bounds += "\npond_init = 0"
+    else:
+        fields["first_inflows"] = {"pond({t})": 0}
+    with pytest.raises(InputError, match="reaches back"):
+        two_days(packed(tmp_path, costs, rows, bounds, **fields), "lower({t})", 1, 1)
+
+
 @pytest.mark.parametrize("ahead", [0, 1, 2 * PERIODS])
 def test_a_series_that_looks_far_ahead_has_no_negative_numbers(tmp_path, ahead):
     """`coal["a+", t]` stands beside `coal["a", t]`, and only that has an opening."""

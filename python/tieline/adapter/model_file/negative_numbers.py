@@ -86,4 +86,8 @@ def _counts_down(shape: Shape, name: str, series: str) -> bool:
 
     moved = (frozenset(map(successor, row)) for row in own if any(map(has_period, row)))
     later = [row for row in moved if None not in row]
-    return bool(later) and known.issuperset(later)
+    # A first balance lacks the level before, or has a variable without a number in its place.
+    return bool(later) and all(
+        row in known or any(other >= row & shape.number_of.keys() for other in known)
+        for row in later
+    )

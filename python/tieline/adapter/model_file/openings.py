@@ -140,13 +140,17 @@ class Openings:
             apart = abs(abs(shape.terms(row)[before]) - abs(earlier))
             return shape.is_equation(row) != shape.is_equation(model), apart
 
-        terms = shape.terms(min(rows, key=unlike_model))
+        terms = shape.terms(row := min(rows, key=unlike_model))
         inflow, kept = shape.constant(model) / weight, -earlier / weight
         # Periods differ either in what leaks away, or in the scale of their rows.
         if isclose(kept, self._kept(levels)):
             weight = -terms[before] / kept
         weight = copysign(weight, -terms[before])
-        return inflow - sum(x * value(v) for v, x in terms.items()) / weight
+        level = inflow - sum(x * value(v) for v, x in terms.items()) / weight
+        if shape.is_equation(model):
+            return level
+        stated = inflow - shape.constant(row) / weight
+        return min(level, max(stated, float(self._bounds.upper[before])))  # The rest is spilt.
 
     def carried(
         self, area: Area, levels: Collection[str], first_inflows: Mapping[str, float]
