@@ -95,6 +95,32 @@ def test_a_new_file_keeps_the_outages_and_their_hours(caplog: pytest.LogCaptureF
     assert "ends the outage of g from period 20 until period 22" in caplog.text
 
 
+@pytest.mark.parametrize("key", ["outages", "recorded_outages"])
+@pytest.mark.parametrize(
+    ("outage", "hour", "rolled", "out"),
+    [
+        ({"from": 10}, 0, True, range(24)),
+        ({"from": 10}, 0, False, range(10, 24)),
+        ({"from": 20, "until": 22}, 12, False, range(8, 10)),
+        ({"from": 2, "until": 4}, 23, True, range(3, 5)),
+    ],
+)
+def test_a_files_first_start_moves_no_outage(
+    key: str, outage: dict[str, int], hour: int, rolled: bool, out: range
+) -> None:
+    start = datetime(2030, 1, 2, hour, tzinfo=UTC)
+    brief = Brief(periods=24, period_ms=3_600_000, start_unix_ms=unix_ms(start), day_ms=86_400_000)
+    plain = {"time_periods": 24, "demand": 0, "reserves": 0}
+    units = {"thermal_generators": {"g": unit_document(0, 100, 10)}}
+    old = plain | units | {key: {"g": [outage]}}
+    first = carried_over(old, plain | units | {"start": time_text(start)})
+    longer = {"start": "2030-01-01T00:00Z", "time_periods": 96}
+    for file in (old, first, carried_over(first, plain | units | longer)):
+        area = parse_area("north", brief, json.dumps(file).encode())
+        assert isinstance(area, AreaFile)
+        assert [*place("north", area, brief, rolled=rolled).out("g").nonzero()[0]] == [*out]
+
+
 @pytest.mark.parametrize("stated", [BOOKED, [BOOKED]])
 def test_a_patch_that_removes_the_start_moves_no_outage(stated: object) -> None:
     today = "2030-01-01T00:00Z"

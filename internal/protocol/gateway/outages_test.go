@@ -52,6 +52,19 @@ func TestANewFileEndsAnOutageOnlyIfItIsMeantToAndTheLogSaysSo(t *testing.T) {
 	}
 }
 
+func TestAFilesFirstStartGivesItsOutagesNoDate(t *testing.T) {
+	const units = `"thermal_generators":{"coal":{}}`
+	file := []byte(`{` + units + `,"outages":{"coal":[{"from":10}]},"recorded_outages":{"coal":[{"from":2,"until":4}]}}`)
+	for _, day := range []string{"02", "03"} {
+		var err error
+		request := &pb.LoadAreaRequest{Json: []byte(`{"start":"2030-01-` + day + `T00:00Z",` + units + `}`)}
+		file, _, _, err = keepOutages(file, nil, request)
+		if err != nil || strings.Count(string(file), `"counted_from":"midnight"`) != 2 {
+			t.Fatalf("the file in force is %s: %v", file, err)
+		}
+	}
+}
+
 func TestARecordedOutageOutlastsASpellWithAnOwnSolver(t *testing.T) {
 	const own, plain = `{"solver":"a:B"}`, `{"start":"2030-01-02T00:00Z"}`
 	s, ctx := storetest.Memory{}, t.Context()
