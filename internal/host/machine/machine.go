@@ -18,7 +18,7 @@ import (
 const (
 	// TickInterval is how often a machine is told that time has passed.
 	TickInterval = 100 * time.Millisecond
-	// EffectTimeout ends an effect that the store or the network has left hanging.
+	// EffectTimeout ends an effect that the store or the network has left hanging. See Answered.
 	EffectTimeout = 5 * time.Second
 )
 
@@ -60,7 +60,7 @@ func (l *Loop) Now() time.Time { return time.Now() }
 // Go starts an effect. Only an event may call it.
 func (l *Loop) Go(effect Effect) {
 	l.effects.Go(func() {
-		ctx, cancel := context.WithTimeout(l.ctx, EffectTimeout)
+		ctx, cancel := withPatience(l.ctx)
 		defer cancel()
 		l.Do(Guarded(effect, l.end)(ctx))
 	})

@@ -168,7 +168,10 @@ func (r *Replica) call(ctx context.Context, use func(context.Context, *etcd) err
 		return r.errFull()
 	case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps):
 		return store.ErrTooLarge
-	case err == nil, errors.Is(err, rpctypes.ErrDuplicateKey), errors.Is(err, rpctypes.ErrEmptyKey):
+	case err == nil:
+		machine.Answered(ctx)
+		return nil
+	case errors.Is(err, rpctypes.ErrDuplicateKey), errors.Is(err, rpctypes.ErrEmptyKey):
 		return err
 	default:
 		// Not wrapped: a time-out in here is not the caller's own.
