@@ -202,12 +202,14 @@ A second reader compared five more files with a60cfe41.
 
 *Carried* compares units and stores again. One excuse is left, which the manual requires: an area that was cut off may have followed a plan of its own in the periods that a roll drops, and only its `initial` shows that.
 So a plan with `followed` may state another start, unless the area voted in person for a version of the old horizon that was submitted after those periods. A later plan without `followed` must keep that start, or the committed one.
-The stated start itself is not checked, since the record has no plan that was in force during an absence. The chains check it.
+**This stays looser than at a60cfe41:** the stated start of units and stores is compared with nothing. That is so after an absence from the old horizon's last version, and whenever that version was submitted before the new horizon began.
+It cannot be compared with `followed`, which has only the new horizon's kept periods. Nor is an empty `followed` a mistake: it marks a plan that differs only in its `initial`, as [a real one did](bug-b626-rival-of-a-cut-off-area.md).
+The record has no plan that was in force during an absence, so only the chains judge such a start. *Past* still rejects `followed` from an area that gives no standing vote, or was never out of reach.
 
-*Steady* is about unchanged data, so a timed result is excused after a roll, on other files, with a tie that may be out, or with a store in a period that has passed. At a60cfe41 those were compared too, without a promise behind it.
+*Steady* is about unchanged data, so a timed result is excused after a roll, on other files, if an outage of a tie has come or gone, or with a store in a period that has passed. **Those four stay looser than at a60cfe41,** which compared them too, without a promise behind it.
 The comparison between results is as it was. It has nothing to judge in a day, where each result with a bound has a central solve of its own.
 
-Five new cases in `test_audit.py` plant these mistakes, and each fails with the looser audit. This restoration has had no second reader.
+Five new cases in `test_audit.py` plant these mistakes, and each fails with the looser audit. A second reader found the first of these limits, and that an outage which both versions had still excused *steady*. That is tightened.
 
 *Admission* now counts a what-if without an outcome as open ([B609](bug-b609-admission-after-a-stop.md)). That changes only records which already break *one outcome*. It has had no second reader.
 The rival of *bounded* now starts from the past that a cut-off area says it followed ([B626](bug-b626-rival-of-a-cut-off-area.md)). That has had no second reader either.

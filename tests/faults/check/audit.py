@@ -227,6 +227,10 @@ def miscarried(study: Study, spool: Path, read: Read) -> Iterator[str]:
                 )
 
 
+def ties_out(read: Read) -> Read:
+    return {area: plan.get("x-outages", {}).get("ties", {}) for area, plan in read["plans"].items()}
+
+
 def has_no_cause_to_move(study: Study, read: Read, before: Read) -> bool:
     """Whether a run has the problem that the version before it had."""
     if not read["follows"] or before["scenario"] != read["scenario"]:
@@ -237,7 +241,7 @@ def has_no_cause_to_move(study: Study, read: Read, before: Read) -> bool:
     return (
         before["start"] == read["start"]
         and problem_of(before) == problem_of(read)
-        and not read.get("closed")
+        and (not read.get("closed") or ties_out(before) == ties_out(read))
         and not (has_stores and unplanned_until_unix_ms(study, read))
     )
 

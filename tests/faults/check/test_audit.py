@@ -186,10 +186,16 @@ def test_later_plans_keep_the_start_that_an_area_has_stated(spool: Spool) -> Non
 
 def test_a_timed_version_without_a_bound_must_not_move_its_flows_without_cause(spool: Spool):
     assert spool.broken("", spool.optimum(1)) == []
-    dearer = spool.optimum(2, "closed") | {"unbounded": True, "follows": True}
+    dearer: dict[str, Any] = spool.optimum(2, "closed") | {"unbounded": True, "follows": True}
     assert len(spool.broken("steady", dearer)) == 1
-    assert spool.broken("steady", dearer | {"closed": {spool.ties[0]: [0]}}) == []
     assert spool.broken("steady", dearer | {"start": "2030-01-01T04:00:00Z"}) == []
+
+    first, note = spool.optimum(1), {"ties": {spool.ties[0]: {"periods": [0], "ramp_mw": []}}}
+    dearer["closed"], dearer["plans"]["north"]["x-outages"] = {spool.ties[0]: [0]}, note
+    assert spool.broken("steady", dearer) == []
+    first["plans"]["north"]["x-outages"] = note  # An outage that both had is no cause.
+    spool.broken("", first)
+    assert len(spool.broken("steady", dearer)) == 1
 
 
 def test_a_timed_result_without_a_bound_is_priced_for_comparison(spool: Spool) -> None:
