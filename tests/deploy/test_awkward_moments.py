@@ -61,6 +61,16 @@ def test_a_persons_folder_catches_up_after_a_rotation(parties):
     assert is_retired(service.machines["desk"])
 
 
+def test_a_persons_folder_gives_no_fingerprint_that_is_not_the_cards(parties):
+    service, _ = parties
+    service.open_for_business()
+    service.enrol("desk", "reader")
+    service.await_ready()
+    service.party("renew", "desk")  # This changes the trust file, but not the card.
+    assert service.party("status")["fingerprint"] == Party(service.folder).card.fingerprint
+    assert tieline("party", "status", service.machines["desk"])["fingerprint"] is None
+
+
 def is_retired(folder):
     return len(Trust.read(folder).own.authorities) == 1
 

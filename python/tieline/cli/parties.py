@@ -315,7 +315,10 @@ def status(folder: Own, as_json: options.Json = False) -> None:
             screen.show_table(rows, list(rows[0]))
     lines = [f"Admitted {title}: {fingerprint}" for title, fingerprint in partners.items()]
     ends = [f"{at:%Y-%m-%d}" for at in expiry.of_authorities(party.trust.own)]
-    lines.append(f"Own card: {party.card.fingerprint}. Its authority expires on {min(ends)}.")
+    # A person's folder lacks the card that was sent, and the trust file does not give its serial.
+    fingerprint = party.card.fingerprint if party.is_founded() else None
+    own = fingerprint or "only the party's own folder has its fingerprint"
+    lines.append(f"Own card: {own}. Its authority expires on {min(ends)}.")
     in_use = [each for reply in replies.values() for each in reply.expiries]
     warnings = expiries.warnings([*expiry.of_party(party), *in_use])
     if party.is_founded() and (blind.unfinished(folder) or party.outnumbered()):
@@ -323,7 +326,7 @@ def status(folder: Own, as_json: options.Json = False) -> None:
     lines += (f"Warning: {warning}." for warning in warnings)
     facts = {"replicas": replicas, "certificates": certificates, "partners": partners}
     dates = {"authority_expires": min(ends), "warnings": warnings}
-    _say(as_json, lines, **facts, **dates, fingerprint=party.card.fingerprint)
+    _say(as_json, lines, **facts, **dates, fingerprint=fingerprint)
     if any(reply.trouble for reply in replies.values()):
         raise Exit(Status.UNAVAILABLE)
     if warnings:
