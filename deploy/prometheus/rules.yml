@@ -58,12 +58,20 @@ groups:
         annotations: {summary: "The clock of {{ $labels.instance }} is wrong."}
   - name: Tieline schedules
     rules:
+      # A node that returns counts these before its first scrape, where increase() cannot see it.
+      # So whatever a node has counted is news for its first 15 minutes.
       - alert: TielineRunRefused
-        expr: increase(tieline_run_seconds_count{kind="publishing",outcome="refused"}[15m]) > 0
+        expr: >-
+          increase(tieline_run_seconds_count{kind="publishing",outcome="refused"}[15m]) > 0
+          or tieline_run_seconds_count{kind="publishing",outcome="refused"} > 0
+          and on (job, instance) time() - process_start_time_seconds < 15 * 60
         labels: {severity: critical}
         annotations: {summary: "A publishing run was refused."}
       - alert: TielineSlotMissed
-        expr: increase(tieline_missed_slots_total[15m]) > 0
+        expr: >-
+          increase(tieline_missed_slots_total[15m]) > 0
+          or tieline_missed_slots_total > 0
+          and on (job, instance) time() - process_start_time_seconds < 15 * 60
         labels: {severity: critical}
         annotations: {summary: "A slot of the timetable was missed."}
       - alert: TielineDeadlineNear

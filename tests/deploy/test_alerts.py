@@ -80,6 +80,30 @@ def test_a_group_that_is_wholly_down_or_forgotten_raises_an_alert(tmp_path):
 
 
 @needs_promtool
+@pytest.mark.parametrize(
+    ("counter", "alert"), [("tieline_missed_slots_total{", "SlotMissed"), (REFUSED, "RunRefused")]
+)
+def test_what_a_node_counts_before_its_first_scrape_raises_an_alert(tmp_path, counter, alert):
+    healthy = HEALTHY | {"tieline_missed_slots_total{": "0x20"}
+
+    def after_gap(minutes, before, after, *alerts, restarted=True):
+        """The node is scraped again from the 19th minute on."""
+        series = f"{{}}x{18 - minutes} stale _x{minutes - 1} {{}}x1".format
+        started = series(-3600, 18.5 * 60 if restarted else -3600)
+        values = {counter: series(before, after), "process_start_time_seconds{": started}
+        return scene(healthy | values, *alerts)
+
+    scenes = [
+        after_gap(17, 0, 1, alert),
+        after_gap(5, 1, 1, alert),  # The counter has begun again, and reached the same value.
+        after_gap(17, 1, 0),
+        after_gap(17, 1, 1, restarted=False),
+        scene(healthy | {counter: "1x20", "process_start_time_seconds{": "0x20"}),
+    ]
+    promtool(tmp_path, "test", {"rule_files": [str(RULES)], "tests": scenes})
+
+
+@needs_promtool
 def test_the_dashboards_queries_parse(tmp_path):
     queries = [t["expr"] for panel in json.loads(DASHBOARD)["panels"] for t in panel["targets"]]
     rules = [{"record": f"panel:{i}", "expr": query} for i, query in enumerate(queries)]
