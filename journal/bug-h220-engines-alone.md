@@ -1,7 +1,19 @@
 # H220: engines with no quick area might never agree
 
 **State:** partly open. Pricing ends, and rehearsals agree. On a cluster the original case was still confirming at its deadline of two minutes in five runs of seven,
-two of three of them at 3c8f91ec. Its earlier pass was chance. That has not been traced, and `test_two_engines_agree_on_a_cluster` is expected to fail.
+two of three of them at 3c8f91ec. Its earlier pass was chance. `test_two_engines_agree_on_a_cluster` is expected to fail.
+
+**Why the rehearsal passes.** It gives each side branch a worker of its own, and its agreement comes from the fifth of six attempts that run side by side. A cluster has one worker an area by default, so only the main branch's attempts are made, one after another.
+The first attempt fails in both, and the search after it is a matter of luck. At 0.5 s a call and a deadline of 120 s:
+
+| Where | Branches that are answered | Result |
+|---|---|---|
+| Rehearsal | All six | Agreed after 45 s |
+| Rehearsal | The main one; or that and one more | Refused in both |
+| Cluster, `--workers 1` | The main one | One of three committed, after 48 s |
+| Cluster, `--workers 6` | Not traced | Three of three committed, after 46 to 55 s |
+
+So the cluster test's 50 s are tight even when the search is lucky. No fix was made. The main branch only ever [consults](when-to-stop.md), but the rehearsal's second branch has the engines plan again, and did not help. So to alternate the two is unlikely to.
 
 **Found by** an independent test of small studies.
 

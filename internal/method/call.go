@@ -114,10 +114,10 @@ func (b *branch) receive(a *area, open *call, answer *pb.Answer) {
 }
 
 // learn leaves a plan to the plan stage, in whatever stage it was made. Only the task decides that, since an
-// answer can change what kind of area this is.
+// answer can change what kind of area this is. A probe only corrects a twin, and is nobody's plan.
 func (b *branch) learn(a *area, task *pb.Task, answer *pb.Answer) {
 	s := b.Stage
-	if task.GetPlan() != nil {
+	if plan := task.GetPlan(); plan != nil && !plan.Probe {
 		s = &planning{}
 	}
 	s.learn(b, a, task, answer)
