@@ -102,6 +102,15 @@ func (g *agreement) hasPrices(area int) bool {
 	return slices.ContainsFunc(g.EndPrices[area].Flatten(), func(price float64) bool { return !math.IsNaN(price) })
 }
 
+func unknownIn(prices table.Table) (count int) {
+	for _, price := range prices.Flatten() {
+		if math.IsNaN(price) {
+			count++
+		}
+	}
+	return count
+}
+
 // settle makes do with the prices that an area has stated. The others are then drawn toward those.
 func (s *appraising) settle(r *Run, area int) {
 	s.Final[area] = true
@@ -148,8 +157,13 @@ func (s *appraising) step(b *branch) event {
 		return pending
 	}
 	for i, a := range b.Market.Areas {
-		if b.StageRounds == 0 && (a.Ties == 0 || r.isHeld(i) || (r.Budget.slowToAppraise(i) || r.twinned(a)) && r.Best.hasPrices(i)) {
+		switch {
+		case b.StageRounds > 0:
+		case a.Ties == 0 || r.isHeld(i):
 			s.settle(r, i)
+		case r.Budget.slowToAppraise(i) || r.twinned(a):
+			s.settle(r, i)
+			s.Final[i] = unknownIn(r.Best.EndPrices[i]) == 0 // Only a missing price is worth another call.
 		}
 	}
 	if b.StageRounds == 0 || b.StageRounds < mostAppraisals && !(r.Budget.anySlow() && r.Budget.roundTime() >= r.Settings.Time.DearRound) {
@@ -217,6 +231,10 @@ func (s *appraising) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer)
 		return
 	}
 	prices, proposed := b.Market.readEndPrices(a, answer), table.Unflatten(task.GetProposedPrices(), len(a.Ends), r.Coupling.Periods)
+	if r.Budget.slowToAppraise(a.Index) && unknownIn(prices) > unknownIn(r.Best.EndPrices[a.Index]) {
+		s.settle(r, a.Index) // It was called only for those that were missing.
+		return
+	}
 	r.Best.EndPrices[a.Index] = prices
 	s.bound(a.Index, prices, func(i, t int) (lower, upper bool) {
 		differs := !r.near(prices[i][t], proposed[i][t], sameShare)

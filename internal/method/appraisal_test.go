@@ -65,6 +65,28 @@ func TestASlowAreaIsAppraisedInTheCallThatMakesItsPlan(t *testing.T) {
 	}
 }
 
+func TestASlowAreaIsCalledOnceForThePricesThatItsPlanLacks(t *testing.T) {
+	m := slowTrial(t, "hub").withCosts([2]float64{77, 77}, [2]float64{10, 100}, [2]float64{10, 100})
+	m.traders["hub"].missesAPrice = true
+	for tie, prices := range m.version().Prices {
+		if !slices.Equal(prices.To, []float64{77, 77}) || prices.From[0] != 77 { // The others meet those that it had.
+			t.Errorf("%s has %v", tie, prices)
+		}
+	}
+	if calls := len(m.traders["hub"].appraisals); calls != 1 {
+		t.Errorf("it had %d calls for its prices alone", calls)
+	}
+}
+
+func TestASlowAreaKeepsItsPricesIfAnotherCallShowsFewer(t *testing.T) {
+	m := slowTrial(t, "hub").withCosts([2]float64{77, 77}, [2]float64{10, 100}, [2]float64{10, 100})
+	m.traders["hub"].missesAPrice = true
+	untilAppraisal(m).traders["hub"].marginalCosts = &[2]float64{math.NaN(), math.NaN()}
+	if price := m.version().Prices["east-hub"].To[0]; price != 77 || len(m.traders["hub"].appraisals) != 1 {
+		t.Errorf("after %d calls the price is %g", len(m.traders["hub"].appraisals), price)
+	}
+}
+
 func TestKeptFlowsGetTodaysPrices(t *testing.T) {
 	for _, slow := range [][]string{nil, {"hub"}} {
 		base := slowTrial(t, slow...).overlapping().version()

@@ -87,6 +87,8 @@ type trader struct {
 	marginalCosts *[2]float64
 	// statesNoPrices says that its plans come without end prices.
 	statesNoPrices bool
+	// missesAPrice says that the last end price of each plan is unknown.
+	missesAPrice bool
 	// fleet, if set, gives the answers instead.
 	fleet *fleet
 
@@ -212,6 +214,9 @@ func (a *trader) reply(task *pb.Task) *pb.Answer {
 	answer := a.solve(task)
 	if answer.Status == pb.Answer_STATUS_SOLVED && !a.statesNoPrices && (task.GetConfirm() != nil || task.GetPlan() != nil || task.GetKeep() != nil) {
 		answer.EndPrices = a.endPrices(task.ProposedPrices, len(answer.ExportsMw))
+		if a.missesAPrice && len(answer.EndPrices) > 0 {
+			answer.EndPrices[len(answer.EndPrices)-1] = math.NaN()
+		}
 	}
 	return answer
 }
