@@ -8,7 +8,7 @@
 
 **Cause.** The file asks for a higher generation than the backup has granted. A renewal would have it, but no client can bring one to the replicas.
 
-**Fix.** That of [H595](bug-h595-a-copys-card-raises-a-generation.md): clients and workers ask for the certificate by its serial number. The next `tieline party renew` gives it the generation.
+**Fix.** That of [H595](bug-h595-a-copys-card-raises-a-generation.md): clients and workers ask for the certificate by its serial number.
 
 **Cost.** Until then, each client's first call takes two more handshakes.
 
