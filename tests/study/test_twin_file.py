@@ -10,6 +10,8 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan, UnitPlan
 from tieline.area.model.twin_inputs import twin_inputs
 from tieline.study import AreaFile, InputError, load_study
+from tieline.study.documents import merge_patch
+from tieline.study.model_file import read_area_source
 from tieline.study.times import unix_ms
 
 from tests.catalogue.handmade import unit_document
@@ -36,6 +38,14 @@ def study(folder, named="a.twin.json", twin=TWIN, patch=None):
 def twins_problem(inputs):
     assert isinstance(inputs.content.twin, AreaFile)
     return build_problem(twin_inputs(inputs, inputs.content.twin))
+
+
+def test_a_patch_that_names_a_file_replaces_the_twin(tmp_path):
+    new = {"thermal_generators": {"gas": UNITS["gas"]}}
+    (tmp_path / "new.json").write_text(json.dumps(new))
+    (tmp_path / "patch.json").write_text('{"twin": "new.json"}')
+    patch = read_area_source(tmp_path / "patch.json", is_patch=True).decode()
+    assert merge_patch(AREA | {"twin": TWIN}, patch) == AREA | {"twin": new}
 
 
 def test_forecasts_and_outages_reach_the_twin(tmp_path):

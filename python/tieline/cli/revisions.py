@@ -60,7 +60,7 @@ def revise(
     from tieline.study.forecast.sheet import Notation
     from tieline.study.model_file import read_area_source
 
-    file = read_area_source(path)
+    file = read_area_source(path, is_patch=patch or bool(scenario))
     notation = Notation(options.zone(zone) if zone else None, dates, decimal, row_minutes)
     if notation != Notation() and not is_forecast(file):
         raise BadRequestError("--zone, --dates, --decimal and --row-minutes: are for a CSV file")

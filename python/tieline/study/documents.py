@@ -16,6 +16,9 @@ from tieline.study.errors import FieldError, InputError
 
 Parsed = TypeVar("Parsed")
 
+# In an object of a patch, this says that it replaces the old one and is not merged into it.
+REPLACES_WHOLE = "x-replaces_whole"
+
 _REPEATED = object()  # stands in for the value of a key that its object has twice
 
 
@@ -77,6 +80,8 @@ def merge_patch(target: Any, patch: Any) -> Any:
     """Apply a JSON Merge Patch (RFC 7386), changing neither argument."""
     if not isinstance(patch, dict):
         return patch
+    if REPLACES_WHOLE in patch:
+        return {key: value for key, value in patch.items() if key != REPLACES_WHOLE}
     old = target if isinstance(target, dict) else {}
     merged = old | {key: merge_patch(old.get(key), value) for key, value in patch.items()}
     return {key: value for key, value in merged.items() if value is not None or key not in patch}

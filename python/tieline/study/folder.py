@@ -132,7 +132,9 @@ def _read_patches(folder: Path, scenario: str) -> dict[str, Source]:
         raise InputError(str(root), "", f"unknown scenario {scenario!r}; the study has {known}")
     paths = [*root.glob("grid.json"), *sorted(root.glob("areas/[!.]*.json"))]
     _refuse_strays(root, paths)
-    patches = {path.relative_to(root).as_posix(): read_area_source(path) for path in paths}
+    patches = {
+        path.relative_to(root).as_posix(): read_area_source(path, is_patch=True) for path in paths
+    }
     _refuse_unnamed_models(root, patches)
     return patches
 

@@ -13,11 +13,12 @@ SOLVER = "model-file"
 SUFFIXES = (".lp", ".mps")
 
 
-def read_area_source(path: Path) -> Source:
+def read_area_source(path: Path, *, is_patch: bool = False) -> Source:
     """Read an area's file or a patch on it. Only this reads a `model_file`, and never a worker."""
     source = Source.read(path)
     if b'"twin"' in source.content and "twin" in (document := source.decode()):
-        source = Source(source.name, json.dumps(with_twin_packed(path, source, document)).encode())
+        document = with_twin_packed(path, source, document, is_patch=is_patch)
+        source = Source(source.name, json.dumps(document).encode())
     if b'"model_file"' not in source.content:
         return source
     document = source.decode()

@@ -1,7 +1,7 @@
 """The `twin` of an area's file: its own relaxation, or a second model in the built-in format.
 
 `up`, `load` and `revise` put a second model's contents in the place of its name. A scenario or a
-revision changes them with a patch under `twin`.
+revision changes them with a patch under `twin`. A patch that names a file there replaces the twin.
 
 If the area's own file is a pglib-uc file, only the twin's thermal units and their buses are read.
 With any other format, a field that the twin leaves out, such as `demand` or `start`, comes from the
@@ -19,7 +19,7 @@ from collections.abc import Collection
 from pathlib import Path
 from typing import Any, Final
 
-from tieline.study.documents import Source
+from tieline.study.documents import REPLACES_WHOLE, Source
 from tieline.study.errors import FieldError, InputError
 
 RELAXATION: Final = "relaxation"
@@ -27,14 +27,17 @@ _RULE = f"must be {RELAXATION!r}, or name a .json file in the same folder"
 _FROM_THE_AREAS_UNIT = "available_mw", "cost_factor"
 
 
-def with_twin_packed(path: Path, source: Source, document: dict[str, Any]) -> dict[str, Any]:
+def with_twin_packed(
+    path: Path, source: Source, document: dict[str, Any], *, is_patch: bool
+) -> dict[str, Any]:
     """Put a twin's file in the place of its name, so that a patch can change it like the rest."""
     name = document.get("twin")
     if not isinstance(name, str) or name == RELAXATION:
         return document
     if not name.endswith(".json") or Path(name).name != name:
         raise InputError(source.name, "twin", _RULE)
-    return document | {"twin": Source.read(path.with_name(name)).decode()}
+    twin = Source.read(path.with_name(name)).decode()
+    return document | {"twin": twin | {REPLACES_WHOLE: True} if is_patch else twin}
 
 
 def twins_document(area: dict[str, Any], twin: object, fields: Collection[str]) -> dict[str, Any]:
