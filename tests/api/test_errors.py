@@ -2,10 +2,12 @@
 
 import pickle
 from dataclasses import replace
-from datetime import date
+from datetime import date, timedelta
+from unittest.mock import Mock
 
 import pytest
 from tieline import BadRequestError, Client, RefusedError, adapter, api, client, study
+from tieline.operations.cluster import loading
 from tieline.operations.party.party import Party
 from tieline.v1.coordinator_pb2 import Run
 
@@ -29,6 +31,20 @@ def test_a_period_out_of_range(tmp_path, period):
     Party.found(tmp_path, None, ["127.0.0.1:1"])
     with pytest.raises(BadRequestError, match="from_period"):
         Client(tmp_path).run(from_period=period)
+
+
+@pytest.mark.parametrize("seconds", [-100, 0])
+def test_a_deadline_that_has_passed(tmp_path, seconds):
+    Party.found(tmp_path, None, ["127.0.0.1:1"])
+    with pytest.raises(BadRequestError, match="deadline: must be positive"):
+        Client(tmp_path).run(timedelta(seconds=seconds))
+
+
+def test_a_scenario_whose_name_fits_no_folder_is_left_to_the_coordinator(tmp_path):
+    (tmp_path / "scenarios").mkdir()
+    cluster, check = Mock(folder=tmp_path, settings=Mock(study=str(tmp_path))), Mock()
+    loading.load_scenario(cluster, "x" * 400, check)
+    check.assert_not_called()
 
 
 def test_a_report_of_a_delivery_day(tmp_path):

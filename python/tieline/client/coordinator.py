@@ -98,6 +98,8 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         In a study with times, a run without `from_period` keeps what has begun.
         With `check_only` it raises the same errors for bad input, but starts no run.
         """
+        if deadline <= timedelta(0):  # There would be no time to hear the coordinator say so.
+            raise BadRequestError(f"deadline: must be positive, not {deadline.total_seconds():g} s")
         if not 0 <= (from_period or 0) < 2**32:
             raise BadRequestError(f"from_period: {from_period} is not a period of the horizon")
         request = pb.SubmitRunRequest(

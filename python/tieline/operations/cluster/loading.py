@@ -6,6 +6,7 @@ reading the study again, and from asking any gateway, while its files stay as th
 
 import json
 import logging
+import os
 from collections.abc import Callable
 from dataclasses import asdict, dataclass, field, fields, replace
 from pathlib import Path
@@ -194,7 +195,7 @@ def _check_unpatched(check: Callable[[], object], patch: Path) -> None:
 def load_scenario(cluster: Cluster, name: str, check: Callable[[], object] = lambda: None) -> None:
     """Loads a scenario of the study if it is new or changed, unless `check` then objects."""
     folder, path = _folder(cluster), f"scenarios/{name}"
-    if not (folder / path).is_dir():
+    if not os.path.isdir(folder / path):  # noqa: PTH112  (Path raises for a name that is too long)
         if _has_study(cluster) and name in _Loaded.read(cluster).scenarios:
             raise BadRequestError(f"scenario: {name!r} is unknown: {folder} no longer has it")
         return
