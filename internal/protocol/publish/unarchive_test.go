@@ -3,11 +3,13 @@ package publish
 import (
 	"context"
 	"io/fs"
+	"slices"
 	"testing"
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/clock"
+	"tieline/internal/host/store"
 )
 
 type memoryShelf map[string]File
@@ -102,4 +104,37 @@ func TestADamagedRunFileHoldsUpNeitherArchivingNorBackups(t *testing.T) {
 	if err := archive.Walk(ctx, func(string, File) error { return nil }); err != nil {
 		t.Errorf("a backup fails: %v", err)
 	}
+}
+
+// The lost store had room for the versions that it kept. Those that it had archived may be many times its quota.
+func TestARestoreLeavesArchivedVersionsOutOfTheStore(t *testing.T) {
+	const versions, keep = 12, 2
+	ctx, p := t.Context(), past{}.then(founding, slices.Repeat([]*pb.Grid{two}, versions)...)
+	lost, areas := Archive{Store: p.backup(t), Shelf: memoryShelf{}}, p.memories("a", "b")
+	delete(lost.Store.(backup).Memory, store.RestoredKey)
+	for range versions - keep {
+		if moved, err := lost.MoveOne(ctx, keep, Alone); !moved {
+			t.Fatal(err)
+		}
+	}
+
+	restored := p[:1].backup(t)
+	ledger, _ := Ledger{Store: Archive{Store: restored, Shelf: lost.Shelf}}.Identified(ctx)
+	done := func(context.Context) error { return nil }
+	if err := ledger.Recover(ctx, 1, after(1, areas), areas.areas(), clock.Alone(time.Now), done); err != nil {
+		t.Fatal(err)
+	}
+	stored := 0
+	for number := uint64(1); number <= versions; number++ {
+		if base, err := ledger.Base(ctx, number); err != nil || !sameVersion(base.Version, p[number-1].Version) {
+			t.Fatalf("version %d is %v: %v", number, base.Version, err)
+		}
+		if _, found := restored.Memory[versionKey(number)]; found {
+			stored++
+		}
+	}
+	if stored > 1+keep {
+		t.Skipf("known issue H635: the store has %d versions, though the backup had 1 and the lost store %d", stored, keep)
+	}
+	t.Error("known issue H635 is gone")
 }
