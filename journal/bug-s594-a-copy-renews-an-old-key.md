@@ -15,8 +15,8 @@ A grant is always later than those that the folder knows, so a clock that is put
 **Rejected.** To order by each key's first certificate would ignore a request that is signed again after another, and depends on which certificates a copy has seen.
 To mark renewals in the register would miss those that a copy learns of only from the replicas.
 
-**Cost.** One more attribute in each certificate. Between grants by copies that do not know of each other, the clocks decide. A grant by a clock that was ahead passes its time on to the holder's later ones,
-so until then a backup that knows none of them cannot grant a newer key. A renewal that an earlier release made still counts as before.
+**Cost.** One more attribute in each certificate. Between grants by copies that do not know of each other, the clocks decide. A grant by a clock that was ahead passed its time on to the holder's later ones,
+which caused [S638](bug-s638-a-wrong-clock-outlasts-its-grant.md). A renewal that an earlier release made still counts as before.
 
 **Tests.** `test_a_live_copys_renewal_of_an_old_key_does_not_supersede_the_new_one` and `test_a_backups_renewal_of_a_revoked_key_does_not_supersede_the_new_one[0]` failed first.
 `test_a_clock_that_is_put_back_does_not_make_an_old_key_the_newest` guards what was right before. See also the random histories of [S574](bug-s574-a-copys-card-lowers-a-generation.md), half of which begin with certificates that lack the time.

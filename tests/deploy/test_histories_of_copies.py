@@ -2,8 +2,10 @@
 
 import random
 import shutil
+import time
 from contextlib import suppress
 from dataclasses import dataclass, field
+from unittest.mock import patch
 
 import pytest
 from cryptography import x509
@@ -110,5 +112,29 @@ def test_clients_refuse_just_the_revoked_and_only_the_last_grant_is_the_newest(
         assert copy.known.intersection(copy.party.trust.own.revoked) == copy.revoked
         assert history.refused_by(copy.party) == copy.revoked
         assert history.refused_by(history.north) == history.told
+        if copy.known:
+            assert history.key(copy.party.register.of(NAME)[-1].serial) == history.newest_key(copy)
+
+
+class HistoryWithWrongClocks(History):
+    """The clocks decide between grants that do not know of each other, so those have right ones.
+
+    A copy that knows every key grants one by a wrong clock, and then another by the right one.
+    """
+
+    def enrol(self, copy):
+        if len({*map(self.key, copy.known)}) == len(self.keys):
+            wrong = time.time_ns() + self.random.randint(-400, 400) * 86400 * 10**9
+            with patch.object(time, "time_ns", lambda: wrong):
+                super().enrol(copy)
+        super().enrol(copy)
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_the_last_grant_is_the_newest_after_wrong_clocks(tmp_path, seed):
+    history = HistoryWithWrongClocks(tmp_path, seed)
+    for _ in range(30):
+        copy = history.step()
+        assert copy.known.intersection(copy.party.trust.own.revoked) == copy.revoked
         if copy.known:
             assert history.key(copy.party.register.of(NAME)[-1].serial) == history.newest_key(copy)

@@ -74,6 +74,38 @@ def test_a_clock_that_is_put_back_does_not_make_an_old_key_the_newest(tmp_path, 
     assert [i.certificate.public_key() for i in revoked] == [old.certificate.public_key()] * 2
 
 
+@pytest.mark.parametrize("backed_up", [0, 1, 2])
+@pytest.mark.parametrize("years", [1, -1])
+def test_a_wrong_clock_does_not_outlast_its_grant(tmp_path, monkeypatch, years, backed_up):
+    party, now = Party.found(tmp_path / "party", None, ["a.example"]), time.time_ns
+    for grants in range(4):
+        if grants == backed_up:
+            backup = Party(shutil.copytree(party.folder, tmp_path / "backup"))
+        with monkeypatch.context() as wrong:
+            if not grants:
+                wrong.setattr(time, "time_ns", lambda: now() + years * 365 * 86400 * 10**9)
+            party.enrol(tmp_path / f"desk-{grants}", "dispatcher", "desk")
+    replaced = [issued.certificate for issued in party.register.of("desk")]
+    backup.enrol(tmp_path / "wanted", "dispatcher", "desk")
+    backup.learn(replaced)
+    assert {issued.certificate for issued in backup.revoke_superseded(["desk"])} == {*replaced}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue S648: the copies' clocks decide"
+)
+def test_a_backup_whose_clock_is_behind_grants_the_newest_key(tmp_path, monkeypatch):
+    party, now = Party.found(tmp_path / "party", None, ["a.example"]), time.time_ns
+    backup = Party(shutil.copytree(party.folder, tmp_path / "backup"))
+    party.enrol(tmp_path / "old", "dispatcher", "desk")
+    (old,) = party.register.of("desk")
+    with monkeypatch.context() as behind:
+        behind.setattr(time, "time_ns", lambda: now() - 3600 * 10**9)
+        backup.enrol(tmp_path / "new", "dispatcher", "desk")
+    backup.learn([old.certificate])
+    assert [i.certificate for i in backup.revoke_superseded(["desk"])] == [old.certificate]
+
+
 def test_a_revocation_that_is_finished_while_it_is_published_asks_for_the_card(
     service, monkeypatch
 ):

@@ -22,6 +22,7 @@ from tieline.client.signatures import ECDSA
 from tieline.client.trust import Trust, compact, generation_in
 from tieline.common import files
 from tieline.operations.party import origin
+from tieline.operations.party.succession import Granted
 
 Key = ec.EllipticCurvePrivateKey
 PEM = serialization.Encoding.PEM
@@ -82,7 +83,7 @@ class Authority:
         days: int,
         hosts: Sequence[str] = (),
         machine: str | None = None,
-        granted_us: int = 0,
+        granted: Granted | None = None,
     ) -> x509.Certificate:
         """For a holder named by its `uri`. Only a replica has `hosts`, and may serve on them."""
         serial = x509.random_serial_number()
@@ -92,7 +93,7 @@ class Authority:
         if len(names) > 1:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
         subject = origin.marked(common_name(holder.split("/")[-2]), machine)
-        subject = origin.dated(subject, granted_us)
+        subject = origin.dated(subject, granted)
         return (
             _builder(self.certificate.subject, subject, key, days, serial)
             .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)

@@ -1,7 +1,7 @@
 """Where a key was made and when it was granted, which each renewal of its certificate repeats.
 
-A request bears its machine's mark, so that shutting a machine out covers all its keys. The time of
-the grant tells every copy of the party's folder which of a holder's keys is the newest.
+A request bears its machine's mark, so that shutting a machine out covers all its keys. The times of
+its grant and of those it replaced tell every copy of the party's folder which key is the newest.
 """
 
 import hashlib
@@ -11,6 +11,8 @@ from pathlib import Path
 
 from cryptography import x509
 from cryptography.x509.oid import NameOID
+
+from tieline.operations.party.succession import Granted
 
 _MACHINE_ID = Path("/etc/machine-id")
 
@@ -36,14 +38,15 @@ def machine_in(name: x509.Name) -> str | None:
     return next((mark for mark in marks if re.fullmatch("[0-9a-f]{32}", mark)), None)
 
 
-def dated(name: x509.Name, granted_us: int) -> x509.Name:
-    date = [x509.NameAttribute(NameOID.SERIAL_NUMBER, str(granted_us))] if granted_us else []
-    return x509.Name([*name, *date])
+def dated(name: x509.Name, granted: Granted | None) -> x509.Name:
+    times = (granted.at_us, *granted.after_us) if granted else ()
+    return x509.Name([*name, *(x509.NameAttribute(NameOID.SERIAL_NUMBER, str(t)) for t in times)])
 
 
-def granted_us_in(name: x509.Name) -> int:
-    """In microseconds since 1970, or 0 in a certificate of an earlier release."""
-    return next((int(each.value) for each in name.get_attributes_for_oid(NameOID.SERIAL_NUMBER)), 0)
+def granted_in(name: x509.Name) -> Granted | None:
+    """None in a certificate of an earlier release."""
+    times = [int(each.value) for each in name.get_attributes_for_oid(NameOID.SERIAL_NUMBER)]
+    return Granted(times[0], tuple(times[1:])) if times else None
 
 
 def worker_name(place: str, index: int) -> str:

@@ -29,6 +29,7 @@ from tieline.operations.party.authority import PEM, Authority, term
 from tieline.operations.party.enrolment import Grant
 from tieline.operations.party.merging import merged
 from tieline.operations.party.register import Issued, Register
+from tieline.operations.party.succession import Granted
 
 CARD = "card.json"
 DAYS = 365
@@ -238,8 +239,8 @@ class Party:
             self.learn(())
 
     def _again(self, old: Issued, after: int = 0, mark: str | None = None) -> tuple[Issued, str]:
-        days, granted_us = term(old.certificate).days, self.register.granted_us(old)
-        return self._certify(old.certificate, old.role, old.name, days, after, mark, granted_us)
+        days, granted = term(old.certificate).days, self.register.granted(old)
+        return self._certify(old.certificate, old.role, old.name, days, after, mark, granted)
 
     def _certify(
         self,
@@ -249,12 +250,12 @@ class Party:
         days: int,
         after: int = 0,
         mark: str | None = None,
-        granted_us: int = 0,
+        granted: Granted | None = None,
     ) -> tuple[Issued, str]:
         """The next certificate for the key of a request or an earlier one, and its chain in PEM.
 
         It comes `after` so many of the holder's that are not yet in the register. Without
-        `granted_us`, its key becomes the holder's newest.
+        `granted`, its key becomes the holder's newest.
         """
         trust, earlier = self.trust, self.register.of(name)
         generation = max(i.generation for i in earlier) + 1 + after if earlier else 1
@@ -273,8 +274,8 @@ class Party:
         key, uri = holder.public_key(), authority.uri(trust.own.area, role, name)
         assert isinstance(key, ec.EllipticCurvePublicKey)
         machine = origin.machine_in(holder.subject) or mark
-        granted_us = granted_us or self.register.next_grant_us(name)
-        certificate = issuer.issue(key, uri, days, hosts, machine, granted_us)
+        granted = granted or self.register.next_grant(name)
+        certificate = issuer.issue(key, uri, days, hosts, machine, granted)
         chain = [certificate, *(old.vouch_for(issuer) for old in older)]
         pem = b"".join(link.public_bytes(PEM) for link in chain).decode()
         return Issued(name, generation, certificate), pem

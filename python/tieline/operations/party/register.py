@@ -1,6 +1,6 @@
 """The certificates that a party has issued: issued/<name>/<place>.pem in its folder.
 
-A holder's certificates are ordered by when their key was granted, so no renewal changes which key
+A holder's certificates are ordered by the grants of their keys, so no renewal changes which key
 is the newest. Those of earlier releases do not say that, and are ordered by their place. That is
 their generation, unless it would put them after a key that has replaced them.
 """
@@ -15,8 +15,9 @@ from cryptography import x509
 from tieline.client.serials import serial_in
 from tieline.client.trust import generation_in
 from tieline.common import files
-from tieline.operations.party import origin
+from tieline.operations.party import origin, succession
 from tieline.operations.party.authority import PEM, issued_at
+from tieline.operations.party.succession import Granted
 
 _CERTIFICATES = "[0-9]*.pem"
 
@@ -65,13 +66,14 @@ class Register:
         """Oldest first."""
         return [issued for _, issued in self._granted(name)]
 
-    def granted_us(self, issued: Issued) -> int:
+    def granted(self, issued: Issued) -> Granted:
         """When a certificate's key was granted."""
-        return next(at for at, known in self._granted(issued.name) if known == issued)
+        return next(granted for granted, known in self._granted(issued.name) if known == issued)
 
-    def next_grant_us(self, name: str) -> int:
-        """Now, unless the clock has been put back since the holder's last grant."""
-        return max([time.time_ns() // 1000, *(at + 1 for at, _ in self._granted(name))])
+    def next_grant(self, name: str) -> Granted:
+        """One that makes its key the holder's newest, whatever the clock says."""
+        known = [granted for granted, _ in self._granted(name)]
+        return succession.following(known, time.time_ns() // 1000)
 
     def add(self, issued: Issued) -> None:
         """Adds a certificate that this folder has just issued."""
@@ -91,16 +93,18 @@ class Register:
             name, min([generation or _stated(certificate) or next_free, *later]), certificate
         )
 
-    def _granted(self, name: str) -> list[tuple[int, Issued]]:
-        found, undated_us, undated_key = [], 0, None
+    def _granted(self, name: str) -> list[tuple[Granted, Issued]]:
+        found, undated, undated_key = [], list[Granted](), None
         for _, issued in self._placed(name):
             certificate = issued.certificate
-            stated_us = origin.granted_us_in(certificate.subject)
-            if not stated_us and certificate.public_key() != undated_key:
-                undated_us = max(undated_us + 1, int(issued_at(certificate).timestamp()) * 10**6)
+            stated = origin.granted_in(certificate.subject)
+            if not stated and certificate.public_key() != undated_key:
+                at_us = int(issued_at(certificate).timestamp()) * 10**6
+                undated.append(succession.following(undated, at_us))
                 undated_key = certificate.public_key()
-            found.append((stated_us or undated_us, issued))
-        return sorted(found, key=lambda each: each[0])
+            found.append((stated or undated[-1], issued))
+        order = succession.in_order(granted for granted, _ in found)
+        return sorted(found, key=lambda each: order.index(each[0].at_us))
 
     def _placed(self, name: str) -> list[tuple[int, Issued]]:
         found = []

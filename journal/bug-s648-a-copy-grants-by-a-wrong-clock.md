@@ -1,0 +1,16 @@
+# S648: a copy grants a key by a wrong clock, unaware of another grant
+
+**State:** open.
+
+**Found by** testing the fix of [S638](bug-s638-a-wrong-clock-outlasts-its-grant.md), on real processes. e2ed776a does the same.
+
+**How it shows.** A person's key is changed after the backup of `party/`. The backup grants another by a clock that is an hour behind, before it has asked the replicas.
+`--superseded` revokes that key, and keeps the replaced one.
+
+**Cause.** Neither grant knows of the other, so their clocks order them.
+
+**Tried.** S638's fix has a grant name those that it knows, whatever the clock says. That cannot order these two.
+
+**Not tried.** `party sign` could ask the replicas first, as `party status` does. That would cover the keys that they have seen, while they answer.
+
+**Test.** `test_a_backup_whose_clock_is_behind_grants_the_newest_key`, expected to fail.

@@ -1,0 +1,25 @@
+"""The newest key, for a copy of the party's folder that knows only some of the grants."""
+
+from itertools import combinations, product
+
+from tieline.operations.party.succession import Granted, following, in_order
+
+
+def test_one_folders_grants_keep_their_order_whatever_its_clock_says():
+    for clocks in product(range(4), repeat=4):
+        grants = list[Granted]()
+        for now in clocks:
+            grants.append(following(grants, now))
+        for size in range(1, 5):
+            for known in combinations(grants, size):
+                assert in_order(known) == [each.at_us for each in known]
+
+
+def test_a_grant_follows_one_by_a_wrong_clock_that_it_knows_only_through_another():
+    ahead = following([], 100)
+    last = following([following([ahead], 1)], 2)
+    assert in_order([ahead, last]) == [100, 2]
+
+
+def test_the_clocks_decide_in_a_circle():
+    assert in_order([Granted(1, (2,)), Granted(2, (1,))]) == [1, 2]
