@@ -4,6 +4,7 @@ import json
 from datetime import UTC, datetime
 
 import pytest
+from tieline.area.model.plan import Plan
 from tieline.area.tasks.responder import Responder
 from tieline.study.model_file import read_area_source
 from tieline.v1.border_pb2 import Answer, Brief, ConfirmTask, Task
@@ -251,3 +252,41 @@ def test_a_pypsa_area_starts_a_unit_before_it_sheds_load():
     file = shedding_network(100, oil=STANDBY)
     plan = plan_of(frozen(file, base, brief([20] * PERIODS), "pypsa"))
     assert plan["series"]["generators/oil/p"][-1] == pytest.approx(150 + 20 - 100)
+
+
+@pytest.mark.parametrize("name", ["ENS", "load shedding"])
+def test_pypsas_shedding_counts_beside_a_dearer_slack(name):
+    def file(gas_mw):
+        gas = {"bus": "bus", "p_nom": gas_mw, "marginal_cost": 10}
+        generators = {"gas": gas, name: SHEDS, "slack": SHEDS | {"marginal_cost": 10_000}}
+        return shedding_network(gas_mw) | {"generators": generators}
+
+    base = confirmed(file(160), "pypsa")
+    assert "it would shed load" in frozen(file(100), base, brief([20] * PERIODS), "pypsa").failure
+    assert json.loads(base)["x-shed_mw"][-1] == pytest.approx(150 + 20 - 160)
+
+
+def test_load_that_a_model_sheds_behind_a_line_is_not_known_and_ends_a_vote(tmp_path):
+    def file(gas_mw):
+        hours = range(len(DEMAND))
+        rows = (
+            f"n{t}: coal_{t} + shed_north_{t} + 500 angle_{t} - ab_{t} = 0\n"
+            f"s{t}: gas_{t} + shed_south_{t} - 500 angle_{t} = {DEMAND[t]}"
+            for t in hours
+        )
+        costs = (
+            f"+ 20 coal_{t} + 30 gas_{t} + 3100 shed_north_{t} + 3000 shed_south_{t}" for t in hours
+        )
+        bounds = (f"ab_{t} free\n-0.1 <= angle_{t} <= 0.1\ngas_{t} <= {gas_mw}" for t in hours)
+        lines = "Minimize", "cost:", *costs, "Subject To", *rows, "Bounds", *bounds, "End"
+        (tmp_path / "a.lp").write_text("\n".join(lines))
+        own = {"solver": "model-file", "model_file": "a.lp", "exports": {"ab": "ab_{t}"}}
+        (path := tmp_path / "a.json").write_text(json.dumps(own | {"typical_price": 10}))
+        return read_area_source(path).decode() | {"start": FILE["start"]}
+
+    # The line carries 50 MW, so the peak needs 100 of gas.
+    ample, short = (confirmed(file(mw), "model-file") for mw in (100, 90))
+    today = brief([20] * PERIODS)
+    assert "it would shed load" in frozen(file(90), ample, today, "model-file").failure
+    assert plan_of(frozen(file(95), short, today, "model-file"))
+    assert [Plan.from_json("a", PERIODS, p).tells_shedding for p in (ample, short)] == [True, False]

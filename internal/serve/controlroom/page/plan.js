@@ -84,9 +84,12 @@ export function readPlan(area, schedule, { json, inputs }) {
   const exportMw = series((t) => sum(ties.map((tie) => tie.exportMw[t])));
   const lossMw = series((t) => sum(ties.map((tie) => tie.lossMw[t])));
   const tellsShedding = !plan.series || "x-shedding" in plan;
-  const shedMw = tellsShedding
-    ? shortage(plan.shed_mw ?? plan["x-shed_mw"])
-    : series(() => Number.NaN);
+  const unmeasured = Object.entries(plan["x-shedding"] ?? {}).filter(([, mw]) => !mw);
+  const mayShed = (t) =>
+    !tellsShedding || unmeasured.some(([name]) => plan.series[name]?.[t] >= LEAST_SHORTAGE_MW);
+  const shedMw = shortage(plan.shed_mw ?? plan["x-shed_mw"]).map(
+    (mw, t) => mw || (mayShed(t) ? Number.NaN : 0),
+  );
   return {
     version: Number(schedule.version),
     keptFrom: Number(inputs?.brief.backToVersion ?? inputs?.brief.baseVersion ?? 0),

@@ -24,6 +24,7 @@ from tieline.area.model.level_price import (
     stored_price,
     without_peaks,
 )
+from tieline.area.model.shedding import SURELY_PER_MWH
 from tieline.common.arrays import Floats, Ints
 
 _SHEDDING = re.compile(r"(?<![a-z])(shed|voll|ens(?![a-z]))|unserved|load_?shed|lost_?load", re.I)
@@ -63,12 +64,25 @@ def costs_of(shape: Shape, costs: Floats, typical_per_mwh: float, hours: float) 
     return Costs([*per_mwh.values()], typical_per_mwh, shedding)
 
 
-def shedding_mw(shape: Shape, costs: Floats) -> dict[str, float]:
-    """The MW that one unit supplies, for each series that counts as load shedding."""
-    if not any(map(_SHEDDING.search, shape.named.numbered)):
+def shedding_mw(shape: Shape, costs: Floats, hours: float) -> dict[str, float]:
+    """The MW that one unit supplies, for each series that counts as load shedding.
+
+    That is 0 for one whose rows do not tell, as behind a line with angles or losses.
+    """
+    named = [
+        name
+        for name, variables in shape.named.numbered.items()
+        if _SHEDDING.search(name) and costs[[*variables.values()]].any()
+    ]
+    if not named:
         return {}
-    names = _shedding_among(_source_costs(shape, costs, hours=1))
-    return {name: float(shape.powers[name]) for name in names}
+    per_mwh = _source_costs(shape, costs, hours)
+    dearest = _shedding_among(per_mwh)
+    return {
+        name: float(shape.powers.get(name, 0))
+        for name in named
+        if name not in shape.powers or name in dearest or per_mwh.get(name, 0) >= SURELY_PER_MWH
+    }
 
 
 def _source_costs(shape: Shape, costs: Floats, hours: float) -> dict[str, float]:

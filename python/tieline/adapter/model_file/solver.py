@@ -187,7 +187,7 @@ class ModelFileSolver(Solver):
 
     @cached_property
     def _shedding_mw(self) -> dict[str, float]:
-        return shedding_mw(self._shape, direct_costs(self._named))
+        return shedding_mw(self._shape, direct_costs(self._named), self._area.period_hours)
 
     def final_number(self, store: str, plan: Mapping[str, Floats]) -> float | None:
         return None if self._later_numbers else self._openings.final_number(store, plan)

@@ -15,6 +15,7 @@ from tieline.adapter import Area
 from tieline.adapter.pypsa.allowances import Aim, PoorOutlet
 from tieline.adapter.pypsa.file import Generator, Link, NetworkFile, StorageUnit
 from tieline.area.model.level_price import level_price, outlet_price, stored_price, without_peaks
+from tieline.area.model.shedding import SURELY_PER_MWH
 from tieline.common.arrays import Floats
 
 # How PyPSA, PyPSA-Eur and their users name a generator that stands for load shedding.
@@ -64,11 +65,22 @@ def giving_way(
 
 def _costs(file: NetworkFile) -> tuple[list[float], float]:
     """Those of all generators, and the lowest of any that is named as load shedding."""
-    shedding = min(shedding_costs(file).values(), default=math.inf)
+    shedding = min(_shedding_costs(file).values(), default=math.inf)
     return [*map(_cost, file.generators.values())], shedding
 
 
-def shedding_costs(file: NetworkFile) -> dict[str, float]:
+def shedding_generators(file: NetworkFile) -> list[str]:
+    """Those whose output is load that is shed."""
+    dearest = _shedding_costs(file)
+    return [
+        name
+        for name, g in file.generators.items()
+        if name in dearest
+        or (_cost(g) >= SURELY_PER_MWH and (_named_as_shedding(name, g) or "ens" in _words(name)))
+    ]
+
+
+def _shedding_costs(file: NetworkFile) -> dict[str, float]:
     """Of the generators that are named as load shedding, and are dearer than all the others."""
     named = {name: _cost(g) for name, g in file.generators.items() if _named_as_shedding(name, g)}
     dearest = max((_cost(g) for name, g in file.generators.items() if name not in named), default=0)

@@ -218,12 +218,16 @@ class FrozenJob:
         self, judged: AreaInputs, plan: Plan, hint: Plan | None = None
     ) -> list[Violation]:
         """Neighbours might have served that load, so no vote may rest on shedding more of it."""
-        earlier = (each for each in (judged.base, hint) if each)
+        earlier = [each for each in (judged.base, hint) if each]
         known = [  # A stored plan of an own solver may not say which of its series shed load.
             replace(each, shedding=each.shedding or plan.shedding).shortage(SHED)
             for each in earlier
         ]
         excess_mw = plan.shortage(SHED) - np.maximum(known[0], known[-1])
+        for name in plan.unmeasured_shedding:  # Its unit is not known, so any rise counts.
+            before = [each.series.get(name, 0.0) for each in earlier]
+            rise = plan.series[name] - np.maximum(before[0], before[-1])
+            excess_mw = np.maximum(excess_mw, rise)
         periods = np.flatnonzero(excess_mw > TOLERANCE_MW).tolist()
         return [Violation("shortage", self._name, t, "it would shed load") for t in periods]
 
