@@ -17,4 +17,5 @@ matters: while there is a new plan that no version has, and from the start of th
 **Cost.** Meanwhile the gateway reads the latest version once a second, as an open page does. Not measured.
 
 **What remains.** The leader speaks for its group. An operator who reaches only a follower that alone has lost the coordinator is told
-otherwise than the leader records.
+otherwise than the leader records ([W640](bug-w640-a-follower-that-alone-is-cut-off.md)). The fix caused
+[W639](bug-w639-a-stalled-gateway-counted-as-cut-off.md).

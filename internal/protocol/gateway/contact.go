@@ -33,10 +33,10 @@ func (c *contact) silence(now, agendaAt time.Time) time.Duration {
 	return max(silence, now.Sub(c.unansweredSince))
 }
 
-// hearAgenda starts afresh after a long gap, or else a question that was lost in it would prolong the cut.
+// hearAgenda asks again after a long gap, or else a question that was lost in it would prolong the cut. Only the answer ends that.
 func (c *contact) hearAgenda(gap time.Duration) {
 	if gap >= cutOffAfter {
-		c.unansweredSince = time.Time{}
+		c.asking = machine.Periodic{}
 	}
 }
 

@@ -41,7 +41,7 @@ func (m moment) hadDeparted(replan *records.Replans_Replan, own *records.Standin
 
 // returnsInTime reports whether the area is in contact again before a plan that was in force has departed.
 func (m moment) returnsInTime(s publish.Standing, replan *records.Replans_Replan) bool {
-	return m.heard && !m.isCutOff() && replan.GetNumber() > s.Replans.GetPublished() && replan.DepartsUnixMs != 0 &&
+	return m.heard && m.inContact && replan.GetNumber() > s.Replans.GetPublished() && replan.DepartsUnixMs != 0 &&
 		m.now(s.Own).UnixMilli() >= s.Replans.ClockCountsUnixMs && !m.hadDeparted(replan, s.Own)
 }
 

@@ -34,7 +34,11 @@ type moment struct {
 	heard   bool
 	leader  uint64
 	// led is how long the term has lasted. sinceLook is zero in a leader's first look.
-	led, silence, sinceLook time.Duration
+	led, sinceLook time.Duration
+	// silence is how long the gateway has been answering its operator without the coordinator. A stall begins it anew, but
+	// does not put the area in contact.
+	silence   time.Duration
+	inContact bool
 	// serves says that the gateway could give its operator the vote's plan in force without the coordinator.
 	serves bool
 }
@@ -48,7 +52,9 @@ func (l *Leader) moment() moment {
 	if m.heard = len(l.serviceTime) > 0; m.heard {
 		m.service = time.Unix(0, 0).Add(slices.Max(l.serviceTime) + m.led)
 	}
-	if m.silence = min(m.led, s.contact.silence(now, l.agendaAt)); !s.lookedAt.IsZero() {
+	silence := min(m.led, s.contact.silence(now, l.agendaAt))
+	m.inContact = silence < cutOffAfter
+	if m.silence = min(silence, s.uptime.at(now)); !s.lookedAt.IsZero() {
 		m.sinceLook = now.Sub(s.lookedAt)
 	}
 	return m

@@ -35,6 +35,7 @@ type standing struct {
 	lookedAt time.Time
 	hasVote  bool
 	contact  contact
+	uptime   uptime
 	// revoked is for the receipts.
 	revoked *records.Revocation
 	replan  *replan
@@ -50,6 +51,7 @@ func (l *Leader) watchVotes() {
 	}
 	l.advanceReplan()
 	l.watchContact()
+	l.watchUptime()
 	if !s.watching.Due(l.Host.Now()) {
 		return
 	}
@@ -70,6 +72,7 @@ func (l *Leader) watchVotes() {
 			next, err = reviewVotes(ctx, l.Area, m)
 		}
 		return func() {
+			s.uptime.noteRead(l.Host.Now())
 			s.contact.matters = m.contactMatters(&glance)
 			if s.revoked = glance.Revoked; err != nil {
 				s.watching.Hasten()

@@ -1,8 +1,15 @@
 package sim
 
 import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"testing"
 	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/gateway"
 )
 
 // In these stories the agendas, and the answers to what the operator asks, disagree about whether north is cut off.
@@ -37,4 +44,89 @@ func TestAnAreaThatCanNameTheLatestVersionWithoutAgendasFollowsItsPublishedPlan(
 	s.runTo(80 * time.Second)
 	s.wantCommitted(s.submit(keeping(2)), 2)
 	s.wantOutputs("[0 0 7] after []")
+}
+
+func TestAPlanThatDepartsWhileTheGatewayCannotAnswerIsNotFollowed(t *testing.T) {
+	for fault, stall := range stalls {
+		for _, cutOff := range []bool{false, true} {
+			t.Run(fmt.Sprint(fault, ", cut off ", cutOff), func(t *testing.T) {
+				s := newByTheClock(t)
+				s.setOutput(7)
+				s.runTo(45 * time.Second)
+				s.north.cannotInquire = cutOff
+				stall(s, 25*time.Second)
+				s.runTo(90 * time.Second)
+				s.wantInForce("[0 0 7] [7 7 7]")
+				s.north.cannotInquire = false
+				s.runFor(3 * time.Second)
+				s.wantCommitted(s.submit(keeping(2)), 2)
+				s.wantOutputs("[0 0 7] after []")
+			})
+		}
+	}
+}
+
+func TestACutOffAreaFollowsAPlanThatItsGatewayServesBeforeOrAfterAStall(t *testing.T) {
+	for fault, stall := range stalls {
+		for _, c := range []struct{ cutAt, stallAt, returnsAt time.Duration }{{20, 20, 70}, {20, 45, 90}, {20, 32, 70}, {32, 32, 64}} {
+			t.Run(fmt.Sprint(fault, c), func(t *testing.T) {
+				s := newByTheClock(t)
+				s.setOutput(7)
+				s.runTo(c.cutAt * time.Second)
+				s.north.cannotInquire = true
+				s.runTo(c.stallAt * time.Second)
+				stall(s, 25*time.Second)
+				s.runTo(c.returnsAt * time.Second)
+				s.wantInForce("[0 7 7] [7 7 7]")
+				s.north.cannotInquire = false
+				s.runFor(3 * time.Second)
+				s.wantCommitted(s.submit(keeping(2)), 2)
+				s.wantOutputs("[0 0 7] after [0 7]")
+			})
+		}
+	}
+}
+
+// stalls keep north's gateway from answering, and leave it its leader.
+var stalls = map[string]func(*story, time.Duration){
+	"store":   func(s *story, d time.Duration) { s.north.downUntil = s.now + d },
+	"process": func(s *story, d time.Duration) { s.pause(s.north.leader(), d) },
+}
+
+func TestAnAgendaDoesNotEndACutWhileTheAreaCannotNameTheLatestVersion(t *testing.T) {
+	for heardAt := 57 * time.Second; heardAt < time.Minute; heardAt += 250 * ms {
+		s := newByTheClock(t)
+		s.north.cannotInquire = true
+		s.cutOff(s.north, heardAt-s.now, heardAt-s.now)
+		s.setOutput(7)
+		s.runTo(61 * time.Second)
+		s.north.cannotInquire = false
+		s.runFor(3 * time.Second)
+		s.wantCommitted(s.submit(keeping(2)), 2)
+		s.wantOutputs("[0 0 7] after [0 7]")
+	}
+}
+
+func TestAPlanIsFollowedIfAFollowerThatAloneIsCutOffServesIt(t *testing.T) {
+	s := newByTheClock(t)
+	follower := s.gateway(s.north)
+	follower.Inquire = func(context.Context, *pb.Inquiry) (*pb.Decisions, error) { return nil, errors.New("no reply") }
+	s.setOutput(7)
+	var served unitPlan
+	for s.now < time.Minute-time.Second {
+		s.must(func() error {
+			if _, err := follower.Latest(ctx); err == nil {
+				return errors.New("known issue W640 is gone, if the follower has asked another replica")
+			}
+			response, err := gateway.ReadPlan(ctx, follower, "north", &pb.GetPlanRequest{InForce: true})
+			return errors.Join(err, json.Unmarshal(response.GetJson(), &served))
+		})
+		s.runFor(time.Second)
+	}
+	s.runTo(70 * time.Second)
+	s.wantCommitted(s.submit(keeping(2)), 2)
+	if got := s.planOf(2).String(); fmt.Sprint(served.Output) != "[0 7 7]" || got != "[0 0 7] after []" {
+		t.Fatalf("known issue W640 is gone, if version 2 continues %v: it has %s", served.Output, got)
+	}
+	t.Skip("known issue W640: only the leader's contact counts")
 }
