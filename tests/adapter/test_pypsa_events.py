@@ -216,6 +216,13 @@ def test_a_network_is_refused_while_one_of_its_lines_is_out():
     assert mw(by_built_in_solver(inputs(over)), "gas") == [200] * 8
 
 
+def test_an_outage_by_period_does_not_begin_anew_with_each_start():
+    file = out(network({"g": COAL}), "g", 4)
+    for start, running in (START, 4), ("2090-01-02T00:00Z", 0):
+        file = unit_outages.carried_over(file, network({"g": COAL}, start=start))
+        assert mw(by_built_in_solver(inputs(file))) == [200] * running + [0] * (8 - running)
+
+
 def test_an_outage_by_time_goes_by_the_files_start_in_a_run_without_times():
     file = out(network({"g": COAL}, start=START), "g", "2090-01-01T04:00Z")
     assert mw(by_built_in_solver(inputs(file))) == [200] * 4 + [0] * 4

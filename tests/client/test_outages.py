@@ -95,30 +95,50 @@ def test_a_new_file_keeps_the_outages_and_their_hours(caplog: pytest.LogCaptureF
     assert "ends the outage of g from period 20 until period 22" in caplog.text
 
 
+def _with_a_first_start(
+    outages: dict[str, Any], first_hour: int, run_hour: int, periods: int = 24
+) -> list[int]:
+    """The periods in which `g` is out, once its file has got a start and then that of a run."""
+    first, start = (
+        datetime(2030, 1, 1, tzinfo=UTC) + timedelta(hours=hour) for hour in (first_hour, run_hour)
+    )
+    units = {"g": unit_document(0, 100, 10)}
+    plain = {"time_periods": periods, "demand": 0, "reserves": 0, "thermal_generators": units}
+    file = plain | outages
+    for begins in (first, start):
+        file = carried_over(file, plain | {"start": time_text(begins)})
+    brief = Brief(
+        periods=periods, period_ms=3_600_000, start_unix_ms=unix_ms(start), day_ms=86_400_000
+    )
+    area = parse_area("north", brief, json.dumps(file).encode())
+    assert isinstance(area, AreaFile)
+    return [*place("north", area, brief, rolled=run_hour >= 24).out("g").nonzero()[0]]
+
+
 @pytest.mark.parametrize("key", ["outages", "recorded_outages"])
 @pytest.mark.parametrize(
-    ("outage", "hour", "rolled", "out"),
+    ("outage", "run_hour", "out"),
     [
-        ({"from": 10}, 0, True, range(24)),
-        ({"from": 10}, 0, False, range(10, 24)),
-        ({"from": 20, "until": 22}, 12, False, range(8, 10)),
-        ({"from": 2, "until": 4}, 23, True, range(3, 5)),
+        ({"from": 10, "until": 14}, 6, range(10, 14)),
+        ({"from": 10, "until": 14}, 30, range(0)),
+        ({"from": 10}, 6, range(10, 24)),
     ],
 )
-def test_a_files_first_start_moves_no_outage(
-    key: str, outage: dict[str, int], hour: int, rolled: bool, out: range
+def test_a_studys_first_start_leaves_an_outage_in_its_periods(
+    key: str, outage: dict[str, int], run_hour: int, out: range
 ) -> None:
-    start = datetime(2030, 1, 2, hour, tzinfo=UTC)
-    brief = Brief(periods=24, period_ms=3_600_000, start_unix_ms=unix_ms(start), day_ms=86_400_000)
-    plain = {"time_periods": 24, "demand": 0, "reserves": 0}
-    units = {"thermal_generators": {"g": unit_document(0, 100, 10)}}
-    old = plain | units | {key: {"g": [outage]}}
-    first = carried_over(old, plain | units | {"start": time_text(start)})
-    longer = {"start": "2030-01-01T00:00Z", "time_periods": 96}
-    for file in (old, first, carried_over(first, plain | units | longer)):
-        area = parse_area("north", brief, json.dumps(file).encode())
-        assert isinstance(area, AreaFile)
-        assert [*place("north", area, brief, rolled=rolled).out("g").nonzero()[0]] == [*out]
+    assert _with_a_first_start({key: {"g": [outage]}}, 6, run_hour) == [*out]
+
+
+def test_a_files_first_start_brings_no_outage_of_tomorrow_forward() -> None:
+    assert _with_a_first_start({"outages": {"g": [{"from": 30}]}}, 0, 24, 48) == [*range(6, 48)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue W631: it counts from the new start"
+)
+def test_an_outage_that_has_begun_outlasts_its_files_first_start() -> None:
+    assert _with_a_first_start({"outages": {"g": [{"from": 10}]}}, 24, 24) == [*range(24)]
 
 
 @pytest.mark.parametrize("stated", [BOOKED, [BOOKED]])

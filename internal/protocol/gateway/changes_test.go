@@ -47,7 +47,6 @@ func TestAUnitsOutageIsPlacedOnEveryPeriodThatItTouches(t *testing.T) {
 		{timed, `null`, `"from": "2030-01-07T14:00Z"`, ""},
 		{timed, `null`, `"from": 7, "until": 9`, "1-3"},
 		{timed, `"2030-01-07T04:00Z"`, `"from": 7, "until": 9`, "5-7"},
-		{timed, `"2030-01-07T04:00Z"`, `"from": 7, "until": 9, "counted_from": "midnight"`, "1-3"},
 		{timed, `"2030-01-07T04:00Z"`, `"from": 1, "until": 2, "counted_from": "2030-01-07T08:00Z"`, "3-4"},
 	} {
 		got := ""

@@ -157,9 +157,9 @@ func carryOver(old, next document, key string, own outagesByUnit, request *pb.Lo
 		}
 		for _, o := range outages {
 			// An outage by period must go on meaning the same hours in a file with another start.
-			if _, byPeriod := o["from"].(float64); byPeriod && oldStart != nextStart && o["counted_from"] == nil {
+			if _, byPeriod := o["from"].(float64); byPeriod && oldStart != "" && oldStart != nextStart && o["counted_from"] == nil {
 				own[unit] = slices.DeleteFunc(own[unit], func(copied outage) bool { return copied.String() == o.String() })
-				o["counted_from"] = cmp.Or(oldStart, undated)
+				o["counted_from"] = oldStart
 			}
 			if !slices.ContainsFunc(own[unit], func(other outage) bool { return other.String() == o.String() }) {
 				own[unit], added = append(own[unit], o), true

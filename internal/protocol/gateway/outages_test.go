@@ -52,16 +52,18 @@ func TestANewFileEndsAnOutageOnlyIfItIsMeantToAndTheLogSaysSo(t *testing.T) {
 	}
 }
 
-func TestAFilesFirstStartGivesItsOutagesNoDate(t *testing.T) {
+func TestAnUndatedOutageCountsFromItsFilesFirstStart(t *testing.T) {
 	const units = `"thermal_generators":{"coal":{}}`
-	file := []byte(`{` + units + `,"outages":{"coal":[{"from":10}]},"recorded_outages":{"coal":[{"from":2,"until":4}]}}`)
+	file := []byte(`{` + units + `,"recorded_outages":{"coal":[{"from":10,"until":14}]}}`)
 	for _, day := range []string{"02", "03"} {
 		var err error
-		request := &pb.LoadAreaRequest{Json: []byte(`{"start":"2030-01-` + day + `T00:00Z",` + units + `}`)}
-		file, _, _, err = keepOutages(file, nil, request)
-		if err != nil || strings.Count(string(file), `"counted_from":"midnight"`) != 2 {
-			t.Fatalf("the file in force is %s: %v", file, err)
+		request := &pb.LoadAreaRequest{Json: []byte(`{"start":"2030-01-` + day + `T06:00Z",` + units + `}`)}
+		if file, _, _, err = keepOutages(file, nil, request); err != nil {
+			t.Fatal(err)
 		}
+	}
+	if !strings.Contains(string(file), `"counted_from":"2030-01-02T06:00Z"`) {
+		t.Fatalf("the file in force is %s", file)
 	}
 }
 

@@ -308,7 +308,7 @@ def _undated_again(
     """An outage without a date repeats in every horizon, so it gets one only to be compared."""
     restored = [*kept]
     for outage in held:
-        is_undated = not unit_outages.origin(outage, file)
+        is_undated = not (outage.get("counted_from") or file.get("start"))
         dated = _by_time(outage, file, periods)
         if is_undated and isinstance(outage["from"], int) and dated in restored:
             restored[restored.index(dated)] = outage
@@ -400,7 +400,7 @@ def _first_periods(coordinator: Endpoint | None, change: Change) -> Periods:
 
 def _by_time(outage: Outage, file: Document, latest: Periods) -> Outage:
     """Writes an outage as `Change` would, so that the two can be compared."""
-    counted_from = unit_outages.origin(outage, file)
+    counted_from = outage.get("counted_from") or file.get("start")
     if not latest.start:
         return outage
     midnight = latest.start.astimezone(UTC).replace(hour=0, minute=0, second=0, microsecond=0)

@@ -11,7 +11,6 @@ from typing import Any
 from tieline.client.errors import BadRequestError
 from tieline.common.forgotten_outages import FORGOTTEN
 from tieline.common.pypsa_outages import CANNOT_HONOUR, LISTS_WITH_OUTAGES, without_outages
-from tieline.common.undated_outages import MIDNIGHT
 
 log = logging.getLogger(__name__)
 
@@ -60,12 +59,6 @@ def in_force(file: Document) -> dict[str, list[Outage]]:
     return {unit: stated.get(unit, []) + recorded.get(unit, []) for unit in units}
 
 
-def origin(outage: Outage, file: Document) -> str | None:
-    """When its period 0 began, if its periods have a date."""
-    counted_from = outage.get("counted_from") or file.get("start")
-    return None if counted_from == MIDNIGHT else counted_from
-
-
 def unmarked(outage: Outage) -> Outage:
     return {key: value for key, value in outage.items() if key != BOOKED}
 
@@ -78,7 +71,7 @@ def carried_over(old: Document, new: Document) -> Document:
     """Returns a new file with the old one's outages. Stated ones give way if it states its own."""
     kept = dict(new)
     if takes_outages(new):
-        earlier = (old.get("start") or MIDNIGHT) if old.get("start") != new.get("start") else None
+        earlier = old.get("start") if old.get("start") != new.get("start") else None
 
         def carried(key: str) -> dict[str, list[Outage]]:
             return {u: [_dated(o, earlier) for o in own] for u, own in listed(old, key).items()}

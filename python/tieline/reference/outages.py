@@ -67,7 +67,7 @@ def _readable(recorded: dict[str, Any]) -> dict[str, list[Outage]]:
 def _touches(outage: Outage, file_start: datetime | None, brief: Brief) -> bool:
     """Whether it may touch the horizon."""
     start, length = start_of(brief) or file_start, brief.period_ms * MS
-    counted_from = outage.origin(file_start)
+    counted_from = outage.counted_from or file_start
 
     def period(moment: int | datetime) -> float:
         if isinstance(moment, datetime):

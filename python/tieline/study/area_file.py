@@ -1,13 +1,12 @@
 """An area's private file: a pglib-uc instance, with an optional network."""
 
 from datetime import UTC, datetime
-from typing import Annotated, Any, Literal, Self
+from typing import Annotated, Any, Self
 
 import numpy as np
 from pydantic import (
     BeforeValidator,
     Field,
-    PlainValidator,
     PrivateAttr,
     ValidationInfo,
     field_validator,
@@ -16,7 +15,6 @@ from pydantic import (
 
 from tieline.common.arrays import Bools
 from tieline.common.pypsa_outages import CANNOT_HONOUR, without_outages
-from tieline.common.undated_outages import MIDNIGHT
 from tieline.study.documents import Source, check_removals, parse, validated
 from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import (
@@ -43,7 +41,7 @@ from tieline.study.plannable import check_curve, check_zero_limits
 from tieline.study.recorded_measurements import RECORDED_MEASUREMENTS, with_recorded
 from tieline.study.series import all_series
 from tieline.study.store import Store
-from tieline.study.times import read_time, start_of
+from tieline.study.times import start_of
 from tieline.study.twin_file import RELAXATION, twins_document
 from tieline.study.usual_values import lengthened
 from tieline.v1 import border_pb2
@@ -111,13 +109,6 @@ class RenewableGenerator(Model):
         return self
 
 
-_Origin = datetime | Literal["midnight"]
-
-
-def _read_origin(value: object) -> _Origin:
-    return MIDNIGHT if value == MIDNIGHT else read_time(value)
-
-
 class Outage(Model):
     """When something is out of service: by the numbers of the file's periods, or by time.
 
@@ -129,12 +120,7 @@ class Outage(Model):
     since: Moment = Field(alias="from")
     until: Moment | None = None  # when it is back
     # When period 0 began, if the periods are those of an earlier revision with another `start`.
-    # It is "midnight" if that revision had none.
-    counted_from: Annotated[_Origin, PlainValidator(_read_origin)] | None = None
-
-    def origin(self, file_start: datetime | None) -> datetime | None:
-        """When its period 0 began, if its periods have a date."""
-        return None if isinstance(self.counted_from, str) else self.counted_from or file_start
+    counted_from: Time | None = None
 
     @model_validator(mode="after")
     def _check(self) -> Self:

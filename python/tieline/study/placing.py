@@ -64,7 +64,7 @@ def outages_before(
     )
     touched = []
     for outage in _dated(file.outages_of(unit), file, brief, began_earlier=False):
-        if isinstance(outage.since, datetime) or outage.origin(file.start):
+        if isinstance(outage.since, datetime) or outage.counted_from or file.start:
             placed = _by_period(f"areas/{area}.json", unit, outage, file, earlier)
             assert isinstance(placed.since, int)
             assert isinstance(placed.until, int | None)
@@ -117,14 +117,13 @@ def _dated(
     """Periods that have no date count from midnight, and recur with the file's series."""
     for outage in outages:
         if isinstance(outage.since, datetime) or (
-            outage.origin(file.start) and (start_of(brief) or file.own_start())
+            (outage.counted_from or file.start) and (start_of(brief) or file.own_start())
         ):
             yield outage
         elif outage.until is None and began_earlier:  # It must not begin anew in each horizon.
             yield outage.model_copy(update={"since": 0})
         elif since_midnight_ms(brief):
-            # Series that have a start do not recur, and may have any length.
-            timeline = Timeline.of(None, brief.periods if file.start else file.time_periods, brief)
+            timeline = Timeline.of(None, file.time_periods, brief)
             for midnight in (timeline.start, timeline.start + timeline.repeats_ms * MS):
                 yield outage.model_copy(update={"counted_from": midnight})
         else:
@@ -136,7 +135,7 @@ def _by_period(
 ) -> Outage:
     """A unit is out for the whole of any period that its outage touches."""
     start, length = start_of(brief) or file.own_start(), brief.period_ms * MS
-    counted_from = outage.origin(file.start)
+    counted_from = outage.counted_from or file.start
 
     def period(moment: int | datetime, *, later: bool) -> int:
         if isinstance(moment, datetime) and start:

@@ -36,7 +36,7 @@ def _periods_to(
     length = timedelta(hours=area.period_hours)
     start = area.start or (file.start and file.start + area.from_period * length)
     if isinstance(moment, int):
-        if not (start and (counted_from := outage.origin(file.start))):
+        if not (start and (counted_from := outage.counted_from or file.start)):
             return moment - area.from_period
         moment = counted_from + moment * length
     return (moment - start) / length if moment and start else np.inf
