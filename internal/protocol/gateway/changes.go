@@ -159,9 +159,6 @@ func unitOutages(file []byte, h publish.Horizon) (listed []*pb.GetChangesRespons
 // with the file's series.
 func (o outage) spans(h publish.Horizon, fileStart time.Time) (spans [][2]int) {
 	const day = 24 * time.Hour
-	if o["counted_from"] == undated {
-		fileStart = time.Time{}
-	}
 	midnight, days := h.Start.Truncate(day), (time.Duration(h.Periods)*h.Period+day-1)/day
 	for _, begins := range []time.Time{midnight, midnight.Add(days * day)} {
 		from, until := o.periods(h, cmp.Or(timeOf(o["counted_from"]), fileStart, begins))

@@ -20,9 +20,6 @@ const stated, recorded = "outages", "recorded_outages"
 // forgotten stands among the recorded outages in the place of a unit, and spans those that are no longer kept.
 const forgotten = "x-forgotten"
 
-// undated is the `counted_from` of an outage that a file with a start has taken over from one without.
-const undated = "midnight"
-
 // document is an area's file, of which only a few fields are decoded.
 type document map[string]json.RawMessage
 
