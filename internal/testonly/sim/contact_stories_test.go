@@ -130,3 +130,18 @@ func TestAPlanIsFollowedIfAFollowerThatAloneIsCutOffServesIt(t *testing.T) {
 	}
 	t.Skip("known issue W640: only the leader's contact counts")
 }
+
+func TestTheCoordinatorCannotTellWhenAnAreaLoadsAForecast(t *testing.T) {
+	s := newByTheClock(t)
+	inTenSeconds := func() int {
+		before := s.north.inquiries
+		s.runFor(10 * time.Second)
+		return s.north.inquiries - before
+	}
+	idle := inTenSeconds()
+	s.setOutput(7)
+	if inTenSeconds() > idle+5 {
+		t.Skip("known issue S652: a gateway asks every second while it has a plan that no version has")
+	}
+	t.Error("known issue S652 is gone")
+}

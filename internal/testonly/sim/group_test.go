@@ -31,6 +31,7 @@ type group struct {
 	deafUntil, muteUntil time.Duration
 	// cannotInquire leaves it only its stream to the coordinator's leader.
 	cannotInquire bool
+	inquiries     int
 	// Until misledUntil, the area is told that there is no version.
 	misledUntil time.Duration
 	// otherClock is how far a gateway's second clock is ahead of its leader's, while nothing says which is right.

@@ -345,6 +345,7 @@ func (w *world) askCoordinator(ctx context.Context, g *group, inquiry *pb.Inquir
 	if w.sleep(w.latency()); w.now < max(g.deafUntil, g.muteUntil) || g.cannotInquire || !w.mesh.reachesCoordinator(g) || w.chance(w.weather.loss) {
 		return nil, errors.New("no reply")
 	}
+	g.inquiries++
 	decisions, err := coordinator.Frontend{Ledger: w.ledger()}.Inquire(ctx, g.area, inquiry)
 	w.promises.told(g.area, decisions)
 	if w.now < g.misledUntil {

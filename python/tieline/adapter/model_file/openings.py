@@ -150,7 +150,18 @@ class Openings:
         if shape.is_equation(model):
             return level
         stated = inflow - shape.constant(row) / weight
-        return min(level, max(stated, float(self._bounds.upper[before])))  # The rest is spilt.
+        return min(level, max(stated, self._capacity(before)))  # The rest is spilt.
+
+    def _capacity(self, level: int) -> float:
+        """By its bound, and by rows with only constants beside it, as `lake_t - size <= 0`."""
+        shape, matrix, is_constant = self._shape, self._matrix, self.constants()
+        limits = [
+            ((matrix.row_upper if weight > 0 else matrix.row_lower)[row] - self._fixed_terms[row])
+            / weight
+            for row, weight in shape.rows(level).items()
+            if is_constant[[*shape.terms(row).keys() - {level}]].all()
+        ]
+        return float(min([matrix.upper[level], *limits]))
 
     def carried(
         self, area: Area, levels: Collection[str], first_inflows: Mapping[str, float]
