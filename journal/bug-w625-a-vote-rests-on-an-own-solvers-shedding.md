@@ -1,6 +1,6 @@
 # W625: a PyPSA area kept its standing vote on a plan that shed load
 
-**State:** fixed for PyPSA and model files.
+**State:** fixed for shedding that PyPSA or a model file names as such.
 
 **Found by** an independent test of the connectors.
 
@@ -13,7 +13,7 @@ A stored plan without the note is read with the new plan's, so what it already s
 
 **Not chosen.** To write `shed_mw` into such a plan. A gateway compares every series of two plans, so a stored plan's past would have seemed to change. Nor does a unit count merely for being very dear, since a real peaking unit would then revoke votes.
 
-**What remains.** An engine or class of the operator's own, and a model file that calls it something else, cannot tell. Their votes can still rest on shedding.
+**What remains.** An engine or class of the operator's own, and a model file that calls it something else, cannot tell. Their votes can still rest on shedding. `test_no_vote_rests_on_shedding_under_another_name` is expected to fail.
 
 **Cost.** A model file with such a name has its power series worked out once for each run. The time was not measured.
 

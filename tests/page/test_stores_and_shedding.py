@@ -4,7 +4,7 @@ from playwright.sync_api import expect
 
 from tests.cluster.rig import write_json
 from tests.page.browser import IN_BROWSER, alarm
-from tests.page.pair import OWN, PERIODS, area, running_pair
+from tests.page.pair import OWN, PERIODS, area, grid, running_pair
 
 pytestmark = IN_BROWSER
 
@@ -45,10 +45,32 @@ def test_a_lake_may_take_its_river_in_an_outage_that_its_plan_allows_for(page, t
         expect(alarm(page, "OUTAGE")).to_contain_text("still runs lake")
         room.run().json()
         expect(page.locator(".alarm")).to_have_count(0)
+        room.run("--from-period", 1).json()
         write_json(room.study / "areas/a.json", network | {"mip_gap": 0.001})
         assert room("load").status == 0
         expect(alarm(page, "OUTDATED")).to_contain_text("your files")
         expect(alarm(page, "OUTAGE")).to_have_count(0)
+
+
+def test_a_tripped_store_that_is_to_charge_in_a_kept_period_is_noticed(page, tmp_path):
+    network = NETWORK | {
+        "loads": {"town": {"bus": "x", "p_set": [100, 500, 500, 500]}},
+        "generators": {
+            "coal": {"bus": "x", "p_nom": 300, "marginal_cost": 20},
+            "oil": {"bus": "x", "p_nom": 400, "marginal_cost": 200},
+        },
+        "stores": {"battery": {"bus": "x", "e_nom": 200}},
+    }
+    times = {"start": "2090-01-01T00:00Z"}  # So the kept period has yet to end.
+    with running_pair(tmp_path, network) as room:
+        write_json(room.study / "grid.json", grid() | times)
+        write_json(room.study / "areas/a.json", network | times)
+        assert room("load").status == 0
+        room.run().json()
+        assert room("outage", "battery", "--area", "a", "--from", 0).status == 0
+        room.run("--from-period", 1).json()
+        page.goto(room.link(*OWN))
+        expect(alarm(page, "OUTAGE")).to_contain_text("Its run kept that period", timeout=20_000)
 
 
 def test_the_operator_is_told_that_pypsa_sheds_load(page, tmp_path):

@@ -219,11 +219,11 @@ def shedding_network(gas_mw, **others):
     return PYPSA | {"start": FILE["start"], "generators": generators}
 
 
-def shedding_model(folder, gas_mw):
+def shedding_model(folder, gas_mw, name="shed", per_kw=3):
     """Its shedding is in kW."""
     hours = range(len(DEMAND))
-    rows = [f"b{t}: gas_{t} + 0.001 shed_{t} - ab_{t} = {DEMAND[t]}" for t in hours]
-    costs = (f"+ 10 gas_{t} + 3 shed_{t}" for t in hours)
+    rows = [f"b{t}: gas_{t} + 0.001 {name}_{t} - ab_{t} = {DEMAND[t]}" for t in hours]
+    costs = (f"+ 10 gas_{t} + {per_kw} {name}_{t}" for t in hours)
     bounds = (f"ab_{t} free\ngas_{t} <= {gas_mw}" for t in hours)
     lines = "Minimize", "cost:", *costs, "Subject To", *rows, "Bounds", *bounds, "End"
     (folder / "a.lp").write_text("\n".join(lines))
@@ -245,6 +245,15 @@ def test_no_vote_rests_on_an_own_solver_shedding_more_load(tmp_path, solver):
     stored = {key: part for key, part in json.loads(base).items() if not key.startswith("x-shed")}
     for each in base, json.dumps(stored).encode():  # It sheds less than it did.
         assert plan_of(frozen(file(165), each, today, solver))
+
+
+@pytest.mark.parametrize(
+    ("name", "per_kw", "sheds"),
+    [("gt_Vollenhove", 0.095, False), ("shed", 0.095, True), ("shednorth", 30, True)],
+)
+def test_a_real_unit_whose_name_begins_like_shedding_sheds_nothing(tmp_path, name, per_kw, sheds):
+    plan = confirmed(shedding_model(tmp_path, 160, name, per_kw), "model-file")
+    assert ("x-shed_mw" in json.loads(plan)) == sheds
 
 
 def test_a_pypsa_area_starts_a_unit_before_it_sheds_load():
@@ -290,3 +299,17 @@ def test_load_that_a_model_sheds_behind_a_line_is_not_known_and_ends_a_vote(tmp_
     assert "it would shed load" in frozen(file(90), ample, today, "model-file").failure
     assert plan_of(frozen(file(95), short, today, "model-file"))
     assert [Plan.from_json("a", PERIODS, p).tells_shedding for p in (ample, short)] == [True, False]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue W625: shedding under another name is taken for generation",
+)
+def test_no_vote_rests_on_shedding_under_another_name():
+    def file(gas_mw):
+        gas = {"bus": "bus", "p_nom": gas_mw, "marginal_cost": 10}
+        return shedding_network(gas_mw) | {"generators": {"gas": gas, "slack": SHEDS}}
+
+    base = confirmed(file(200), "pypsa")
+    assert "it would shed load" in frozen(file(100), base, brief([20] * PERIODS), "pypsa").failure

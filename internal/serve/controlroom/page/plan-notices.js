@@ -16,7 +16,7 @@ import {
   usesTieThatIsOut,
 } from "./changes.js";
 import { TOLERANCE_MW } from "./detail.js";
-import { horizonOf, isOut, runsWhileOut, shortageText, usedMw } from "./plan.js";
+import { horizonOf, isOut, runsWhileOut, shortageText, takesInflow, usedMw } from "./plan.js";
 import { state } from "./state.js";
 import { beside, count, few, sentence, when } from "./words.js";
 
@@ -196,7 +196,9 @@ function misusedUnits(plan, version, outages, planned) {
     .filter(({ name }) => outages.some(({ unit }) => unit === name))
     .map((unit) => ({
       name: unit.name,
-      periods: live.filter((t) => runsWhileOut(unit, t, outages, planned)),
+      periods: live.filter(
+        (t) => runsWhileOut(unit, t, outages) && !takesInflow(plan, unit, t, planned),
+      ),
       mw: (t) => usedMw(unit, t),
     }))
     .filter(({ periods }) => periods.length);

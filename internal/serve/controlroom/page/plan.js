@@ -161,14 +161,18 @@ function chart(plan, period, sheds) {
 export const usedMw = ({ mw, charge_mw, discharge_mw, reserve_mw }, t) =>
   charge_mw ? Math.max(charge_mw[t], discharge_mw[t] + reserve_mw[t]) : Math.abs(mw[t]);
 
+/** A renewable unit and a store have no `on`. */
+export const runsWhileOut = (unit, t, outages) =>
+  (unit.on?.[t] ?? usedMw(unit, t) >= LEAST_SHORTAGE_MW) && isOut(unit, t, outages);
+
 /**
- * A renewable unit and a store have no `on`. A PyPSA store takes its inflow while it is out, which is all that it takes
- * in an outage that its plan allowed for. `planned` lists those.
+ * A PyPSA store takes its inflow while it is out, and nothing else in the open periods of the `planned` outages, which its
+ * run had. A kept period may have been planned without them, so more than that is taken for charging.
  */
-export function runsWhileOut(unit, t, outages, planned = []) {
-  const takesInflow = unit.kind === "stores" && unit.mw[t] < 0 && isOut(unit, t, planned);
-  const runs = unit.on?.[t] ?? usedMw(unit, t) >= LEAST_SHORTAGE_MW;
-  return runs && !takesInflow && isOut(unit, t, outages);
+export function takesInflow({ fromPeriod }, unit, t, planned = []) {
+  if (unit.kind !== "stores" || unit.mw[t] >= 0 || !isOut(unit, t, planned)) return false;
+  const inflowsMw = unit.mw.map((mw, k) => (k >= fromPeriod && isOut(unit, k, planned) ? -mw : 0));
+  return -unit.mw[t] < Math.max(...inflowsMw) + LEAST_SHORTAGE_MW;
 }
 
 export const isOut = ({ name }, t, outages) =>

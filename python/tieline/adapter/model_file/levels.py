@@ -28,6 +28,8 @@ from tieline.area.model.shedding import SURELY_PER_MWH
 from tieline.common.arrays import Floats, Ints
 
 _SHEDDING = re.compile(r"(?<![a-z])(shed|voll|ens(?![a-z]))|unserved|load_?shed|lost_?load", re.I)
+# A real unit's name may begin in the same way, as in Vollenhove.
+_SHEDDING_WORD = re.compile(r"(shed(ding)?|voll|ens)(?![a-z])|unserved|lost_?load", re.I)
 
 
 class _Aim(NamedTuple):
@@ -69,19 +71,25 @@ def shedding_mw(shape: Shape, costs: Floats, hours: float) -> dict[str, float]:
 
     That is 0 for one whose rows do not tell, as behind a line with angles or losses.
     """
-    named = [
-        name
+    named = {
+        name: float(abs(costs[[*variables.values()]]).max()) / hours
         for name, variables in shape.named.numbered.items()
-        if _SHEDDING.search(name) and costs[[*variables.values()]].any()
-    ]
+        if _SHEDDING.search(name)
+    }
     if not named:
         return {}
     per_mwh = _source_costs(shape, costs, hours)
     dearest = _shedding_among(per_mwh)
+
+    def counts(name: str, cost: float) -> bool:
+        may_be_dearest = name in dearest or name not in shape.powers
+        is_word = bool(_SHEDDING_WORD.search(name))
+        return cost >= SURELY_PER_MWH or (cost > 0 and may_be_dearest and is_word)
+
     return {
         name: float(shape.powers.get(name, 0))
-        for name in named
-        if name not in shape.powers or name in dearest or per_mwh.get(name, 0) >= SURELY_PER_MWH
+        for name, cost in named.items()
+        if shape.powers.get(name, 1) > 0 and counts(name, per_mwh.get(name, cost))
     }
 
 
