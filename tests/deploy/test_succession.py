@@ -2,6 +2,7 @@
 
 from itertools import combinations, product
 
+import pytest
 from tieline.operations.party.succession import Granted, following, in_order
 
 
@@ -23,3 +24,13 @@ def test_a_grant_follows_one_by_a_wrong_clock_that_it_knows_only_through_another
 
 def test_the_clocks_decide_in_a_circle():
     assert in_order([Granted(1, (2,)), Granted(2, (1,))]) == [1, 2]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue S648: no known grant names the first"
+)
+def test_a_grant_follows_those_before_a_gap_in_what_its_copy_knows():
+    first = following([], 10)
+    third = following([first, following([first], 20)], 30)
+    behind = following([third], 5)
+    assert in_order([first, third, behind])[-1] == behind.at_us
