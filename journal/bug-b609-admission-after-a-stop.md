@@ -11,3 +11,5 @@
 **Fix.** Such a run is open from its submission on. *One outcome* still fails the record. On the same record the 944 complaints are gone.
 
 **Test.** Two cases in `TestDoctoredDaysBreakExactlyTheirPromises`. One fails without the fix, and the other shows that a run does not count before its submission.
+
+**Cost.** None to the product: only a check changed.

@@ -9,3 +9,5 @@
 **Fix.** It now names the area's part too. The words are the same for every area, since the coordinator must not learn which have stores.
 
 **Test.** `test_status_says_that_a_restored_area_has_no_past_to_keep` failed before, on the new assertion.
+
+**Cost.** None: only texts changed.

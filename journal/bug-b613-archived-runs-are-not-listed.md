@@ -9,3 +9,5 @@
 **Fix.** The manual, the API's reference and the help of `tieline runs` say so. `GetRun` still reads such a run. To list the archive would make every list of recent runs depend on it.
 
 **Test.** `TestArchivedVersionsAndTheirRunsStayReadable` now also checks the list.
+
+**Cost.** None: only texts changed.

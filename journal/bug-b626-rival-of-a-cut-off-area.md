@@ -12,3 +12,5 @@
 The check of proofs still starts from the published past, since a refused run has no plan.
 
 **Test.** `test_a_rival_starts_where_an_area_that_was_cut_off_did` fails without the fix, and shows that a false bound is still caught.
+
+**Cost.** None to the product: only a check changed.

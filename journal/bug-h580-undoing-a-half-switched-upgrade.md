@@ -10,3 +10,5 @@
 
 **Test.** `TestTheRunbooksWaysBackOutlastAHalfFinishedSwitch` deletes what the runbook's two sentences name, on a half-switched disk, and opens it. Both fail with the earlier runbook.
 It opens the disk with this release's code. The original case, with the old release, passes with that step.
+
+**Cost.** None: only texts changed.

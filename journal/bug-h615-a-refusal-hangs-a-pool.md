@@ -9,3 +9,5 @@
 **Fix.** It has a `__reduce__`. Its text and `args` are unchanged.
 
 **Test.** `test_an_error_can_cross_to_another_process` covers each error that `tieline`, `tieline.client`, `tieline.study` and `tieline.adapter` export. Only `RefusedError` failed before.
+
+**Cost.** None.

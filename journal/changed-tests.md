@@ -211,5 +211,20 @@ The comparison between results is as it was. It has nothing to judge in a day, w
 
 Five new cases in `test_audit.py` plant these mistakes, and each fails with the looser audit. A second reader found the first of these limits, and that an outage which both versions had still excused *steady*. That is tightened.
 
-*Admission* now counts a what-if without an outcome as open ([B609](bug-b609-admission-after-a-stop.md)). That changes only records which already break *one outcome*. It has had no second reader.
-The rival of *bounded* now starts from the past that a cut-off area says it followed ([B626](bug-b626-rival-of-a-cut-off-area.md)). That has had no second reader either.
+*Admission* now counts a what-if without an outcome as open ([B609](bug-b609-admission-after-a-stop.md)). That changes only records which already break *one outcome*. A second reader found it right.
+The rival of *bounded* now starts from the past that a cut-off area says it followed ([B626](bug-b626-rival-of-a-cut-off-area.md)). That reader found it as strict about false bounds, though it trusts the plan's stated past.
+
+## Checks that changed with the bugs from 607
+
+Readers who wrote none of them judged each.
+
+| Check | Verdict |
+|---|---|
+| `test_clients_reach_a_replica_whose_key_a_copys_card_does_not_revoke` | Stricter, with real TLS calls. It no longer expects a later card to lower the generation. |
+| `median_test.go`, replaced by `keeper_test.go` | Stricter. The expectation that it drops was W616. |
+| `test_day_at_a_gateway.py`, `test_egret.py`, `test_model_new_days.py`, `test_pypsa_lakes.py`, the test of a lone replica's lost version | Stricter. |
+| `border_fields.txt` | Rightly allows one more string, the name of a public tie on its way to an area. |
+| `archive_test.go` | Stricter, but right only by the manual as [B613](bug-b613-archived-runs-are-not-listed.md) rewords it. |
+| The tests that lost their marks, or follow a new signature | As strict. |
+
+The tests of W631's fix went with it when that was undone.

@@ -26,9 +26,11 @@ NETWORK = {
 }
 
 
-def report_of(file):
-    given = inputs(file)
+def report_of(file, base=None, first=0, hour=None):
+    given = inputs(file, base, first, hour)
     sources = GetInputsResponse(area="a", brief=given.brief, area_json=json.dumps(file).encode())
+    if base:
+        sources.base_plan_json = base.to_json()
     schedule = Mock(flows_mw={"t": [0] * PERIODS}, end_prices_per_mwh={}, period_minutes=60)
     schedule.of_area.return_value, schedule.table = schedule, lambda columns, _: columns
     return Report(schedule, GetPlanResponse(inputs=sources, json=by_own_model(given).to_json()))
@@ -111,3 +113,13 @@ def test_what_a_full_lake_spills_is_not_in_such_a_level(tmp_path, final, capacit
     rows += ["late: hydro_8 <= 150", "built: size = 1500"]
     file = valley(tmp_path, rows, stores=["lake_{t}"])
     assert report_of(file).levels["lake_{t}"][-1] == pytest.approx(1500)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue B532: no plan has that level"
+)
+def test_such_a_level_is_shown_where_a_day_has_ended_within_the_kept_periods(tmp_path):
+    rows = ["open: lake_1 = 1500", "w1: lake_2 + hydro_1 - lake_1 = 0", *FROM_THE_SECOND[:-1]]
+    file = valley(tmp_path, [*rows, "w8: hydro_8 - lake_8 = -700"], stores=["lake_{t}"])
+    report = report_of(file, by_own_model(inputs(file, hour=0)), 4, hour=4)
+    assert report.levels["lake_{t}"][3] == pytest.approx(700)

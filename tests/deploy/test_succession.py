@@ -22,6 +22,15 @@ def test_a_grant_follows_one_by_a_wrong_clock_that_it_knows_only_through_another
     assert in_order([ahead, last]) == [100, 2]
 
 
+def test_a_grant_by_a_clock_that_is_behind_many_others_names_few():
+    """Each name takes room in a certificate, whose chain may have 8,192 bytes."""
+    grants = list[Granted]()
+    for now in [*range(1000, 1150), 1]:
+        grants.append(following(grants, now))
+    assert len(grants[-1].after_us) <= 17
+    assert in_order(grants) == [each.at_us for each in grants]
+
+
 def test_the_clocks_decide_in_a_circle():
     assert in_order([Granted(1, (2,)), Granted(2, (1,))]) == [1, 2]
 

@@ -7,6 +7,8 @@ time from another, so a wrong clock does not outlast the grant that it dated.
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
+_MOST_LATER = 16  # Each that is named takes room in a certificate.
+
 
 @dataclass(frozen=True)
 class Granted:
@@ -19,12 +21,13 @@ class Granted:
 def following(known: Sequence[Granted], now_us: int) -> Granted:
     """A grant after those, of which the last is the newest.
 
-    It names that one, and any that the clock alone would not put before it.
+    It names that one, and the latest of those that the clock alone would not put before it.
     """
     times = {at for each in known for at in (each.at_us, *each.after_us)}
     while now_us in times:  # Its time also identifies a grant.
         now_us += 1
-    named = {at for at in times if at > now_us} | {each.at_us for each in known[-1:]}
+    later = sorted(at for at in times if at > now_us)
+    named = {*later[-_MOST_LATER:], *(each.at_us for each in known[-1:])}
     return Granted(now_us, tuple(sorted(named)))
 
 
