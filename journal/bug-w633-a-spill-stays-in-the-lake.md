@@ -7,7 +7,7 @@
 **Cause.** The last balance was solved as an equation.
 
 **Fix.** A lake that may spill keeps no more than the bound of its level before, or the stated number if that is higher.
-An independent test of that found a capacity that a fixed variable states, which now counts too. The number alone would not do: it is only the least that must be left.
+Two independent tests of that found a capacity that one fixed variable states, or one for each period. Those now count too. The number alone would not do: it is only the least that must be left.
 
 **Test.** `test_what_a_full_lake_spills_is_not_in_such_a_level` failed first. The original case gives 1,500.
 

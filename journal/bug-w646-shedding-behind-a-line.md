@@ -12,6 +12,6 @@
 
 **What remains.** Such shedding raises no SHED alarm or warning. In a period with both kinds, the page shows only the part that is known.
 
-**Cost.** A costed series that only has such a name can end a vote needlessly.
+**Cost.** A costed series that only has such a name can end a vote needlessly: see [H655](bug-h655-a-name-ends-a-vote.md).
 
 **Test.** `test_load_that_a_model_sheds_behind_a_line_is_not_known_and_ends_a_vote` failed first.

@@ -99,7 +99,7 @@ def test_such_a_level_is_found_by_the_last_periods_own_coefficients(tmp_path, ba
     assert second.series["lake_{t}"][0] == pytest.approx(700)
 
 
-@pytest.mark.parametrize("capacity", ["<= 1500", "- size <= 0"])
+@pytest.mark.parametrize("capacity", ["<= 1500", "- size <= 0", "- size_{t} <= 0"])
 @pytest.mark.parametrize("final", [1500, 700])
 def test_what_a_full_lake_spills_is_not_in_such_a_level(tmp_path, final, capacity):
     """It is full as the last period begins, and gets 300 MWh of which it can use 150 at most."""
@@ -109,7 +109,8 @@ def test_what_a_full_lake_spills_is_not_in_such_a_level(tmp_path, final, capacit
         "open: lake_1 = 1500",
         "full: lake_8 >= 1500",
     ]
-    rows += [f"size{t}: lake_{t} {capacity}" for t in range(2, 9)]
+    rows += [f"size{t}: lake_{t} {capacity.format(t=t)}" for t in range(2, 9)]
+    rows += [f"built{t}: size_{t} = 1500" for t in range(1, 9)]
     rows += ["late: hydro_8 <= 150", "built: size = 1500"]
     file = valley(tmp_path, rows, stores=["lake_{t}"])
     assert report_of(file).levels["lake_{t}"][-1] == pytest.approx(1500)

@@ -80,11 +80,15 @@ def shedding_mw(shape: Shape, costs: Floats, hours: float) -> dict[str, float]:
         return {}
     per_mwh = _source_costs(shape, costs, hours)
     dearest = _shedding_among(per_mwh)
+    ordinary = max((per_mwh[name] for name in per_mwh.keys() - named), default=0)
 
     def counts(name: str, cost: float) -> bool:
-        may_be_dearest = name in dearest or name not in shape.powers
         is_word = bool(_SHEDDING_WORD.search(name))
-        return cost >= SURELY_PER_MWH or (cost > 0 and may_be_dearest and is_word)
+        if name in shape.powers:
+            return cost >= SURELY_PER_MWH or (cost > 0 and name in dearest and is_word)
+        # It may be no power at all, but a start-up or a shortfall of reserve.
+        is_load = (is_word or "shed" in name.lower()) and "reserve" not in name.lower()
+        return is_load and (cost >= SURELY_PER_MWH or (is_word and cost > ordinary))
 
     return {
         name: float(shape.powers.get(name, 0))

@@ -153,15 +153,19 @@ class Openings:
         return min(level, max(stated, self._capacity(before)))  # The rest is spilt.
 
     def _capacity(self, level: int) -> float:
-        """By its bound, and by rows with only constants beside it, as `lake_t - size <= 0`."""
-        shape, matrix, is_constant = self._shape, self._matrix, self.constants()
-        limits = [
-            ((matrix.row_upper if weight > 0 else matrix.row_lower)[row] - self._fixed_terms[row])
-            / weight
-            for row, weight in shape.rows(level).items()
-            if is_constant[[*shape.terms(row).keys() - {level}]].all()
-        ]
-        return float(min([matrix.upper[level], *limits]))
+        """By its bound, and by rows with only fixed sizes beside it, as `lake_t - size <= 0`."""
+        shape, matrix, bounds = self._shape, self._matrix, self._bounds
+        most = float(matrix.upper[level])
+        for row, weight in shape.rows(level).items():
+            others = {v: x for v, x in shape.terms(row).items() if v != level}
+            if all(
+                bounds.lower[v] == bounds.upper[v] and shape.names[v] != shape.names[level]
+                for v in others
+            ):
+                limit = (matrix.row_upper if weight > 0 else matrix.row_lower)[row]
+                rest = sum(x * bounds.lower[v] for v, x in others.items())
+                most = min(most, float(limit - rest) / weight)
+        return most
 
     def carried(
         self, area: Area, levels: Collection[str], first_inflows: Mapping[str, float]
