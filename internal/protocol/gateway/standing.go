@@ -52,6 +52,7 @@ func (l *Leader) watchVotes() {
 	l.advanceReplan()
 	l.watchContact()
 	l.watchUptime()
+	l.tryPlanInForce()
 	if !s.watching.Due(l.Host.Now()) {
 		return
 	}

@@ -87,6 +87,26 @@ func TestACutOffAreaFollowsAPlanThatItsGatewayServesBeforeOrAfterAStall(t *testi
 	}
 }
 
+func TestOnASlowStoreAPlanIsFollowedOnlyIfTheOperatorCanReadItInTime(t *testing.T) {
+	for slowBy, want := range map[time.Duration]string{
+		200 * ms: "[0 0 7] after [0 7]", 400 * ms: "[0 0 7] after [0 7]", 1200 * ms: "[0 0 7] after []", 2 * time.Second: "[0 0 7] after []",
+	} {
+		for _, healsAt := range []time.Duration{62 * time.Second, 70 * time.Second, 90 * time.Second} {
+			t.Run(fmt.Sprint(slowBy, " until ", healsAt), func(t *testing.T) {
+				s := newByTheClock(t)
+				s.setOutput(7)
+				s.runTo(30 * time.Second)
+				s.north.cannotInquire, s.north.slowBy, s.north.slowUntil = true, slowBy, healsAt
+				s.runTo(healsAt + 10*time.Second)
+				s.north.cannotInquire = false
+				s.runFor(3 * time.Second)
+				s.wantCommitted(s.submit(keeping(2)), 2)
+				s.wantOutputs(want)
+			})
+		}
+	}
+}
+
 // stalls keep north's gateway from answering, and leave it its leader.
 var stalls = map[string]func(*story, time.Duration){
 	"store":   func(s *story, d time.Duration) { s.north.downUntil = s.now + d },

@@ -27,6 +27,8 @@ type group struct {
 	downUntil time.Duration
 	// hungUntil is when a gateway's disks answer again. It keeps its leader meanwhile.
 	hungUntil time.Duration
+	// Until slowUntil, each call to the store takes slowBy longer.
+	slowUntil, slowBy time.Duration
 	// deafUntil and muteUntil are when an area's links from and to the coordinator come back.
 	deafUntil, muteUntil time.Duration
 	// cannotInquire leaves it only its stream to the coordinator's leader.
@@ -147,6 +149,9 @@ func (r replica) refusal() error {
 func (r replica) reach() error {
 	w := r.world
 	w.sleep(w.latency())
+	if w.now < r.group.slowUntil {
+		w.sleep(r.group.slowBy)
+	}
 	err := r.refusal()
 	if err == nil && w.chance(w.weather.storeErrors) {
 		err = store.ErrUnavailable
