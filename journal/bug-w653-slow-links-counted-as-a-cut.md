@@ -23,3 +23,5 @@ read from that replica late. Like any stall, it withdraws no plan that is alread
 **What remains.** Only the leader's read counts, as in W640. Where reads take about 4 s, some succeed and some fail, and the gateway cannot
 know which its operator got. At round trips of 0.4 s, some reads of the plan succeeded, `schedule --in-force` failed, and the plan did not
 count as followed.
+
+An independent test of the fix saw that twice at 0.42 s, so this part is **open**, without a test. It found nothing else, with cuts, failovers and plans of up to 3.5 MB.

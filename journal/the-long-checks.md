@@ -67,8 +67,33 @@ The machine was full throughout. The code after fb60d12c differs only in the lis
 | `.ci/run` | fb60d12c, 12 | Passed. |
 
 Then `faults-absent` passed at fb60d12c. At ccd1498f so did `-day` on six cores, `-hostile` and `make demo`, while `make fuzz` **failed** with [H606](bug-h606-tampered-answers-make-fixing-panic.md), and so left its later targets out.
-`faults-storage` and `planted` had not ended when this was written.
+`faults-storage` **broke** *available* on three cores ([H608](bug-h608-long-calls-begin-again.md)). On three cores `planted` caught 14 and **missed** four, whose runs ended without a commit.
 **Not run in this pass:** `-loops`, `-slow`, `-clocks`, `-partitions`, `-disks`, `-copies`, `-held-bids`, `-race`, the suite on two cores, and `make test` three times in a row.
+
+## The third pass
+
+CI **failed** at e2ed776a: see [B607](bug-b607-the-suite-fills-a-disk.md). The code after e111f83d differs only by the fix of W656.
+
+| Check | Commit, cores | Result |
+|---|---|---|
+| `faults-storage`; `-partitions` | e2ed776a, 6; 3 | Passed. |
+| `faults-loops`; `-disks`, `-held-bids` | 5f577bdd, 6; 3 | Passed. |
+| `faults-copies` | 5f577bdd, 3 | **Broke** *available*, and ended early. All 38 slots were refused: H605. |
+| `faults-copies` | e111f83d, 6 | Passed, which does not show that H605 is gone. |
+| `faults-slow`, `-flips` | 49a0c6c1, 3 | Passed. |
+| `faults-clocks` | e2ed776a and 78b0cb29, 3 | Passed. |
+| `make planted` | 28ee61c1, 6 | All 19 were caught. |
+| `make fuzz` | Between 5f577bdd and 78b0cb29, one worker | Every target passed. |
+| `faults-absent-day`; `-events`; `faults` | 5022bfcf; b4c977b8; 9b624a0c, 6 | Passed. |
+| `faults-hold` | e111f83d, 3 | Passed. |
+| `go test -race`, without the simulator and the fault runs | 4a658dab, 3 | Passed. |
+| `.ci/run` | b775a0d1 and e111f83d, 14 | Passed, in 24 minutes. Its temporary files took at most 2.5 GB, sampled twice a minute, and the checkout 2.6 GB. |
+| An independent record of about 118,000 calls | e2ed776a, 4 | It **broke** nine promises, by W616, W617, H618, W621, L622 and H627. 54 held wholly, 58 as far as it reached, 33 cannot be judged from it, and 61 were not exercised. |
+| Its first six parts again | e111f83d, 4 | Four held. One showed [B657](bug-b657-status-names-no-version-after-a-restore.md). One **complained** of P58 and P59, for a slot that planned a period which had begun. No version had that period, and the plans' starts differ only in `x-unplanned_until_unix_ms`. |
+
+**Not run in this pass:** `-absent`, `-archive`, `-bids`, `-pool`, `-chains`, `make chains`, `make differential` and the cases up to 251. The fixes from 607 on were not timed against a60cfe41.
+
+Many of the bugs from 628 on were caused by this pass's fixes, as their files say. The fix of W631 was undone.
 
 ## What the fixes cost together
 
@@ -114,11 +139,11 @@ W508, H474, W514, KH24, KH26, B473, B496, W499, W501, W505 and H507 were only re
 - After a what-if's job is dropped, the next new plan takes 12 to 17 s. So does `outage` in an area that is cut off with an undecided vote.
 - One of six studies of like units is still refused at 15 s on one core, as in H487.
 - By reading: a long step now delays its own run's refusal, and a fast feed reaches a cut-off area's limit of 192 changes sooner since W508.
-- `ListRuns` leaves out the runs of archived versions without saying so.
-- After a gateway with stores is restored, `status` advises `--start` but not the level that the run also needs.
-- `schedule --in-force` gives no warning on a revoked vote, though `status` does. Repeating a rebuilt run's key warns of an empty key.
 - A page of `ListVersions` that would begin with a lost version fails. Far more than 3,000 lost or archived void numbers could pass a read's 4 s.
-- The MATPOWER reader takes a table from a `catch` block, and lets `#}` close `%{`.
 - A reader of all areas may pass over a returned area's plan, with a warning, in the moment after its gateway restarts.
 - When `party status` merges a backup's fork, the card changes without a word.
 - A shared limit that is broken only in the kept hour had no quiet LIMIT notice, once.
+- A stored plan of an own solver that is published again unchanged does not say what it sheds, until it is planned again.
+- The MATPOWER reader takes a table after `endfunction`. A scenario's folder cannot hold a twin's file.
+- Seen once each: a store past its reserve had no working leader after its leader died, and a revoked coordinator of one took writes after `party move`.
+- If every remaining party is restored, an area that had left earlier is refused as ahead when it returns.

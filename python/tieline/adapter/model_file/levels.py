@@ -80,15 +80,17 @@ def shedding_mw(shape: Shape, costs: Floats, hours: float) -> dict[str, float]:
         return {}
     per_mwh = _source_costs(shape, costs, hours)
     dearest = _shedding_among(per_mwh)
-    ordinary = max((per_mwh[name] for name in per_mwh.keys() - named), default=0)
+    integers = {*shape.matrix.integers.tolist()}
 
     def counts(name: str, cost: float) -> bool:
+        is_power, words = name in shape.powers, name.lower()
+        is_status = not integers.isdisjoint(shape.named.numbered[name].values())
+        if not is_power and (is_status or ("reserve" in words and "shed" not in words)):
+            return False
+        # The cost of an unknown unit rules nothing out: it may be that of a kWh.
+        may_be_dearest = name in dearest or not is_power
         is_word = bool(_SHEDDING_WORD.search(name))
-        if name in shape.powers:
-            return cost >= SURELY_PER_MWH or (cost > 0 and name in dearest and is_word)
-        # It may be no power at all, but a start-up or a shortfall of reserve.
-        is_load = (is_word or "shed" in name.lower()) and "reserve" not in name.lower()
-        return is_load and (cost >= SURELY_PER_MWH or (is_word and cost > ordinary))
+        return cost >= SURELY_PER_MWH or (cost > 0 and may_be_dearest and is_word)
 
     return {
         name: float(shape.powers.get(name, 0))
