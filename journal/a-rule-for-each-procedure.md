@@ -15,7 +15,7 @@ A line that leaves any of those out closes the procedure. `rpc.Gate` enforces th
 **What it found.** A coordinator of one replica named a version in `next_grid.kept_version`, and in the health report's standing votes, before any area had confirmed its disk.
 Those now share the status's rule, and leave the version out.
 
-**What it does not cover.** The gate cannot look into streams, which only gateways may open. It read no texts until [B473](bug-b473-texts-name-an-unheard-version.md).
+**What it does not cover.** The gate cannot look into streams, which only gateways may open. It read no texts until [B473](bugs/b473-texts-name-an-unheard-version.md).
 
 **Tests.** `TestEveryProcedureHasARuleThatKeepsTheGuarantees` goes over the service descriptors, and every field that an answer can hold. `TestAnAnswerFromMemoryStillNeedsAMajority` and
 `TestARuleThatIsIncompleteOrCannotBeEnforcedClosesItsProcedure` test the gate. The older tests on real replicas remain.

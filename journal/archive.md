@@ -22,7 +22,7 @@ None of the others was built. The cost of the choice is that an old version is o
 
 The dangerous mistakes are an operator's: a mount that is missing, a path that is local to each replica, another
 cluster's folder. Requiring the previous version's file before moving the next catches the first two, and comparing version 1
-the third. (Neither was enough: see [L1](bug-l1-unshared-archive.md) and [L4](bug-l4-group-identity.md).) A missing file is an error and never "no such version".
+the third. (Neither was enough: see [L1](bugs/l1-unshared-archive.md) and [L4](bugs/l4-group-identity.md).) A missing file is an error and never "no such version".
 
 Slots are read by date, which single files cannot serve, so they are pruned after 10,000 instead. A committed one lives
 on in its run.

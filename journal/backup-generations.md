@@ -1,6 +1,6 @@
 # A backup never destroys an earlier one
 
-**Problem.** `tielined backup CONFIG FILE` replaced `FILE`. If a plan had been deleted from the archive meanwhile, the last copy of it went too ([L31](bug-l31-deleted-plan-in-a-backup.md)).
+**Problem.** `tielined backup CONFIG FILE` replaced `FILE`. If a plan had been deleted from the archive meanwhile, the last copy of it went too ([L31](bugs/l31-deleted-plan-in-a-backup.md)).
 Comparing the two backups caught one case of three, and then stopped all backups until somebody moved the file.
 
 **Cause.** Nothing shows that a later backup has all that an earlier one has. A version need not have a plan, and an area's files are simply replaced.
@@ -17,7 +17,7 @@ None of the others was built. The new backup is written under one fixed hidden n
 Then the earlier file gets a second name by a hard link, and the new one is renamed over the first. So `FILE` always exists and is whole. Without hard links it is missing for a moment.
 
 **Cost.** The folder grows by a whole backup each time. The command prints how many there are, `--keep N` bounds them, and it fails before earlier backups take the room for two copies of `data_dir` that the store needs on the same disk.
-No backup is exempt from that since [B551](bug-b551-dated-backups-fill-the-disk.md). A job that never looks at the exit status will one day stop making backups, where it used to destroy them.
+No backup is exempt from that since [B551](bugs/b551-dated-backups-fill-the-disk.md). A job that never looks at the exit status will one day stop making backups, where it used to destroy them.
 
 **Gain.** The comparison is gone, with its second pass over both files. Both cases of `test_a_backup_with_a_plan_that_the_archive_has_lost_outlives_the_next` restore the earlier backup and read the plan.
 

@@ -35,4 +35,4 @@ Seven forms of one model ran on a real cluster, where the right cost is 122,420.
 | `gas <= 1e9 share` and `share <= on`, with no bound on `share` | **141,800** | Rejected by name, as it was with the bound. |
 | In watts, with its true capacity of 2e8 | **Rejected,** though 8262d353 planned it | Right. The rows with exports show the model's unit, and the limit of 1e6 is for a MW. |
 
-An M in an equation, or spread over several rows, gets [a further row](bug-kw7-big-m-in-an-equation.md).
+An M in an equation, or spread over several rows, gets [a further row](bugs/kw7-big-m-in-an-equation.md).

@@ -4,7 +4,7 @@ A test may be replaced only by one as strict, and somebody other than its author
 or changed a line by aebb2a37, and read those lines with their surroundings. The verdicts come from that reading. Tests that were only added were not judged. No test file was deleted, one has moved, and `.ci/run` is unchanged.
 This lists the files: `git diff --numstat --diff-filter=MDR 5489f1a aebb2a37 -- tests '*test.go' internal/testonly`.
 
-**No fault target's limit, timing, workload or seed has changed.** Five things had become looser without need, and have been restored: *stays up*, the simulator's and the daemon's notice of a panic, the daemon's restarts, and one test of the timetable ([T11](bug-t11-survived-panics.md)).
+**No fault target's limit, timing, workload or seed has changed.** Five things had become looser without need, and have been restored: *stays up*, the simulator's and the daemon's notice of a panic, the daemon's restarts, and one test of the timetable ([T11](bugs/t11-survived-panics.md)).
 Two excuses have been narrowed. What is still wider than at 5489f1a is marked **wider** or **eased**, with the reason.
 
 ## The fault harness
@@ -12,14 +12,14 @@ Two excuses have been narrowed. What is still wider than at 5489f1a is marked **
 | File | What changed, and why | Verdict |
 |---|---|---|
 | `Makefile`, `load/load.go`, `testbed/cluster.go` | New targets, and new options that are off by default. | The old runs are the same. |
-| `tests/run` | Go's limit for the whole package of fault tests is 30 minutes, not 10 ([T1](bug-t1-time-of-the-fault-tests.md)). | **Eased,** but it only ends a test that hangs. Each promise keeps its own limit. |
-| `check/events.go`, `check/runs.go` | A plain run that the first version overtakes may choose its past, and have its deadline brought forward, once. At 5489f1a it was refused and the refusal was excused, which was [B14](bug-b14-horizon-moved.md). | **Wider** by that case, which the fix requires: with its first deadline the run would break *passed hours*. Now narrowed: the new deadline must not be seen before version 1 is decided. |
+| `tests/run` | Go's limit for the whole package of fault tests is 30 minutes, not 10 ([T1](bugs/t1-time-of-the-fault-tests.md)). | **Eased,** but it only ends a test that hangs. Each promise keeps its own limit. |
+| `check/events.go`, `check/runs.go` | A plain run that the first version overtakes may choose its past, and have its deadline brought forward, once. At 5489f1a it was refused and the refusal was excused, which was [B14](bugs/b14-horizon-moved.md). | **Wider** by that case, which the fix requires: with its first deadline the run would break *passed hours*. Now narrowed: the new deadline must not be seen before version 1 is decided. |
 | | An outage is over only by a request that follows its recording. A what-if never starts over. | Stricter. |
 | | A refusal for a restore is excused. | Only in a record with a restore, which no run of 5489f1a has. |
 | `check/day.go` | `horizon_moved` is excused in fewer cases, and *admission* has a clause more. | Stricter. Each case that is excused now was excused then. |
-| `check/validator.go` | A bound may be missing after a restore ([T10](bug-t10-a-commands-lost-bound.md)). Proofs are audited. | The excuse needs a restore in the record, so the runs of 5489f1a are judged as before. A bound that a command printed is now audited even then. |
+| `check/validator.go` | A bound may be missing after a restore ([T10](bugs/t10-a-commands-lost-bound.md)). Proofs are audited. | The excuse needs a restore in the record, so the runs of 5489f1a are judged as before. A bound that a command printed is now audited even then. |
 | `check/audit.py` | Results with a past get a central solve. Proofs and carried state are checked. | Stricter than at 5489f1a. It later became [looser than at a60cfe41](#the-audit-had-become-looser) in two ways. |
-| The validator that it calls | It is the product's own, and follows [W1](bug-w1-carried-state.md) and [W3](bug-w3-early-trip.md). An end's first step has an allowance, a unit trips when its outage begins, and a start after a roll may be a hot one. | **Wider** by the allowance, and for a rest that an earlier build recorded as 0 periods old. The fixes change the rule for trips and starts in both directions. |
+| The validator that it calls | It is the product's own, and follows [W1](bugs/w1-carried-state.md) and [W3](bugs/w3-early-trip.md). An end's first step has an allowance, a unit trips when its outage begins, and a start after a roll may be a hot one. | **Wider** by the allowance, and for a rest that an earlier build recorded as 0 periods old. The fixes change the rule for trips and starts in both directions. |
 | `check/check.go`, `check/history.go` | Four more promises. What a restore may lose is taken out of the record. | A record without a restore is not touched. |
 | `check/service.go` | Unchanged, but replicas now survive panics, which it saw only as exits. | Was weaker. Restored. A replica that starts again in place is no exit, as at 5489f1a, and now does so for a stuck leader too. |
 | `PROMISES.md`, `README.md` | They describe these checks. | They excuse nothing more than the code does. |
@@ -28,7 +28,7 @@ Two excuses have been narrowed. What is still wider than at 5489f1a is marked **
 | `planted/build` | It can compile without linking, and never asks a question. | As strict. `planted/catch` is unchanged. |
 | `archive-drops-plans.patch` | It also misleads the new read-back, which would stop the bug. | The same bug: plans are archived under another name. |
 | `deleted-scenario-runs.patch` | It also skips the new look at whether the scenario is back, so that open runs are still refused. | The same bug, and no easier to catch: a deleted scenario can be run. |
-| `turned-away-starts.patch` | It also skips the second look for the key ([T9](bug-t9-planted-bugs.md)). | The same bug: a run is stored, and said to be turned away. |
+| `turned-away-starts.patch` | It also skips the second look for the key ([T9](bugs/t9-planted-bugs.md)). | The same bug: a run is stored, and said to be turned away. |
 | `area-guesses`, `no-catch-up`, `outage-erases-others`, `plans-the-past`, `rewrites-passed-hours`, `starts-over`, `unchecked-comparison` | The code around each has moved. | Each makes the same change as before. |
 
 ## The simulator, and hostile parties
@@ -44,14 +44,14 @@ Two excuses have been narrowed. What is still wider than at 5489f1a is marked **
 | `sim/revisions_stories_test.go` | Its model of the method looks at the time with each answer, and not only at a tick. | The same assertions. |
 | `sim/acceptance_stories_test.go`, `sim/round_stories_test.go`, `sim/pool_stories_test.go` | An assertion or two cases more. | Stricter. |
 | `hostile/recollections_test.go` | An honest area's memory has the seal and lacks the secret, as a real one now does. Three more lies. | Stricter. The same area is unaware, and the assertions are unchanged. |
-| `hostile/reports_test.go` | An area that says that it is ahead may have the second run refused in its own name ([T3](bug-t3-unsteady-tests.md)). | **Wider** by one report, for which the test was wrong: 5489f1a documents that refusal. The old seeds are judged as before. |
+| `hostile/reports_test.go` | An area that says that it is ahead may have the second run refused in its own name ([T3](bugs/t3-unsteady-tests.md)). | **Wider** by one report, for which the test was wrong: 5489f1a documents that refusal. The old seeds are judged as before. |
 
 ## Other tests in Go
 
 | File | What changed, and why | Verdict |
 |---|---|---|
 | `daemon/cluster_test.go` | Any replica that was stuck was started again. Logs were thrown away. | Was weaker. Restored. |
-| `daemon/upgrade_test.go` | It gives an administrator's word for the old stores, whose authorities' keys were not kept ([L4](bug-l4-group-identity.md)). | The same assertions. It cannot show that such a store opens without that word. |
+| `daemon/upgrade_test.go` | It gives an administrator's word for the old stores, whose authorities' keys were not kept ([L4](bugs/l4-group-identity.md)). | The same assertions. It cannot show that such a store opens without that word. |
 | `method/integeronly_test.go` | Plans that never settle are tried at a second pace too. | Stricter. |
 | `method/trial_test.go` | The model of an area has new settings, whose defaults change nothing, and reports prices when it confirms from its base. | No assertion has changed. |
 | `method/heuristics_test.go`, `method/certificate_test.go`, `method/rolling_test.go`, `coupling/ramps_test.go` | A function was extracted or renamed, or has a new argument. | The same assertions and seeds. |
@@ -60,23 +60,23 @@ Two excuses have been narrowed. What is still wider than at 5489f1a is marked **
 | `archive_test.go` | The store keeps one key more. A file's serial number is compared too. | As exact. |
 | `logins_test.go`, `connlimit_test.go` | A counter and a flag are atomic. A new argument is empty. | The same limits and assertions. |
 | `identitytest.go`, `replicatest.go` | Each test process has a loopback address of its own. | No assertion depends on it. |
-| `damage_linux_test.go`, `process_linux_test.go` | The replica flips the bit itself, between commits ([T2](bug-t2-flip-lost-to-a-commit.md)). It has the daemon's kind of socket. | Stricter: a flip can no longer be lost. Only the call that flips may take over 2 s. |
+| `damage_linux_test.go`, `process_linux_test.go` | The replica flips the bit itself, between commits ([T2](bugs/t2-flip-lost-to-a-commit.md)). It has the daemon's kind of socket. | Stricter: a flip can no longer be lost. Only the call that flips may take over 2 s. |
 | `replica/group_test.go` | The hand-over waits until the leader has heard from its followers (T3). | The same assertion, once its precondition holds. |
-| `rejoin/world_test.go`, `rejoin/orderly_test.go` | Marks and crashes are off by default. The model records its vote, as a replica now does ([B25](bug-b25-stop-in-an-election.md)). | The same steps and checks for the old seeds. |
+| `rejoin/world_test.go`, `rejoin/orderly_test.go` | Marks and crashes are off by default. The model records its vote, as a replica now does ([B25](bugs/b25-stop-in-an-election.md)). | The same steps and checks for the old seeds. |
 
 ## Tests in Python
 
 | File | What changed, and why | Verdict |
 |---|---|---|
-| `worker/test_worker.py` | Its worker never rations a solver, and that solver becomes idle only once it has loaded ([B53](bug-b53-ration-before-the-first-slice.md)). | The same assertions, but an **eased** set-up. They are about the idle solver, which a busy machine would now replace or starve. A new test checks that the unpatched one becomes idle. |
+| `worker/test_worker.py` | Its worker never rations a solver, and that solver becomes idle only once it has loaded ([B53](bugs/b53-ration-before-the-first-slice.md)). | The same assertions, but an **eased** set-up. They are about the idle solver, which a busy machine would now replace or starve. A new test checks that the unpatched one becomes idle. |
 | `cluster/test_acceptance.py` | One what-if takes its first agreement (T3). | A **shorter** run, with the same exact comparison. That does not hold if the clock ends a search. |
 | `deploy/test_runbook.py` | It waits for a first version, which it had expected of earlier tests. | As strict: an error still fails it. |
 | `model/test_rolling.py` | A unit runs until its outage begins. The old row was W3. | As exact. |
-| `client/test_outages.py`, `cluster/test_daily_operation.py` | `--over` cancels a booked outage only if it is named. The old row and line were [L6](bug-l6-over-twice.md). The dates are in 2090. | Stricter. |
-| `page/test_browser.py` | An area sees only its own ties' flows. The old test demanded [S10](bug-s10-other-areas-ties.md). | Stricter. |
-| `adapter/test_own_file.py` | `os:abort` is no longer even loaded ([S1](bug-s1-code-from-a-study.md)). The two old messages are demanded of other names. | Stricter. |
+| `client/test_outages.py`, `cluster/test_daily_operation.py` | `--over` cancels a booked outage only if it is named. The old row and line were [L6](bugs/l6-over-twice.md). The dates are in 2090. | Stricter. |
+| `page/test_browser.py` | An area sees only its own ties' flows. The old test demanded [S10](bugs/s10-other-areas-ties.md). | Stricter. |
+| `adapter/test_own_file.py` | `os:abort` is no longer even loaded ([S1](bugs/s1-code-from-a-study.md)). The two old messages are demanded of other names. | Stricter. |
 | `adapter/test_model_file.py`, `adapter/test_example.py`, `test_generate.py`, `page/test_actions.py`, `cluster/test_outages.py` | A more exact message, or more cases and assertions. | Stricter. |
-| `cluster/test_runs.py` | A run no longer deletes a scenario, so the test loads first ([W7](bug-w7-status-2.md)). The trace has a cluster of its own, with the same seed. | The old assertions, and more. |
+| `cluster/test_runs.py` | A run no longer deletes a scenario, so the test loads first ([W7](bugs/w7-status-2.md)). The trace has a cluster of its own, with the same seed. | The old assertions, and more. |
 | `tasks/test_responder.py` | Its area consents to offers, as it now must. | The same assertions. |
 | `page/test_reads.py` | The wrong login can no longer be the right one. | As strict. |
 | `privacy/recording.py`, `privacy/wiretap.py` | Five more runs are recorded. One order is rewritten, during the last of them only. | Stricter. The old runs are all still made, and searched. |
@@ -89,11 +89,11 @@ A reader who wrote none of these changes ran each test with its fix taken out.
 
 | Test | What changed, and why | Verdict |
 |---|---|---|
-| `TestTheTraceHasOneLineForEachRound` | Its rounds of 3 s are now spent on sharpening too ([W41](bug-w41-prices-near-a-step.md#dear-rounds)), so prices follow the bound. | As exact. Its study and its other assertions are the same, and it fails without those rounds. |
+| `TestTheTraceHasOneLineForEachRound` | Its rounds of 3 s are now spent on sharpening too ([W41](bugs/w41-prices-near-a-step.md#dear-rounds)), so prices follow the bound. | As exact. Its study and its other assertions are the same, and it fails without those rounds. |
 | W41's expected failure | Its calls take 6 s, not 2 s. | As strict. The old case is now an ordinary test, with the same study, pace and limit, and fails without the fix. |
-| W35's expected failure | It has a new study. The old study is in an ordinary test. Both accept an unknown price, where the true one was demanded ([W35](bug-w35-price-of-a-scarce-hour.md#quick-areas-and-full-ties)). | Was **weaker.** Restored. An unknown price is no wrong answer, since every figure that is not known may say so, and these tests rightly show that. But the price has still not been found, so the old study, pace and limit are an expected failure again, in `test_scarce_prices.py`. |
+| W35's expected failure | It has a new study. The old study is in an ordinary test. Both accept an unknown price, where the true one was demanded ([W35](bugs/w35-price-of-a-scarce-hour.md#quick-areas-and-full-ties)). | Was **weaker.** Restored. An unknown price is no wrong answer, since every figure that is not known may say so, and these tests rightly show that. But the price has still not been found, so the old study, pace and limit are an expected failure again, in `test_scarce_prices.py`. |
 | `test_a_price_that_a_slow_area_has_shown_to_be_too_low_is_not_published` | The ordinary hours must have prices. | Stricter. |
-| `test_a_scarce_hour_that_a_quick_area_supplies_is_published_at_its_cost` | It is no longer expected to fail, and a new study has the mark ([W35](bug-w35-price-of-a-scarce-hour.md#the-relaxed-call-and-steady-costs)). `scarce_among_three` takes a peak price, which is 300 as before unless it is given. | As strict. Its study, pace and assertion are unchanged, and it fails without the fix, with 214 for 300. It passes because the price is unknown, which it already allowed. |
+| `test_a_scarce_hour_that_a_quick_area_supplies_is_published_at_its_cost` | It is no longer expected to fail, and a new study has the mark ([W35](bugs/w35-price-of-a-scarce-hour.md#the-relaxed-call-and-steady-costs)). `scarce_among_three` takes a peak price, which is 300 as before unless it is given. | As strict. Its study, pace and assertion are unchanged, and it fails without the fix, with 214 for 300. It passes because the price is unknown, which it already allowed. |
 
 ## Changed after aebb2a37: the others
 
@@ -101,44 +101,44 @@ A reader who wrote none of these changes, except the last, read each changed lin
 
 | File | What changed, and why | Verdict |
 |---|---|---|
-| `daemon/cluster_test.go`, `daemon/stuck_test.go` | A logged panic fails a test. No restart is allowed unless the test says so ([T11](bug-t11-survived-panics.md)). | Stricter. The two tests that allow restarts allow one and two, as before. |
+| `daemon/cluster_test.go`, `daemon/stuck_test.go` | A logged panic fails a test. No restart is allowed unless the test says so ([T11](bugs/t11-survived-panics.md)). | Stricter. The two tests that allow restarts allow one and two, as before. |
 | `sim/world_test.go`, `sim/round_stories_test.go` | The coordinator's log is watched too, for any panic but the planted one. | Stricter. |
 | `faults/main.go`, `faults_test.go` | Both read the record by one function, which adds the logged panics. | Stricter. |
 | `check/events.go` | A run must have had its past by the first reply that shows the earlier deadline, and not only by its outcome. | Stricter. |
 | `check/restores.go`, `check/validator.go` | A bound that a command printed is audited, though a restore lost it later. | Stricter. Every run that is excused now was excused before. |
 | `PROMISES.md`, `PROMISE-LIST.md` | Three promises say more, and tests have their present names. | No promise is weaker. |
-| `connlimit_test.go` | It reaches the socket through an interface ([T15](bug-t15-port-held-by-a-child.md)). | The same assertion. |
+| `connlimit_test.go` | It reaches the socket through an interface ([T15](bugs/t15-port-held-by-a-child.md)). | The same assertion. |
 | `replica/group_test.go`, `replicatest.go` | A replica must start at the first try. | Stricter. |
 | `worker/test_twelfth.py` | The model's solver may take a part of the processor. | With the defaults, each tick is counted as before. |
 | `client/test_outages.py`, `model/test_starting_state.py`, `model/test_no_capacity.py` | Imports. | The old tests are unchanged. |
-| `cluster/test_loading.py`: a scenario that changes in an upgrade | The expected failure wanted `load` to succeed and keep the patch. Its successor wants it to fail and keep the patch ([L8](bug-l8-operators-patch.md#patches-in-an-upgrade)). | As strict about the patch. It no longer demands success, which would mean guessing whose patch it is. |
+| `cluster/test_loading.py`: a scenario that changes in an upgrade | The expected failure wanted `load` to succeed and keep the patch. Its successor wants it to fail and keep the patch ([L8](bugs/l8-operators-patch.md#patches-in-an-upgrade)). | As strict about the patch. It no longer demands success, which would mean guessing whose patch it is. |
 | `cluster/test_loading.py`: an operator's `load` | The expected failure is an ordinary test. It has the gateway's reply say that the patch has no mark, since this gateway marks all that it stores. | As strict, by a second reader. The old setup cannot make an unmarked patch any more. The test in Go shows that an earlier build's patch is listed so, and a real store of 5489f1a gave the same outcome. The exit status is not tested there, and was 4. |
 | `gateway/patches_test.go`: a patch that is revised during a roll-back | The expected failure is an ordinary test, with the same steps. | It asserts what it used to wait for, and that a new load marks the patch again. A second reader agrees. |
-| `archive/hang_linux_test.go`: tries to copy a plan that hangs | The expected failure is an ordinary test, with the same steps ([W1](bug-w1-carried-state.md)). | As strict, by a second reader. It fails on the very error that it used to expect, and was seen to do so without the fix. |
-| `negotiation/test_awkward_studies.py` | One test is added ([H32](bug-h32-engines-without-ties.md)). | The old tests are unchanged. The new one demands a refusal at the deadline, and not just that nothing crashes. |
-| `negotiation/test_awkward_studies.py`: one area is far cheaper | The expected failure is an ordinary test, and its calls take 0.25 s instead of 2 s ([H19](bug-h19-random-studies-that-are-refused.md#a-stalled-run-takes-a-larger-scale)). | **Eased** in its number of rounds, to the pace at which the bug was found. It passes at 2 s too, but by so little that rounding could decide. It was added after 5489f1a. A second reader agrees that it is eased, from 450 rounds to 3,600, and would restore the calls of 2 s: that test has no clock in it, took 389 rounds each time, and passed with 16 changes the size of rounding, if with as few as 6 rounds to spare. **The calls of 2 s have since been restored,** so it is as strict as the expected failure was. |
-| `page/test_reads.py`: a run's convergence | The highest round and the confirming line come from the whole trace, with which the history is compared ([T17](bug-t17-last-line-of-a-history.md)). | As strict, by a second reader. It drops only the false demand that the last line has the highest round. |
-| `deploy/test_runbook.py`: a replica of the coordinator is replaced | It waits for each area's `last_heard`, since a dispatcher is no longer told its `replica` ([S23](bug-s23-other-areas-leaders.md)). | As strict, by a second reader. One statement of the leader sets both fields, and a relay is still forbidden. |
-| `model/test_aligned_to_day.py`, `cluster/test_runs.py` | Each has more assertions ([W63](bug-w63-aligned-plan-after-a-roll-back.md), [B73](bug-b73-status-2-without-a-message.md)). | Stricter, by a second reader. No old line has changed. |
+| `archive/hang_linux_test.go`: tries to copy a plan that hangs | The expected failure is an ordinary test, with the same steps ([W1](bugs/w1-carried-state.md)). | As strict, by a second reader. It fails on the very error that it used to expect, and was seen to do so without the fix. |
+| `negotiation/test_awkward_studies.py` | One test is added ([H32](bugs/h32-engines-without-ties.md)). | The old tests are unchanged. The new one demands a refusal at the deadline, and not just that nothing crashes. |
+| `negotiation/test_awkward_studies.py`: one area is far cheaper | The expected failure is an ordinary test, and its calls take 0.25 s instead of 2 s ([H19](bugs/h19-random-studies-that-are-refused.md#a-stalled-run-takes-a-larger-scale)). | **Eased** in its number of rounds, to the pace at which the bug was found. It passes at 2 s too, but by so little that rounding could decide. It was added after 5489f1a. A second reader agrees that it is eased, from 450 rounds to 3,600, and would restore the calls of 2 s: that test has no clock in it, took 389 rounds each time, and passed with 16 changes the size of rounding, if with as few as 6 rounds to spare. **The calls of 2 s have since been restored,** so it is as strict as the expected failure was. |
+| `page/test_reads.py`: a run's convergence | The highest round and the confirming line come from the whole trace, with which the history is compared ([T17](bugs/t17-last-line-of-a-history.md)). | As strict, by a second reader. It drops only the false demand that the last line has the highest round. |
+| `deploy/test_runbook.py`: a replica of the coordinator is replaced | It waits for each area's `last_heard`, since a dispatcher is no longer told its `replica` ([S23](bugs/s23-other-areas-leaders.md)). | As strict, by a second reader. One statement of the leader sets both fields, and a relay is still forbidden. |
+| `model/test_aligned_to_day.py`, `cluster/test_runs.py` | Each has more assertions ([W63](bugs/w63-aligned-plan-after-a-roll-back.md), [B73](bugs/b73-status-2-without-a-message.md)). | Stricter, by a second reader. No old line has changed. |
 | `deploy/test_party.py`, `cluster/test_leaving.py`, `model/test_trips.py`, and `test_egret.py`, `test_past.py` and `test_program.py` in `adapter/` | Imports, and new tests for W54, W58, W61, B70 to B72 and B74. | The old tests are unchanged. A second reader found nothing in the new ones that depends on chance or on a tight time limit. |
-| `archive/hang_linux_test.go`, `archive/keeper_test.go`, `replica/install_test.go`, `publish/doubt_test.go`, `publish/seal_test.go`, `gatewayserver/uplink_test.go` | Each call of `Prepare` passes the sequence 1 ([W56](bug-w56-plan-of-a-withdrawn-proposal.md)). | As strict, by a second reader. With equal sequences the first plan under a key stays, as before, and no assertion has changed. |
-| `page/test_reads.py`: a run keeps its convergence | The highest round and the confirming line are taken from the whole trace ([T17](bug-t17-last-line-of-a-history.md)). | As strict, by a second reader. It drops only the claim that the last line has the highest round, which was never promised, and it now ties the history to the trace. Thinning never leaves fewer than 200 lines, so that assertion is no race. |
-| `api/test_parties.py`: an operator sees the health | It expects the neighbour's name, not its replica's ([S23](bug-s23-other-areas-leaders.md)). | As strict, by a second reader. The comparison is still exact, and the old name broke a promise. |
-| `outage-erases-others.patch` | It follows the line that [W57](bug-w57-tie-outage-after-a-roll-back.md) changed. | The same bug, by a second reader. |
+| `archive/hang_linux_test.go`, `archive/keeper_test.go`, `replica/install_test.go`, `publish/doubt_test.go`, `publish/seal_test.go`, `gatewayserver/uplink_test.go` | Each call of `Prepare` passes the sequence 1 ([W56](bugs/w56-plan-of-a-withdrawn-proposal.md)). | As strict, by a second reader. With equal sequences the first plan under a key stays, as before, and no assertion has changed. |
+| `page/test_reads.py`: a run keeps its convergence | The highest round and the confirming line are taken from the whole trace ([T17](bugs/t17-last-line-of-a-history.md)). | As strict, by a second reader. It drops only the claim that the last line has the highest round, which was never promised, and it now ties the history to the trace. Thinning never leaves fewer than 200 lines, so that assertion is no race. |
+| `api/test_parties.py`: an operator sees the health | It expects the neighbour's name, not its replica's ([S23](bugs/s23-other-areas-leaders.md)). | As strict, by a second reader. The comparison is still exact, and the old name broke a promise. |
+| `outage-erases-others.patch` | It follows the line that [W57](bugs/w57-tie-outage-after-a-roll-back.md) changed. | The same bug, by a second reader. |
 | `negotiation/test_awkward_studies.py`: one area is far cheaper, read again | The change is described above. | A second reader agrees that it is **eased:** it has eight times as many rounds. Its limit of cost is the same. At the old pace of 2 s it passed in the reader's one try, but no test holds it to that pace. |
 | `api/test_parties.py` and `outage-erases-others.patch`, read again | The changes are described above. | A third reader agrees with both verdicts. The test passes, and still compares every name exactly. The patch applies, and adds the same condition as before. Its planted run was not repeated. |
 | `negotiation/test_awkward_studies.py`: one area is far cheaper, restored | Its calls take 2 s again. | As strict as the expected failure, by a third reader. Its body and its study are those of that test, and it passed in the reader's one try. |
-| `archive/owner_test.go`: a backup fails if an archived plan has been deleted | The expected failure, which was added after 4c4ef3d7, is removed. It demanded that any backup fail for a missing plan ([L31](bug-l31-deleted-plan-in-a-backup.md)). | **Weaker,** by a second reader. Its successors protect only an earlier backup of the same name, and no test demands that a backup to a new name notice the loss. The old test was not wrong: a record in the store could have met it. It was removed too early, since two cases still lost a plan. `cluster/test_backups.py` now has one of them as an expected failure. |
-| `hostile/testdata/border_fields.txt` | It allows `Inquiry.with_ties` and `Version.ties` ([L30](bug-l30-ties-of-a-lost-plan.md)). | **Wider** by those fields, which the fix requires, by a second reader. No line is removed. What they disclose was not audited again. |
+| `archive/owner_test.go`: a backup fails if an archived plan has been deleted | The expected failure, which was added after 4c4ef3d7, is removed. It demanded that any backup fail for a missing plan ([L31](bugs/l31-deleted-plan-in-a-backup.md)). | **Weaker,** by a second reader. Its successors protect only an earlier backup of the same name, and no test demands that a backup to a new name notice the loss. The old test was not wrong: a record in the store could have met it. It was removed too early, since two cases still lost a plan. `cluster/test_backups.py` now has one of them as an expected failure. |
+| `hostile/testdata/border_fields.txt` | It allows `Inquiry.with_ties` and `Version.ties` ([L30](bugs/l30-ties-of-a-lost-plan.md)). | **Wider** by those fields, which the fix requires, by a second reader. No line is removed. What they disclose was not audited again. |
 | `negotiation/test_awkward_studies.py`: a scarce hour that a slow area oversupplies | Its study has moved into a function, which a new test shares. | As strict, by a second reader. The figures, the pace and the assertion are the same. |
 | `coordinator/firststep_test.go`, `model/test_trips.py`, `publish/recollections_test.go`: tests that were added after 4c4ef3d7 | A step that is made again must be warned of, and each has a case more. | Stricter, by a second reader. |
 | `cluster/test_backups.py`: a plan that the archive has lost | It takes one backup more at its start, and has a second case, which is expected to fail. | As strict, by a second reader. The first case keeps all its steps and assertions. |
 | The other test files that differ from 4c4ef3d7 at d02f3475 | Imports and new tests. | A second reader listed every line that was removed or changed since 4c4ef3d7. Each is judged above. |
 | `cluster/test_backups.py`: a plan that the archive has lost, read again | The change is described above. | As strict, by a third reader. Both cases ended as they should in one try, and nothing new in them depends on timing. The expected failure takes any failed assertion, so a wait that ran out would satisfy it too. The first case has the same wait, and would fail. |
-| `adapter/test_timed_own_file.py`: an operator's engine | Its class now rejects a gap, for a new expected failure ([B76](bug-b76-periods-of-an-own-file.md)). | As strict, by a second reader. The old test's file has no gap, and its assertion is the same. Neither test depends on chance. |
+| `adapter/test_timed_own_file.py`: an operator's engine | Its class now rejects a gap, for a new expected failure ([B76](bugs/b76-periods-of-an-own-file.md)). | As strict, by a second reader. The old test's file has no gap, and its assertion is the same. Neither test depends on chance. |
 | `publish/recollections_test.go`, `coordinator/marks_test.go` and `adapter/test_lost_levels.py`, at d02f3475 and 62a64af9 | Imports, and one new test each. | The old tests are unchanged, and a second reader found nothing in the new ones that depends on chance. The test of the trust file checks only a helper function, so it would pass even if a recovery did not call it. |
 
-The tests of [H35's fix](bug-h35-restore-after-areas-left.md#the-fix-is-undone) were removed when that fix was undone, and its first test became an expected failure.
+The tests of [H35's fix](bugs/h35-restore-after-areas-left.md#the-fix-is-undone) were removed when that fix was undone, and its first test became an expected failure.
 
 ## Four changes that had no second reader, and those since d001542b
 
@@ -165,7 +165,7 @@ This reader wrote none of them. Only `planted/catch` had changed since 2311b5bf,
 | `differential/__main__.py` | Stricter. The old trial runs by default beside three more, and its five faults still fail it. Four more do, and so do too many unfinished or dear runs. |
 | `planted/catch` | Stricter in its evidence, and [more patient](checks-that-see.md#a-second-reading). `serializable-read` must be caught by Porcupine's own complaint, and was in one try. |
 | The chains' `_judge_frozen` with `reopens` | Right to drop the comparison: the manual gives such a version a plan of its own, and bounds its cost nowhere. The flows, the past and the limits are still checked. But 1% of the whole cost let a neighbour's shedding hide any waste. **Tightened** to 1% of the area's own cost. |
-| The chains' `_can_meet_tail` | Right for a vote without a tail, which is the open part of [H203](bug-h203-maintenance-from-midnight.md). **Weaker** than the manual for a revocation: it also excused the part that is fixed. **Tightened:** the rival may plan the last twelve hours again, unless the area has a store. In H203's own case it now finds the plan, and did not before. |
+| The chains' `_can_meet_tail` | Right for a vote without a tail, which is the open part of [H203](bugs/h203-maintenance-from-midnight.md). **Weaker** than the manual for a revocation: it also excused the part that is fixed. **Tightened:** the rival may plan the last twelve hours again, unless the area has a store. In H203's own case it now finds the plan, and did not before. |
 | The fault check *admission* | Unchanged, and it agrees with the manual. All the harness's what-ifs come from one dispatcher, who holds the whole limit when it is reached, and so gets none of the 16 spare places. `TestAFullQueueHasALittleRoomForOtherDispatchers` checks those. |
 | Expected failures without `raises` | Those of W217, W447, H208, H495, H528, H533, KW6 and KH11 now name their error, and each was seen to fail by its own bug. W217's no longer takes a command that fails. |
 
@@ -179,12 +179,12 @@ A reader who wrote none of them judged each from the manual, and ran their unit 
 
 | Change | Verdict |
 |---|---|
-| The fault check *absent*, for [B543](bug-b543-an-absent-plan-differs-between-versions.md) | The old check demanded a false `followed`. The new one is **looser:** two missed versions may differ if the gateway was still planning when the period began. Its first form believed a word of any age, and skipped prices. 1036095c narrowed that. |
-| The chains' judge of refusals, for [H544](bug-h544-refused-for-other-ties.md) | Right, since a frozen flow on a removed tie cannot be kept. It is stricter about commits. |
+| The fault check *absent*, for [B543](bugs/b543-an-absent-plan-differs-between-versions.md) | The old check demanded a false `followed`. The new one is **looser:** two missed versions may differ if the gateway was still planning when the period began. Its first form believed a word of any age, and skipped prices. 1036095c narrowed that. |
+| The chains' judge of refusals, for [H544](bugs/h544-refused-for-other-ties.md) | Right, since a frozen flow on a removed tie cannot be kept. It is stricter about commits. |
 | The chains' `reopens` and `_can_meet_tail` | Stricter, but for a tolerance of 10 in money that the first has gained. |
 | The fault check's audit is given the rehearsal's day | As strict. It had taken the day for 24 hours, and so judged units by the wrong state after a gap. `tieline check` still does that to a rehearsal with a shortened day, which no result records. |
 | The fault checks of a run for a deleted scenario (B562) | The old checks contradicted *deleted*. Slightly **looser:** a wrongly rejected retry passes if its first attempt got no reply and its run was refused. |
-| `TestEarlierBackupsDoNotFillTheStoresDisk` | As strict about the refusal. It no longer expects two backups onto a full disk, which was [B551](bug-b551-dated-backups-fill-the-disk.md). |
+| `TestEarlierBackupsDoNotFillTheStoresDisk` | As strict about the refusal. It no longer expects two backups onto a full disk, which was [B551](bugs/b551-dated-backups-fill-the-disk.md). |
 | The tests of S518, W531, H521, H533, H540 and H541 | They lost their marks, and kept their assertions. The worker's rig no longer ignores SIGINT, so no test reaches the solver's own reset of it. |
 
 ## The audit had become looser
@@ -203,7 +203,7 @@ A second reader compared five more files with a60cfe41.
 *Carried* compares units and stores again. One excuse is left, which the manual requires: an area that was cut off may have followed a plan of its own in the periods that a roll drops, and only its `initial` shows that.
 So a plan with `followed` may state another start, unless the area voted in person for a version of the old horizon that was submitted after those periods. A later plan without `followed` must keep that start, or the committed one.
 **This stays looser than at a60cfe41:** the stated start of units and stores is compared with nothing. That is so after an absence from the old horizon's last version, and whenever that version was submitted before the new horizon began.
-It cannot be compared with `followed`, which has only the new horizon's kept periods. Nor is an empty `followed` a mistake: it marks a plan that differs only in its `initial`, as [a real one did](bug-b626-rival-of-a-cut-off-area.md).
+It cannot be compared with `followed`, which has only the new horizon's kept periods. Nor is an empty `followed` a mistake: it marks a plan that differs only in its `initial`, as [a real one did](bugs/b626-rival-of-a-cut-off-area.md).
 The record has no plan that was in force during an absence, so only the chains judge such a start. *Past* still rejects `followed` from an area that gives no standing vote, or was never out of reach.
 
 *Steady* is about unchanged data, so a timed result is excused after a roll, on other files, if an outage of a tie has come or gone, or with a store in a period that has passed. **Those four stay looser than at a60cfe41,** which compared them too, without a promise behind it.
@@ -211,8 +211,8 @@ The comparison between results is as it was. It has nothing to judge in a day, w
 
 Five new cases in `test_audit.py` plant these mistakes, and each fails with the looser audit. A second reader found the first of these limits, and that an outage which both versions had still excused *steady*. That is tightened.
 
-*Admission* now counts a what-if without an outcome as open ([B609](bug-b609-admission-after-a-stop.md)). That changes only records which already break *one outcome*. A second reader found it right.
-The rival of *bounded* now starts from the past that a cut-off area says it followed ([B626](bug-b626-rival-of-a-cut-off-area.md)). That reader found it as strict about false bounds, though it trusts the plan's stated past.
+*Admission* now counts a what-if without an outcome as open ([B609](bugs/b609-admission-after-a-stop.md)). That changes only records which already break *one outcome*. A second reader found it right.
+The rival of *bounded* now starts from the past that a cut-off area says it followed ([B626](bugs/b626-rival-of-a-cut-off-area.md)). That reader found it as strict about false bounds, though it trusts the plan's stated past.
 
 ## Checks that changed with the bugs from 607
 
@@ -224,7 +224,7 @@ Readers who wrote none of them judged each.
 | `median_test.go`, replaced by `keeper_test.go` | Stricter. The expectation that it drops was W616. |
 | `test_day_at_a_gateway.py`, `test_egret.py`, `test_model_new_days.py`, `test_pypsa_lakes.py`, the test of a lone replica's lost version | Stricter. |
 | `border_fields.txt` | Rightly allows one more string, the name of a public tie on its way to an area. |
-| `archive_test.go` | Stricter, but right only by the manual as [B613](bug-b613-archived-runs-are-not-listed.md) rewords it. |
+| `archive_test.go` | Stricter, but right only by the manual as [B613](bugs/b613-archived-runs-are-not-listed.md) rewords it. |
 | The tests that lost their marks, or follow a new signature | As strict. |
 
 The tests of W631's fix went with it when that was undone.

@@ -26,11 +26,11 @@ Runs beside slow areas and engines take much longer: see [when to stop](when-to-
 | The 119 cases that first showed the bugs up to 251 | fc5b4769 | 112 are gone. B212, H203 (twice), H204, H220 and H222 still show. W226's script does not expect the status with which its run is now refused. |
 | `make faults ARGS="--faults 120 --versions 40"`, on four cores | fc5b4769 | **Failed** on KB4 alone, after 347 faults and 245 versions. The 159 bits that were flipped under running replicas ended none. |
 | `make demo` | fc5b4769 | Passed. |
-| `.ci/run`, beside other work | e546cb3b | **Failed:** [S472](bug-s472-scouting-shows-idle-prices.md) twice, a measurement that was not recorded, two warm runs whose base a clock had cut short, two outdated expectations, and two lists. |
+| `.ci/run`, beside other work | e546cb3b | **Failed:** [S472](bugs/s472-scouting-shows-idle-prices.md) twice, a measurement that was not recorded, two warm runs whose base a clock had cut short, two outdated expectations, and two lists. |
 | `make faults-absent-day`, shortened, three times | While the frozen plans were being fixed | One was interrupted, and **broke** *bounded*, which is unexplained. One was cut short, and kept every promise. One ran beside CI, and **broke** *prompt*, *once a slot* and *survives*, undiagnosed. |
 | The same, on six cores | 4e2af1b3 | **Interrupted** after 22 minutes and 220 versions, so six promises lacked their final reads. *Past* broke too, because it took `x-outages` for a series. It holds for that record now. |
 | `.ci/run` | e054e991 | **Failed** on the list of known issues alone. |
-| `.ci/run` | 6c15695e | **Failed** on [H488](bug-h488-garbage-condemns-a-sound-store.md). |
+| `.ci/run` | 6c15695e | **Failed** on [H488](bugs/h488-garbage-condemns-a-sound-store.md). |
 | Six chains with absences | While the frozen plans were being fixed | Seed 70010 **failed.** By reading, the judge lacks the rule for `--back-to` after an absent roll. |
 | The 64 first cases of lost data, security and most wrong answers | 4e2af1b3 | 63 are gone. W226's script does not expect its run's refusal. |
 
@@ -63,7 +63,7 @@ The same readers compared the changed tests with their earlier forms. They found
 | `TestAnEngineThatProvesBounds…` | A single attempt |
 | `test_an_area_without_costs_buys_dear_power…` | Its case with money in thousands is an expected failure since W350. |
 | `TestTheCountsOfWhatIfsThatEndTogetherAreExact` | It went with the counting of calls in advance. It has since been restored, and compares each count with the answers that left. |
-| `TestARunFromPeriodZeroOfARebuiltVersionNeedsNoArchive` | A rebuilt version that lacks its carried flows. [That case](bug-kh14-a-ramp-in-the-archive.md) has since got a test of its own. |
+| `TestARunFromPeriodZeroOfARebuiltVersionNeedsNoArchive` | A rebuilt version that lacks its carried flows. [That case](bugs/kh14-a-ramp-in-the-archive.md) has since got a test of its own. |
 | `TestAMoveThatIsAlreadyTooDearIsNotFinished`, and the reference in `seeds_test.go` | They run without scouting. |
 | The tests of a model file's roll | A closed day whose inflow varies now needs `first_inflows`. |
 | The fault check's `keepsPlan` | The open periods of a plan that was never followed. Only `feasible` judges those. |
@@ -73,7 +73,7 @@ The same readers compared the changed tests with their earlier forms. They found
 
 ## Leads
 
-- A restore that finds no intact area could ask a person for the last number ([W335](bug-w335-leaving-witness.md)).
+- A restore that finds no intact area could ask a person for the last number ([W335](bugs/w335-leaving-witness.md)).
 - With one extra read in a draft, a simulated schedule broke "frozen flows fit their ties". That draft is lost. In today's code the deciding write makes a stricter test
   of the same flows and limits, with no I/O before it encodes them, and 3,254 more schedules did not show it. One of them gave a roll older files than the version before. That area had
   found no tail for its new files, and its revocation was unheard. The manual allows that, and so does the check now.

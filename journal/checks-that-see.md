@@ -32,7 +32,7 @@ The fault harness now takes `--absent` with a day, and has the check *past*. It 
 
 *Resumes* had been changed to let a what-if start over after any fault of a gateway. That is KB4: a gateway's first leader keeps a what-if's
 states only in memory. Such a fresh start now breaks *what-ifs resume*, which has its own name so that it hides no other setback.
-`TestAWhatIfResumesAfterItsGatewaysFailover` showed it every time. It [has since been fixed](bug-kb4-what-ifs-that-start-over.md), and *resumes* is whole again.
+`TestAWhatIfResumesAfterItsGatewaysFailover` showed it every time. It [has since been fixed](bugs/kb4-what-ifs-that-start-over.md), and *resumes* is whole again.
 
 ## Planted bugs
 
@@ -56,11 +56,11 @@ Three to five clusters shared seven cores throughout, and all runs used seed 1 u
 | a60cfe41 | `test_absences.py` | All seven **failed**, as above. |
 | 30661264 | `test_absences.py` | Six passed. One **failed** because the judge wanted a tail that the tie could not ramp to. The judge was corrected. |
 | 30661264 | The new `catch`, in three parts, with the two patches of fbfdd9b3 | All 19 caught, each at the first try. |
-| 30661264 | `--absent --events` | **Failed** *feasible*: [W360](bug-w360-plan-for-later-files.md). It also failed *absent*, since the harness did not record that slots allow a hold. |
+| 30661264 | `--absent --events` | **Failed** *feasible*: [W360](bugs/w360-plan-for-later-files.md). It also failed *absent*, since the harness did not record that slots allow a hold. |
 | fbfdd9b3, 011afed3 | The same, twice | Interrupted: the first since the study's files gave no vote a tail, and the second for a newer build. |
 | fbfdd9b3 | Chains 2, 3, 18, 75 | 18 and 75 **failed**, by the judge's slack. |
 | 011afed3 | Chains 18, 22, 75, 78 | Passed. Newer Python code was merged while they ran. |
-| cc557db4 | `--absent --events` | **Failed** *feasible* and *outages* by [W370](bug-w370-reopened-periods.md), and *what-ifs resume* by KB4. *Steady*, *absent* and *in force* failed too: they did not know rolls and `followed`, and were corrected. |
+| cc557db4 | `--absent --events` | **Failed** *feasible* and *outages* by [W370](bugs/w370-reopened-periods.md), and *what-ifs resume* by KB4. *Steady*, *absent* and *in force* failed too: they did not know rolls and `followed`, and were corrected. |
 | cc557db4 | The same, with the harness of 28d0cb29 | **Failed** *feasible*, eight times. The five complaints that were read fit W370. It judged 37 plans of absent areas on new files, 29 of them after a roll. |
 | cc557db4 | `--absent --areas 4` | Passed: 41 versions, 11 faults. |
 | cc557db4 | Chains 2, 3, 6, 31, 90, 98 | 98 **failed**: a vote was revoked although a plan exists. It is of the kind of H203, with the outage in the tail's second period. |
@@ -85,6 +85,6 @@ Somebody who had not written these changes read them against a60cfe41.
 | `tests/upgrade` | Yes, for the three earlier builds, and prices are checked too. The new fixture of a60cfe41 loads its unchanged folder once before the edit, because unpacking moves the folder. So no test there edits first after that upgrade. `TestARecordOfFormat6ServesOnlyThePersonWhoLoaded` has such a record. |
 | `TestAMemberThatHasJustStartedAnswersAloneUnlessTheCoordinatorRefusesIt` | **Mended.** It rightly wants the ledger's word, but had lost the only case in which an accepted member answers before the wait is over. `TestAMemberThatTheLedgerConfirmsDoesNotWaitAnyLonger` has that. |
 | `TestNoAcknowledgedWriteIsLostUnderFaults` | Yes. It skips one harm only where the file to harm does not exist, and draws the same random numbers. |
-| `TestASoundStoreOfManySmallRecordsPassesInspection` | It is unchanged. It showed [H488](bug-h488-garbage-condemns-a-sound-store.md) only by chance, so it would not surely fail without that fix. A true cycle keeps its own test. |
+| `TestASoundStoreOfManySmallRecordsPassesInspection` | It is unchanged. It showed [H488](bugs/h488-garbage-condemns-a-sound-store.md) only by chance, so it would not surely fail without that fix. A true cycle keeps its own test. |
 | The fuzzer of answers | Yes. The copy only keeps a trick from changing the coordinator's own task, which no area could do. |
 | *Absent*, *survives*, *past* and *carried* at 7f62ced2, and the simulator's `hadNoPlanFor` | Stricter, but for two new excuses. A what-if from before version 1 may be refused for want of a standing vote, which is right. And a plan may change on the same files if the gateway answered no read of what is in force meanwhile. That goes by the harness's reads of the flows, and not of the plan. The kept periods are still compared. |

@@ -4,9 +4,9 @@
 
 A restored coordinator pieced a version together from four proofs, each added for one bug: a digest of the flows, a seal,
 a signature of the origin and a voucher. It also guessed ties' descriptions from second-hand copies. Seven known issues had
-survived several patches each: [L15](bug-l15-uncommitted-tail-and-lost-keys.md), [L19](bug-l19-one-witness-of-the-first-version.md),
-[L30](bug-l30-ties-of-a-lost-plan.md), [H35](bug-h35-restore-after-areas-left.md), [B12](bug-b12-present-period.md),
-[S13](bug-s13-residuals-and-restores.md) and [S20](bug-s20-digest-of-flows.md). Two fixes had been undone because they could lose a version.
+survived several patches each: [L15](bugs/l15-uncommitted-tail-and-lost-keys.md), [L19](bugs/l19-one-witness-of-the-first-version.md),
+[L30](bugs/l30-ties-of-a-lost-plan.md), [H35](bugs/h35-restore-after-areas-left.md), [B12](bugs/b12-present-period.md),
+[S13](bugs/s13-residuals-and-restores.md) and [S20](bugs/s20-digest-of-flows.md). Two fixes had been undone because they could lose a version.
 
 The cause was the same in all. No one record said what a version consists of, so the recovery had to ask whether the areas'
 accounts were *plausible*, and an honest account of an odd history looks like a lie. Old binaries also had to be able to finish any restore.

@@ -1,8 +1,8 @@
 # Each area states its own prices
 
 **Problem.** The published price was the multiplier at which pricing stopped. That test is in money, so it passes while an area waits
-at a step in its costs ([W41](bug-w41-prices-near-a-step.md)), or while a scarce hour's price is still climbing
-([W35](bug-w35-price-of-a-scarce-hour.md)). The price was then nobody's marginal cost. Three patches followed: up to 30 rounds of
+at a step in its costs ([W41](bugs/w41-prices-near-a-step.md)), or while a scarce hour's price is still climbing
+([W35](bugs/w35-price-of-a-scarce-hour.md)). The price was then nobody's marginal cost. Three patches followed: up to 30 rounds of
 sharpening, rules that withheld a contradicted price, and a late check. Two more searched for an own solver's price on a full tie.
 Beside a slow area, a quarter of tiny studies still had a price that was over 25% off.
 

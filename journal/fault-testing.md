@@ -608,7 +608,7 @@ fix (aa1ac70), all 13 tried them.
 
 ***Prompt* was probably the machine,** whose load average was over 100 on 32 cores. The five replies that the report shows
 took 5.2 to 6.5 s, all within 17 s, at a time when 26 replicas logged slow disks or reads. That is not a proof. The run counts as failed, and has not
-been repeated on separate machines. [A repeat on one idle machine](bug-h17-unexplained-failures.md), with later code, kept every promise.
+been repeated on separate machines. [A repeat on one idle machine](bugs/h17-unexplained-failures.md), with later code, kept every promise.
 
 **The day found pricing that does not end.** Just after the horizon had rolled, a publishing run took over 16,000 rounds of
 pricing, and two what-ifs over 3,000 each, with no fault in force. In the first, the mismatch stayed at 0.016 MW, and the

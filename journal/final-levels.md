@@ -3,7 +3,7 @@
 ## The problem
 
 After an event, a store's final level may be out of reach although all load can be served. The run was then refused for everybody, or
-load was shed in order to pump: see [H208](bug-h208-store-cannot-be-refilled.md) and [H210](bug-h210-pypsa-cycle-cannot-close.md).
+load was shed in order to pump: see [H208](bugs/h208-store-cannot-be-refilled.md) and [H210](bugs/h210-pypsa-cycle-cannot-close.md).
 Whether it is out of reach depends on what the neighbours can spare, which no area can see.
 
 ## The options
@@ -26,7 +26,7 @@ next run uses that. A plan that misses a level keeps the old figure, so that the
 area's own costs serve, and without those the level stays hard for that run.
 
 No one multiple lies above peaking units at 500 and below shedding at 3,000 for all typical prices from 20 to 250. So the price is
-900, or ten typical prices if that is more. A cap of fifty typical prices [emptied a reservoir](bug-w350-windy-day-empties-a-reservoir.md). These numbers are judgement, and were not tuned. docs/formats.md has the whole rule.
+900, or ten typical prices if that is more. A cap of fifty typical prices [emptied a reservoir](bugs/w350-windy-day-empties-a-reservoir.md). These numbers are judgement, and were not tuned. docs/formats.md has the whole rule.
 
 ## What it costs
 
@@ -39,4 +39,4 @@ at once. A store has one more variable in each period, of which all but the last
 ## What is left
 
 - A neighbour that sheds load for less than the price still sheds to refill a store. Power that is dearer is not bought for it.
-- A final level in a model file stays hard if its rows do not show [the unit of its levels](bug-h210-pypsa-cycle-cannot-close.md).
+- A final level in a model file stays hard if its rows do not show [the unit of its levels](bugs/h210-pypsa-cycle-cannot-close.md).

@@ -10,7 +10,7 @@ python -m bench absence --areas 60 --ties 150 --periods 192 --period-minutes 15 
 ```
 
 It ran at d001542b on 20 cores, with two what-ifs open at all times, and took about 60 GB. **It hung after 82 of its 97 versions,**
-through [H38](bug-h38-worker-that-waits-for-ever.md). The record is judged only at the end, so **no version was checked independently.**
+through [H38](bugs/h38-worker-that-waits-for-ever.md). The record is judged only at the end, so **no version was checked independently.**
 
 | | |
 |---|---|

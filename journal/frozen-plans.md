@@ -51,7 +51,7 @@ No message passes during an absence, so only time can order a change and a commi
 | Not known, after any replan | It gives up plans that can be known. |
 | **Both in the coordinator's time** | Chosen. Agendas carry that time, and the gateway's leader carries it on by measuring intervals. |
 
-A leader that is elected while the area is cut off has heard no agenda. It guesses from [its group's clocks](bug-w616-slow-clock-invents-a-past.md) and the offset at the vote, and corrects its dates on the return,
+A leader that is elected while the area is cut off has heard no agenda. It guesses from [its group's clocks](bugs/w616-slow-clock-invents-a-past.md) and the offset at the vote, and corrects its dates on the return,
 before any version gets a plan. If it is replaced before then, its guess stands.
 
 ## What it costs

@@ -93,7 +93,7 @@ We began with the candidate from the earlier trials, the product of the residual
   limited, and the dual residual is tested alone as well. `TestPlansThatNeverSettleAreNotPublished` fails without that.
 - **Lumpy areas never pass it.** RTS-GMLC trades little, and its winter day stayed at 0.4 to 7% for 29 calls. So the test allows for whole units. On scarce days, where an hour's price
   is hundreds of times the usual one, 9 of 20 quick runs with several engines were refused until that allowance went by the hour's own price. One was
-  afterwards. But those runs are dear, by up to 2.2%. We chose that over a refusal, which was wrong: see [W17](bug-w17-engines-stop-too-soon.md).
+  afterwards. But those runs are dear, by up to 2.2%. We chose that over a refusal, which was wrong: see [W17](bugs/w17-engines-stop-too-soon.md).
 
 To raise the weights in proportion to the price, so that it climbs faster on a scarce day, made no clear difference.
 

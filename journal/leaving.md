@@ -25,4 +25,4 @@ the larger one, after which no run fitted. Each of those two writes now has a co
 **The past.** A run that keeps periods in which the area's ties carried power would need that area's plan, or a tie with one end. We refuse such
 a run and say what to do, which mirrors joining. Closing the ties a horizon earlier avoids it.
 
-An area that returns, and one that is expelled, are in [the entry on W13](bug-w13-returned-and-expelled-areas.md).
+An area that returns, and one that is expelled, are in [the entry on W13](bugs/w13-returned-and-expelled-areas.md).

@@ -20,18 +20,18 @@ B and C have the same disks and memory in both. To go on is right in the second,
 would be survived. A counter that cannot be rolled back needs hardware. A group of five goes on, and after an orderly stop C can vouch for B's disk.
 
 **[Network faults](../docs/limits.md#network-faults) promises more:** that a run can commit as long as a majority of every group can reach each other. B and C are such a majority. That sentence is true only of replicas that have
-rejoined their group, and it cannot be made true of B without breaking the promise that one bad disk loses nothing. This is [B19](bug-b19-dead-and-crashed.md).
+rejoined their group, and it cannot be made true of B without breaking the promise that one bad disk loses nothing. This is [B19](bugs/b19-dead-and-crashed.md).
 
 **A third reader** tried two more ways out.
 
 - *B and C could record that A is away, and count on each other alone until both have seen it return.* C would then have every write. But A may only be cut off, and return just as C is cut off in turn. The promise
   has A and B go on then, which brings back history 1. This trades one wait for another.
 - *B could keep the end of its log in `/dev/shm`,* which an older copy of a disk does not bring back. The two histories then differ if only B's process died, so the argument is one about machines that crash. The mark would be
-  stale once B had run on another machine or under an earlier build, so it needs witnesses too. This [has since been built](bug-b19-dead-and-crashed.md).
+  stale once B had run on another machine or under an earlier build, so it needs witnesses too. This [has since been built](bugs/b19-dead-and-crashed.md).
 
 ## A worker whose gateway has gone
 
-A gateway of one loses its machine, and is set up again at another address ([B15](bug-b15-three-small-gaps.md)). A worker accepts no instructions, and talks to its own gateway alone. So it sees the same, a dead address, whichever the new
+A gateway of one loses its machine, and is set up again at another address ([B15](bugs/b15-three-small-gaps.md)). A worker accepts no instructions, and talks to its own gateway alone. So it sees the same, a dead address, whichever the new
 address is, and cannot dial the right one in every such history. Something that it already knows must change: its files, or what a host name resolves to. Both work today. To ask the coordinator would need a way through the
 firewall from the machines that hold an area's model, and would tell another party where the area's machines are. Both are promised not to be needed. A broadcast does not cross a router.
 
@@ -43,7 +43,7 @@ the workers are. So no way that must work leads from the new machine to a worker
 Let an operator lose every disk, run `init` by mistake, and then restore the last backup. Let another run a trial, empty the disks, run `init` on purpose, and then restore the trial's backup by mistake. If neither has changed
 an authority or committed a version since, the two have the same files, and give the same command. The first must succeed. If the other groups have versions and the backup has none, the recovery rebuilds those very versions,
 and publishes nothing until the files are confirmed. The same goes for a trial
-that shared a party's authority with the real system, which looks as if the other parties had been founded again. Every other case of [L4](bug-l4-group-identity.md) has something to compare.
+that shared a party's authority with the real system, which looks as if the other parties had been founded again. Every other case of [L4](bugs/l4-group-identity.md) has something to compare.
 
 **The argument holds only for a new machine.** The first operator can be asked for one more step, so a replica that has run in the new group now refuses both. A new machine has only its credentials, which are the same
 before and after `init`. It sees the same whether the backup is the trial's or the group's own. To refuse both would put the same step into every restore on new machines, where it would be taken for the wrong backup too.
@@ -56,7 +56,7 @@ are all replaced by earlier copies, the group is in a state in which it really o
 
 It does not hold for the system as a whole, since other groups remember. A gateway tells a coordinator that has gone back that it knows a later epoch or version, and runs are then refused. A group of one asks another
 group before it names the latest version. A larger group could ask too, but then could not answer alone after a power cut, so that is a choice and not an impossibility. Nor does the argument cover disks of
-*another* group, which [each replica now recognises by itself](bug-l4-group-identity.md).
+*another* group, which [each replica now recognises by itself](bugs/l4-group-identity.md).
 
 ## An area is expelled while it is cut off
 
@@ -64,21 +64,21 @@ group before it names the latest version. A larger group could ask too, but then
 expelled, after which versions commit without it. A gateway that is cut off sees the same whether or not it has been expelled, and the coordinator sees the same whether it is cut off or gone. So one of the three must give way.
 
 A lease gives up the first, for every area and in every long cut, and it makes each expulsion wait for the lease to end. To mark an answer as unconfirmed would mark every answer that is given while cut off, and leave the wrong one
-as it is. To wait for the area gives up the third. An operator can avoid the case, since [`tieline leave`](../docs/runbook.md#remove-an-area) comes first whenever the area can be reached. This is [W13](bug-w13-returned-and-expelled-areas.md).
+as it is. To wait for the area gives up the third. An operator can avoid the case, since [`tieline leave`](../docs/runbook.md#remove-an-area) comes first whenever the area can be reached. This is [W13](bugs/w13-returned-and-expelled-areas.md).
 
 **Another reader** asked whether the reply could be made true, as a coordinator's refusal was. That one is marked only between a start and the first contact. Here the state that would need the mark is just "cut off", and a reply
 of "version 7, unless I have been expelled" no longer tells the latest version, which is the first promise. Nor can the area's neighbours or workers warn it, since it talks to the coordinator alone. The argument stands.
 
 ## The other recorded limits
 
-A later review went through the recorded limits of security, and those that the manual only stated. A second reader has checked, by reasoning, those on lost disks and the first four on schedules. One case had no argument, and could be partly fixed: [W413](bug-w413-a-witness-that-went-back-too.md). Where a part of a limit could be fixed,
+A later review went through the recorded limits of security, and those that the manual only stated. A second reader has checked, by reasoning, those on lost disks and the first four on schedules. One case had no argument, and could be partly fixed: [W413](bugs/w413-a-witness-that-went-back-too.md). Where a part of a limit could be fixed,
 that part is [an open bug](#limits-that-could-be-fixed).
 
 ### Privacy and trust
 
 - **A residual shows an area's cost (S13), and multipliers show its units' prices (KS1).** The fifth promise lets tie values, multipliers and residuals leave. An area that answers prices with its cheapest exports gives points of
   its supply curve, whose steps are its units' prices and whose integral is its cost. An outage moves that curve, and its ends are the area's room. Answers that did not depend on the curve could not lead to the cheapest schedule.
-  [S13's entry](bug-s13-residuals-and-restores.md) has the tests that get the same number from tie values alone.
+  [S13's entry](bugs/s13-residuals-and-restores.md) has the tests that get the same number from tie values alone.
 - **A quota shows the neighbours' curves (part of KS2).** A what-if's result is the flow that the neighbours give at the operator's changed costs. That is a point of their curve, and it is what was asked for. Quotas are zero by default.
 - **If only one other area shares offers, the merged curve is its own (part of KS6).** A sum of one curve is that curve. To withhold it would undo the option for two areas that have both chosen it.
 - **Two areas that agree are believed after a backup from before protocol 5 (part of KS3).** That backup has no key to verify with. If no intact area denies the version, two honest witnesses and two liars say the same.
@@ -103,7 +103,7 @@ that part is [an open bug](#limits-that-could-be-fixed).
 
 - **An absent area's plan is committed after its unit has tripped.** The coordinator hears the same, nothing, with or without the trip. An area that cannot accept this gives no standing vote, which is the default.
 - **The trip of an absent area's loaded tie refuses runs.** The second promise needs that area's confirmation of the new flows. It cannot be asked, and it may have no feasible plan without the tie.
-- **An outage within kept periods has no effect (W64).** A run must keep those periods as committed, and every ramp must hold across their end. [Its entry](bug-w64-outage-within-kept-periods.md) shows that a start from zero breaks the second.
+- **An outage within kept periods has no effect (W64).** A run must keep those periods as committed, and every ramp must hold across their end. [Its entry](bugs/w64-outage-within-kept-periods.md) shows that a start from zero breaks the second.
 - **An AC tie without a reactance can be overloaded physically.** The format defines such a tie as a scheduled exchange. Networks with different physical flows have the same files, so no schedule is right for all of them.
 - **A run with an unusable file exits 2 (B73).** The command line's contract says so: status 2 is bad input, and such a run is also listed as refused.
 - **An infeasible run uses a later run's time.** Until there is a proof, it answers like a hard run that is about to agree. With one worker, any division of the time refuses a run that another division would have committed.
@@ -129,7 +129,7 @@ These are [open bugs](../README.md#known-issues). None of the ways out has been 
 | KH25 | One dispatcher fills the queue. | Keep a share for the others. |
 | KH26 | An endless calculation pauses other runs. | Calculate in a process that can be killed. |
 | KH27 | One replica reaches the coordinator, and only another the workers. | Relay, as the coordinator's replicas do. |
-| KH28 | A restore waits for an area that can know no later version. | Go on without it, and settle later whether it has left. [A first attempt](bug-kh28-a-restore-and-a-silent-area.md) was undone. |
+| KH28 | A restore waits for an area that can know no later version. | Go on without it, and settle later whether it has left. [A first attempt](bugs/kh28-a-restore-and-a-silent-area.md) was undone. |
 | H33 | Many archived files that hang block the others. | Read in a process that can be killed. |
 | KB6 | `enrol join` reports calls for its replica as failures. | Say nothing of a TLS handshake. |
 | KB8 | No tie can be a contingency. | Limit the flows after its loss, from the reactances that areas already share. |
@@ -137,7 +137,7 @@ These are [open bugs](../README.md#known-issues). None of the ways out has been 
 
 ## Limits that have been fixed
 
-- **A restore refilled a quota (part of KS2).** See [S203](bug-s203-consents-after-a-restore.md).
+- **A restore refilled a quota (part of KS2).** See [S203](bugs/s203-consents-after-a-restore.md).
 - **`renew` and `retire` missed a worker whose authority expired first (KH16).** Both now go by the certificates in use, and not by their expiries.
   `test_a_worker_is_renewed_though_its_authority_expires_first` fails at a60cfe41 and passes now. `retire` was only read.
 - **`revoke` took 10 s beside a silent replica (part of KB6).** With each of three replicas paused in turn, from 3 s before the command, it took 0.7 s.

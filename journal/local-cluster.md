@@ -37,7 +37,7 @@ they look at a process's niceness. Two busy loops on one core, in separate sessi
 | `nice(10)`, and 10 written to `/proc/self/autogroup` | 10% |
 | the same with 5 | 25% |
 
-A worker's child therefore has its own session, [unless the worker shares one](bug-kh8-solvers-load-after-a-restart.md), and sets both. It began with 10 and now has 5. With
+A worker's child therefore has its own session, [unless the worker shares one](bugs/kh8-solvers-load-after-a-restart.md), and sets both. It began with 10 and now has 5. With
 10, any other busy program on the machine makes a run ten times slower. With 5, six solvers on a core
 still leave a replica a third of it, and an idle replica needs about 1%.
 

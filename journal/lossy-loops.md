@@ -32,7 +32,7 @@ We chose the rule because it disturbs fewer runs, and still removes loops where 
 
 - **Seed 12267** has no losses. Its first attempt is stuck in confirming, 0.286 MW apart behind a shared limit and a full tie, where 0.25 MW is tolerated.
   Six attempts at once then use up the check's 10 s of processor time. With 40 s both its runs publish.
-- Four runs with engines belong to [H19](bug-h19-random-studies-that-are-refused.md), and have no losses:
+- Four runs with engines belong to [H19](bugs/h19-random-studies-that-are-refused.md), and have no losses:
 
 | Kind and seed | Where it stalls |
 |---|---|

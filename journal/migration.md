@@ -4,7 +4,7 @@
 
 Each release worked with its neighbours' nodes, and could be rolled back. So every change to a record needed a reader for both forms, and
 often a second copy for the old binary. A review counted some 300 lines for old binaries and 900 for old data. The known issues W1, W57 and
-B75 existed only because of them, and [W1](bug-w1-carried-state.md) had survived a dozen patches. Only one old store had a test, and no archive or backup.
+B75 existed only because of them, and [W1](bugs/w1-carried-state.md) had survived a dozen patches. Only one old store had a test, and no archive or backup.
 
 Parties already agree on a timetable, so they can agree on a quarter of an hour in which to upgrade.
 

@@ -1,7 +1,7 @@
 # News for an area's page
 
 An area's page read only its gateway's store. So it was green while its tie was out, while runs were refused without reaching it, and while it would decline the next one
-([KW12](bug-kw12-what-an-areas-page-missed.md), [W241](bug-w241-green-while-an-area-would-decline.md)). The options were weighed by reading, and only the last was built.
+([KW12](bugs/kw12-what-an-areas-page-missed.md), [W241](bugs/w241-green-while-an-area-would-decline.md)). The options were weighed by reading, and only the last was built.
 
 | Option | Outcome |
 |---|---|

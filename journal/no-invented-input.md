@@ -56,7 +56,7 @@ A line is rejected if it is on a loop of its own area, or has open ties with rea
 
 ## The state before period 0 (W67)
 
-Every plan now records it, and a run that keeps periods starts from that record. An [earlier attempt](bug-w67-initial-state-without-times.md) was withdrawn because a checker that reads
+Every plan now records it, and a run that keeps periods starts from that record. An [earlier attempt](bugs/w67-initial-state-without-times.md) was withdrawn because a checker that reads
 the whole horizon from today's files rejects such a result. That checker is wrong to: it sees a stop that never happened. `tieline check --base` uses the record.
 
 ## An end's first step (B57)

@@ -1,6 +1,6 @@
 # Trading in turns
 
-Offers now [need each area's consent](bug-s2-offers-need-consent.md). The measurements below were made when every small area made them.
+Offers now [need each area's consent](bugs/s2-offers-need-consent.md). The measurements below were made when every small area made them.
 
 ## The problem
 

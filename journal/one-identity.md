@@ -1,7 +1,7 @@
 # One identity for disks, backups and archives
 
 **Problem.** Five things said which group a disk, a backup or an archived file belonged to: a random name in the store, a note beside the trust file, checksums of the oldest records (landmarks),
-shared authorities, and the first run that was archived. Each had been added for [a case that the others missed](bug-l4-group-identity.md), and two of them could *give* a store its name.
+shared authorities, and the first run that was archived. Each had been added for [a case that the others missed](bugs/l4-group-identity.md), and two of them could *give* a store its name.
 A trial's backup still passed on a new machine (L4), and a roll-back could leave a replica at odds with its own note (B75).
 
 **Cause.** The name never left its group, so no other group could object to it. And old builds, which drew no name, had to work beside new ones.
@@ -32,7 +32,7 @@ versions ahead. They now stay, unless the second backup brings its own. Among di
 
 ## The mark of a new coordinator
 
-A coordinator of one cannot tell a new disk from a copy from before version 1. The mark let it say "no version" while an area was away, and was wrong if version 1 had been committed on another machine ([W13a](bug-w13a-old-disks.md)).
+A coordinator of one cannot tell a new disk from a copy from before version 1. The mark let it say "no version" while an area was away, and was wrong if version 1 had been committed on another machine ([W13a](bugs/w13a-old-disks.md)).
 It now always waits for every admitted area, or for one that has joined a run. `tieline up` starts them all, so this shows only if an area has never started, or is down at a restart before the first run. A refusal then names no version.
 `TestALoneCoordinatorThatReturnsToItsFirstMachineDoesNotSayThatThereIsNoVersion` was the expected failure.
 
@@ -40,9 +40,9 @@ It now always waits for every admitted area, or for one that has joined a run. `
 
 | Limit | Why no fix exists | Test of the documented behaviour |
 |---|---|---|
-| [B15](bug-b15-three-small-gaps.md) | A worker has no port, and every address that it knows is dead. | `test_workers_follow_a_gateway_of_one_that_moves[lost]` |
-| [B19](bug-b19-dead-and-crashed.md) | The two survivors have the same disks and memory in a history in which going on loses a write, as `TestBareEtcdLosesAnAcknowledgedWrite` shows. | `TestAfterAMachinesCrashAMajorityWaitsForTheDeadMemberOrAnEmptyReplacement` |
-| [H33](bug-h33-several-archived-files-that-hang.md) | A read that hangs holds a thread, or a child process, that cannot be ended. Any bound can be reached, and none would crash the replica. | `TestTooManyFilesThatHangMakeTheOthersUnavailableUntilTheyAnswer` |
+| [B15](bugs/b15-three-small-gaps.md) | A worker has no port, and every address that it knows is dead. | `test_workers_follow_a_gateway_of_one_that_moves[lost]` |
+| [B19](bugs/b19-dead-and-crashed.md) | The two survivors have the same disks and memory in a history in which going on loses a write, as `TestBareEtcdLosesAnAcknowledgedWrite` shows. | `TestAfterAMachinesCrashAMajorityWaitsForTheDeadMemberOrAnEmptyReplacement` |
+| [H33](bugs/h33-several-archived-files-that-hang.md) | A read that hangs holds a thread, or a child process, that cannot be ended. Any bound can be reached, and none would crash the replica. | `TestTooManyFilesThatHangMakeTheOthersUnavailableUntilTheyAnswer` |
 
 `replica/frozen.go` stays too. A page fault on a disk that hangs stops every goroutine and leaves the sockets open. Without it a caller would get no failure within the 4 s that the API promises, and systemd's watchdog cannot
 close the sockets of a process that waits for a disk.

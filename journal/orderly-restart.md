@@ -28,7 +28,7 @@ that stop. So every way of rejoining must void the record.
 - Rejoining through a leader need not reach any witness. But that leader commits a new entry without B, so some witness has the entry, and
   its log then ends beyond B's record.
 - A leader that has lost its majority goes on appending for a second or two, which would void nearly every record. Those entries are
-  accepted if that leader is itself a witness, because it would know if B had asked it. If B stopped before it heard who had won, [the votes show it](bug-b25-stop-in-an-election.md).
+  accepted if that leader is itself a witness, because it would know if B had asked it. If B stopped before it heard who had won, [the votes show it](bugs/b25-stop-in-an-election.md).
 
 Our first sketch let any member that had noted the stop confirm it. Then C can confirm one start of B while A is cut off, and
 A another, on a copy, while C is. So the disk names the witnesses.

@@ -31,8 +31,8 @@ These show that the checks can see the known bugs.
 | | Commit | Command | Cores | Verdict |
 |---|---|---|---|---|
 | | unfinished fixes | `python -m tests.chains --seeds 0:66 --deadline 20`, in two parts | | **Failed:** 6 of 66, two by bugs in the fixes and four by the chains' own. |
-| | 8ca28e5 | `python -m tests.chains --seeds 0:200 --jobs 5 --deadline 30` | 3 | **Failed:** 3 of 200. See [T4](bug-t4-blind-spots.md). |
-| 1 | 8ca28e5 | `faults run --late-copies --storm 2 --faults 20 --versions 15 --stories every-leader,blackout` | 3 | **Failed:** *one outcome*, *passed hours*. They forbade what B14 requires, and were [replaced](bug-t4-blind-spots.md). The record passes the new ones. |
+| | 8ca28e5 | `python -m tests.chains --seeds 0:200 --jobs 5 --deadline 30` | 3 | **Failed:** 3 of 200. See [T4](bugs/t4-blind-spots.md). |
+| 1 | 8ca28e5 | `faults run --late-copies --storm 2 --faults 20 --versions 15 --stories every-leader,blackout` | 3 | **Failed:** *one outcome*, *passed hours*. They forbade what B14 requires, and were [replaced](bugs/t4-blind-spots.md). The record passes the new ones. |
 | 2 | 8ca28e5 | `faults run --hanging-disks --storm 0 --faults 1 --versions 1 --stories hung-leader-disk,hung-follower-disks` | 3 | All kept, in 56 versions. |
 | 3 | 8ca28e5 | `faults run --day --unmounted-archive --storm 0 --faults 3 --versions 1 --stories absent-archive` | 3 | All kept, in 40 versions. |
 | 4 | ea6acef | `go test ./tests/faults` | 3 | Passed. |
@@ -63,7 +63,7 @@ The recorder has two dispatchers, and each waits for its run. Within the first 1
 Solver calls that usually take 0.05 s took up to 33 s. That fits solvers which get only idle time, on three cores that twenty replicas also used, but no witness shows it, so the run counts
 as failed. In run 9 no what-if took over 20 s. A what-if has no share of a machine that is never idle.
 
-[The day with events on four cores](#runs-by-others) failed in the same way: what-ifs had 10 to 17 rounds in ten minutes, while 170 versions were committed. That is [B20](bug-b20-what-ifs-on-a-saturated-machine.md), which has since been fixed.
+[The day with events on four cores](#runs-by-others) failed in the same way: what-ifs had 10 to 17 rounds in ten minutes, while 170 versions were committed. That is [B20](bugs/b20-what-ifs-on-a-saturated-machine.md), which has since been fixed.
 The fix of B6 gives a what-if its turn at a worker, but not at a processor.
 
 ### One worker that is mostly down
@@ -85,7 +85,7 @@ The four failures come from two bugs in the fix of B14.
 - ***Deadline* and *survives*:** four plain runs were accepted with a deadline at the end of their first open period, and then chose their past again after a roll. They gave up that period
   but kept its deadline, and three missed it.
 
-The harness was first changed to excuse both (9da54e4). That was undone, since it is the system that should change. It did in baad947: see [B14](bug-b14-horizon-moved.md).
+The harness was first changed to excuse both (9da54e4). That was undone, since it is the system that should change. It did in baad947: see [B14](bugs/b14-horizon-moved.md).
 One what-if in run 10, submitted before the first version, took 509 s of its 600.
 
 Run 12 is the same day with that correction, and with checks as strict as in run 10. Nine plain runs in it followed a roll, and 21 what-ifs were evaluated.
@@ -97,14 +97,14 @@ These were made by those who wrote or attacked the fixes, mostly on busy cores a
 | Commit | Command | Cores | Verdict |
 |---|---|---|---|
 | Successive fixes of W1 | 128 chains, in three batches | 4 | **Failed:** 10. Five were W3 before its fix, one a bug in W1's fix (seed 1128, since fixed), and four the chains' own. |
-| Successive fixes | 91 shortened chains, in [other settings](bug-w1-carried-state.md) | | Passed. Other chains with Egret stopped at its start-up categories, which is B18. |
-| 81400aa | The story `lossy-leader`, 15 times ([B16](bug-b16-hand-over-under-loss.md)) | 2 | All kept. |
+| Successive fixes | 91 shortened chains, in [other settings](bugs/w1-carried-state.md) | | Passed. Other chains with Egret stopped at its start-up categories, which is B18. |
+| 81400aa | The story `lossy-leader`, 15 times ([B16](bugs/b16-hand-over-under-loss.md)) | 2 | All kept. |
 | 39296dc, b319437 and one before it, 5ca1027, b5bd267 | `go test ./tests/faults`, the short runs of `make test` | | The short runs passed. At 5ca1027 the package failed, because a planted bug's patch no longer applied. |
 | 0ee8a41 | `faults run --storm 0 --faults 1 --versions 1 --stories gateway-leader-from-coordinator,coordinator-leader-from-area,no-coordinator-reaches-all,random-cuts,late-news,island` | 3 | All kept: 25,378 calls, 46 versions. |
 | 0a19a87 | `go test ./tests/faults`, within the whole suite | 7, overloaded | **Failed:** *available*, with no commit for two minutes. That ended the run before its read-back, which *atomic* and *one outcome* report. Solver calls were ten times slower than usual, but there was no witness. |
-| 9fd388cc | `go test ./tests/faults`, within the whole suite | 9, overloaded | **Failed:** *available*, with no commit of a new run for two minutes, and so *atomic* and *one outcome* for want of the read-back. No leader was lost. See [B54](bug-b54-publishing-runs-behind-what-ifs.md). |
+| 9fd388cc | `go test ./tests/faults`, within the whole suite | 9, overloaded | **Failed:** *available*, with no commit of a new run for two minutes, and so *atomic* and *one outcome* for want of the read-back. No leader was lost. See [B54](bugs/b54-publishing-runs-behind-what-ifs.md). |
 | With the fix of B54 | `TestPromisesHoldUnderFaults` alone, once | 3, on a busy machine | All kept: 30 versions, and two what-ifs evaluated. The load was another, so this does not replace the run above. |
-| baad947 | `make faults-events`, by the author of that commit | 4 | **Failed,** and was interrupted after 22 minutes. *Survives*: six what-ifs missed ten minutes, and none was evaluated. *Prompt*: one refusal came 2.09 s after its deadline, which was later diagnosed as [B35](bug-b35-round-trips-before-a-refusal.md). *Atomic*, *feasible*, *one outcome*, *once a slot*, *admission* and *revoked* failed too, in ways that fit the interruption. |
+| baad947 | `make faults-events`, by the author of that commit | 4 | **Failed,** and was interrupted after 22 minutes. *Survives*: six what-ifs missed ten minutes, and none was evaluated. *Prompt*: one refusal came 2.09 s after its deadline, which was later diagnosed as [B35](bugs/b35-round-trips-before-a-refusal.md). *Atomic*, *feasible*, *one outcome*, *once a slot*, *admission* and *revoked* failed too, in ways that fit the interruption. |
 
 Five planted bugs had to be planted anew in the changed code, and each was then tried with `tests/faults/planted/catch`. Such a run is meant to fail.
 
@@ -135,21 +135,21 @@ This reader did not run `faults-slow`, `faults-held-bids`, `faults-copies`, `fau
 
 In run 23 the harness's clock gave over 5 s for five of the six hand-overs under loss. It waits for the lossy replica's reply too. By the replicas' logs, each successor's term began 2.2 to 3.6 s after the fault.
 
-These runs were made meanwhile by those who wrote the fixes or the stories, and are not part of the independent check. [T4](bug-t4-blind-spots.md) has the new stories' runs at 5489f1a, which are meant to fail.
+These runs were made meanwhile by those who wrote the fixes or the stories, and are not part of the independent check. [T4](bugs/t4-blind-spots.md) has the new stories' runs at 5489f1a, which are meant to fail.
 
 | Commit | Command | Cores | Verdict |
 |---|---|---|---|
 | e861da4 | As run 6 | 3 | All kept, in 11 versions. |
 | An unfinished fix of B20 | As run 6, and as run 5 | 3 | All kept, in 26 and 37 versions. |
-| 26765f4 | `make faults-events` | 6 | **Failed:** *available*, by [B25](bug-b25-stop-in-an-election.md), which has since been fixed. That ended the run early, and *atomic*, *one outcome*, *once a slot*, *admission* and *revoked* failed too. |
-| Unfinished stories | The stories of restores, and those of hostile parties, once each | 6 | The first **failed** *one outcome*, by [the checker's own mistake](bug-t4-blind-spots.md). The second kept all. |
+| 26765f4 | `make faults-events` | 6 | **Failed:** *available*, by [B25](bugs/b25-stop-in-an-election.md), which has since been fixed. That ended the run early, and *atomic*, *one outcome*, *once a slot*, *admission* and *revoked* failed too. |
+| Unfinished stories | The stories of restores, and those of hostile parties, once each | 6 | The first **failed** *one outcome*, by [the checker's own mistake](bugs/t4-blind-spots.md). The second kept all. |
 | c4a1a28 | The stories of partitions, as at 0ee8a41 | 3 | All kept, in 36 versions. |
 | 370d71f | `make faults-restores`, `make faults-hostile` | 6 | All kept, in 63 and 90 versions. |
-| 87af090 | `faults run --events --faults 60 --versions 30` | 3 | **Interrupted** before its read-back, and so [failed](bug-b20-what-ifs-on-a-saturated-machine.md) five checks. |
-| 370d71f | `make faults-events` | 6 | **Failed:** *outages*, by [B26](bug-b26-outages-for-a-queued-what-if.md), which has since been fixed. |
+| 87af090 | `faults run --events --faults 60 --versions 30` | 3 | **Interrupted** before its read-back, and so [failed](bugs/b20-what-ifs-on-a-saturated-machine.md) five checks. |
+| 370d71f | `make faults-events` | 6 | **Failed:** *outages*, by [B26](bugs/b26-outages-for-a-queued-what-if.md), which has since been fixed. |
 | 370d71f, with an edit for B26 made meanwhile | `python -m tests.chains --faults --seeds 1000:1004 --jobs 2` | 4 | All four passed. |
 | With the fix of B26 | `make faults-copies` | 6 | All kept, in 42 versions. |
-| b1eb9c5d, with the fixes of B25 and B26 | `make faults-events` | 6 | **Failed:** *prompt*, by one refusal that came 3.64 s after a deadline of 0.6 ms. The cores were saturated, and the run needed twelve round trips of about 0.3 s to be stored and read. That is [B35](bug-b35-round-trips-before-a-refusal.md), which has since been partly fixed. All else was kept: 159,544 calls, 365 faults, 211 versions. The witness noted a wake-up and a sync of 0.27 s, 95 s and 7 s before. |
+| b1eb9c5d, with the fixes of B25 and B26 | `make faults-events` | 6 | **Failed:** *prompt*, by one refusal that came 3.64 s after a deadline of 0.6 ms. The cores were saturated, and the run needed twelve round trips of about 0.3 s to be stored and read. That is [B35](bugs/b35-round-trips-before-a-refusal.md), which has since been partly fixed. All else was kept: 159,544 calls, 365 faults, 211 versions. The witness noted a wake-up and a sync of 0.27 s, 95 s and 7 s before. |
 | aecf1e49, with that fix | `faults run --events --storm 1 --faults 30 --versions 15 --stories every-leader` | 3, overloaded | **Failed:** *prompt*, by a refusal that was 3.52 s late (B35) and an overview that took 5.2 s, and *once a slot*, by a slot that was missed when the store gave no answer in time. All three came in the first 35 s, when the median read of a schedule rose to 1.05 s. There was no witness. All else was kept: 27,379 calls, 31 versions. |
 | 5c160f96 | `make faults-slow` | 6 | All kept: 128,238 calls, 304 faults, 146 versions, 15 what-ifs evaluated. Two syncs took up to 0.3 s. |
 | fe303640 | `make test`, with its short fault runs | 12 to 18, busy | Passed. Three syncs took up to 0.41 s. |
@@ -189,7 +189,7 @@ during runs 31, 33 and 34, and up to 10% during the last two. That was not measu
 | 36 | 49694461 | `make faults-copies` | 65 | 43 | 4 | 30,107 | All kept. |
 
 Runs 31 to 36 are of the same daemon and Python package: their commits differ only in documents and in one test. Run 31 is the first full day with events since the partial fix of
-[B35](bug-b35-round-trips-before-a-refusal.md). It does not cancel the short run that failed with that fix on three cores.
+[B35](bugs/b35-round-trips-before-a-refusal.md). It does not cancel the short run that failed with that fix on three cores.
 
 This reader did not run `make faults`, nor the kinds of runs 20 to 27, `faults-slow`, `faults-flips` or `faults-chains`. `faults-flips` was last run at 77a82a8, before these fixes.
 
@@ -211,13 +211,13 @@ Two sets of clients are new. Like the recorder, whose cluster they use, they are
 
 - **The desk** has the recorder's faults, and spells in which a group lacks a minority, its majority or its workers. Meanwhile it gives the commands that people type. Two operators revise one file while a third books and ends
   its outages, two dispatchers do that for ties, and others export, compare, report, trace, back up and ask for the status. Every figure is held against the version that it names, and every change against its exit status.
-- **The crashes** attack [the fix of B19](bug-b19-dead-and-crashed.md). Under a stream of writes, one replica of three is dead while a second is killed, and comes back with its own disk or an older one.
+- **The crashes** attack [the fix of B19](bugs/b19-dead-and-crashed.md). Under a stream of writes, one replica of three is dead while a second is killed, and comes back with its own disk or an older one.
 
 | | Commit | Command | Cores | Faults | Versions | Calls | Verdict |
 |---|---|---|---|---|---|---|---|
 | 37 | e8838a95 | `make faults-events` | 6 | 366 | 199 | 151,021 | All kept. 43 what-ifs were evaluated. |
 | 38 | e8838a95 | The recorder, as run 6 | 3 | 104 | 9 | 7,472 | All kept. |
-| 39 | 8507d20e | `tests/faults/full-size FOLDER 2 60 6` | 6 | 38 | 9 | 19,173 | All kept. This only rehearsed the script, and says nothing of [H17](bug-h17-unexplained-failures.md). |
+| 39 | 8507d20e | `tests/faults/full-size FOLDER 2 60 6` | 6 | 38 | 9 | 19,173 | All kept. This only rehearsed the script, and says nothing of [H17](bugs/h17-unexplained-failures.md). |
 | 40 | 62eb0b71 | The recorder, as run 15 | 6 | 179 | 14 | 9,622 | **Failed.** P65: one what-if was late. See below. |
 | 41 | 62eb0b71 | The desk | 6 | 142 | 22 | 470 commands | **Failed** P31 as it was first judged. See below. All else was kept. |
 | 42 | 224e14ba | The crashes | 6 | 229 | 3,583 revisions | 25,224 | All kept. After 35 crashes beside a dead replica, writes went on within 4.5 s. None of 38 older disks was joined with. |
@@ -239,7 +239,7 @@ begins at round 2, because the leader was paused before the last answer of round
 
 ### The planted bugs
 
-All sixteen of `make planted` were tried at e8838a95, one at a time on three cores, with no witness. Fourteen were caught. One did not compile and one was **missed**, and both were caught [once they had been mended](bug-t9-planted-bugs.md).
+All sixteen of `make planted` were tried at e8838a95, one at a time on three cores, with no witness. Fourteen were caught. One did not compile and one was **missed**, and both were caught [once they had been mended](bugs/t9-planted-bugs.md).
 
 Three of those runs also broke *prompt*, which their bugs do not explain. In `plans-the-past` six reads took just over 5 s, while four replicas restarted and a build ran on the same three cores. The runs of `deleted-scenario-runs`
 and of the mended `turned-away-starts` shared three cores by mistake, and had 84 and 20 late replies. The first of those two also broke *once a slot* four times. Overload is the likely cause, but it is **not proven**.
@@ -252,7 +252,7 @@ The witness noted nothing. Run 49 had none.
 | | Commit | Command | Cores | Faults | Versions | What-ifs | Calls | Verdict |
 |---|---|---|---|---|---|---|---|---|
 | 45 | 5eeb10cb | The recorder, as run 6 | 3 | 79 | 0 | 2 | 7,326 | **Failed.** P65: two publishing runs and a what-if were refused after 150 s. See below. |
-| 46 | 189de89f | `make faults-restores` | 6 | 36 | 56 | | 27,131 | **Failed** *bounded* as it was first judged, through [a fault in the harness](bug-t10-a-commands-lost-bound.md). The same record keeps every promise once that is mended. |
+| 46 | 189de89f | `make faults-restores` | 6 | 36 | 56 | | 27,131 | **Failed** *bounded* as it was first judged, through [a fault in the harness](bugs/t10-a-commands-lost-bound.md). The same record keeps every promise once that is mended. |
 | 47 | 6e571291 | `make faults` | 6 | 589 | 361 | 27 | 134,651 | All kept. |
 | 48 | 6e571291 | `make faults-pool` | 6 | 374 | 121 | 156 | 125,093 | All kept. |
 | 49 | 6e571291 | `make faults-chains`, its first 6 seeds of 24 | 3 | | 52 | 15 | | All passed, with 17 forced trips and 6 restores. |
@@ -268,8 +268,8 @@ Three more starts never reached a fault. One of run 52's kind was stopped while 
 So some area had no solver for most of the time. No wrong answer was given. Run 38, at e8838a95 on three cores, was nearly as slow, with commands of up to 50 s, but committed 9 versions.
 Run 52 was made to see whether the fixes had made the system dearer to run, and shows no sign of it: run 28 had 32 versions on as many cores. But it does not replace run 45, which **counts as failed**, and the two builds were not compared on three cores in like conditions.
 
-**Not run:** `make faults-disks`, for lack of time, and every other target. So the closing of a frozen replica's connections met no hanging disk here. Only run 54 has [the sharpening of prices](bug-w41-prices-near-a-step.md)
-and [B53's change to the ration](bug-b53-ration-before-the-first-slice.md). No run has anything after 204759fd, such as [the fix of B54](bug-b54-publishing-runs-behind-what-ifs.md), which changes who gets a worker.
+**Not run:** `make faults-disks`, for lack of time, and every other target. So the closing of a frozen replica's connections met no hanging disk here. Only run 54 has [the sharpening of prices](bugs/w41-prices-near-a-step.md)
+and [B53's change to the ration](bugs/b53-ration-before-the-first-slice.md). No run has anything after 204759fd, such as [the fix of B54](bugs/b54-publishing-runs-behind-what-ifs.md), which changes who gets a worker.
 
 Two more runs were made afterwards, on a build that has all those fixes, by somebody who had written none of them. The witness noted nothing, although the host took up to 18% of the processors' time.
 
@@ -301,11 +301,11 @@ A sixth reader, who wrote none of the code, added P235 to P251 to the list, and 
 | 68 | fd470c89 | `make faults-hostile` | 4 | 29 | 91 | 4 | 26,291 | All kept. |
 | 69 | fd470c89 | The recorder, as run 5 | 4 | 162 | 31 | 11 | 7,389 | All kept. |
 
-**Run 57** is the repeat that [H17](bug-h17-unexplained-failures.md) asked for. The witness noted nothing, and the host took up to 12% of the processors' time. One version held an area. Its twelve timed runs took at most 123 s before the first fault, and at most 171 s
+**Run 57** is the repeat that [H17](bugs/h17-unexplained-failures.md) asked for. The witness noted nothing, and the host took up to 12% of the processors' time. One version held an area. Its twelve timed runs took at most 123 s before the first fault, and at most 171 s
 under faults. Their medians were 41 s and 124 s, but with six runs each that depends on how many negotiated afresh: under faults those took about 70 rounds, and the others about 41 s.
 
 **Runs 58 to 69** ran two or three at a time, each on its own cores, of which they used 2.1 to 4.6 on average. The machine's other cores were busy, with a load average of up to 252, and its host took up to 6% of the processors' time.
-None was interrupted or repeated, and the witness noted nothing. Only run 68 was judged by a harness that [looks for survived panics](bug-t11-survived-panics.md), but the logs of runs 57 to 66 have no such line either.
+None was interrupted or repeated, and the witness noted nothing. Only run 68 was judged by a harness that [looks for survived panics](bugs/t11-survived-panics.md), but the logs of runs 57 to 66 have no such line either.
 They do have panics with which the database met a damaged disk, and no node exited by one.
 
 In run 64 the harness's clock gave over 5 s for four of the six hand-overs under loss, as [in run 23](#the-second-check). By the replicas' logs, each successor's term began 2.5 to 4.5 s after the fault.
@@ -322,8 +322,8 @@ plain run name period 0, and such a run cannot follow a roll. The last also brok
 
 ## The seventh check
 
-A seventh reader, who wrote none of the code, judged the last check from its logs. It was made at c44aef1c. The product has changed three times since: for [grids without ties](bug-h32-engines-without-ties.md) (4130c61f),
-in [the turns to read the archive](bug-w1-carried-state.md#a-plan-from-before-the-roll-that-is-archived) (f2052906), and for [B66](bug-b66-refutation-reported-as-a-new-start.md) (b89e495b). **Of the runs in this table, only run 83 has those changes.**
+A seventh reader, who wrote none of the code, judged the last check from its logs. It was made at c44aef1c. The product has changed three times since: for [grids without ties](bugs/h32-engines-without-ties.md) (4130c61f),
+in [the turns to read the archive](bugs/w1-carried-state.md#a-plan-from-before-the-roll-that-is-archived) (f2052906), and for [B66](bugs/b66-refutation-reported-as-a-new-start.md) (b89e495b). **Of the runs in this table, only run 83 has those changes.**
 
 | | Commit | Command | Cores | Faults | Versions | What-ifs | Calls | Verdict |
 |---|---|---|---|---|---|---|---|---|
@@ -352,7 +352,7 @@ in [the turns to read the archive](bug-w1-carried-state.md#a-plan-from-before-th
 They ran up to five at a time, each on its own cores. The machine's other cores were busy, with a load average of up to 270, and its host took up to 15% of the processors' time. The witness noted nothing in those that ended.
 Nothing was run at full size or on separate machines.
 
-**Run 74** showed [B66](bug-b66-refutation-reported-as-a-new-start.md): one run of 456 went back to pricing by its own choice, and was reported as if it had lost its work. It counts as failed. The system was changed, and the check was not.
+**Run 74** showed [B66](bugs/b66-refutation-reported-as-a-new-start.md): one run of 456 went back to pricing by its own choice, and was reported as if it had lost its work. It counts as failed. The system was changed, and the check was not.
 Run 83 is the same command on the fix. It kept every promise, but the case was rare, and we did not look whether it came up again. So the evidence for the fix is its own test.
 
 **Runs 77 and 78** were judged again from copies of their records, with the stricter rule for trips of [the sixth check](#the-sixth-check). Every promise was still kept. The same 27 rules were lifted in run 77, and none in run 78.
@@ -360,7 +360,7 @@ Run 83 is the same command on the fix. It kept every promise, but the case was r
 **All sixteen planted bugs** of `make planted` were caught at c44aef1c, in three batches on four cores each. Each broke one check and no other.
 
 **Without faults,** at c44aef1c, all 200 chains of `make chains` passed. They had 2,045 runs, with 1,840 bounds, 495 forced trips and 122 restores. All 110 of the review's scripts said that their bug was gone.
-[The differential check](bug-h19-random-studies-that-are-refused.md#the-last-differential-check) found no wrong answer in 3,231 runs, but one crash, which has been fixed, and 17 refusals of feasible studies.
+[The differential check](bugs/h19-random-studies-that-are-refused.md#the-last-differential-check) found no wrong answer in 3,231 runs, but one crash, which has been fixed, and 17 refusals of feasible studies.
 `make fuzz` passed at 93482488, with a minute for each of its eight targets. A first start at c44aef1c fuzzed nothing, because a stray variable in the environment gave it a bad option.
 
 **`make test` has not passed ten times in a row.** [Its runs](test-time.md#all-the-runs) include four failures from aebb2a37 on. The causes of three have been fixed, and the fourth is the short run at 3115b814 below. One test also **failed** [under the race detector](race-detector.md#the-last-run).
@@ -371,13 +371,13 @@ These were made by those who wrote or attacked the fixes. They are not part of t
 
 | Commit | Command | Cores | Verdict |
 |---|---|---|---|
-| 7dd1d1e9 | The story `restore-after-commit`, with a daemon that was made to panic | 2 | It broke *stays up* and nothing else, as [it was meant to](bug-t11-survived-panics.md). |
+| 7dd1d1e9 | The story `restore-after-commit`, with a daemon that was made to panic | 2 | It broke *stays up* and nothing else, as [it was meant to](bugs/t11-survived-panics.md). |
 | 7dd1d1e9 | The story `flipped-bits` and others, with two areas | 2 | **No verdict.** Its author's time limit cut it off in the first story, after 57 flips. Its logs have no survived panic. |
 | 7dd1d1e9, with the fixes that had been merged by then | `go test ./tests/faults` | 2, overloaded | **Failed:** *available*, with no commit of a new run for two minutes, and so *atomic* and *one outcome* for want of the read-back. The load average was 120 to 170, and other tests shared the two cores. There was no witness, so overload is **not proven** to be the cause. It was not repeated, and counts under P65. |
 | 112008e2 | The short run | 3 | All kept: 28 faults, 25 versions and 14,751 calls. |
 | a775fa95 | The short run | 3 | All kept: 28 faults, 21 versions and 14,899 calls. |
 | 3115b814 | The short run, within `make test` | 12, overloaded | **Failed:** *available*, with no commit of a new run for two minutes from the start of the story `forgetful-majority`, and so *atomic* and *one outcome* for want of the read-back. The rest of the suite and a run of the race detector shared those cores, and the machine's load average reached 270. Three older runs committed in those two minutes, and the workers' jobs took four to five times as long as their solving. There was no witness, so overload is **not proven** to be the cause. It counts under P65. |
-| Before cee7b12d | A cluster of 5489f1a, upgraded while its archive hung | 3 | **Failed:** no leader could read the open runs. That was [a bug in a fix](bug-w1-carried-state.md#a-run-that-goes-back-through-an-upgrade), and the same case committed with cee7b12d's change. |
+| Before cee7b12d | A cluster of 5489f1a, upgraded while its archive hung | 3 | **Failed:** no leader could read the open runs. That was [a bug in a fix](bugs/w1-carried-state.md#a-run-that-goes-back-through-an-upgrade), and the same case committed with cee7b12d's change. |
 
 ## The eighth check
 
@@ -416,7 +416,7 @@ No other `make faults*` target was run, and nothing at full size. The known issu
 ## The ninth check
 
 A ninth reader, who wrote none of the code, repeated the check after the last fixes, one run at a time on six cores, with the eighth's recorders unchanged. Their witness noted no wake-up or sync of over 0.5 s. The other runs had only a log of the machine's load.
-Runs 107, 109 and 111 to 117 are scripts without load, which tried to break the fixes of [W56](bug-w56-plan-of-a-withdrawn-proposal.md) and [W57](bug-w57-tie-outage-after-a-roll-back.md). The earlier release in them is 5489f1a.
+Runs 107, 109 and 111 to 117 are scripts without load, which tried to break the fixes of [W56](bugs/w56-plan-of-a-withdrawn-proposal.md) and [W57](bugs/w57-tie-outage-after-a-roll-back.md). The earlier release in them is 5489f1a.
 
 | | Commit | Command | Faults | Versions | Calls | Verdict |
 |---|---|---|---|---|---|---|
@@ -445,7 +445,7 @@ Runs 107, 109 and 111 to 117 are scripts without load, which tried to break the 
 | 128 | b48114d0 | `make faults-restores` | 36 | 58 | 27,188 | All kept. |
 
 Runs 122 and 123 failed only in the scenes that set up known issues. The one new bug, of runs 107 and 111, is now the known issue W57.
-After d02f3475, b48114d0 undid the fix of [H35](bug-h35-restore-after-areas-left.md), which changed how a restored coordinator recovers. Only run 128 has that change.
+After d02f3475, b48114d0 undid the fix of [H35](bugs/h35-restore-after-areas-left.md), which changed how a restored coordinator recovers. Only run 128 has that change.
 The recorder was not run as in run 15, which has failed P65 at every commit. No other `make faults*` target was run, and nothing at full size.
 
 ## The tenth check
@@ -612,7 +612,7 @@ The runs' verdicts are of d02f3475, unless a row says otherwise, and the known i
 
 | Verdict | Promises | Why |
 |---|---|---|
-| **Broken** | P30 | Run 127: a run that is refused as `bad_input` exits 2, and not 3. [B73](bug-b73-status-2-without-a-message.md) keeps that on purpose, and it is not among the known issues. |
+| **Broken** | P30 | Run 127: a run that is refused as `bad_input` exits 2, and not 3. [B73](bugs/b73-status-2-without-a-message.md) keeps that on purpose, and it is not among the known issues. |
 | **Broken** | P6, P21, P150, P164 and P215 | W13 in run 122, and W13a in run 123. |
 | **Broken** | P65 and P79 | B19 and B41, in run 122. |
 | **Broken** | P97, P103 and P162 | L19, B15 and L4, in run 123. H35 and L30 break P97 too. |
@@ -753,7 +753,7 @@ Promises that are not named here have the verdict of the next table.
 | Verdict | Promises |
 |---|---|
 | **Broken** in run 29 (4204ead8), as the recorder judges it | P65, for a what-if while an area's only worker is mostly down |
-| **Broken** on purpose since 1e580b15, as a cost of [W17's fix](bug-w17-engines-stop-too-soon.md). No run times it. | P76, by about two calls when an agreement strains an area |
+| **Broken** on purpose since 1e580b15, as a cost of [W17's fix](bugs/w17-engines-stop-too-soon.md). No run times it. | P76, by about two calls when an agreement strains an area |
 | **Broken** by [an open bug](../README.md#known-issues), besides those in the next table | P186 (W13). P197, for an earlier release's archive (W1). |
 | **Kept** in run 31 (dba2d208), outside the cases that are broken, and most of them again in the later runs | P1 to P8, P12, P13, P16 to P24, P26 to P28, P30 to P38, P49, P51, P52, P54, P57 to P60, P65, P66, P68 to P72, P75, P82, P89, P90, P95, P99, P128, P137, P147, P155, P156, P163, P175, P176. P194 and P200, as far as the list says that a fault run checks them. |
 | **Kept** in the run that is made for them | P83, P169, P172 and P185, in run 33 (58b36296). P96 to P98 and P167, for the coordinator, in run 34 (58b36296). P45 to P47, beside an integer-only area, in run 35 (58b36296). P136, in run 36 (49694461). |
@@ -780,20 +780,20 @@ Promises that are not named here have the verdict of the next table.
 |---|---|
 | **Broken** by bugs that were open then. No run with the fixes met these cases. | P6 and P8 (W13, S4), P11 (H19), P15 and P157 (S13), P23 (H3), P65 (B19), P97 (L4), P99 (L1), P103 (B15), P108 (B8), P115 (L6), P117 (W5) |
 | **Broken** on three and four cores (ea6acef, baad947), and kept on six. Since fixed (B20). | P65 and P81, for [what-ifs on busy cores](#what-ifs-on-busy-cores) |
-| **Broken** once on four cores (baad947), by [a slow submission](bug-b23-restarts-under-overload.md#the-two-other-late-runs) | P75, by a refusal that was 2.09 s late |
+| **Broken** once on four cores (baad947), by [a slow submission](bugs/b23-restarts-under-overload.md#the-two-other-late-runs) | P75, by a refusal that was 2.09 s late |
 | **Broken** in run 15 (4b3ee10), as the recorder judges it | P65, for what-ifs while an area's only worker is mostly down |
 | **Broken** in run 5, and since fixed (B17) | P66 |
-| **Broken** once on overloaded cores, at 0a19a87, in part by [B23](bug-b23-restarts-under-overload.md), which has since been fixed | P65 for publishing runs |
+| **Broken** once on overloaded cores, at 0a19a87, in part by [B23](bugs/b23-restarts-under-overload.md), which has since been fixed | P65 for publishing runs |
 | **Broken** in run 10 (33625b9), fixed in baad947, and kept in run 12 (f210859) | P112, and P65 with it, for a plain run that a roll overtakes. P122, for the version that a what-if names. |
 | **Kept** under faults and load on the final code, outside the cases above | P1 to P8, P12, P13, P16 to P24, P26 to P38, P45, P46, P49, P57 to P60, P65, P66, P68 to P72, P75, P82, P89 to P91, P95, P99, P108, P128, P137, P147, P155, P156 |
 | **Kept** under faults and load, but last checked at an earlier commit | P51, P52 and P54 in run 12 (f210859), P47 in run 7 (ea6acef), P136 in run 1 (8ca28e5) |
 | **Kept** in the chains, which have no load (8ca28e5, and the failed seeds again at 509f417) | P53, P55 for ties, P63, P97 otherwise, P109 to P111, P115 otherwise |
 | **Not checked** by these runs. Most have tests in `make test`, which the list names. | P9, P10, P14, P25, P39 to P44, P48, P50, P56, P61, P62, P64, P67, P73, P74, P76 to P80, P83 to P88, P92 to P94, P96, P98, P100 to P102, P104 to P107, P113, P114, P116, P118 to P121, P123 to P127, P129 to P135, P138 to P146, P148 to P154, P158, P159 |
 
-Of the `make faults*` targets, the readers of the first check ran only `faults-events`, `faults-flips` and `faults-day` in full. They did not run `make planted`, nor anything at full size ([H17](bug-h17-unexplained-failures.md)) or on separate machines.
+Of the `make faults*` targets, the readers of the first check ran only `faults-events`, `faults-flips` and `faults-day` in full. They did not run `make planted`, nor anything at full size ([H17](bugs/h17-unexplained-failures.md)) or on separate machines.
 
 ### Two more runs at b48114d0
 
 These were started by an author of the fixes, and so are no part of the independent check. `make faults-restores` kept every promise, through 36 faults.
-The wider recorder made 8,495 calls through 162 faults and 81 versions, and **failed** P144 by [a solver's traceback in a log](bug-b79-traceback-of-an-orphan.md). It kept all the others that it checks.
+The wider recorder made 8,495 calls through 162 faults and 81 versions, and **failed** P144 by [a solver's traceback in a log](bugs/b79-traceback-of-an-orphan.md). It kept all the others that it checks.
 At d02f3475, 200 chains with 2,045 runs all passed, and none of the review's 110 scripts showed its bug.

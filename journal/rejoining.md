@@ -45,7 +45,7 @@ and nothing that A or B can see differs from the case in which they did not. So 
 waits, although its disk is almost always fine. That costs availability only while
 two of three are already out of action. `tielined override` lets a person supply
 the missing knowledge. After [an orderly stop](orderly-restart.md), B can now supply it,
-and after [a crash of the process alone](bug-b19-dead-and-crashed.md), B and A's machine can.
+and after [a crash of the process alone](bugs/b19-dead-and-crashed.md), B and A's machine can.
 
 ## Checking it
 

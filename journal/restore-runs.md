@@ -45,5 +45,5 @@ short run of `make test` at a69aa145, which committed nothing for two minutes on
 The fix to *resumes* shifted the simulator's random numbers, and a planted bug then went uncaught. Only 17 of 5,000 schedules with a lying replica expose it, and the test had 500. It now has 5,000.
 
 The differential check ran at 13afd1c9, on seeds 420000 to 420091 of all thirteen kinds. In 3,107 runs it found no invalid result, broken ramp, false bound, false proof or crash.
-Of the 2,863 feasible ones, 16 were refused at their deadline, ten of them with engines beside a slow area, and 13 reached its limit of processor time. Those are [H19](bug-h19-random-studies-that-are-refused.md).
+Of the 2,863 feasible ones, 16 were refused at their deadline, ten of them with engines beside a slow area, and 13 reached its limit of processor time. Those are [H19](bugs/h19-random-studies-that-are-refused.md).
 We did not run the same seeds on the earlier code.

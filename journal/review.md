@@ -31,7 +31,7 @@ The danger of such a check is that it condemns good disks, since that could stop
 trials below and in `TestNoAcknowledgedWriteIsLostUnderFaults`, it condemned none.
 
 What remains: records after the last manifest, if the very last are lost. A member that was catching up could also
-compact past its manifest, until [L12](bug-l12-compaction-past-the-manifest.md) was fixed.
+compact past its manifest, until [L12](bugs/l12-compaction-past-the-manifest.md) was fixed.
 
 ### 2. A second restore could void a version that an area was serving (fixed in 72ff2ad)
 

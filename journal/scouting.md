@@ -2,7 +2,7 @@
 
 ## The problem
 
-Tiny studies shed load needlessly ([W17](bug-w17-engines-stop-too-soon.md)), and with a twin in every area they were far too dear ([W381](bug-w381-twins-in-every-area.md)) or refused ([H383](bug-h383-twins-refuse-a-feasible-hour.md)).
+Tiny studies shed load needlessly ([W17](bugs/w17-engines-stop-too-soon.md)), and with a twin in every area they were far too dear ([W381](bugs/w381-twins-in-every-area.md)) or refused ([H383](bugs/h383-twins-refuse-a-feasible-hour.md)).
 An area of two large units can give only a few narrow ranges of net export. A relaxation does not show those, and the pump forgets each miss and raises its premium until somebody sheds load.
 
 ## The design
@@ -29,7 +29,7 @@ Scouting has its own count of attempts, so moves and trades keep the patience an
 
 Seeds 7000 to 7999 of the trial `costs` were rehearsed with default options: a quarter each with quick areas, a slow one, an engine and a twin, and a third of them scarce.
 To save processor time, a rehearsal was ended once matching plans were within 0.1% of the central optimum, or within 1% without shedding. About 96% were, so what those would have published was not audited.
-A rehearsal has a worker for each of six attempts. A cluster with fewer makes fewer attempts: see [W471](bug-w471-an-engine-beside-a-twin.md).
+A rehearsal has a worker for each of six attempts. A cluster with fewer makes fewer attempts: see [W471](bugs/w471-an-engine-beside-a-twin.md).
 
 | | [Before](when-to-stop.md#unseen-seeds), of 394 others | Now, of 1,000 | Target |
 |---|---|---|---|

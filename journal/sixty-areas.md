@@ -38,4 +38,4 @@ keeping the walls of engines that plan again, and counting stalls by area.
 
 ## Decision
 
-The rule for three slow areas, bc9436ec, is not adopted, and [another](bug-kw2-plans-far-from-their-targets.md) has since been. It gained only on the seed that it was made for, and [the one unseen continent](final-figures.md) was refused with it as without it.
+The rule for three slow areas, bc9436ec, is not adopted, and [another](bugs/kw2-plans-far-from-their-targets.md) has since been. It gained only on the seed that it was made for, and [the one unseen continent](final-figures.md) was refused with it as without it.

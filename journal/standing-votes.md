@@ -41,7 +41,7 @@ Three rules are tighter than the model's, and rest on argument and the simulator
 | Holding and absence | One path freezes the ties and negotiates again. They differ in who answers whether the plan stands. | Dropping the held area's vote. An area that has not opted in could then no longer be held. |
 | An uncovered absence | A run by hand is refused after 15 s if the area has opted in. Any other run says why it is stuck, and waits. | Always refusing. A slot has nobody to submit it again, and the area may return. |
 | A new leader | It listens 2 s for an area that the latest version lacks. Silence is counted in its own ticks. | 15 s after every failover. By the wall clock, a leader that was paused takes everybody for absent. |
-| Replanning | In the workers' lanes for what-ifs, 2 s after a change, or up to 30 s if a run is under way. [Ahead of the publishing runs](bug-h509-what-if-blocks-a-missed-plan.md) if a missed version awaits it. | As a publishing job. The run that usually follows would have to stop it, and restart the solver. |
+| Replanning | In the workers' lanes for what-ifs, 2 s after a change, or up to 30 s if a run is under way. [Ahead of the publishing runs](bugs/h509-what-if-blocks-a-missed-plan.md) if a missed version awaits it. | As a publishing job. The run that usually follows would have to stop it, and restart the solver. |
 
 ## Measurements
 

@@ -4,8 +4,8 @@
 
 [The first design](stores-and-losses.md#through-time) kept no record of measurements, on the guess that following one forward gives
 the same level however often it is done. That needs the file to keep the measurement and the past inflow, and the horizon to keep the
-periods since. None of these holds in daily use: see [W217](bug-w217-roll-loses-a-measurement.md) and
-[W218](bug-w218-old-measurement-makes-water.md).
+periods since. None of these holds in daily use: see [W217](bugs/w217-roll-loses-a-measurement.md) and
+[W218](bugs/w218-old-measurement-makes-water.md).
 
 ## The options
 
@@ -25,7 +25,7 @@ next measurement finds it.
 
 ## Stored plans
 
-A plan without accounts may already have counted the file's measurement. [W424](bug-w424-upgrade-counts-twice.md) says how that is found.
+A plan without accounts may already have counted the file's measurement. [W424](bugs/w424-upgrade-counts-twice.md) says how that is found.
 
 ## Beyond one version
 

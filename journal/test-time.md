@@ -77,19 +77,19 @@ Other programs were using the same cores in every run. Before these, the Go test
 | dbfd192 | 6 | Side by side | 14 min | The central solve, and the fault tests' time limit |
 | 6e8b651, with the shorter check | 6 | Side by side | 13 min | None |
 | d503a6e | 32 | Side by side | 4.6 min | The renewal, and the test after it |
-| aebb2a37 | 18 | Side by side | 18 min | A port that stayed taken ([T15](bug-t15-port-held-by-a-child.md)) |
+| aebb2a37 | 18 | Side by side | 18 min | A port that stayed taken ([T15](bugs/t15-port-held-by-a-child.md)) |
 | aebb2a37, fresh clone | 2 | In turn | 60 min | None |
 | 794185ae | 18 | Side by side | 13 min | Two tests, by an import that broke the layers |
 | b3f13728 | 18 | Side by side | 14 min | The same two. The import was mended in 11456e81. |
 | e8dcc11b | 18 | Side by side | 11 min | None |
 | e8dcc11b | 12 | Side by side | 12 min | None |
 | 3115b814 | 12, shared with the race detector | Side by side | 25 min | [The short fault run](promise-checks.md#runs-by-others-since-the-fifth-check), probably through overload |
-| 4c4ef3d7, in CI | 32 | Side by side | 16 min | A trace's last round ([T16](bug-t16-last-round-of-a-trace.md)) |
+| 4c4ef3d7, in CI | 32 | Side by side | 16 min | A trace's last round ([T16](bugs/t16-last-round-of-a-trace.md)) |
 | 4c4ef3d7 | 12 | Side by side | 19 min | None |
-| 8a74fe37 | 12, shared with other tests | Side by side | 18 min | [The short fault run](bug-b23-restarts-under-overload.md#what-is-left-of-p65), through overload |
+| 8a74fe37 | 12, shared with other tests | Side by side | 18 min | [The short fault run](bugs/b23-restarts-under-overload.md#what-is-left-of-p65), through overload |
 | 08013ec8, ccd07f8c | 12 | Side by side | 16 and 14 min | A format, a planted bug's patch and a test of `status`, which had not followed two fixes. All were mended in 62a9cd07. |
 | 4303621d, 0485f6c6, 442e211a twice, d02f3475 | 12 | Side by side | 11 to 14 min | None |
-| 62a64af9 | 12 | Side by side | 15 min | One story of the simulator, in which a slot committed before a run by hand. It failed 20 times in 20 there, and never in 1,500 once [that commit's change to a recovery](bug-h35-restore-after-areas-left.md#the-fix-is-undone) was undone. |
+| 62a64af9 | 12 | Side by side | 15 min | One story of the simulator, in which a slot committed before a run by hand. It failed 20 times in 20 there, and never in 1,500 once [that commit's change to a recovery](bugs/h35-restore-after-areas-left.md#the-fix-is-undone) was undone. |
 | d001542b | 32, with 18 Python processes | Side by side | 9 min, installed already | None |
 | cffa3ee6, fresh clone | 12, shared with the race detector | Side by side | 28 min | None |
 

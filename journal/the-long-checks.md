@@ -12,7 +12,7 @@ They took the newest code as they began, so none has run on the last commit.
 | `-hold`, `-disks` | 58649298 | Passed. |
 | `-bids`; `-held-bids`, `-partitions`, `-clocks` | 1a7a4923; 24349a8c | Passed. |
 | `-pool`; `-flips`; `-slow` | 4b574199; acbd8fec; 6ff94253 | Passed. |
-| `-archive`, `-copies` | 2311b5bf | **Broke** *prompt*, and the second *once a slot*, while the solvers were loading: [KH8](bug-kh8-solvers-load-after-a-restart.md). Both passed with its fix. |
+| `-archive`, `-copies` | 2311b5bf | **Broke** *prompt*, and the second *once a slot*, while the solvers were loading: [KH8](bugs/kh8-solvers-load-after-a-restart.md). Both passed with its fix. |
 | `-events` | 58649298 | **Broke** *once a slot* by KH8. Not run again. |
 | `-storage` | 58649298 | **Broke** *prompt* and *once a slot* by KH8, and *bounded* six times by the judge's mistake below. The same record now keeps *bounded*. Not run again. |
 | `-absent` | 189f2c0b | **Broke** *prompt*, since the harness's proxy opened thousands of abandoned connections after a cut. **Broke** *survives*, which judged a what-if against the wrong version. |
@@ -21,7 +21,7 @@ They took the newest code as they began, so none has run on the last commit.
 | `-loops` | 54b4f52f | **Broke** *available*, and so ended early. Its 18 workers had three cores, and each run improved for about three minutes. |
 | `-loops`, on six cores | e275e916 | Passed. |
 | `-chains` | 3daab87a | One of 24 **failed**: the judge did not list a refusal's true reason. |
-| `-absent-day`, on six cores | 90114039 | Kept *available*, and **broke** *absent* three times: [B543](bug-b543-an-absent-plan-differs-between-versions.md). |
+| `-absent-day`, on six cores | 90114039 | Kept *available*, and **broke** *absent* three times: [B543](bugs/b543-an-absent-plan-differs-between-versions.md). |
 
 ## Other checks
 
@@ -30,14 +30,14 @@ They took the newest code as they began, so none has run on the last commit.
 | The 119 cases that first showed the bugs up to 251 | 189f2c0b | 117 are gone. H203 **still shows**. W226's script does not expect its run's refusal. |
 | `make planted` | 189f2c0b | 18 of 19 caught. `no-catch-up` was **missed**: it lost a version, but the coordinator then refused to name the latest. The plant now removes that guard too, and was caught three times of three. |
 | `make fuzz` | 58649298 | **Failed**, since the fuzzer overwrote the task that it answered. It passed at 969dcf0d. |
-| `make chains`, seeds 81000 to 81199 | 6e0ddce6 | Ten **failed**. Four were [H535](bug-h535-a-limit-keeps-its-price.md), and six the judge's. |
-| `make differential` | 0b1c8f99 | **Stopped** after 155 of 1,000 seeds, which took 33 minutes on five cores. It had eight findings: three runs unfinished ([H515](bug-h515-a-slow-area-creeps.md)), and five dearer when warm or under a wider limit, all beside a slow area (W17). |
+| `make chains`, seeds 81000 to 81199 | 6e0ddce6 | Ten **failed**. Four were [H535](bugs/h535-a-limit-keeps-its-price.md), and six the judge's. |
+| `make differential` | 0b1c8f99 | **Stopped** after 155 of 1,000 seeds, which took 33 minutes on five cores. It had eight findings: three runs unfinished ([H515](bugs/h515-a-slow-area-creeps.md)), and five dearer when warm or under a wider limit, all beside a slow area (W17). |
 | The brief's straggler, 40 s a call among twelve areas | 5a5e777c | A scarce day (83001) committed in 53 s and a solar one (83002) in 720 s, both on the same three cores. |
 | `.ci/run`, beside other work | ee0b3d3a | **Failed:** a simulated run that H487's fix had made too slow, a lambda that could not be pickled, and the list of known issues. |
 | `.ci/run`, beside other work | f6a808fb | **Failed** on a link to this page, which was not yet written. |
 | `make test` on two cores | 2311b5bf | Passed, in two hours. |
 | `go test -race`, without the simulator and the fault runs | a7b9f16c | No race in 33 packages. Nine **failed to build**, since the build cache was cleared meanwhile. They passed at d9c8e825, and so did the simulator with 200 schedules. |
-| `make chains`, seeds 82000 to 82199 | 5a5e777c | No pricing stalled. Two **failed** on a refusal's reason: one by the judge's mistake, and [H544](bug-h544-refused-for-other-ties.md). |
+| `make chains`, seeds 82000 to 82199 | 5a5e777c | No pricing stalled. Two **failed** on a refusal's reason: one by the judge's mistake, and [H544](bugs/h544-refused-for-other-ties.md). |
 
 Later, `faults-absent` passed at 5a5e777c, the day of 96 runs passed with five areas, and `.ci/run` passed at 24a9fc82 and 3c8f91ec.
 
@@ -53,7 +53,7 @@ The machine was full throughout. The code after fb60d12c differs only in the lis
 | `faults-absent-day` | 890d42aa, 6 | Passed. |
 | `faults-pool` | 265ef960, 3 | Passed. |
 | `faults-flips` | 267a5d78, 4 | **Broke** *available* and *prompt*, and ended early. Other tests had been put on its cores. A price call took 11 ms before that, and 155 to 208 ms in the minutes without a commit. Not run again. |
-| `faults-events` | fb60d12c, 4 | **Broke** *available* and *prompt*, and ended early. That is [H605](bug-h605-late-slots-hold-back-a-run.md). The late reads came while other tests shared its cores. |
+| `faults-events` | fb60d12c, 4 | **Broke** *available* and *prompt*, and ended early. That is [H605](bugs/h605-late-slots-hold-back-a-run.md). The late reads came while other tests shared its cores. |
 | `faults-events` | 82f474d9, 6 | Passed. |
 | `faults-day` | 6be51216, 3 | **Broke** *available* at once, and ended early. Price calls took 111 to 140 ms, and nearly every slot missed its deadline: H605 again. |
 | `faults` | fb60d12c, 3 | Passed, in 47 minutes. |
@@ -66,13 +66,13 @@ The machine was full throughout. The code after fb60d12c differs only in the lis
 | KH2, KH3 and KH4 at 900 s | 8 cores | KH2 was **refused** before its fix, and committed after it. The others committed. See their own files. |
 | `.ci/run` | fb60d12c, 12 | Passed. |
 
-Then `faults-absent` passed at fb60d12c. At ccd1498f so did `-day` on six cores, `-hostile` and `make demo`, while `make fuzz` **failed** with [H606](bug-h606-tampered-answers-make-fixing-panic.md), and so left its later targets out.
-`faults-storage` **broke** *available* on three cores ([H608](bug-h608-long-calls-begin-again.md)). On three cores `planted` caught 14 and **missed** four, whose runs ended without a commit.
+Then `faults-absent` passed at fb60d12c. At ccd1498f so did `-day` on six cores, `-hostile` and `make demo`, while `make fuzz` **failed** with [H606](bugs/h606-tampered-answers-make-fixing-panic.md), and so left its later targets out.
+`faults-storage` **broke** *available* on three cores ([H608](bugs/h608-long-calls-begin-again.md)). On three cores `planted` caught 14 and **missed** four, whose runs ended without a commit.
 **Not run in this pass:** `-loops`, `-slow`, `-clocks`, `-partitions`, `-disks`, `-copies`, `-held-bids`, `-race`, the suite on two cores, and `make test` three times in a row.
 
 ## The third pass
 
-CI **failed** at e2ed776a: see [B607](bug-b607-the-suite-fills-a-disk.md). The code after e111f83d differs only by the fix of W656.
+CI **failed** at e2ed776a: see [B607](bugs/b607-the-suite-fills-a-disk.md). The code after e111f83d differs only by the fix of W656.
 
 | Check | Commit, cores | Result |
 |---|---|---|
@@ -89,7 +89,7 @@ CI **failed** at e2ed776a: see [B607](bug-b607-the-suite-fills-a-disk.md). The c
 | `go test -race`, without the simulator and the fault runs | 4a658dab, 3 | Passed. |
 | `.ci/run` | b775a0d1 and e111f83d, 14 | Passed, in 24 minutes. Its temporary files took at most 2.5 GB, sampled twice a minute, and the checkout 2.6 GB. |
 | An independent record of about 118,000 calls | e2ed776a, 4 | It **broke** nine promises, by W616, W617, H618, W621, L622 and H627. 54 held wholly, 58 as far as it reached, 33 cannot be judged from it, and 61 were not exercised. |
-| Its first six parts again | e111f83d, 4 | Four held. One showed [B657](bug-b657-status-names-no-version-after-a-restore.md). One **complained** of P58 and P59, for a slot that planned a period which had begun. No version had that period, and the plans' starts differ only in `x-unplanned_until_unix_ms`. |
+| Its first six parts again | e111f83d, 4 | Four held. One showed [B657](bugs/b657-status-names-no-version-after-a-restore.md). One **complained** of P58 and P59, for a slot that planned a period which had begun. No version had that period, and the plans' starts differ only in `x-unplanned_until_unix_ms`. |
 
 **Not run in this pass:** `-absent`, `-archive`, `-bids`, `-pool`, `-chains`, `make chains`, `make differential` and the cases up to 251. The fixes from 607 on were not timed against a60cfe41.
 

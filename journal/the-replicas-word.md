@@ -18,7 +18,7 @@ Rival files can now never overtake each other, so a replica that took one while 
 replaces its rival, whose command never reported success. We first meant to keep a rival that has more revocations. But a group of one that is moved with an old copy
 gets just such a file in its grant, and would have let an expelled area in.
 
-At first a folder with a rival file was never repaired, and its changes had to be repeated. That made a disaster worse: see [H345](bug-h345-moves-with-a-stale-folder.md).
+At first a folder with a rival file was never repaired, and its changes had to be repeated. That made a disaster worse: see [H345](bugs/h345-moves-with-a-stale-folder.md).
 Each file now also lists what its changes were, and the next command merges the two. Only rivals with different authorities are left to a person.
 
 ## Knowing the certificates

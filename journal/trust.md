@@ -54,7 +54,7 @@ and lets us choose it. So a replica's n-th certificate has the names of generati
 lowest generation that is still good, and clients ask for that. Renewing breaks no client with an old card,
 and revoking shuts out exactly the older certificates.
 
-Copies of a party's folder can disagree about generations, so a client can also [ask for one certificate by its serial number](bug-h595-a-copys-card-raises-a-generation.md).
+Copies of a party's folder can disagree about generations, so a client can also [ask for one certificate by its serial number](bugs/h595-a-copys-card-raises-a-generation.md).
 
 ## Rotating an authority
 

@@ -43,7 +43,7 @@ every area is at the edge of what it can do.
 |---|---|
 | Walls yield where they contradict each other | As hard rows they sent the flows thousands of MW astray, and an intraday run on seed 10001 took 653 s. |
 | The twins first settle to within 2 MW, under doubling weights | Pricing stops on money, and left targets up to 820 MW outside a network's reach on seed 10009. That run went from 111 s to 70 s. It costs an ordinary day 1 to 4 s. |
-| The premium is 200 typical prices ([now 15](bug-kw3-firm-targets-shed-load.md)), plus only three of the hour's own | With thirty of its own, seeds 10003, 10006 and 10015 closed in one call, but at gaps of 0.26, 0.16 and 0.52%. With three they take two calls, and all end at 0.15%. |
+| The premium is 200 typical prices ([now 15](bugs/kw3-firm-targets-shed-load.md)), plus only three of the hour's own | With thirty of its own, seeds 10003, 10006 and 10015 closed in one call, but at gaps of 0.26, 0.16 and 0.52%. With three they take two calls, and all end at 0.15%. |
 | Where walls contradict, only one area plans afresh | When all shared the last MW, several started a unit for it: 0.54% on seed 10006, against 0.10%. |
 | That area is one that missed its firm target | It has rounded a marginal unit down. I first chose among the others, since they had shown no limit, and got 0.26 and 0.54% on seeds 10003 and 10006, against 0.15%. Seed 10015 lost by it: 0.09% in three calls became 0.15% in two. |
 

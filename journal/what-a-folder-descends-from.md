@@ -41,7 +41,7 @@ in a current folder.
 - An old file that is edited and put into a current folder looks like any other edit.
 - So does an old copy without its `tieline-loads.txt`, at the path from which the same credentials last loaded. It can
   replace only what those credentials loaded. The same goes for a copy of the template, or of tomorrow's folder, whose
-  file has been written since that load ([L396](bug-l396-renamed-folder.md)).
+  file has been written since that load ([L396](bugs/l396-renamed-folder.md)).
 
 ## What it costs
 

@@ -23,7 +23,7 @@ Only the last was built, so the others have no numbers.
   call the what-if keeps the worker for a sixteenth of its time. The ordinary wait for the next round counts towards that. It is capped
   at 0.4 s, since a worker that is silent for 0.75 s gets a spare. So beside endless calls of 40 s a what-if gets only 1%.
 - Between workers the kernel decides: niceness 17 against 5, or weights of 23 and 335. `SCHED_IDLE` has a weight of 3, which is
-  what [starved them](bug-b20-what-ifs-on-a-saturated-machine.md). The solver loads at niceness 5, once, and a run on a saturated machine pays for that.
+  what [starved them](bugs/b20-what-ifs-on-a-saturated-machine.md). The solver loads at niceness 5, once, and a run on a saturated machine pays for that.
 - Waiting publishing runs have a third process, at full priority, and get every pause. The coordinator holds back a version that
   would make a more urgent run begin again, which was the reason to deny them.
 - A result travels with the request for the next job, and a short job starts no thread for its lease.

@@ -2,8 +2,8 @@
 
 ## The problem
 
-Tiny studies were published with load shed needlessly, and most of the deadline unused: see [W246](bug-w246-short-deadline.md), [W247](bug-w247-hurried-standard.md) and
-[W248](bug-w248-shedding-beside-an-engine.md). Five places each decided a part of whether a run was done. `search.go` now has the rule, and the manual states it.
+Tiny studies were published with load shed needlessly, and most of the deadline unused: see [W246](bugs/w246-short-deadline.md), [W247](bugs/w247-hurried-standard.md) and
+[W248](bugs/w248-shedding-beside-an-engine.md). Five places each decided a part of whether a run was done. `search.go` now has the rule, and the manual states it.
 
 All figures are rehearsals of `tests/differential/lumpy.py`: two to four areas with one to three large units each, judged against a central solve.
 

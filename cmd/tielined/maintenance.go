@@ -53,7 +53,7 @@ func nodeCommand(use, help string, run func(*cobra.Command, *config.Node, []stri
 // withoutArchive names the flag that lets a backup or a restore go on although the archive is broken. A backup is
 // also smaller by the size of the archive, but the gain was not measured. It is off because such a backup cannot
 // bring back the archived versions. Turn it on if the archive is out of reach, or has backups of its own. See
-// journal/bug-l14-backups-without-the-archive.md.
+// journal/bugs/l14-backups-without-the-archive.md.
 const withoutArchive = "without-archive"
 
 func withArchiveFlag(command *cobra.Command) *cobra.Command {

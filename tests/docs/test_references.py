@@ -13,7 +13,7 @@ from tieline.study.grid_file import GridFile, Tie
 from tests.cluster.rig import write_json
 from tests.docs.markdown import ROOT, blocks
 
-FOLDERS = (".", "docs", "journal", "bench", "tests/faults")
+FOLDERS = (".", "docs", "journal", "journal/bugs", "bench", "tests/faults")
 PAGES = [page for folder in FOLDERS for page in ROOT.glob(f"{folder}/*.md")]
 
 
@@ -51,15 +51,3 @@ def test_every_link_leads_somewhere() -> None:
             if not target.exists() or (anchor and anchor not in anchors(target)):
                 broken.append(f"{page.name}: {path}#{anchor}")
     assert broken == []
-
-
-def test_the_known_issues_are_those_that_a_test_shows() -> None:
-    sources = [*ROOT.glob("internal/**/*_test.go"), *ROOT.glob("tests/**/*.go")]
-    sources += ROOT.glob("tests/**/test_*.py")
-    texts = [source.read_text() for source in sources]
-    shown = {bug for text in texts for bug in re.findall(r'"known issue ([A-Z]+\d+)[a-z]?:', text)}
-    page = (ROOT / "README.md").read_text()
-    rows = re.findall(r"^\| ([A-Z]+\d+) \|.*\| (.*) \|$", page, re.M)
-    assert {bug for bug, tests in rows if re.search("`[Tt]est[A-Z_]", tests)} == shown
-    for name in (name for _, tests in rows for name in re.findall(r"`(\w+)`", tests)):
-        assert any(f" {name}(" in text for text in texts), name

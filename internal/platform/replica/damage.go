@@ -83,7 +83,7 @@ func (r *Replica) keepRepaired(ctx context.Context, e *etcd) {
 var pageWalks = regexp.MustCompile(`go\.etcd\.io/bbolt(\.\(\*Cursor\)|/internal/freelist)\.`)
 
 // outrunCycles starts the replica again before a damaged page that leads back to itself can exhaust the stack or the
-// memory. That is no panic, so disk.Guard cannot catch it. See journal/bug-kh1-cycle-of-pages.md.
+// memory. That is no panic, so disk.Guard cannot catch it. See journal/bugs/kh1-cycle-of-pages.md.
 func (r *Replica) outrunCycles(ctx context.Context) {
 	if machine.AwaitRunaway(ctx, heartbeat, pageWalks) {
 		r.fail(errors.New("using the database: its pages never end"))

@@ -15,7 +15,7 @@ import (
 )
 
 // A tie's ramp starts from the flow that was last committed for the period before. That is worked out here
-// alone, from committed versions, and goes to the method and to both ends. See journal/bug-w1-carried-state.md.
+// alone, from committed versions, and goes to the method and to both ends. See journal/bugs/w1-carried-state.md.
 
 // StartingFlows returns each tie's committed flow in the period before a run's first open one, as a series of
 // one number. It returns none if the run continues no version, and so starts from the grid's flow_t0_mw.

@@ -1,5 +1,5 @@
 // Package tryout says how much of a plan's prices crosses the border while the coordinator is only trying out its flows.
-// Such flows put units at the margin that no good schedule would use. See journal/bug-s472-scouting-shows-idle-prices.md.
+// Such flows put units at the margin that no good schedule would use. See journal/bugs/s472-scouting-shows-idle-prices.md.
 package tryout
 
 import (

@@ -259,7 +259,7 @@ class Solver(Engine):
     # calls to the solver: the example's famine took 12 rounds where it had taken 8 before those
     # calls were added. The gain of turning it on was not measured by itself. It is off because a
     # solver that overlooked `ignore_costs` would give false proofs. Turn it on once `solve` obeys
-    # that field. See journal/bug-w10-false-proofs.md.
+    # that field. See journal/bugs/w10-false-proofs.md.
     can_ignore_costs: bool = False
     """Only if it obeys a request's `ignore_costs` can it help prove that no agreement exists."""
 

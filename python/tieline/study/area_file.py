@@ -159,7 +159,7 @@ class AreaFile(Model):
     # of 47 were, and the worst was 2.8% above (the method of 5489f1a). It is off because the
     # coordinator and other areas learn steps of the area's supply curve. Turn it on for an area of
     # under 100 units with the built-in solver, if its operator accepts that. See
-    # journal/bug-s2-offers-need-consent.md, journal/offers.md and docs/performance.md.
+    # journal/bugs/s2-offers-need-consent.md, journal/offers.md and docs/performance.md.
     share_offers: bool = False  # its consent to sending its supply curve
     # Lets runs with `--allow-hold` go on while the area is out of reach, which otherwise stops all
     # areas. It is off because the area can then no longer name the latest version while it is cut

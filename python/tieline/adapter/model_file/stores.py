@@ -1,4 +1,4 @@
-"""Finding a store whose level the published plans do not give. See journal/bug-w55-lost-level.md.
+"""Finding a store whose level the published plans do not give. See journal/bugs/w55-lost-level.md.
 
 A plan has zeros for whatever its model lacked. That is the truth for a unit's output or commitment,
 but a store that is added, comes back or is renamed would be taken for empty. Only the operator can

@@ -20,7 +20,7 @@ _LEAST_SHARE = 0.2
 # In typical prices. Rungs are 4% apart up to ten, and 8% apart beyond that and below zero.
 _LEVELS = np.r_[np.arange(-4, 0, 0.08), np.arange(0, 4.6, 0.04), np.arange(4.6, 10, 0.08)]
 # Small bids get up to four rungs for each of those, which shows a price to 1%. Large ones cannot,
-# since each rung is a variable for the engine. See journal/bug-kw9-prices-without-duals.md.
+# since each rung is a variable for the engine. See journal/bugs/kw9-prices-without-duals.md.
 _FINEST, _MOST_FINE_RUNGS = 4, 50_000
 # More lie around the proposal, and around the price that it last showed, as shares of those.
 _NEAR_PROPOSAL, _NEAR_EARLIER = np.linspace(-0.0175, 0.0175, 8), np.linspace(-0.045, 0.045, 10)
