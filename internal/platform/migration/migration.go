@@ -88,8 +88,14 @@ func migrate(ctx context.Context, a publish.Archive, now clock.Source, log *slog
 	if format < 6 {
 		err = toFormat6(ctx, a, now, log)
 	}
+	if err == nil && a.Area == "" {
+		err = refuseOpenRuns(ctx, a.Store, now)
+	}
+	if err == nil && format < 7 {
+		err = toFormat7(ctx, a)
+	}
 	if err == nil {
-		err = toFormat7(ctx, a, now)
+		err = toFormat8(ctx, a)
 	}
 	if err == nil {
 		log.Info("the store has this release's format", "format", release.Format)
@@ -113,9 +119,9 @@ func toFormat6(ctx context.Context, a publish.Archive, now clock.Source, log *sl
 	return write(ctx, a.Store, store.Change{Put: append(found, store.Counter(formatKey, 6))})
 }
 
-func toFormat7(ctx context.Context, a publish.Archive, now clock.Source) (err error) {
+func toFormat7(ctx context.Context, a publish.Archive) (err error) {
 	if a.Area == "" {
-		err = errors.Join(refuseOpenRuns(ctx, a.Store, now), completeVotes(ctx, a), dropRepeatedConsents(ctx, a.Store))
+		err = errors.Join(completeVotes(ctx, a), dropRepeatedConsents(ctx, a.Store))
 	} else {
 		err = errors.Join(completeOffers(ctx, a.Store), listReplans(ctx, a.Store), markOldVersions(ctx, a.Store), stopRepeatingConsent(ctx, a.Store))
 	}
@@ -123,6 +129,10 @@ func toFormat7(ctx context.Context, a publish.Archive, now clock.Source) (err er
 		return err
 	}
 	return write(ctx, a.Store, store.Change{Put: []store.Entry{store.Counter(formatKey, 7)}})
+}
+
+func toFormat8(ctx context.Context, a publish.Archive) error {
+	return write(ctx, a.Store, store.Change{Put: []store.Entry{store.Counter(formatKey, 8)}})
 }
 
 func formatOf(ctx context.Context, s store.Store) (format uint64, err error) {

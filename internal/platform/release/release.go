@@ -9,12 +9,12 @@ const (
 	// Name is the release, as pyproject.toml has it.
 	Name = "0.1.0"
 	// Protocol is that of replicas and workers, which work together only if theirs are equal.
-	Protocol = 6
+	Protocol = 7
 	// API is that of users' programs. It rises only with a change that would break one.
 	API = 4
 	// Format is that of a store. Package migration brings any earlier one up to it. None has format 5,
 	// which the builds of format 4 would have opened.
-	Format = 7
+	Format = 8
 )
 
 // String describes this build.

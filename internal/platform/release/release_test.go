@@ -31,10 +31,10 @@ func TestNodesOfDifferentProtocolsAreToldWhoMustUpgrade(t *testing.T) {
 		check(t, path, map[string]string{
 			"":     "north must be upgraded: it names no protocol",
 			"x":    "north must be upgraded: it names no protocol",
-			"4":    "north must be upgraded: it has protocol 4, which cannot work with protocol 6",
-			"1005": "north must be upgraded: it has protocol 5, which cannot work with protocol 6",
-			"1006": "<nil>",
-			"1007": "the coordinator must be upgraded: it has protocol 6, which cannot work with protocol 7",
+			"4":    "north must be upgraded: it has protocol 4, which cannot work with protocol 7",
+			"1006": "north must be upgraded: it has protocol 6, which cannot work with protocol 7",
+			"1007": "<nil>",
+			"1008": "the coordinator must be upgraded: it has protocol 7, which cannot work with protocol 8",
 		})
 	}
 }

@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 import grpc
 
 # internal/platform/release has the same numbers, and their rules.
-PROTOCOL = 6
+PROTOCOL = 7
 API = 4
 HEADER = "tieline-protocol"
 _NODE_OFFSET = 1000
