@@ -10,8 +10,6 @@ from tieline.v1.worker_pb2 import GetInputsResponse
 from tests.adapter.price_taker import by_built_in_solver, by_own_model, inputs
 from tests.adapter.test_passed_periods import model_file, pglib, storage_unit
 
-pytestmark = pytest.mark.xdist_group("pypsa")
-
 
 def version(file, base=None, first=0, hour=0):
     """The store is emptied as early as it can be."""

@@ -8,8 +8,6 @@ from tests.adapter.test_openings import model
 from tests.adapter.test_passed_periods import network, storage_unit
 from tests.catalogue.handmade import unit_document
 
-pytestmark = pytest.mark.xdist_group("pypsa")
-
 
 @pytest.mark.parametrize("stores", [None, ["lake_{t}"]])
 def test_a_model_files_lake_is_not_refilled(tmp_path, stores):

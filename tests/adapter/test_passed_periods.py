@@ -9,7 +9,6 @@ from tests.adapter.test_openings import packed
 from tests.catalogue.handmade import unit_document
 
 pytest.importorskip("pypsa", reason="`make test` installs it")
-pytestmark = pytest.mark.xdist_group("pypsa")
 
 
 def pglib(folder, demand, mwh):

@@ -28,7 +28,6 @@ from tests.adapter.example import example_study, faults
 from tests.cluster.rig import write_json
 
 pytest.importorskip("pypsa", reason="`make test` installs it")
-pytestmark = pytest.mark.xdist_group("pypsa")
 
 Json = dict[str, Any]
 COAL = {"bus": "b", "p_nom": 100, "marginal_cost": 20, "carrier": "coal"}

@@ -10,8 +10,6 @@ from tests.adapter.price_taker import by_built_in_solver, by_own_model, inputs
 from tests.adapter.test_openings import packed
 from tests.adapter.test_pypsa_lakes import link, valley
 
-pytestmark = pytest.mark.xdist_group("pypsa")
-
 
 def network(folder, poor, gas_mw, least_mw=0, inflow_mw=0):
     links = [link("water", "x", 0.92), link("water", "x", poor) | {"p_min_pu": least_mw / 100}]

@@ -12,7 +12,6 @@ from tieline.study import InputError
 from tests.adapter.price_taker import PERIODS, by_built_in_solver, inputs
 
 pypsa = pytest.importorskip("pypsa", reason="`make test` installs it")
-pytestmark = pytest.mark.xdist_group("pypsa")
 
 HOURS = pd.date_range("2090-01-01", periods=PERIODS + 3, freq="h")
 

@@ -18,7 +18,6 @@ from tieline.v1.coordinator_pb2 import Schedule
 from tests.adapter.price_taker import START, by_built_in_solver, by_own_model, inputs
 
 pytest.importorskip("pypsa", reason="`make test` installs it")
-pytestmark = pytest.mark.xdist_group("pypsa")
 
 ROUTES = pytest.mark.parametrize("solve", [by_built_in_solver, by_own_model])
 COAL = {"bus": "x", "p_nom": 200, "p_min_pu": 0.3, "marginal_cost": 10, "committable": True}

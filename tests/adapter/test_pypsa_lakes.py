@@ -7,10 +7,7 @@ from tieline.solvers.problem import InfeasibleAreaError
 from tests.adapter.price_taker import by_built_in_solver, by_own_model, inputs
 
 pytest.importorskip("pypsa", reason="`make test` installs it")
-pytestmark = [
-    pytest.mark.xdist_group("pypsa"),
-    pytest.mark.parametrize("solve", [by_built_in_solver, by_own_model]),
-]
+pytestmark = pytest.mark.parametrize("solve", [by_built_in_solver, by_own_model])
 
 
 def link(origin, to, efficiency=1, p_nom=100):

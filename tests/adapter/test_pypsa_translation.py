@@ -21,8 +21,6 @@ from tests.adapter.test_pypsa import HOURS, PRICES, inputs_of, network, study
 from tests.catalogue.handmade import unit_document
 from tests.cluster.rig import write_json
 
-pytestmark = pytest.mark.xdist_group("pypsa")
-
 
 def translatable(seed):
     """The network that has one of everything, with a battery as PyPSA-Eur writes one."""

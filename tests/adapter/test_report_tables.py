@@ -13,7 +13,6 @@ from tests.adapter.price_taker import PERIODS, by_own_model, inputs
 from tests.adapter.test_model_new_days import FROM_THE_SECOND, valley
 
 pytest.importorskip("pypsa", reason="`make test` installs it")
-pytestmark = pytest.mark.xdist_group("pypsa")
 
 NETWORK = {
     "solver": "pypsa",

@@ -11,7 +11,6 @@ from tests.adapter.test_store_stories import STORIES
 from tests.catalogue.handmade import unit_document
 
 pytest.importorskip("pypsa", reason="`make test` installs it")
-pytestmark = pytest.mark.xdist_group("pypsa")
 
 HOURS, RUNS = 32, 5
 

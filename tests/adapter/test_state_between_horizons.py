@@ -8,8 +8,6 @@ from tests.adapter.test_openings import hourly, model, water_on_the_second_day
 from tests.adapter.test_passed_periods import network
 from tests.catalogue.handmade import unit_document
 
-pytestmark = pytest.mark.xdist_group("pypsa")
-
 GAP_HOURS = 1
 
 

@@ -17,7 +17,6 @@ from tests.adapter.test_openings import packed
 from tests.catalogue.handmade import unit_document
 
 pytest.importorskip("pypsa", reason="`make test` installs it")
-pytestmark = pytest.mark.xdist_group("pypsa")
 
 STORIES = range(*map(int, os.environ.get("STORIES", "0:3").split(":")))
 HOURS, RUNS, FULL_MWH, KEPT = 48, 5, 90, 0.8

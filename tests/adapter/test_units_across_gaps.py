@@ -10,8 +10,6 @@ from tests.adapter.price_taker import PERIODS, by_built_in_solver, by_own_model,
 from tests.adapter.test_openings import model
 from tests.adapter.test_state_between_horizons import OFF, ON, unit_file, unit_network
 
-pytestmark = pytest.mark.xdist_group("pypsa")
-
 
 class Rules(NamedTuple):
     """Those of a unit of 2 to 10 MW."""

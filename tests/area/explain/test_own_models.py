@@ -11,8 +11,6 @@ from tests.adapter.test_pypsa import HOURS, LIMIT_MW, PRICES, inputs_of, network
 from tests.adapter.test_pypsa_translation import translatable
 from tests.area.explain.test_explainer import published
 
-pytestmark = pytest.mark.xdist_group("pypsa")
-
 
 def explained(folder, end_prices):
     model = OwnModel(inputs := inputs_of(folder))
