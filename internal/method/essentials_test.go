@@ -172,7 +172,8 @@ func TestALargeRunsCheckpointFitsOneWrite(t *testing.T) {
 // The stated limit of 160,000 ties times periods admits this size.
 func TestTheCheckpointOfTheLargestMeshedRunFitsOneWrite(t *testing.T) {
 	if size := len(large(120, 300, 384, 6, true).Checkpoint()); size > store.MaxChangeBytes {
-		t.Skipf("known issue KH17: it has %d bytes, and a write takes %d", size, store.MaxChangeBytes)
+		t.Logf("it has %d bytes, and a write takes %d", size, store.MaxChangeBytes)
+		t.Skip("known issue KH17: With 300 ties that have reactances and 384 periods no checkpoint fits, so a failover loses the run's progress.")
 	}
 	t.Error("known issue KH17 is gone: the checkpoint fits")
 }

@@ -89,6 +89,7 @@ func TestNothingOutlastsTheUsersTimeForImproving(t *testing.T) {
 	grid, fleets := slowScarceDay.study(5)
 	m := untilAppraisal(slowScarceDay.trial(t, Problem{Grid: grid}, fleets).withoutImproving())
 	if late := m.now - m.run.Budget.FirstAgreement; late > time.Second {
-		t.Skipf("known issue KB3: relief has delayed the first agreement by %v", late)
+		t.Logf("relief has delayed the first agreement by %v", late)
+		t.Skip("known issue KB3: Relief for a slow area outlasts `--improve-for`.")
 	}
 }

@@ -159,7 +159,8 @@ def test_a_blind_revocation_waits_for_a_stopped_replica_to_take_up_its_new_key(s
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="known issue H495: a drill's copy looks like a backup",
+    reason="known issue H495: A drill's copy of `party/` changes the real group, if it can reach"
+    " it. Its `move` revokes the real replica.",
 )
 def test_a_drills_copy_of_the_folder_leaves_the_real_group_alone(service):
     drill = Service(service.begin(1).root / "drill", None)

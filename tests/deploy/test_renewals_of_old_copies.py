@@ -92,7 +92,12 @@ def test_a_wrong_clock_does_not_outlast_its_grant(tmp_path, monkeypatch, years, 
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue S648: the copies' clocks decide"
+    strict=True,
+    raises=AssertionError,
+    reason="known issue S648: If a copy of `party/` grants a key without knowing of another "
+    "copy's grant, and one of the two had a wrong clock, `revoke --superseded` can revoke"
+    " the new key and keep the replaced one. Check the clock, and run `party status` in a"
+    " restored folder, before you enrol.",
 )
 def test_a_backup_whose_clock_is_behind_grants_the_newest_key(tmp_path, monkeypatch):
     party, now = Party.found(tmp_path / "party", None, ["a.example"]), time.time_ns

@@ -72,7 +72,8 @@ func TestARevocationOutlastsAnyNumberOfCardsThatOmitIt(t *testing.T) {
 		gateway.Follow(identity.ParseSignedCard(authorities.PublicCard("", card)))
 	}
 	if !slices.Contains(gateway.Trust().Card("").Revoked, "0") {
-		t.Skip("known issue S548: the oldest cards go for room")
+		t.Skip("known issue S548: If a party goes on from an old copy of `party/`, a partner forgets a revocation that its cards omit once about " +
+			"150 more have dropped off them, or 128 KiB of cards.")
 	}
 	t.Error("known issue S548 is gone, if that goes for the party's own folder too")
 }

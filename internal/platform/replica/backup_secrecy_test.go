@@ -19,7 +19,7 @@ func TestABackupCannotBeReadWithoutAKey(t *testing.T) {
 		return err
 	})
 	if bytes.Contains(file.Bytes(), []byte(secret)) {
-		t.Skip("known issue KS5: a backup has the store's values in plain text")
+		t.Skip("known issue KS5: Stores and backups are not encrypted, and the coordinator's hold its signing key.")
 	}
 	t.Error("known issue KS5 is gone, unless the backup is merely compressed")
 }

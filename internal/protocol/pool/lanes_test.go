@@ -87,7 +87,7 @@ func TestAnAreasOwnPlanHasFullPriorityWhileNoRunIsOpen(t *testing.T) {
 	r := newRig()
 	r.Offer(r.OpenOwn("own", nil, false), &pb.Job{Id: "own"})
 	if r.take(&pb.TakeJobRequest{}).GetJob() == nil && r.take(&pb.TakeJobRequest{WhatIf: true}).GetJob() != nil {
-		t.Skip("known issue KH7: it is solved at the priority of a what-if")
+		t.Skip("known issue KH7: On a saturated machine, a cut-off area's new plans get only a what-if's share of the processor.")
 	}
 	t.Error("known issue KH7 is gone, if the worker's other lane took the job")
 }

@@ -134,7 +134,9 @@ func TestARestoreLeavesArchivedVersionsOutOfTheStore(t *testing.T) {
 		}
 	}
 	if stored > 1+keep {
-		t.Skipf("known issue H635: the store has %d versions, though the backup had 1 and the lost store %d", stored, keep)
+		t.Logf("the store has %d versions, though the backup had 1 and the lost store %d", stored, keep)
+		t.Skip("known issue H635: A coordinator's restore copies every archived version since the backup into its store. An old backup can " +
+			"overfill it and leave no leader, unless `store.quota_mib` is raised.")
 	}
 	t.Error("known issue H635 is gone")
 }

@@ -25,7 +25,8 @@ func TestVersionsDoNotFillAStoreByDefault(t *testing.T) {
 	for versions := 1; versions < 300; versions++ {
 		request := &pb.SubmitRunRequest{Key: fmt.Sprint(versions), Deadline: fiveMinutes}
 		if _, err := c.coordinator.clients[0].SubmitRun(t.Context(), request); strings.Contains(fmt.Sprint(err), "full") {
-			t.Skipf("known issue KH23: nothing is archived, so runs stop after %d versions", versions)
+			t.Logf("nothing is archived, so runs stop after %d versions", versions)
+			t.Skip("known issue KH23: By default nothing is archived, so sixty areas fill the coordinator's store in a few weeks, and runs stop.")
 		} else if err == nil {
 			c.outcome(c.submit(request))
 		}

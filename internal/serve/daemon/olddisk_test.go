@@ -380,7 +380,7 @@ func TestALoneCoordinatorThatRestartsDuringAnAbsenceGoesOn(t *testing.T) {
 	c.awaitAnArea()
 	seen, err := c.coordinator.clients[0].GetSchedule(t.Context(), &pb.GetScheduleRequest{})
 	if err != nil && strings.Contains(err.Error(), "older copy") {
-		t.Skip("known issue H37: only the absent area could confirm its disk")
+		t.Skip("known issue H37: A coordinator of one replica that restarts while an area is absent commits nothing until that area returns.")
 	}
 	if seen.GetSchedule().GetVersion() != 1 || c.goOn("north") != 2 {
 		t.Errorf("it gives %v and %v", seen, err)

@@ -28,7 +28,7 @@ func TestAWhatIfThatIsStuckPausesNoOtherWhatIf(t *testing.T) {
 	if waited, _ := whatIfBesideAStuckRun(t, true, 3*time.Second); !waited {
 		t.Fatal("known issue KH26 is gone")
 	}
-	t.Skip("known issue KH26: what-ifs take their steps one at a time")
+	t.Skip("known issue KH26: A what-if whose calculation never ends pauses the other what-ifs for 15 to 60 s, or longer.")
 }
 
 // whatIfBesideAStuckRun also returns the stuck run, which is released when the what-if or the patience has ended.

@@ -39,7 +39,9 @@ func TestARunCommitsBesideSlotsThatCannotBeMet(t *testing.T) {
 	}
 	run := besideLateSlots(t, 1)
 	if run.GetRefusal() == pb.Run_REFUSAL_DEADLINE {
-		t.Skipf("known issue H605: the slots kept each area's only worker, and %s", run.Reason)
+		t.Logf("the slots kept each area's only worker, and %s", run.Reason)
+		t.Skip("known issue H605: While no slot can be met, the slots keep one worker in each area. Other runs share the rest, and with one worker" +
+			" they can miss their deadlines.")
 	}
 	t.Errorf("known issue H605 is gone, if this run committed: %v", run)
 }

@@ -30,7 +30,8 @@ func TestCancelledRunsDoNotGetRoundACapOnWhatIfs(t *testing.T) {
 			t.Fatalf("known issue KS2 is gone: the area answered only %d runs", probe)
 		}
 	}
-	t.Skipf("known issue KS2: an area that declines all what-ifs answered %d runs that were cancelled", probes)
+	t.Logf("an area that declines all what-ifs answered %d runs that were cancelled", probes)
+	t.Skip("known issue KS2: A dispatcher can get round an area's cap on what-ifs by starting and cancelling publishing runs.")
 }
 
 // The areas' files have no times, and so have data for any day.
@@ -40,7 +41,7 @@ func TestAStandingVoteCoversASecondRoll(t *testing.T) {
 	s.wantAbsent(s.rollTo(midnight), absentAfter, "north")
 	run := s.await(s.rollTo(midnight.Add(24 * time.Hour)))
 	if strings.Contains(run.GetReason(), "does not cover this run's periods") {
-		t.Skip("known issue KH21: a vote has a plan for only one roll")
+		t.Skip("known issue KH21: A standing vote covers one roll, however far the area's data reach.")
 	}
 	t.Errorf("known issue KH21 is gone, if this run committed: %v", run)
 }
@@ -54,7 +55,7 @@ func TestARunCommitsBesideASlowClockAndADeadReplica(t *testing.T) {
 	})
 	s.runFor(2 * time.Minute)
 	if s.wrongClock.down = 0; !submitted.done {
-		t.Skip("known issue KH22: nothing is decided unless a majority of the clocks agree")
+		t.Skip("known issue KH22: One wrong clock and one dead replica of three stop all runs, even those that are in time by both clocks.")
 	}
 	t.Errorf("known issue KH22 is gone, if this run committed: %v", submitted.run)
 }
@@ -70,7 +71,8 @@ func TestAnAreaAnswersThoughOneReplicaReachesTheCoordinatorAndAnotherTheWorkers(
 	}
 	run := m.await(m.submit(dayAhead(time.Minute)))
 	if run.GetOutcome() == pb.Run_OUTCOME_REFUSED {
-		t.Skipf("known issue KH27: a gateway's replicas do not relay for each other: %s", run.Reason)
+		t.Logf("a gateway's replicas do not relay for each other: %s", run.Reason)
+		t.Skip("known issue KH27: An area cannot answer if only one replica reaches the coordinator, and only others reach the workers.")
 	}
 	t.Errorf("known issue KH27 is gone, if this run committed: %v", run)
 }
@@ -98,7 +100,7 @@ func TestRunsGoOnWithoutAnAreaThatCarriesLoopFlows(t *testing.T) {
 	s.lose(s.north)
 	run := s.await(s.submit(mayHold(dayAhead(time.Minute))))
 	if s.bringBack(s.north); strings.Contains(run.GetReason(), "several ties with a reactance") {
-		t.Skip("known issue KH20: an area in a loop can be neither held nor absent")
+		t.Skip("known issue KH20: An area that carries loop flows can be neither held nor absent, so runs are refused without it.")
 	}
 	t.Errorf("known issue KH20 is gone, if this run committed: %v", run)
 }

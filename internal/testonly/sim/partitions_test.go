@@ -122,7 +122,8 @@ func TestALossyLeaderIsAlwaysReplacedWithinFiveSeconds(t *testing.T) {
 		m.runUntil(time.Minute, oneSidedFaults["a gateway's leader to its workers"](m, lossy))
 		took := m.now - began
 		if m.close(); took > 5*time.Second {
-			t.Skipf("known issue B16: with seed %d, a leader that loses a quarter of its packets stays for %v", seed, took.Round(ms))
+			t.Logf("with seed %d, a leader that loses a quarter of its packets stays for %v", seed, took.Round(ms))
+			t.Skip("known issue B16: A leader that loses a quarter of its packets can take up to 9 s to hand over, instead of 5.")
 		}
 	}
 	t.Fatal("known issue B16 is gone: every lossy leader was replaced in time")

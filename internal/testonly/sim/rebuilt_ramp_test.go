@@ -50,5 +50,5 @@ func TestARunFromPeriodZeroNeedsNoArchiveForAVersionWithoutItsCarriedFlows(t *te
 	if carried := s.latestBase().Basis.GetCarried(); carried.GetVersion() != 1 {
 		t.Fatalf("version 3 started from %v", carried)
 	}
-	t.Skip("known issue KH14: only the coordinator's archive is asked where the ramp starts")
+	t.Skip("known issue KH14: If a restore rebuilds a version from before protocol 6 whose run went back, runs from period 0 need the archive.")
 }

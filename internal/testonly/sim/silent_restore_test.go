@@ -29,7 +29,8 @@ func (s *story) restoreWithoutTheNorth() (latest uint64, err error) {
 // No version can commit without the south, which awaits no decision and has the north's only tie.
 func TestARestoreGoesOnWithoutAnAreaThatCanKnowNoLaterVersion(t *testing.T) {
 	if _, err := newStory(t, 1).restoreWithoutTheNorth(); err != nil {
-		t.Skipf("known issue KH28: a restore waits for every area: %v", err)
+		t.Logf("a restore waits for every area: %v", err)
+		t.Skip("known issue KH28: A restored coordinator waits for a silent area, even if the others know the latest version and have every tie.")
 	}
 	t.Error("known issue KH28 is gone: the coordinator answered without the north")
 }

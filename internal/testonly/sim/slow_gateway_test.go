@@ -15,5 +15,6 @@ func TestAnAreaWhoseStorageIsTooSlowForAnyOrderIsAbsent(t *testing.T) {
 	if !strings.Contains(run.GetReason(), "waiting for north") {
 		t.Fatalf("known issue H649 is gone, if north is absent from this run: %v", run)
 	}
-	t.Skip("known issue H649: a leader that can carry out no order still sends receipts")
+	t.Skip("known issue H649: A gateway whose every sync takes over 5 s can carry out no order but is not found absent, so runs are refused " +
+		"despite `--allow-hold`. Stop that gateway.")
 }

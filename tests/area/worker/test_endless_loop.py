@@ -17,7 +17,10 @@ class LeftLoopingError(Exception):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=LeftLoopingError, reason="known issue KH24: a loop looks like a slow call"
+    strict=True,
+    raises=LeftLoopingError,
+    reason="known issue KH24: A built-in solver in an endless loop keeps its worker until the "
+    "run ends. No study is known to cause one.",
 )
 @pytest.mark.usefixtures("named_engines")
 def test_a_built_in_solver_is_replaced_after_an_hour_in_a_loop(tmp_path):
