@@ -44,6 +44,7 @@ nav:
       - docs/commands.md
   - Connect to it:
       - docs/formats.md
+      - docs/forecasts.md
       - docs/solvers.md
       - docs/programming.md
       - docs/api.md

@@ -63,7 +63,8 @@ def test_every_way_of_saving_a_forecast_gives_the_same_patch(text):
         ("time,demand\n01/02/2030 12:00Z,1", "line 2.*--dates"),
         ("time;demand\n2030-01-13T12:00Z;2.100", "line 2, demand.*--decimal"),
         ("time;demand;w2\n2030-01-13T12:00Z;2.5;1,5", "line 2, w2.*decimal point"),
-        ("time,demand\n2030-01-13T12:00Z,2100,5", "line 2.*without a name"),
+        ("time,demand\n2030-01-13T12:00Z,2100,5", "line 2.*more cells"),
+        ("time;demand\n2030-01-13T12:00Z;2100;5", "line 2.*without a name"),
         ("time,demand,w2\n2030-01-13T12:00Z,21", "line 2.*fewer cells"),
         ("time,demand\n2030-01-13T12:00Z,#N/A\n2030-01-13T13:00Z,1", "line 2, demand.*#N/A"),
         ("time,demand\n2030-01-13T12:00Z,1\nTotal,1", "line 3.*Total"),
@@ -82,7 +83,7 @@ def test_every_way_of_saving_a_forecast_gives_the_same_patch(text):
         ("time,power_output_maximum\n2030-01-13T12:00Z,1", "several"),
         ("2030-01-13T12:00Z,1\n2030-01-13T13:00Z,1", "needs a header"),
         ("time,demand".encode("utf-16"), "not UTF-8"),
-        ("", "needs a header"),
+        ("", "is empty"),
     ],
 )
 def test_nothing_is_guessed(text, words):

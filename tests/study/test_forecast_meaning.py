@@ -65,7 +65,7 @@ def test_what_is_plain_is_read_rightly(text, hours):
         ("time (EST),demand\n2030-01-31 15:00,1", "line 2, time.*is CET"),
         ("time (UTC),demand\n2030-01-31T15:00+01:00,1", "line 2, time.*another offset"),
         ("time,demand\n2030-01-31 22:00-06:00,1", "line 2, time.*an end or an offset"),
-        ("time,demand\n2030-01-31 14:00-14:15,1", "line 2, time.*60 minutes"),
+        ("time,demand\n2030-01-31 14:00-14:15,1", "line 2, demand.*60 minutes"),
         ("time,demand\n2030-01-31 13:00 AM,1", "line 2, time"),
         ("date,hour,demand\n2030-01-31 00:00,14:00,1", "column hour.*one time"),
         ("x-published,x-time,demand\n2030-01-31T01:00Z,2030-01-31T04:00Z,1", "needs a header"),

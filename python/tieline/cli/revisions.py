@@ -45,6 +45,15 @@ def revise(
             help="How long each of its rows lasts. The default is one period.",
         ),
     ] = None,
+    count_from: Annotated[
+        int | None,
+        Option(
+            metavar="N",
+            min=0,
+            max=1,
+            help="Whether its numbered hours or periods count from 0 or 1, if that is in doubt.",
+        ),
+    ] = None,
     as_json: options.Json = False,
 ) -> None:
     """Load a new forecast or a scenario for your area, for the runs that start next."""
@@ -61,9 +70,13 @@ def revise(
     from tieline.study.model_file import read_area_source
 
     file = read_area_source(path, is_patch=patch or bool(scenario))
-    notation = Notation(options.zone(zone) if zone else None, dates, decimal, row_minutes)
+    notation = Notation(
+        options.zone(zone) if zone else None, dates, decimal, row_minutes, count_from
+    )
     if notation != Notation() and not is_forecast(file):
-        raise BadRequestError("--zone, --dates, --decimal and --row-minutes: are for a CSV file")
+        raise BadRequestError(
+            "--zone, --dates, --decimal, --row-minutes and --count-from: are for a CSV file"
+        )
     with Gateway(access.endpoint(area)) as gateway:
         if is_forecast(file):
             origin = partial(outages.horizon_start, gateway, access.coordinator)

@@ -64,6 +64,8 @@ class Source:
             raise InputError(self.name, dotted(error.path), str(error)) from None
         except UnicodeDecodeError as error:
             raise InputError(self.name, "", not_utf8(error)) from None
+        except json.JSONDecodeError as error:
+            raise InputError(self.name, "", _not_json(error)) from None
         except (ValueError, RecursionError) as error:
             raise InputError(self.name, "", f"is not valid JSON: {error}") from None
         if not isinstance(document, dict):
@@ -74,6 +76,18 @@ class Source:
 def not_utf8(error: UnicodeDecodeError) -> str:
     line = 1 + error.object.count(b"\n", 0, error.start)
     return f"is not UTF-8 text (line {line}): save it with that encoding"
+
+
+def _not_json(error: json.JSONDecodeError) -> str:
+    before, rest = error.doc[: error.pos].rstrip(), error.doc[error.pos :].lstrip()
+    if not before and not rest:
+        return "is not valid JSON: the file is empty"
+    advice = ""
+    if rest.startswith(("//", "/*", "#")):
+        advice = f". JSON has no comments: use a key that begins with {COMMENT_PREFIX}"
+    elif before.endswith(",") and rest.startswith(("}", "]")):
+        advice = ". Remove the comma before that bracket"
+    return f"is not valid JSON: {error}{advice}"
 
 
 def merge_patch(target: Any, patch: Any) -> Any:
@@ -147,11 +161,13 @@ def validated(
     except FieldError as error:
         raise InputError(file, dotted(error.path), str(error)) from None
     except ValidationError as errors:
-        first = errors.errors(include_url=False, include_input=False)[0]
+        first = errors.errors(include_url=False, include_input=True)[0]
         cause = first.get("ctx", {}).get("error")
         if isinstance(cause, FieldError):
             raise InputError(file, dotted(first["loc"] + cause.path), str(cause)) from None
         reason = _REASONS.get(first["type"], first["msg"].replace("Input should", "must"))
+        if first["type"] in ("int_type", "float_type") and isinstance(first["input"], str):
+            reason += ", without quotation marks"
         raise InputError(file, dotted(first["loc"]), reason) from None
 
 

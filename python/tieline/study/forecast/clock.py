@@ -5,7 +5,8 @@ from collections.abc import Iterable, Mapping
 from datetime import UTC, datetime, time, timedelta, tzinfo
 from typing import NamedTuple
 
-from tieline.study.forecast.written_times import DAY, HOUR, Place, Written, fault
+from tieline.study.forecast.numbers import Place
+from tieline.study.forecast.written_times import DAY, HOUR, Written, fault
 
 _TICK = timedelta(microseconds=1)
 
@@ -30,23 +31,18 @@ def read_spans(
     spans = {}
     for place, begins in beginnings.items():
         shown, until, may_pass_midnight = written[place]
-        try:
-            ends = _stated_end(shown, until, may_pass_midnight, begins, zone) if until else None
-            if length and until and ends:
-                if length not in (ends - begins, until - shown, until + DAY - shown):
-                    raise fault(cells, place, "has another length than --row-minutes")
-            elif length:
-                own = UTC if shown.tzinfo is UTC else zone
-                ends = _end_after(length, shown, begins, (own, home), clocks)
-        except _UnclearEndError:
+        ends = _stated_end(shown, until, may_pass_midnight, begins, zone) if until else None
+        if length and not until:
+            own = UTC if shown.tzinfo is UTC else zone
+            ends = _end_after(length, shown, begins, (own, home), clocks)
+        if not ends and (until or length):
             advice = "write both ends in order, as in 2030-10-27T00:00+02:00/2030-10-27T04:00+01:00"
-            raise fault(cells, place, f"has no clear end: {advice}") from None
+            raise fault(cells, place, f"has no clear end: {advice}")
+        stated = (ends - begins, until - shown, until + DAY - shown) if until and ends else ()
+        if length and stated and length not in stated:
+            raise fault(cells, place, "has another length than --row-minutes")
         spans[place] = Span(begins, ends)
     return spans
-
-
-class _UnclearEndError(Exception):
-    """A row ends before it begins, or a change of the clocks gives it two lengths."""
 
 
 def _instants(shown: datetime, zone: tzinfo | None) -> list[datetime]:
@@ -80,7 +76,7 @@ def _beginnings(
 
 def _stated_end(
     shown: datetime, until: datetime, may_pass_midnight: bool, begins: datetime, zone: tzinfo | None
-) -> datetime:
+) -> datetime | None:
     """The instant at which the clocks change may be named by the time before it or after it."""
     is_repeated = len(_instants(shown, zone)) > 1
     for end in (until, until + DAY) if may_pass_midnight else (until,):
@@ -92,7 +88,7 @@ def _stated_end(
             break
         if later := [instant for instant in instants if instant > begins]:
             return min(later)
-    raise _UnclearEndError
+    return None
 
 
 def _end_after(
@@ -100,25 +96,19 @@ def _end_after(
     shown: datetime,
     begins: datetime,
     zones: Iterable[tzinfo | None],
-    beginnings: Mapping[datetime, datetime],
-) -> datetime:
-    """Across a change of the clocks, a long row ends where the next begins, or with its day.
-
-    `beginnings` has the instants of all rows, and what their clocks then show.
-    """
+    beginnings: Mapping[datetime, datetime],  # of all rows, and what their clocks then show
+) -> datetime | None:
+    """Across a change of the clocks, a long row ends where the next begins, or with its day."""
     if length <= HOUR:
         return begins + length
     near = (begins + length + shift for shift in (-HOUR, HOUR))
     ends = {end for end in near if beginnings.get(end) == shown.replace(tzinfo=None) + length}
-    ends.add(begins + length)
-    with_its_day = set()
+    ends, with_its_day = ends | {begins + length}, set()
     for zone in filter(None, zones):
         # A row may begin as the clocks change, and so at two times.
         for at in (begins.astimezone(zone), (begins - _TICK).astimezone(zone) + _TICK):
             ends.add(end := (at + length).astimezone(UTC))
             if at.time() == time() and not length % DAY:
                 with_its_day.add(end)
-    for found in (ends, {end for end in ends if end in beginnings}, with_its_day):
-        if len(found) == 1:
-            return found.pop()
-    raise _UnclearEndError
+    choices = ends, ends & beginnings.keys(), with_its_day
+    return next((found.pop() for found in choices if len(found) == 1), None)

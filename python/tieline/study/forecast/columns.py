@@ -26,6 +26,7 @@ _SERIES: dict[Path, dict[str, float | None]] = {
 }
 # What an item's bare name means. The second kind is PyPSA's.
 _USUAL = {("renewable_generators", "power_output_maximum"), ("loads", "p_set")}
+_TO_SKIP = "to skip it, begin its name with x-"
 _UNIT = re.compile(r"\s*[(\[]([^()\[\]]*)[)\]]$")
 # The fields of pglib-uc and PyPSA whose names do not end in their unit.
 _UNITS = {
@@ -60,12 +61,14 @@ def _numbers(part: object, path: Path) -> Iterator[tuple[Path, Any]]:
         yield path, part
 
 
-def check_unit(given: str, path: Path, field: str) -> None:
+def unit_of(path: Path) -> str:
     name = "" if path[-2:-1] == ("load_share",) else path[-1].lower()  # That would be a bus's.
-    units = (
-        u for u, names in _UNITS.items() if name in names or f"_{name}".endswith(f"_{u.lower()}")
-    )
-    if not (unit := next(units, "")):
+    known = (u for u in _UNITS if name in _UNITS[u] or f"_{name}".endswith(f"_{u.lower()}"))
+    return next(known, "")
+
+
+def _check_unit(given: str, path: Path, field: str) -> None:
+    if not (unit := unit_of(path)):
         reason = f"is in {given}, but {'.'.join(path)} is not known to be"
         raise FieldError(f"{reason}: give its numbers as the area's file does, and no unit", field)
     if given.strip().lower() != unit.lower():
@@ -96,25 +99,18 @@ class Names:
         for column in columns:
             paths, field = self._matches(column), f"column {column}"
             if len(paths) != 1:
-                like = [*map(".".join, paths[:3])] or self._like(column)
+                # A name with fewer parts could be the same series of another item.
+                near = (name for name in self._exact if name.count(".") >= column.count("."))
+                like = [*map(".".join, paths[:3])] or get_close_matches(column, near, 1)
                 reason = "names several series" if paths else "is not a series of the area's file"
-                hint = (
-                    f": did you mean {' or '.join(like)}?"
-                    if like
-                    else ": to skip it, begin its name with x-"
-                )
-                raise FieldError(reason + hint, field)
+                hint = f"did you mean {' or '.join(like)}?" if like else _TO_SKIP
+                raise FieldError(f"{reason}: {hint}", field)
             if (unit := self.unit_of(column)) is not None:
-                check_unit(unit, paths[0], field)
+                _check_unit(unit, paths[0], field)
             if paths[0] in found:
                 raise FieldError(f"repeats column {found[paths[0]]}", field)
             found[paths[0]] = column
         return {column: path for path, column in found.items()}
-
-    def _like(self, column: str) -> list[str]:
-        """A name with fewer parts could be the same series of another item."""
-        names = (name for name in self._exact if name.count(".") >= column.count("."))
-        return get_close_matches(column, names, 1)
 
     def _matches(self, column: str) -> list[Path]:
         name = column if column in self._exact else _UNIT.sub("", column)

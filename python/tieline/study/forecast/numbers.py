@@ -22,20 +22,17 @@ _PATTERNS = {
 
 def read_numbers(cells: Mapping[Place, str], decimal: Decimal | None) -> dict[Place, float]:
     """A file has one decimal mark. Unless that is given, its numbers must leave no doubt of it."""
-    readings: dict[Decimal, dict[Place, float]] = {d: {} for d in _MARKS if decimal in (None, d)}
+    marks, readings = [d for d in _MARKS if decimal in (None, d)], {}
     for place, text in cells.items():
         found = {d: value for d in _MARKS if (value := _number(text, d)) is not None}
-        if not found.keys() & readings.keys():
-            kind = f" with a decimal {next(iter(readings))}, like the others" if found else ""
+        if not found.keys() & marks:
+            kind = f" with a decimal {marks[0]}, like the others" if found else ""
             raise FieldError(f"{text!r} is not a number{kind}", str(place))
-        readings = {d: reading for d, reading in readings.items() if d in found}
-        for d, reading in readings.items():
-            reading[place] = found[d]
-    first, *others = readings.values()
-    for place in (place for other in others for place in cells if first[place] != other[place]):
+        marks, readings[place] = [d for d in marks if d in found], found
+    for place in (at for at in cells if len({readings[at][d] for d in marks}) > 1):
         reason = "could be thousands or a fraction: give --decimal point or --decimal comma"
         raise FieldError(f"{cells[place]!r} {reason}", str(place))
-    return first
+    return {place: found[marks[0]] for place, found in readings.items()}
 
 
 def _number(text: str, decimal: Decimal) -> float | None:

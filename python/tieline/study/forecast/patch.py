@@ -1,19 +1,20 @@
 """Splicing a forecast's numbers into the series of an area's file."""
 
 import json
-import math
-from collections import defaultdict
-from collections.abc import Callable, Iterable
-from dataclasses import dataclass
-from datetime import datetime, timedelta
-from itertools import pairwise
+from collections.abc import Callable
+from datetime import UTC, datetime, timedelta
+from typing import NamedTuple
 
 from tieline.study.documents import Source, not_utf8
 from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import MOST_PERIODS
 from tieline.study.forecast.clock import Span
-from tieline.study.forecast.columns import Names, series_of
-from tieline.study.forecast.sheet import Cell, Notation, Sheet, read_sheet
+from tieline.study.forecast.columns import Names, series_of, unit_of
+from tieline.study.forecast.means import period_means
+from tieline.study.forecast.numbered import COUNT_FROM
+from tieline.study.forecast.sheet import Notation, Sheet, read_sheet
+from tieline.study.forecast.table import Cell
+from tieline.study.forecast.written_times import DAY, MINUTE
 from tieline.study.timeline import Timeline
 from tieline.study.times import DAY_MS, MS, read_time, time_text, unix_ms
 from tieline.study.usual_values import NOTE, Document, Path, notes_on, put, usual_values
@@ -21,7 +22,9 @@ from tieline.v1.border_pb2 import Brief
 
 _SUFFIXES = ".csv", ".tsv", ".txt"
 _SET_LEVELS = "e_set", "state_of_charge_set"
-_MINUTE, _HOUR = timedelta(minutes=1), timedelta(hours=1)
+_NO_DATE = datetime(2000, 1, 1, tzinfo=UTC)  # stands in for the start of a file without one
+
+_Spans = dict[int, Span]  # by line
 
 
 def is_forecast(source: Source) -> bool:
@@ -43,8 +46,12 @@ def forecast_patch(
         document = file.decode()
         start = read_time(document["start"]) if document.get("start") else None
         axis = _Axis(start, brief.period_ms * MS, brief.periods)
-        sheet = read_sheet(forecast.content.decode(), notation, Names(series_of(document)))
-        patch = _patch(sheet, document, axis, notation.row_minutes, horizon_start)
+        names = Names(series_of(document))
+        sheet = read_sheet(forecast.content.decode(), notation, names, axis.period)
+        is_numbered = any(isinstance(moment, int) for moment in sheet.moments.values())
+        origin = horizon_start() if is_numbered else None
+        patch = {"start": document["start"]} if start and (origin or not is_numbered) else {}
+        patch |= _patch(sheet, _spans(sheet, axis, notation, origin), document, axis)
     except UnicodeDecodeError as error:
         raise InputError(forecast.name, "", not_utf8(error)) from None
     except FieldError as error:
@@ -52,66 +59,28 @@ def forecast_patch(
     return Source(forecast.name, json.dumps(patch).encode())
 
 
-@dataclass(frozen=True)
-class _Axis:
+class _Axis(NamedTuple):
     """The periods of the area's file."""
 
     start: datetime | None
     period: timedelta
     horizon_periods: int
 
-    def of_time(self, span: Span, place: Cell) -> range:
-        first = self._period_at(span.begins, place)
-        return range(first, self._period_at(span.ends, place) if span.ends else first + 1)
-
-    def of_numbers(self, numbers: range, horizon_start: datetime | None, place: Cell) -> range:
+    def span(self, numbers: range, origin: datetime | None, place: Cell) -> Span:
         """A number counts from the horizon's start, as it does in every command."""
-        if horizon_start is None:
-            return numbers
-        if self.start:
-            first = self._period_at(
-                horizon_start + min(numbers.start, MOST_PERIODS) * self.period, place
-            )
-            return range(first, first + len(numbers))
-        horizon = Brief(
-            start_unix_ms=unix_ms(horizon_start),
-            period_ms=self.period // MS,
-            periods=self.horizon_periods,
-            day_ms=DAY_MS,
-        )
-        located = Timeline.of(None, self.horizon_periods, horizon).locate()
-        index, found = (row[numbers.start : numbers.stop] for row in located)
-        if len(index) < len(numbers) or not found.all() or index[-1] < index[0]:
-            raise FieldError("is beyond the periods of the area's file", str(place))
-        return range(int(index[0]), int(index[-1]) + 1)
-
-    def _period_at(self, moment: datetime, place: Cell) -> int:
-        if self.start is None:
-            reason = "give that a start, or number the rows from 0 in a column `period`"
-            raise FieldError(f"has times, but the area's file has none: {reason}")
-        period, rest = divmod(moment - self.start, self.period)
-        if period < 0:
-            reason = f"is before the area's file begins, at {time_text(self.start)}"
-        elif rest:
-            reason = f"is not when one of the periods of {self.period / _MINUTE:g} minutes begins"
-        else:
-            return period
-        raise FieldError(f"{time_text(moment)} {reason}", str(place))
-
-    def name(self, period: int) -> str:
-        return time_text(self.start + period * self.period) if self.start else f"period {period}"
+        first, start = min(numbers.start, MOST_PERIODS), origin or self.start or _NO_DATE
+        if origin and not self.start:
+            horizon = Brief(periods=self.horizon_periods, period_ms=self.period // MS)
+            horizon.start_unix_ms, horizon.day_ms = unix_ms(origin), DAY_MS
+            located = Timeline.of(None, self.horizon_periods, horizon).locate()
+            index, found = (row[numbers.start : numbers.stop] for row in located)
+            if len(index) < len(numbers) or not found.all() or index[-1] < index[0]:
+                raise FieldError("is beyond the periods of the area's file", str(place))
+            first, start = int(index[0]), _NO_DATE
+        return Span(start + first * self.period, start + (first + len(numbers)) * self.period)
 
 
-def _patch(
-    sheet: Sheet,
-    document: Document,
-    axis: _Axis,
-    row_minutes: float | None,
-    horizon_start: Callable[[], datetime | None],
-) -> Document:
-    is_numbered = any(isinstance(moment, int) for moment in sheet.moments.values())
-    origin = horizon_start() if is_numbered else None
-    spans = _spans(sheet, axis, row_minutes, origin)
+def _patch(sheet: Sheet, spans: _Spans, document: Document, axis: _Axis) -> Document:
     series, is_pglib = series_of(document), "solver" not in document
     lists = {path: value for path, value in series.items() if isinstance(value, list)}
     known = axis.horizon_periods
@@ -119,18 +88,10 @@ def _patch(
         known = int(document["time_periods"])
     elif axis.start:
         known = max(map(len, lists.values()), default=known)
-    line, last = max(spans.items(), key=lambda span: span[1].stop)
-    if last.stop > (MOST_PERIODS if axis.start else known):
-        raise FieldError(f"is beyond the {known} periods of the area's file", f"line {line}")
-
-    changes: dict[Path, dict[int, float]] = defaultdict(dict)
-    for (line, column), number in sheet.numbers.items():
-        changes[sheet.paths[column]] |= dict.fromkeys(spans[line], number)
+    changes = _changes(sheet, spans, axis, known)
     usual = usual_values(document) | {path: series[path] for path in changes if path not in lists}
     patch: Document = {}
-    if axis.start and (origin or not is_numbered):
-        patch["start"] = document["start"]
-    length = max(known, last.stop)
+    length = max(known, *(max(numbers) + 1 for numbers in changes.values()))
     # Only an own solver knows which of its lists are series.
     fills_all = is_pglib or (document["solver"] == "pypsa" and length > known)
     if length > known:
@@ -154,47 +115,52 @@ def _patch(
     return patch
 
 
-def _spans(
-    sheet: Sheet, axis: _Axis, row_minutes: float | None, horizon_start: datetime | None
-) -> dict[int, range]:
-    """The periods that each line is for."""
-    count = 1.0 if row_minutes is None else row_minutes * _MINUTE / axis.period
-    if count < 1 or count % 1:
-        reason = f"--row-minutes must be a multiple of a period's {axis.period / _MINUTE:g} minutes"
+def _spans(sheet: Sheet, axis: _Axis, notation: Notation, origin: datetime | None) -> _Spans:
+    numbers = {number for number in sheet.moments.values() if isinstance(number, int)}
+    count = notation.row_minutes * MINUTE / axis.period if notation.row_minutes else 1
+    if numbers and count % 1:
+        reason = f"--row-minutes must be a multiple of a period's {axis.period / MINUTE:g} minutes"
         raise FieldError(reason)
-    spans, without_end = {}, []
-    for place, moment in sheet.moments.items():
-        if isinstance(moment, int):
-            spans[place.line] = axis.of_numbers(
-                range(moment, moment + int(count)), horizon_start, place
-            )
-        else:
-            spans[place.line] = axis.of_time(moment, place)
-            without_end += [spans[place.line].start] * (moment.ends is None)
-    _check_is_not_coarser(without_end, axis.period)
-    for before, line in pairwise(sorted(spans, key=lambda line: spans[line].start)):
-        if spans[line].start < spans[before].stop:
-            raise FieldError(f"is for a period that line {before} has too", f"line {line}")
+    # Periods count from 0, as in every command. But many files begin with 1, and end with 24.
+    if len(numbers) > 1 and min(numbers) and notation.count_from is None:
+        ends_a_day = not max(numbers) * axis.period % DAY or max(numbers) == axis.horizon_periods
+        if min(numbers) == 1 or ends_a_day:
+            raise FieldError(COUNT_FROM, "column period")
+    spans = {}
+    for place, at in sheet.moments.items():
+        if isinstance(at, Span) and not axis.start:
+            reason = "give that a start, or number the rows from 0 in a column `period`"
+            raise FieldError(f"has times, but the area's file has none: {reason}")
+        if isinstance(at, int) and (at := at - (notation.count_from or 0)) < 0:
+            raise FieldError("is 0, despite --count-from 1", str(place))
+        span = at if isinstance(at, Span) else axis.span(range(at, at + int(count)), origin, place)
+        if axis.start and span.begins < axis.start:
+            reason = f"is before the area's file begins, at {time_text(axis.start)}"
+            raise FieldError(f"{time_text(span.begins)} {reason}", str(place))
+        spans[place.line] = span
     return spans
 
 
-def _check_is_not_coarser(periods: Iterable[int], period: timedelta) -> None:
-    """An hourly forecast must not change just the first quarter of each hour."""
-    step = period * math.gcd(*(later - first for first, later in pairwise(periods)))
-    if period < min(step, _HOUR) and (step < _HOUR or not step % _HOUR):
-        longer, own = min(step, _HOUR) / _MINUTE, period / _MINUTE
-        choice = f"give --row-minutes {longer:g} or --row-minutes {own:g}"
-        raise FieldError(f"has rows that could each be for several periods or for one: {choice}")
+def _changes(sheet: Sheet, spans: _Spans, axis: _Axis, known: int) -> dict[Path, dict[int, float]]:
+    start, changes = axis.start or _NO_DATE, {}
+    limit = start + (MOST_PERIODS if axis.start else known) * axis.period
+    for line in (line for line, span in spans.items() if (span.ends or span.begins + MS) > limit):
+        raise FieldError(f"is beyond the {known} periods of the area's file", f"line {line}")
+    for column, path in sheet.paths.items():
+        if rows := {at: spans[k] for k in spans if (at := Cell(k, column)) in sheet.numbers}:
+            changes[path] = period_means(rows, sheet.numbers, start, axis.period)
+            is_mean = {*changes[path].values()} - {sheet.numbers[at] for at in rows}
+            if is_mean and (unit_of(path) == "MWh" or path[-1] == "in_service"):
+                raise FieldError("cannot be averaged: give one number a period", f"column {column}")
+    return changes
 
 
 def _spliced(
     path: Path, old: list[float | None], numbers: dict[int, float], length: int, axis: _Axis
 ) -> list[float | None]:
     values = dict(enumerate(old)) | numbers
-    for period in range(length):
-        if period not in values:
-            reason = f"has no number for {axis.name(period)}, which is beyond the area's file"
-            raise FieldError(
-                f"{reason}: a forecast that adds periods must fill them", ".".join(path)
-            )
+    if (k := next((k for k in range(length) if k not in values), None)) is not None:
+        name = time_text(axis.start + k * axis.period) if axis.start else f"period {k}"
+        reason = f"has no number for {name}: a forecast that adds periods must fill them"
+        raise FieldError(reason, ".".join(path))
     return [values[period] for period in range(length)]

@@ -4,21 +4,16 @@ import re
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from datetime import UTC, date, datetime, time, timedelta, timezone, tzinfo
-from itertools import pairwise
-from typing import Literal, NamedTuple, TypeVar
+from typing import Literal, NamedTuple
 
 from tieline.study.errors import FieldError
+from tieline.study.forecast.numbers import Place
 
 DateOrder = Literal["dmy", "mdy"]
-Place = TypeVar("Place")
 
-HOUR, DAY = timedelta(hours=1), timedelta(days=1)
+MINUTE, HOUR, DAY = timedelta(minutes=1), timedelta(hours=1), timedelta(days=1)
 # In minutes. A longer span past midnight could have its ends swapped, or be 12:00-1:00 at noon.
 _LONGEST_NIGHT = 720
-_END_OR_OFFSET = (
-    "could have an end or an offset from UTC: "
-    "write a span as 08:00 - 09:00, or an offset as 08:00:00-09:00"
-)
 
 _DATE = r"\d{1,4}[-./ ](?:\d\d?|[a-z]{3,9})[-./ ]\d{1,4}|[a-z]{3,9} \d\d?, \d{4}"
 _CLOCK = r"(\d\d?):(\d\d)(?::(\d\d)(?:\.0+)?)?(?: ?([ap]m))?"
@@ -29,8 +24,7 @@ _MOMENT = f"{_DAY}{_CLOCK}{_OFFSET}"
 # These differ only on 08:00-09:00, in which the first sees an offset, and the second an end.
 _PREFERRING_OFFSET = re.compile(f"{_MOMENT}(?:{_UNTIL}{_MOMENT})?", re.I)
 _WITH_END = re.compile(f"{_DAY}{_CLOCK}(){_UNTIL}{_MOMENT}", re.I)
-# An offset, or a span written carelessly: 8:00-10 and 09:00 -10:00.
-_LOPSIDED = re.compile(r" \d\d?:\d\d(?: ?-(\d\d)| -(\d\d):(\d\d))$")
+_DASHED = re.compile(rf"({_DATE})(T|,? +)(\d\d?):(\d\d)( ?)-(\d\d)(?::(\d\d))?", re.I)
 _DATE_ALONE = re.compile(_DATE, re.I)
 
 _PLAIN = "%Y %m %d", "%d %b %Y", "%d %b %y", "%d %B %Y", "%b %d %Y", "%B %d %Y"
@@ -47,6 +41,7 @@ class Written(NamedTuple):
 
 def parts_of(text: str) -> set[str]:
     """Whether a cell has a "date", a "clock", both or neither."""
+    text = " ".join(text.split())  # Some programs put a no-break space into a time.
     if found := _PREFERRING_OFFSET.fullmatch(text):
         return {"date", "clock"} if found[1] else {"clock"}
     return {"date"} if _DATE_ALONE.fullmatch(text) else set()
@@ -74,80 +69,47 @@ def read_written(
     """
     if order is None and all("." in text[:5] for text in cells.values()):
         order = "dmy"  # Nobody who writes dots puts the month first.
-    readings: dict[str, dict[Place, Written]] = {o: {} for o in _ORDERED if order in (None, o)}
+    orders, readings = [o for o in _ORDERED if order in (None, o)], {}
     with_end = _with_end(cells, series, zone)
     for place, text in cells.items():
         match = (_WITH_END if place in with_end else _PREFERRING_OFFSET).fullmatch(text)
-        found = {o: written for o in readings if match and (written := _written(match, o))}
+        found = {o: written for o in orders if match and (written := _written(match, o))}
         if not found:
-            raise fault(cells, place, "is not when a period begins, such as 2030-01-31 14:00")
-        readings = {o: readings[o] for o in found}
-        for o, written in found.items():
-            readings[o][place] = written
-    first, *others = readings.values()
-    for place in (place for other in others for place in cells if first[place] != other[place]):
+            reason = "is not when a period begins, such as 2030-01-31 14:00"
+            is_number = re.fullmatch(r"\d+([.,]\d+)?", text)
+            raise fault(cells, place, reason + ": format the column as dates" * bool(is_number))
+        orders, readings[place] = [*found], found
+    for place in (at for at in cells if len({readings[at][o] for o in orders}) > 1):
         raise fault(cells, place, "could begin with its day or its month: give --dates dmy or mdy")
-    _check_lopsided(cells, first, zone)
-    return first
-
-
-def _check_lopsided(
-    cells: Mapping[Place, str], written: Mapping[Place, Written], zone: tzinfo | None
-) -> None:
-    has_spans = any(row.ends for row in written.values())
-    for place, text in cells.items():
-        if not written[place].ends and (found := _LOPSIDED.search(text)):
-            west = 60 * int(found[1] or found[2]) + int(found[3] or 0)
-            if has_spans or (west not in _minutes_west(zone) if zone else found[1]):
-                raise fault(cells, place, _END_OR_OFFSET)
+    return {place: found[orders[0]] for place, found in readings.items()}
 
 
 def _with_end(
     cells: Mapping[Place, str], series: Iterable[Iterable[Place]], zone: tzinfo | None
 ) -> set[Place]:
     """The cells like 08:00-09:00, if the file means an end by that, and not an offset."""
-    doubted: dict[Place, tuple[str, int, int]] = {}
-    for place, text in cells.items():
-        as_offset, found = _PREFERRING_OFFSET.fullmatch(text), _WITH_END.fullmatch(text)
-        # A span is written alike on both sides of its dash.
-        if as_offset and not as_offset[8] and found and not found[4] and " -" not in text:
-            begins, ends = (60 * int(found[k]) + int(found[k + 1]) for k in (2, 8))
-            doubted[place] = found[1], begins, ends + 1440 * (ends <= begins)
-    rows = sorted({*doubted.values()})
-    offsets = {ends % 1440 or 1440 for _, _, ends in rows}
+    found = {at: match for at, text in cells.items() if (match := _DASHED.fullmatch(text))}
+    rows = {at: [60 * int(m[k]) + int(m[k + 1] or 0) for k in (3, 6)] for at, m in found.items()}
+    heads, tails = ({row[k] for row in rows.values()} for k in (0, 1))
+    longest = max(((tail - head - 1) % 1440 + 1 for head, tail in rows.values()), default=0)
+    is_even = all(m[7] and not m[5] for m in found.values())  # unlike 8:00-10 and 09:00 -10:00
     # One zone has two offsets at most, an hour apart. Only three zones in the west have half hours.
-    are_real = offsets <= {*range(60, 721, 60), 150, 210, 570}
-    if not rows or not are_real or max(offsets) - min(offsets) not in (0, 60):
-        return {*doubted}
+    are_real = tails <= {*range(60, 721, 60), 150, 210, 570}
+    if not rows or (is_even and not (are_real and max(tails) - min(tails) in (0, 60))):
+        return {*rows}
+    days = (datetime(2030, month, 1, tzinfo=zone or UTC) for month in (1, 7))
+    fits = tails <= {(day - day.replace(tzinfo=UTC)) / HOUR * 60 for day in days}
     # As spans, the rows would give a series two numbers at once. But that could be a mistake.
-    clash = any(_overlap({doubted[p] for p in places if p in doubted}) for places in series)
-    is_too_long = any(ends > 1440 and ends - begins > _LONGEST_NIGHT for _, begins, ends in rows)
-    fits_zone = zone and offsets <= _minutes_west(zone)
-    if clash and (is_too_long or fits_zone) and not _are_joined(rows):
+    ends = ([(found[at][1], rows[at][1]) for at in places if at in rows] for places in series)
+    clash = any(len({*each}) < len(each) for each in ends) and (fits or longest > _LONGEST_NIGHT)
+    are_joined = len(tails) > 1 and len(heads - tails) <= 1
+    is_iso = all(m[2] in "Tt" for m in found.values())
+    if not are_joined and (is_iso or clash or (fits and not is_even and len(rows) == len(cells))):
         return set()
-    are_short = all(ends - begins <= 60 for _, begins, ends in rows)
-    if all(re.search(r"\dT\d", cells[place], re.I) for place in doubted):
-        if not _are_joined(rows):  # ISO 8601 means an offset.
-            return set()
-    elif zone and (_are_joined(rows) or (are_short and not fits_zone)):
-        return {*doubted}
-    raise fault(cells, next(iter(doubted)), _END_OR_OFFSET)
-
-
-def _overlap(rows: Iterable[tuple[str, int, int]]) -> bool:
-    return any(a[0] == b[0] and b[1] < a[2] for a, b in pairwise(sorted(rows)))
-
-
-def _minutes_west(zone: tzinfo) -> set[float]:
-    """In winter and in summer."""
-    days = (datetime(2030, month, 1) for month in (1, 7))
-    return {(day.replace(tzinfo=zone) - day.replace(tzinfo=UTC)) / HOUR * 60 for day in days}
-
-
-def _are_joined(rows: list[tuple[str, int, int]]) -> bool:
-    """Whether each row but one begins at the very time that another names after its dash."""
-    ends = {ends % 1440 for _, _, ends in rows}
-    return len(ends) > 1 and sum(begins not in ends for _, begins, _ in rows) <= 1
+    if zone and is_even and not is_iso and (are_joined or (longest <= 60 and not fits)):
+        return {*rows}
+    advice = "write a span as 08:00 - 09:00, or an offset as 08:00:00-09:00"
+    raise fault(cells, next(iter(rows)), f"could have an end or an offset from UTC: {advice}")
 
 
 def _written(match: re.Match[str], order: str) -> Written | None:
@@ -167,12 +129,9 @@ def _written(match: re.Match[str], order: str) -> Written | None:
 def _moment(order: str, *parts: str) -> datetime:
     day, hour, minute, second, half, offset = parts
     hours, zone = int(hour), read_offset(offset) if offset else None
-    if half:
-        if not 1 <= hours <= 12:
-            raise ValueError(hour)
-        hours = hours % 12 + 12 * (half.lower() == "pm")
-    clock = hours, int(minute), int(second or 0)
-    if clock == (24, 0, 0):
+    if half:  # This raises ValueError for 13:00 AM.
+        hours = datetime.strptime(f"{hour} {half}", "%I %p").hour
+    if (clock := (hours, int(minute), int(second or 0))) == (24, 0, 0):
         return datetime.combine(_date(day, order) + DAY, time(), zone)
     return datetime.combine(_date(day, order), time(*clock), zone)
 
