@@ -14,12 +14,15 @@ SHELL := bash
 .SHELLFLAGS := -eu -o pipefail -c
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
+# Without cached bytecode, each of the tests' thousands of processes compiles the sources again.
+unexport PYTHONDONTWRITEBYTECODE
 
 .PHONY: install wheel demo docs test quick simulate fuzz chains differential faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-storage faults-slow \
 	faults-hold faults-absent faults-absent-day faults-loops faults-bids faults-chains faults-disks faults-archive faults-held-bids faults-copies faults-flips faults-restores faults-hostile planted ablations lint format bench bench-failover proto references requirements page-libraries clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
 	CGO_ENABLED=0 go build -buildvcs=false -o .venv/bin/tielined ./cmd/tielined
+	python -m compileall -q python
 	python -c 'from tieline.solvers.columns import fill_cache; fill_cache()'
 
 wheel: go ## Build dist/tieline-*.whl for this platform, with the daemon inside

@@ -22,6 +22,8 @@ from tieline.v1.gateway_pb2 import LoadAreaResponse
 
 from tests.cluster.rig import NORTH, Rig
 
+pytestmark = pytest.mark.xdist_group("late-copies")  # They share one cluster.
+
 
 @pytest.fixture(scope="module")
 def rig(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:

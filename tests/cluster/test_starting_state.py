@@ -16,6 +16,8 @@ from tieline.study import read_result
 from tests.catalogue.handmade import unit_document
 from tests.cluster.rig import tieline, write_json
 
+pytestmark = pytest.mark.xdist_group("starting-state")  # They share one cluster.
+
 LINK = {"from": "north", "to": "south", "limit_mw": 300, "ramp_mw": 20, "flow_t0_mw": 60}
 GRID = {"periods": 4, "areas": ["north", "south"], "start": "2090-01-01T00:00:00Z"}
 RUNNING = {"unit_on_t0": 1, "time_up_t0": 9, "time_down_t0": 0, "power_output_t0": 300}

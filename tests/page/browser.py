@@ -16,7 +16,6 @@ NAMES = os.environ.get("TIELINE_BROWSER"), "chromium", "chromium-browser", "goog
 BROWSER = next(filter(None, (shutil.which(name) for name in NAMES if name)), None)
 
 IN_BROWSER = [
-    pytest.mark.xdist_group("page"),
     pytest.mark.skipif(not BROWSER, reason="needs Chromium on the path, or in TIELINE_BROWSER"),
 ]
 expect.set_options(timeout=1000 * PATIENCE_S)

@@ -1,4 +1,5 @@
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from playwright.sync_api import Browser, Page, sync_playwright
@@ -6,6 +7,18 @@ from playwright.sync_api import Browser, Page, sync_playwright
 from tests.page.browser import BROWSER
 from tests.page.room import Room, TimedRoom
 from tests.waiting import PATIENCE_S
+
+
+@pytest.hookimpl(tryfirst=True)  # before xdist reads the groups
+def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
+    """Tests that share a cluster run on one process, and those that start one on any."""
+    for item in items:
+        if item.path.parent != Path(__file__).parent:
+            continue
+        if "room" in item.fixturenames:
+            item.add_marker(pytest.mark.xdist_group("page"))
+        elif "timed" in item.fixturenames or "tmp_path" not in item.fixturenames:
+            item.add_marker(pytest.mark.xdist_group(item.path.stem))
 
 
 @pytest.fixture(scope="session")

@@ -15,8 +15,6 @@ from tests.cluster.rig import BASIN, NORTH, PERIODS, tieline, write_json
 from tests.page.room import COORDINATOR, SERVICE, Room, ask, read
 from tests.waiting import eventually
 
-pytestmark = pytest.mark.xdist_group("page")
-
 READS = "GetOverview", "ListVersions", "GetDetail", "GetHealth"
 
 

@@ -3,14 +3,11 @@
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-import pytest
 from tieline.operations.party.party import Party
 
 from tests.cluster.rig import BASIN, NORTH, tieline
 from tests.page.room import COORDINATOR, SERVICE, Room, ask
 from tests.waiting import eventually
-
-pytestmark = pytest.mark.xdist_group("page")
 
 ACTIONS = "SubmitRun", "CancelRun", "ChangeTieOutages"
 GET_PLAN = "/tieline.v1.GatewayService/GetPlan"

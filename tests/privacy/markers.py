@@ -129,23 +129,29 @@ def _north() -> dict[str, Any]:
 
 def search(content: bytes, numbers: Mapping[str, float]) -> set[str]:
     """The markers in `content`: "name" for NAME, and the key of each of these numbers."""
-    found = set()
     # A write-ahead log is mostly space that has yet to be used.
-    for layer in _layers(re.sub(rb"\0{64,}", bytes(16), content)):
-        if NAME.lower().encode() in layer.lower().replace(b"\0", b""):  # UTF-16 and -32 too
-            found.add("name")
-        held = np.abs(np.concatenate(list(_numbers_in(layer))))
+    layers = _layers(re.sub(rb"\0{64,}", bytes(16), content))
+    # There are millions, mostly tiny and repeated, so the distinct ones are searched as one text.
+    text = (b"\xff" * 8).join(layers)
+    found = set()
+    if NAME.lower().encode() in text.lower().replace(b"\0", b""):  # UTF-16 and -32 too
+        found.add("name")
+    least, most = min(numbers.values(), default=0) / 2, max(numbers.values(), default=0) * 2
+    for sizes in map(np.abs, _numbers_in(text)):
+        held = sizes[(least < sizes) & (sizes < most)]
         # Nine digits survive any rounding in a solver, and are too many to match by chance.
         found |= {key for key, value in numbers.items() if (abs(held - value) < value / 1e9).any()}
     return found
 
 
-def _layers(content: bytes, depth: int = 3) -> Iterator[bytes]:
+def _layers(content: bytes, depth: int = 3) -> set[bytes]:
     """The content, and all that is packed into it."""
-    yield content
-    if depth:
-        for inner in (*_inflated(content), *_decoded(content)):
-            yield from _layers(inner, depth - 1)
+    layers, newest = {content}, {content}
+    for _ in range(depth):
+        newest = {inner for outer in newest for inner in (*_inflated(outer), *_decoded(outer))}
+        newest -= layers
+        layers |= newest
+    return layers
 
 
 def _inflated(content: bytes) -> Iterator[bytes]:
@@ -176,5 +182,4 @@ def _numbers_in(content: bytes) -> Iterator[np.ndarray[Any, Any]]:
     yield np.array([float(decimal) for decimal in decimals])
     for offset in range(min(8, len(content))):
         for order in "<>":
-            doubles = np.frombuffer(content, f"{order}f8", (len(content) - offset) // 8, offset)
-            yield doubles[np.isfinite(doubles)]
+            yield np.frombuffer(content, f"{order}f8", (len(content) - offset) // 8, offset)
