@@ -102,7 +102,7 @@ def test_a_run_that_plans_the_past_again_says_so_before_it_is_confirmed(
     page.get_by_label("First period to plan").select_option("0")
     page.get_by_label("Deadline in minutes").fill("600")
     press(page, "Review")
-    expect(warning).to_contain_text(re.compile(f"forward to {moment(timed.time(5)).pattern}"))
+    expect(warning).to_contain_text(re.compile(f"done by {moment(timed.time(4)).pattern}"))
 
 
 def test_an_outage_that_is_over_already_is_not_taken(timed: TimedRoom, page: Page) -> None:

@@ -28,7 +28,7 @@ func (d Frontend) LatestVotes(ctx context.Context) (publish.LatestVotes, error) 
 	if grid, err = place(grid, &pb.SubmitRunRequest{WhatIf: true}, latest); err != nil || clockErr != nil {
 		return listed, nil // No run could start, which a status says by itself.
 	}
-	from := min(begun(publish.HorizonOf(grid, grid.Start), latest, now.Earliest), int(grid.Periods)-1)
+	from := min(closedAt(publish.HorizonOf(grid, grid.Start), latest, now.Earliest), int(grid.Periods)-1)
 	grids := map[int]*pb.Grid{}
 	for _, vote := range listed.Votes {
 		first := max(from, int(vote.FromPeriod))

@@ -142,7 +142,8 @@ func asLoaded(grid *pb.Grid) *pb.Grid {
 
 // gistOf returns a grid's numbers and names, without the notes on how its file wrote them.
 func gistOf(grid *pb.Grid) *pb.Grid {
-	return &pb.Grid{Periods: grid.GetPeriods(), PeriodMinutes: grid.GetPeriodMinutes(), Areas: grid.GetAreas(), Ties: grid.GetTies(), Limits: grid.GetLimits(), Start: grid.GetStart()}
+	return &pb.Grid{Periods: grid.GetPeriods(), PeriodMinutes: grid.GetPeriodMinutes(), Areas: grid.GetAreas(), Ties: grid.GetTies(), Limits: grid.GetLimits(), Start: grid.GetStart(),
+		GateClosureMinutes: grid.GetGateClosureMinutes()}
 }
 
 // recording adds a load's record to the first write that succeeds, which is that of the change.

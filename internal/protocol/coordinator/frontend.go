@@ -261,7 +261,7 @@ func (d Frontend) draft(ctx context.Context, request *pb.SubmitRunRequest, now t
 		Progress: &pb.Progress{Stage: pb.Progress_STAGE_QUEUED}, Start: grid.Start, PeriodMinutes: grid.PeriodMinutes,
 		SubmittedBy: audit.CallerOf(ctx).Name, GridRevision: revision,
 	}
-	if err := keepWhatHasBegun(run, grid, past, now); err != nil {
+	if err := keepClosedPeriods(run, grid, past, now); err != nil {
 		return nil, machine.InputErrorf("%w", err)
 	}
 	if err := checkCovered(stated, run.Start, run.Request); err != nil {

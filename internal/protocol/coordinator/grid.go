@@ -20,6 +20,8 @@ const (
 	maxAreas     = 1000
 	// maxTies bounds what a run holds: no process survives running out of memory.
 	maxTies = 1000
+	// longestGateClosureMinutes is a week. A gate closure must also leave the horizon a period to plan.
+	longestGateClosureMinutes = 7 * 24 * 60
 	// largestNumber is the study files' limit too. Sums and squares of such numbers stay finite.
 	largestNumber = 1e15
 	// smallestReactance is the study files' limit too.
@@ -33,6 +35,9 @@ func checkGrid(grid *pb.Grid) error {
 	}
 	if m := grid.PeriodMinutes; !finite(m) || m <= 0 {
 		return fmt.Errorf("period_minutes: must be positive, not %v", m)
+	}
+	if m, most := grid.GateClosureMinutes, min(float64(grid.Periods-1)*grid.PeriodMinutes, longestGateClosureMinutes); !(0 <= m && m <= most) {
+		return fmt.Errorf("gate_closure_minutes: must be from 0 to %v, not %v", most, m)
 	}
 	if err := checkStart(grid, grid.Start); err != nil {
 		return err

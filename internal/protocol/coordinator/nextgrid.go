@@ -36,7 +36,7 @@ func nextGrid(grid *pb.Grid, latest publish.Base, now time.Time) *pb.Grid {
 	}
 	h := publish.HorizonOf(grid, grid.Start)
 	// Once every period has begun, the next run must roll the horizon. The last limits then hold, and it need keep no past.
-	kept := begun(h, latest, now)
+	kept := closedAt(h, latest, now)
 	from := min(kept, h.Periods-1)
 	grid = proto.CloneOf(areasAfter(grid, kept%h.Periods, latest)) // So a new area joins that run.
 	grid.TiesBefore, grid.Rolled = nil, nil

@@ -39,7 +39,7 @@ func (d Frontend) tryNextRun(ctx context.Context, listed *pb.ListTieOutagesRespo
 	if err != nil {
 		return err
 	}
-	if next := listed.NextGrid; next != nil && begun(publish.HorizonOf(next, next.Start), latest, now.Earliest) == int(next.Periods) {
+	if next := listed.NextGrid; next != nil && closedAt(publish.HorizonOf(next, next.Start), latest, now.Earliest) == int(next.Periods) {
 		return nil // The next run must roll the horizon, and nobody has said how far.
 	}
 	work, err := d.pretending().draft(ctx, &pb.SubmitRunRequest{}, now.Earliest)

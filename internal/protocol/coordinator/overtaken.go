@@ -138,9 +138,10 @@ func (l *Leader) readGridAgain(r *run) {
 			case err != nil:
 				l.Log.Warn("cannot read the grid for an overtaken run", "run", r.Id, "error", err)
 			case work != nil: // Otherwise it has been decided, and the next refresh drops it.
-				r.filesRevised = r.filesRevised || !proto.Equal(work.Grid, r.submittedGrid)
+				r.filesRevised = r.filesRevised || !proto.Equal(work.Grid, r.submittedGrid) || work.Run.Request.FromPeriod != r.Request.FromPeriod
 				r.submittedGrid, r.gridReadAfter, r.GridRevision = work.Grid, work.GridReadAfter, work.Run.GridRevision
-				r.Request, r.Start, r.Deadline, r.Warnings = work.Run.Request, work.Run.Start, work.Run.Deadline, work.Run.Warnings
+				r.Request, r.Start, r.Warnings = work.Run.Request, work.Run.Start, work.Run.Warnings
+				r.lateness = lateness{storedFrom: r.Request.FromPeriod}
 				l.guard(r, func() { l.advance(r) })
 			}
 		}

@@ -41,7 +41,7 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 		r.proposals++
 		recorded := withKeptLimits(r.grid, int(r.Request.FromPeriod), past)
 		r.proposal = &records.Proposal{
-			Key: key, Flows: agreement.Flows, Progress: proto.CloneOf(r.progress),
+			Key: key, Flows: agreement.Flows, Progress: proto.CloneOf(r.progress), FromPeriod: r.Request.FromPeriod,
 			Basis: &records.Basis{
 				Scenario: r.Request.Scenario, Grid: recorded, WarmStart: method.Backfill(fitted(r.grid, agreement).WarmStart, l.inherited(r)),
 				Prices:        borderPrices(r.grid, agreement.Prices, past.PricesIn(r.grid)),
@@ -99,7 +99,8 @@ func (r *run) count(area string, report *pb.Report) {
 }
 
 func (l *Leader) publish(r *run) {
-	record, proposal := proto.CloneOf(r.Run), r.proposal
+	record, proposal, closes := proto.CloneOf(r.Run), r.proposal, l.closes(r)
+	r.warnOfLateness(record)
 	warnOfDroppedScenario(record, l.latest) // Another run may have committed since this one was accepted.
 	if absent := were(proposal.Key.Absent, "absent"); absent != nil && record.Request.Scenario != "" {
 		warn(record, "%s, so the run has used standing plans, which need not take scenario %q into account", absent[0], record.Request.Scenario)
@@ -107,7 +108,7 @@ func (l *Leader) publish(r *run) {
 		warn(record, "%s, so the run has used standing plans, which may still follow scenario %q", absent[0], dropped)
 	}
 	l.decide(r, func(ctx context.Context) (*records.Run, error) {
-		return l.Ledger.Publish(ctx, record, proposal, l.Clock)
+		return l.Ledger.Publish(ctx, record, proposal, closes, l.Clock)
 	})
 }
 
@@ -146,6 +147,8 @@ func (l *Leader) decide(r *run, record func(context.Context) (*records.Run, erro
 			case errors.Is(err, publish.ErrVoteFell):
 				r.withdraw()
 				l.Refresh() // This finds the revocation.
+			case errors.Is(err, publish.ErrGateClosed):
+				l.Refresh() // This corrects timeOfDay, by which the run begins again.
 			case errors.Is(err, errNotDue):
 				r.retractRefusal()
 				l.Refresh() // This corrects timeOfDay.

@@ -124,7 +124,7 @@ func commitOne(t *testing.T, d Frontend) publish.Base {
 	run, err := d.Submit(t.Context(), &pb.SubmitRunRequest{Deadline: durationpb.New(time.Hour)})
 	if err == nil {
 		proposal := &records.Proposal{Key: &pb.PlanKey{Run: run.Id}, Basis: &records.Basis{Grid: oneTie("link", 1)}}
-		_, err = d.Ledger.Publish(t.Context(), run, proposal, d.Clock)
+		_, err = d.Ledger.Publish(t.Context(), run, proposal, time.Time{}, d.Clock)
 	}
 	latest, _ := d.Ledger.LatestBase(t.Context())
 	if err != nil || latest.Version.GetNumber() != 1 {

@@ -30,7 +30,7 @@ const (
 
 // run is an undecided run in the leader's memory.
 type run struct {
-	// Run is the record as it was read. Effects may read its id, but the rest can change: see caughtUp.
+	// Run is the record as it was read. Effects may read its id, but the rest can change: see closure.go.
 	*pb.Run
 	phase phase
 	// busy is set while an effect has the run: one that steps its negotiation, or records its outcome.
@@ -50,6 +50,7 @@ type run struct {
 	// unreadableAt is when a queued what-if's version last could not be read, or zero: see unreadablePause.
 	unreadableAt time.Time
 	overtaking
+	lateness
 	holding
 	// calls is kept only for a run that may hold an area.
 	calls map[string]callTimes
@@ -93,7 +94,7 @@ type run struct {
 
 func newRun(record *pb.Run) *run {
 	return &run{
-		Run: record, phase: queued,
+		Run: record, phase: queued, lateness: lateness{storedFrom: record.Request.GetFromPeriod()},
 		earlier: &pb.Progress{}, progress: record.Progress, orders: orders{},
 	}
 }
@@ -161,7 +162,7 @@ func (l *Leader) resume(r *run, work *publish.Work) {
 	} else if work.Checkpoint.GetBaseVersion() < work.GridChangedAfter || !l.restore(r, work.Checkpoint) {
 		l.negotiate(r, l.inherited(r))
 	}
-	if r.proposal = work.Proposal; r.proposal != nil && r.phase == negotiating {
+	if r.proposal = work.Proposal; r.proposal != nil && r.phase == negotiating && max(r.proposal.FromPeriod, r.storedFrom) == r.Request.FromPeriod {
 		r.enter(publishing)
 	}
 	l.advance(r)
@@ -174,6 +175,7 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 	if checkpoint == nil || (r.followsOn() || l.outgrown(r.submittedGrid)) && checkpoint.BaseVersion != base.Version.Number {
 		return false
 	}
+	r.keep(checkpoint.FromPeriod)
 	past := continued(r.backTo, base)
 	if past.LacksFlowsBefore(r.horizon(), int(r.Request.FromPeriod)) {
 		return false
@@ -195,6 +197,7 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 
 // negotiate starts a negotiation from the latest version, in place of any earlier one.
 func (l *Leader) negotiate(r *run, warmStart []byte) {
+	closedErr := l.keepClosed(r)
 	from, past := int(r.Request.FromPeriod), l.pastOf(r)
 	if past.LacksFlowsBefore(r.horizon(), from) && slices.ContainsFunc(r.submittedGrid.Ties, hasRamp) { // A guess could break a ramp.
 		r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, fmt.Sprintf("%v: mount it, keep a period, or roll the horizon", publish.ErrCarriedArchived))
@@ -205,7 +208,7 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 		err = errJoinedMeanwhile
 	}
 	if err == nil {
-		err = checkKeepsWhatHasBegun(r.Run, r.horizon(), past, l.timeOfDay())
+		err = closedErr
 	}
 	if err == nil && from == 0 {
 		flows := past.StartingFlows(grid.Ties, r.horizon(), 0)
@@ -279,6 +282,9 @@ func (l *Leader) advance(r *run) {
 	}
 	if r.asksAreas() || r.phase == publishing {
 		l.followBase(r)
+	}
+	if r.asksAreas() || r.phase == publishing {
+		l.followClosure(r)
 	}
 	if !l.awaitsGrid(r) {
 		l.reviewHolding(r)
@@ -378,7 +384,7 @@ func (l *Leader) save(r *run, interval time.Duration) (bytes int) {
 	if !r.unsaved || !r.saving.Due(l.Host.Now()) {
 		return 0
 	}
-	checkpoint := &records.Checkpoint{BaseVersion: r.base, Negotiation: r.negotiation.Checkpoint(), Earlier: r.earlier}
+	checkpoint := &records.Checkpoint{BaseVersion: r.base, Negotiation: r.negotiation.Checkpoint(), Earlier: r.earlier, FromPeriod: r.Request.FromPeriod}
 	checkpoint.Held, checkpoint.Absent, checkpoint.Repriced = r.held, r.absent, r.repriced
 	interval = max(interval, interval*time.Duration(len(checkpoint.Negotiation))/usualCheckpointBytes)
 	progress, page := r.progress, nextPage(r.progress.GetHistory(), r.pagedLines)

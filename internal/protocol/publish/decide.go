@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -17,6 +18,14 @@ import (
 // right. One majority sets a run's deadline, and another may enforce it.
 const SkewAllowance = 250 * time.Millisecond
 
+// ErrGateClosed means that a proposal would change a period whose gate has closed. Its run stays open.
+var ErrGateClosed = errors.New("the gate of the run's first period has closed")
+
+// IsTooLate reports whether a gate may have closed by a reading of the clocks. Zero stands for no gate.
+func IsTooLate(now, closes time.Time) bool {
+	return !closes.IsZero() && now.Add(SkewAllowance).After(closes)
+}
+
 // Refusal is why a run publishes nothing.
 type Refusal struct {
 	Kind   pb.Run_Refusal
@@ -27,8 +36,8 @@ type Refusal struct {
 }
 
 // Publish decides a run for which every area has prepared the proposal, and returns the outcome:
-// this call's, or that of whoever decided first.
-func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Proposal, now clock.Source) (*records.Run, error) {
+// this call's, or that of whoever decided first. The gate of its first open period closes at the given time.
+func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Proposal, closes time.Time, now clock.Source) (*records.Run, error) {
 	_, err := l.Store.Write(ctx, store.Change{
 		If:  []store.Condition{store.Exists(OpenKey(run.Id))},
 		Put: []store.Entry{store.Record(proposalKey(run.Id), proposal)},
@@ -49,6 +58,9 @@ func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Prop
 	if !durable.Add(SkewAllowance).Before(run.Deadline.AsTime()) {
 		reason := "the deadline passed before every area was known to have stored its plan"
 		return l.Refuse(ctx, run, Refusal{Kind: pb.Run_REFUSAL_DEADLINE, Reason: reason}, now)
+	}
+	if IsTooLate(durable, closes) {
+		return nil, ErrGateClosed
 	}
 	run.Decided, run.Flows, run.GapBound = timestamppb.New(durable), WithoutTails(proposal.Flows), proposal.GapBound
 	run.NoGapBound, run.WideGap, run.Held = proposal.NoGapBound, proposal.WideGap, proposal.Key.Held

@@ -15,16 +15,21 @@ type Horizon struct {
 	Start   time.Time
 	Period  time.Duration
 	Periods int
+	// GateClosure is how long before it begins a period can no longer be changed.
+	GateClosure time.Duration
 }
 
 // HorizonOf returns a grid's horizon when it begins at `start`, which may be nil.
 func HorizonOf(grid *pb.Grid, start *timestamppb.Timestamp) Horizon {
-	periodMS := math.Round(grid.GetPeriodMinutes() * float64(time.Minute/time.Millisecond))
-	h := Horizon{Period: time.Duration(periodMS) * time.Millisecond, Periods: int(grid.GetPeriods())}
+	h := Horizon{Period: duration(grid.GetPeriodMinutes()), Periods: int(grid.GetPeriods()), GateClosure: duration(grid.GetGateClosureMinutes())}
 	if start != nil {
 		h.Start = start.AsTime()
 	}
 	return h
+}
+
+func duration(minutes float64) time.Duration {
+	return time.Duration(math.Round(minutes*float64(time.Minute/time.Millisecond))) * time.Millisecond
 }
 
 // Timed reports whether the horizon has a place in time.

@@ -3,7 +3,7 @@
 //
 // All runs extend one chain of versions, whose horizon begins at midnight and spans two days. The
 // day-ahead run rolls it on, from yesterday and today to today and tomorrow. Every run keeps the
-// periods that have begun by its deadline, and plans the rest.
+// periods whose gates have closed by its deadline, and plans the rest.
 //
 //	         yesterday     today          tomorrow
 //	11:30    |-------------|-------=======|                  intraday
@@ -141,7 +141,7 @@ func slot(kind pb.Slot_Kind, opens, closes time.Time) *pb.Slot {
 // Plan returns the start of a slot's horizon and the first period that its run may change, given the
 // horizon of the latest version.
 func (t Timetable) Plan(s *pb.Slot, latest publish.Horizon) (start time.Time, fromPeriod int) {
-	first := floor(s.Closes.AsTime().Add(latest.Period-1), latest.Period) // The first period that is still ahead.
+	first := floor(s.Closes.AsTime().Add(latest.GateClosure+latest.Period-1), latest.Period) // The first whose gate is still open.
 	end := latest.Start.Add(time.Duration(latest.Periods) * latest.Period)
 	start = floor(first, t.day)
 	gate, _ := t.gatesAround(s.Opens.AsTime())

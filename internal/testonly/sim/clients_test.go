@@ -97,6 +97,7 @@ func (w *world) dated() context.Context {
 func (w *world) submit(request *pb.SubmitRunRequest) *submission {
 	s, replica := &submission{request: request}, w.newProcess("client")
 	request.Key = fmt.Sprint("key-", w.Uint64())
+	w.promises.gates.asked(request)
 	w.spawn(&replica, func() {
 		for s.err = w.follow(s, &replica); s.err != nil && !errors.As(s.err, &machine.InputError{}); s.err = w.follow(s, &replica) {
 			w.tryNextReplica(&replica)

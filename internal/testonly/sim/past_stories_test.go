@@ -44,9 +44,6 @@ func TestARunKeepsTheHoursThatHaveBegunUnlessItIsToldOtherwise(t *testing.T) {
 	if first.Request.FromPeriod != 0 || second.Request.FromPeriod != 2 || !slices.Equal(first.Flows[0].Mw[:2], second.Flows[0].Mw[:2]) {
 		t.Errorf("%v does not keep two hours of %v", second, first)
 	}
-	if !second.Deadline.AsTime().Equal(dawn.Add(2 * time.Hour)) {
-		t.Errorf("the run could have outlasted the hour that it plans: %v", second)
-	}
 
 	told := plain(time.Minute, 1)
 	told.RewritePast = true
@@ -226,25 +223,24 @@ func TestAnOvertakenRunDoesNotPutATrippedTieBackInService(t *testing.T) {
 	})
 }
 
-func TestARunThatFollowsARollKeepsTheHourByWhoseEndItIsDue(t *testing.T) {
+func TestARunThatFollowsARollKeepsTheHourThatHasBegunMeanwhile(t *testing.T) {
 	s := newPools(t, 5, 2, 10*ms)
-	s.wantCommitted(s.submit(startingAt(dawn.Add(-time.Hour))), 1)
+	s.wantCommitted(s.submit(startingAt(dawn)), 1)
 	s.runFor(time.Hour - time.Minute)
 	submitted := s.submit(s.slowPlain(30*time.Second, 3*time.Hour))
 	s.runFor(90 * time.Second)
-	s.wantCommitted(s.submit(startingAt(dawn)), 2)
-	run := s.wantCommitted(submitted, 3)
-	if !run.Start.AsTime().Equal(dawn) || run.Request.FromPeriod != 1 || !run.Deadline.AsTime().Equal(dawn.Add(2*time.Hour)) {
-		t.Errorf("the run was to plan from the hour that ends at its deadline: %v", run)
+	s.wantCommitted(s.submit(startingAt(dawn.Add(time.Hour))), 2)
+	if run := s.wantKept(submitted, 3, 1); !run.Start.AsTime().Equal(dawn.Add(time.Hour)) {
+		t.Errorf("the run begins at %v", run.Start)
 	}
 }
 
-func TestARunThatFindsNoLeaderUntilItsHourIsOverHasMissedItsDeadline(t *testing.T) {
+func TestARunThatFindsNoLeaderUntilItsDeadlineIsRefusedForThat(t *testing.T) {
 	s := newPools(t, 5, 2, 10*ms)
 	s.method.Restore = func([]byte) (coordinator.Negotiation, error) { return nil, errors.New("it is of another build") }
 	s.limit(coordinator.Limits{})
 	s.wantCommitted(s.submit(startingAt(dawn)), 1)
-	submitted := s.submit(s.slowPlain(time.Second, 3*time.Hour))
+	submitted := s.submit(s.slowPlain(time.Second, 110*time.Minute))
 	s.until(ordersRound(1), func(*leader) { s.loseMajority(s.coordinator, 2*time.Hour) })
 	s.runFor(2 * time.Hour)
 	if run := s.await(submitted); run.GetRefusal() != pb.Run_REFUSAL_DEADLINE {

@@ -35,6 +35,10 @@ var plantedBugs = []struct {
 		"durable.Add(SkewAllowance).Before", "durable.Before", inTime,
 	},
 	{
+		"a decision ignores the gate closure", "protocol/publish/decide.go",
+		"if IsTooLate(durable, closes) {", "if false {", closedPeriods,
+	},
+	{
 		"a decision trusts the earliest reading of the clocks", "protocol/publish/decide.go",
 		"durable := read.Latest", "durable := read.Earliest", "BROKEN",
 	},
@@ -121,6 +125,8 @@ func TestTheSchedulesCatchPlantedBugs(t *testing.T) {
 				test = "^TestSchedulesWithATimetable$"
 			} else if strings.Contains(bug.name, "absent") {
 				test = map[bool]string{false: "^TestSchedulesWithAbsences$", true: "^TestSchedulesWithAbsencesAndRestores$"}[strings.Contains(bug.name, "restore")]
+			} else if bug.breaks == closedPeriods {
+				test = "^TestSchedulesWithClosingGates$"
 			} else if bug.breaks == heldAsItWas {
 				test = "^TestSchedulesWithSolversDown$"
 			} else if bug.breaks == ownAnswer {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
@@ -46,6 +47,7 @@ type promises struct {
 	// newestSeen is the highest version that any client has been shown.
 	newestSeen uint64
 	flows      map[versionTie][]float64
+	starts     map[uint64]*timestamppb.Timestamp
 	runOfKey   map[string]string
 	outcomes   map[string]*pb.Run
 	// deadlines and sealed are in true time: when a run is due, and when it was first on the
@@ -66,6 +68,7 @@ type promises struct {
 	absences int
 	// planNotKnown has, by area, a version for which a story has shown that the area cannot know its plan.
 	planNotKnown map[string]uint64
+	gates        gates
 }
 
 type (
@@ -85,7 +88,7 @@ func newPromises(w *world) promises {
 	return promises{
 		world: w, flows: map[versionTie][]float64{}, runOfKey: map[string]string{}, outcomes: map[string]*pb.Run{},
 		deadlines: map[string]time.Time{}, sealed: map[string]time.Time{}, tasks: map[roundName]*pb.Task{},
-		runOfSlot: map[time.Time]string{}, ballots: map[[2]uint64]*pb.PlanKey{},
+		runOfSlot: map[time.Time]string{}, ballots: map[[2]uint64]*pb.PlanKey{}, gates: newGates(), starts: map[uint64]*timestamppb.Timestamp{},
 		obeyed: map[string]uint64{}, revisions: map[areaRun]string{}, confirmed: map[string]bool{}, founders: map[string]bool{}, left: map[string]bool{},
 	}
 }
@@ -105,7 +108,9 @@ func (p *promises) stored(g *group, change store.Change) {
 		p.watchVotes(g, change)
 	}
 	for _, entry := range change.Put {
-		p.opened(entry)
+		if p.opened(entry); g.area == "" {
+			p.watchGates(entry)
+		}
 		p.revised(g, entry)
 		if run, found := strings.CutSuffix(entry.Key, "/proposal"); found && g.area == "" {
 			if run = strings.TrimPrefix(run, "work/"); p.sealed[run].IsZero() {
@@ -221,6 +226,7 @@ func (p *promises) read(area string, atLeast uint64, schedule *pb.Schedule) {
 		p.broken(wholeVersions, "%q gave version %d after version %d had been seen", area, schedule.Version, atLeast)
 	}
 	p.newestSeen = max(p.newestSeen, schedule.Version)
+	p.starts[schedule.Version] = cmp.Or(schedule.Start, p.starts[schedule.Version])
 	for _, flow := range schedule.Flows {
 		name := versionTie{schedule.Version, flow.Tie}
 		if earlier := p.flows[name]; earlier != nil && !slices.Equal(earlier, flow.Mw) {
@@ -337,9 +343,10 @@ func (p *promises) auditPlan(g *group, request *pb.GetPlanRequest, agreed []*pb.
 
 func (p *promises) auditPast(run *pb.Run) {
 	from := run.Request.FromPeriod
+	past := cmp.Or(run.Request.BackToVersion, run.Version-1)
 	for _, flow := range run.Flows {
-		before := p.flows[versionTie{cmp.Or(run.Request.BackToVersion, run.Version-1), flow.Tie}]
-		if from > 0 && (before == nil || !slices.Equal(before[:from], flow.Mw[:from])) {
+		before := p.flows[versionTie{past, flow.Tie}]
+		if from > 0 && (before == nil || !slices.Equal(before[periodsAfter(p.starts[past], run):][:from], flow.Mw[:from])) {
 			p.broken(consistent, "version %d changed the past from %v to %v", run.Version, before, flow)
 		}
 	}

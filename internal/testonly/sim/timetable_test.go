@@ -68,20 +68,9 @@ func (w *world) setTimetable(timetable *pb.Timetable) {
 
 // startTimetable shortens the periods of a world that has had no run yet, and sets the timetable.
 func (w *world) startTimetable() {
-	grid := toy.Grid(w.areaNames()...)
-	grid.Periods, grid.PeriodMinutes = uint32(2*day/period), period.Minutes()
-	for _, tie := range grid.Ties {
-		tie.LimitMw = slices.Repeat(tie.LimitMw[:1], int(grid.Periods))
-		tie.ReverseLimitMw = tie.LimitMw
-	}
-	w.acceptTies("", grid)
 	w.runFor(period/4 - w.now) // By every clock, the first slot is then that of period 1.
-	w.do(func() {
-		if err := w.frontend(&process{}).LoadGrid(ctx, grid); err != nil {
-			panic(err)
-		}
-		w.setTimetable(everyPeriod)
-	})
+	w.loadPeriods(int(2*day/period), period, w.promises.gates.closure)
+	w.do(func() { w.setTimetable(everyPeriod) })
 }
 
 // opened notes each run that reaches the coordinator's disk for a slot.
@@ -162,6 +151,9 @@ func simulateDays(seed uint64, twist func(*schedule), trace func(string, ...any)
 	for _, g := range s.groups() {
 		g.shelf = shelf{}
 		s.elect(g, 0)
+	}
+	if seed%4 == 3 {
+		s.promises.gates.closure = period / 2
 	}
 	s.startTimetable()
 	for n := range 7 {

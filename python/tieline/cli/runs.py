@@ -40,7 +40,7 @@ def run(
             min=0,
             max=2**32 - 1,
             help="Keep the periods before K as they are in the latest version. By default, a "
-            "study with a start time keeps those that have begun.",
+            "study with a start time keeps those whose gates have closed by its decision.",
         ),
     ] = None,
     what_if: Annotated[

@@ -95,7 +95,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
     ) -> pb.Run:
         """Starts a run, or returns the run that was started with the same `key`.
 
-        In a study with times, a run without `from_period` keeps what has begun.
+        In a study with times, a run without `from_period` keeps the periods that have closed.
         With `check_only` it raises the same errors for bad input, but starts no run.
         """
         if deadline <= timedelta(0):  # There would be no time to hear the coordinator say so.

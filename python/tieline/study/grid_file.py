@@ -136,6 +136,7 @@ class Frame(Model):
     # begun. The gain was not measured. It is off because a study need not belong to any date. Set
     # it for daily operation. See journal/timetable.md and journal/outages.md.
     start: Time | None = None
+    gate_closure_minutes: Annotated[Number, Field(ge=0, le=7 * 24 * 60)] = 0.0
 
     @property
     def period_ms(self) -> int:
@@ -164,6 +165,9 @@ class GridFile(Frame):
             raise FieldError(f"{reason}, not {count}", "ties")
         if self.start and (not self.period_ms or unix_ms(self.start) % self.period_ms):
             raise FieldError("must be a whole number of periods after midnight UTC", "start")
+        if self.gate_closure_minutes > (most := (self.periods - 1) * self.period_minutes):
+            reason = f"must be at most {most:g}, which leaves the horizon one period to plan"
+            raise FieldError(reason, "gate_closure_minutes")
         self._check_limits()
         return self
 
@@ -276,6 +280,7 @@ class GridFile(Frame):
         grid = coordinator_pb2.Grid(
             periods=self.periods,
             period_minutes=self.period_minutes,
+            gate_closure_minutes=self.gate_closure_minutes,
             areas=self.areas,
             ties=[self._stated_ties[name].message(name) for name in sorted(self.ties)],
             limits=[self._stated_limits[name].message(name) for name in sorted(self.limits)],

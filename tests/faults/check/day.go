@@ -144,17 +144,13 @@ func (h *history) rolledPast(r *run) bool {
 		return false
 	}
 	if r.request.Plain {
-		// Without a roll, it may go on planning its first open period until that is over.
-		if !kept.Start.After(r.Start) && !h.plansFrom(r).Before(r.Submitted) && !h.plansFrom(r).Add(h.period()).Before(r.Decided) {
-			return false
-		}
-		keepsUntil = r.Decided.Add(skew)
+		keepsUntil = r.Decided.Add(2 * skew)
 	}
 	if keepsUntil.IsZero() {
 		return kept.Start.After(r.Start)
 	}
 	lastBegins := slices.MaxFunc([]time.Time{r.Start, kept.Start}, time.Time.Compare).Add(2*h.Setup.Day.Length - h.period())
-	return lastBegins.Before(keepsUntil) && kept.known.Overlaps(r.known)
+	return lastBegins.Before(keepsUntil) && (r.request.Plain || kept.known.Overlaps(r.known))
 }
 
 func (h *history) period() time.Duration {

@@ -142,8 +142,8 @@ func TestDoctoredDaysBreakExactlyTheirPromises(t *testing.T) {
 			s.run(record.Request{Key: "3", Deadline: record.Patient, Plain: true}, 90, refused("horizon moved", 3))
 			s.alter("3", func(r *record.Run) { r.Start = at(-80) })
 		}, []string{"survives"}},
-		{"a plain run is refused once the last period has passed", refusedInTheLastPeriod(161), nil},
-		{"a plain run is refused while it can still plan the last period", refusedInTheLastPeriod(155), []string{"survives"}},
+		{"a plain run is refused once the last period has begun", refusedInTheLastPeriod(151), nil},
+		{"a plain run is refused while it can still plan the last period", refusedInTheLastPeriod(145), []string{"survives"}},
 		{"a run has an old revision", func(s *story) { s.first(record.ReadInputs).Body = "file 1" }, []string{"revisions"}},
 		{"a run takes up a new revision", func(s *story) { s.first(record.ReadInputs).Body = "file 3" }, []string{"revisions"}},
 		{"a version has an older revision than the one before", func(s *story) {

@@ -14,62 +14,22 @@ func withEvents(name string, check func(*history, complain)) promise {
 	return promise{name, check, func(h *history) bool { return h.Setup.Day != nil && h.Setup.Day.Events }}
 }
 
-// passedHours: a run that names no period keeps those that have begun and that a version has planned,
-// and no others. It is due by the end of its first open period.
+// passedHours: a run that names no period keeps those that have begun by its decision and that a version has planned.
+// It keeps no others, unless it has taken so long that it was late twice, and has allowed itself more time.
 func passedHours(h *history, complain complain) {
 	for _, r := range h.runs {
 		before := h.byVersion[r.Version-1]
 		if !r.request.Plain || r.Outcome != record.Committed || before == nil {
 			continue
 		}
-		opens, plannedUntil := h.plansFrom(r), before.Start.Add(2*h.Setup.Day.Length)
-		if opens.Before(r.Submitted) && opens.Before(plannedUntil) || r.FromPeriod > 0 && opens.Sub(h.chosenBy(r)) > h.period()+skew {
-			complain("%s, submitted at %s, plans from %s", r, clock(r.Submitted), clock(opens))
-		} else if over := opens.Add(h.period()); opens.Before(plannedUntil) && r.Deadline.After(over) {
-			complain("%s is due at %s, but its first open period is over at %s", r, clock(r.Deadline), clock(over))
+		opens, plannedUntil, lead := h.plansFrom(r), before.Start.Add(2*h.Setup.Day.Length), h.period()+2*skew
+		if took := r.Decided.Sub(r.Submitted); took > h.period() {
+			lead += took * 3 / 2
+		}
+		if opens.Before(r.Decided) && opens.Before(plannedUntil) || r.FromPeriod > 0 && opens.Sub(r.Decided) > lead {
+			complain("%s, decided at %s, plans from %s", r, clock(r.Decided), clock(opens))
 		}
 	}
-}
-
-// chosenBy is the latest time at which a plain run can have chosen its first open period. That is its
-// submission, unless the first version overtook it before any reply showed it with a past.
-func (h *history) chosenBy(r *run) time.Time {
-	shown := r.Decided
-	if i := slices.IndexFunc(r.calls, showsAPast); i >= 0 && r.calls[i].End.Before(shown) {
-		shown = r.calls[i].End
-	}
-	if h.givenAPast(r, shown) {
-		return shown
-	}
-	return r.Submitted
-}
-
-func showsAPast(call record.Call) bool { return call.Op != record.Command && call.Run.FromPeriod > 0 }
-
-// givenAPast reports whether a run may have been submitted before the first version, and overtaken by it by some
-// time. No other version is a cause to choose again: a run keeps its first open period even through a roll.
-func (h *history) givenAPast(r *run, by time.Time) bool {
-	first := h.byVersion[1]
-	submitted := slices.MaxFunc([]time.Time{r.known.Start, r.Submitted.Add(-skew)}, time.Time.Compare) // A first attempt may fail.
-	return first != nil && first != r && !h.seenBefore(1, submitted) && first.Decided.Add(-skew).Before(by)
-}
-
-// broughtForward reports whether a reply rightly has a later deadline than its run had in the end: it has
-// the one that was asked for, and is from before the first version gave the run a past.
-func (h *history) broughtForward(r *run, call record.Call) bool {
-	asAsked := (call.Run.Deadline.Sub(r.Submitted) - r.request.Deadline).Abs() <= time.Millisecond
-	outdated := slices.ContainsFunc(r.calls, func(earlier record.Call) bool {
-		return earlier.End.Before(call.Start) && earlier.Run.Deadline.Equal(r.Deadline)
-	})
-	samePast := call.Run.Start.Equal(r.Start) && call.Run.FromPeriod == r.FromPeriod
-	changed := slices.IndexFunc(r.calls, func(c record.Call) bool { return c.Run.Deadline.Equal(r.Deadline) })
-	return call.Run.Outcome == "" && asAsked && !outdated && !showsAPast(call) && !samePast &&
-		h.dueWithItsFirstPeriod(r) && h.givenAPast(r, r.calls[changed].End)
-}
-
-// dueWithItsFirstPeriod reports whether the service has brought a plain run's deadline forward, as it may.
-func (h *history) dueWithItsFirstPeriod(r *run) bool {
-	return r.request.Plain && r.Deadline.Equal(h.plansFrom(r).Add(h.period())) && r.Deadline.Sub(r.Submitted) < r.request.Deadline
 }
 
 // nothingLeftToPlan reports whether a plain run was rightly turned away: every period of a version

@@ -97,7 +97,7 @@ func (h *history) addToRun(call record.Call) {
 		r.known.Start = slot.Start.Add(-skew)
 		r.request.Deadline, r.request.FromPeriod = slot.End.Sub(call.Run.Submitted), call.Run.FromPeriod
 	}
-	if call.Request.Plain && call.Run.ID != "" {
+	if call.Request.Plain && call.Run.ID != "" && r.Decided.IsZero() {
 		r.request.FromPeriod = call.Run.FromPeriod // The service chose it, and passedHours judges that.
 	}
 	if call.Run.Outcome != "" && r.known.End.IsZero() {

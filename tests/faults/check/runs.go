@@ -30,7 +30,7 @@ func oneOutcome(h *history, complain complain) {
 			heard, full := call.Run, call.Op != record.Command
 			switch {
 			case heard.ID == "":
-			case heard.ID != r.ID, full && !heard.Deadline.Equal(r.Deadline) && !h.broughtForward(r, call):
+			case heard.ID != r.ID, full && !heard.Deadline.Equal(r.Deadline):
 				complain("%s returned run %s due at %s, not %s", describe(call), heard.ID, clock(heard.Deadline), r)
 			case heard.Outcome == "":
 				if r.Outcome != "" && call.Start.After(r.known.End) {
@@ -49,7 +49,7 @@ func deadline(h *history, complain complain) {
 		if r.Submitted.IsZero() {
 			continue
 		}
-		if given := r.Deadline.Sub(r.Submitted); (given-r.request.Deadline).Abs() > time.Millisecond && !h.dueWithItsFirstPeriod(r) {
+		if given := r.Deadline.Sub(r.Submitted); (given - r.request.Deadline).Abs() > time.Millisecond {
 			complain("%s asked for %s and was given %s", r, r.request.Deadline, given)
 		}
 		if r.Outcome == record.Refused && r.Reason == "" {
@@ -149,7 +149,7 @@ func survives(h *history, complain complain) {
 		switch {
 		case r.Outcome != record.Refused:
 		case r.Refusal == "cancelled" && cancelled:
-		case r.Refusal == "deadline" && (r.request.Deadline < record.Patient || h.dueWithItsFirstPeriod(r)):
+		case r.Refusal == "deadline" && r.request.Deadline < record.Patient:
 		case (r.Refusal == "cancelled" || r.Refusal == "bad input") && h.scenarioDeleted(r):
 		// Every scenario has a schedule, but not from every past. The validator judges these proofs.
 		case r.Refusal == "no agreement" && r.request.FromPeriod > 0:

@@ -24,7 +24,7 @@ export function startRun(whatIf) {
   const marked = ([t, name]) => [t, t < begun(latest) ? `${name}, which has begun` : name];
   const later = latestVersion() ? periodChoices(latest).slice(1).map(marked) : [];
   const keeps = latest?.startMs && latestVersion() && !(whatIf && hasEnded(latest));
-  const first = keeps ? "the first that has not begun" : "the first of the horizon";
+  const first = keeps ? `the first that has not ${latest.gateClosureMs ? "closed" : "begun"}` : "the first of the horizon";
   const fields = () => html`
     ${choice("Scenario", "scenario", [["", scenarios ? "none" : "none (the list is loading)"], ...(scenarios ?? []).map((name) => [name, name])])}
     ${choice("First period to plan", "from", [[0, first], ...later])}
@@ -72,9 +72,9 @@ function proposeRun(whatIf, { scenario, from, minutes, hold }, latest) {
   return { sentences, warnings, verb: whatIf ? "Start the what-if" : "Start and publish", send };
 }
 
-/** How many periods of a horizon have begun. */
-const begun = (shown) =>
-  shown.startMs === null ? 0 : Math.min(shown.periods, Math.max(0, periodAt(shown, now()) + 1));
+/** How many periods of a horizon have begun, or begin within some time. */
+const begun = (shown, withinMs = 0) =>
+  shown.startMs === null ? 0 : Math.min(shown.periods, Math.max(0, periodAt(shown, now() + withinMs) + 1));
 
 /** What the coordinator would warn of, or reject, only once it has the request. */
 function warningsOf({ whatIf, scenario, fromPeriod }, chosenOn, minutes) {
@@ -98,16 +98,17 @@ function replanning(shown, from, whatIf) {
     ${whatIf ? "Those hours may then differ from the published ones." : "What was published for it will be replaced."}`;
 }
 
-/** A run that keeps the periods that have begun must be done before its first open period ends. */
+/** A run keeps the periods whose gates have closed by its decision. */
 function keeping(latest, minutes) {
-  if (begun(latest) === latest.periods) {
-    return "Every period has begun, so this run will be rejected. Roll the horizon with `tieline run --start`.";
+  if (latest.startMs === null) return null;
+  const open = begun(latest, latest.gateClosureMs);
+  if (open === latest.periods) {
+    return `Every period has begun${latest.gateClosureMs ? " or closed" : ""}, so this run will be rejected. Roll the horizon with \`tieline run --start\`.`;
   }
-  const passesMs = startOf(latest, begun(latest) + 1);
+  const closesMs = startOf(latest, open) - latest.gateClosureMs;
   return (
-    latest.startMs !== null &&
-    passesMs < now() + 60_000 * minutes &&
-    `The deadline will be brought forward to ${when(passesMs)}, when the first period that it plans ends.`
+    closesMs < now() + 60_000 * minutes &&
+    `Unless the run is done by ${when(closesMs)}, it also keeps the period that begins at ${when(startOf(latest, open))}.`
   );
 }
 

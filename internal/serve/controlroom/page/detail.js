@@ -17,6 +17,7 @@ export function readDetail({ run, grid, flows = [], prices = [], physicalFlows =
     areas: grid?.areas ?? [],
     periods: grid?.periods ?? 0,
     periodMs: (grid?.periodMinutes ?? 0) * 60_000,
+    gateClosureMs: (grid?.gateClosureMinutes ?? 0) * 60_000,
     startMs: grid?.start ? Date.parse(grid.start) : null,
     fromPeriod: run?.request?.fromPeriod ?? 0,
     ties: (grid?.ties ?? []).map((tie) => ({
