@@ -1,7 +1,6 @@
 import json
 
 import pytest
-
 from tieline.study.documents import Source
 from tieline.study.errors import InputError
 from tieline.study.grid_file import parse_grid

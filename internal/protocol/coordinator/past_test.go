@@ -31,10 +31,7 @@ func TestAWhatIfKeepsTheHoursThatHaveBegunUnlessItHasNoOthers(t *testing.T) {
 		want    uint32
 	}{{-1, false, 0}, {2.1, false, 3}, {2.1, true, 0}, {9, false, 0}} {
 		run := &pb.Run{Request: &pb.SubmitRunRequest{WhatIf: true, RewritePast: test.rewrite}, Submitted: hour(test.now), Deadline: hour(20)}
-		err := keepWhatHasBegun(run, grid, version, hour(test.now).AsTime())
-		if err == nil { // It may wait in the queue for hours.
-			err = checkKeepsWhatHasBegun(run, publish.HorizonOf(grid, grid.Start), version, hour(19).AsTime())
-		}
+		err := keepClosedPeriods(run, grid, version, hour(test.now).AsTime())
 		if err != nil || run.Request.FromPeriod != test.want || len(run.Warnings) > 0 {
 			t.Errorf("%+v: got %v, %v", test, run, err)
 		}

@@ -30,7 +30,7 @@ var shown = fieldsOf(map[string]string{
 	"GetTimetableResponse":           `timetable next slots`,
 	"GetTraceResponse":               `run samples thinned redacted`,
 	"Grid": `periods period_minutes areas ties start stated_reverse_limits outages leaving_areas former_areas
-		forgotten_outages marked_outages ties_before listed_series day rolled kept_ties kept_version limits`,
+		forgotten_outages marked_outages ties_before listed_series day rolled kept_ties kept_version limits gate_closure_minutes`,
 	"Improvement":           `gap gap_share most_time`,
 	"Limit":                 `name ties net_exports limit_mw`,
 	"Limit.Weight":          `name series`,

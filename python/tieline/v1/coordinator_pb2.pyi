@@ -48,10 +48,13 @@ class Grid(_message.Message):
     KEPT_TIES_FIELD_NUMBER: _builtins.int
     KEPT_VERSION_FIELD_NUMBER: _builtins.int
     LIMITS_FIELD_NUMBER: _builtins.int
+    GATE_CLOSURE_MINUTES_FIELD_NUMBER: _builtins.int
     periods: _builtins.int
     period_minutes: _builtins.float
     kept_version: _builtins.int
     """Only in `next_grid`: the version of which the run would keep some periods, or 0."""
+    gate_closure_minutes: _builtins.float
+    """In a study with times, a version changes no period that begins sooner than this after its decision."""
     @_builtins.property
     def areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     @_builtins.property
@@ -133,10 +136,11 @@ class Grid(_message.Message):
         kept_ties: _abc.Iterable[_builtins.str] | None = ...,
         kept_version: _builtins.int = ...,
         limits: _abc.Iterable[Global___Limit] | None = ...,
+        gate_closure_minutes: _builtins.float = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["day", b"day", "forgotten_outages", b"forgotten_outages", "rolled", b"rolled", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "day", b"day", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "kept_ties", b"kept_ties", "kept_version", b"kept_version", "leaving_areas", b"leaving_areas", "limits", b"limits", "listed_series", b"listed_series", "marked_outages", b"marked_outages", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "rolled", b"rolled", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties", "ties_before", b"ties_before"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "day", b"day", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "gate_closure_minutes", b"gate_closure_minutes", "kept_ties", b"kept_ties", "kept_version", b"kept_version", "leaving_areas", b"leaving_areas", "limits", b"limits", "listed_series", b"listed_series", "marked_outages", b"marked_outages", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "rolled", b"rolled", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties", "ties_before", b"ties_before"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -867,7 +871,7 @@ class Run(_message.Message):
     """
     period_minutes: _builtins.float
     from_period_chosen: _builtins.bool
-    """The coordinator chose `request.from_period`, so as to keep the periods that had begun."""
+    """The coordinator chose `request.from_period`, so as to keep the periods whose gates have closed. It may rise until the run is decided."""
     submitted_by: _builtins.str
     """The role and the name in the caller's certificate, such as "dispatcher alice", or "the timetable"."""
     cancelled_by: _builtins.str
@@ -1614,7 +1618,7 @@ class SubmitRunRequest(_message.Message):
     scenario: _builtins.str
     from_period: _builtins.int
     """The periods before this one stay as the latest version has them. In a study with times, a
-    run that gives 0 keeps those that have begun, unless it sets `rewrite_past`.
+    run that gives 0 keeps those whose gates have closed, unless it sets `rewrite_past`.
     """
     what_if: _builtins.bool
     """Evaluates a schedule and leaves the version in force alone. The gain was not measured. It is

@@ -362,9 +362,11 @@ type Grid struct {
 	// Only in `next_grid`: the version of which the run would keep some periods, or 0.
 	KeptVersion uint64 `protobuf:"varint,81,opt,name=kept_version,json=keptVersion,proto3" json:"kept_version,omitempty"`
 	// Sorted by name.
-	Limits        []*Limit `protobuf:"bytes,90,rep,name=limits,proto3" json:"limits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limits []*Limit `protobuf:"bytes,90,rep,name=limits,proto3" json:"limits,omitempty"`
+	// In a study with times, a version changes no period that begins sooner than this after its decision.
+	GateClosureMinutes float64 `protobuf:"fixed64,94,opt,name=gate_closure_minutes,json=gateClosureMinutes,proto3" json:"gate_closure_minutes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Grid) Reset() {
@@ -521,6 +523,13 @@ func (x *Grid) GetLimits() []*Limit {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *Grid) GetGateClosureMinutes() float64 {
+	if x != nil {
+		return x.GateClosureMinutes
+	}
+	return 0
 }
 
 // Limit bounds a weighted sum of ties' flows and areas' net exports from above. Unlike a tie's, each of its
@@ -1478,7 +1487,7 @@ type Run struct {
 	PeriodMinutes float64                `protobuf:"fixed64,16,opt,name=period_minutes,json=periodMinutes,proto3" json:"period_minutes,omitempty"`
 	// The slot that started the run, as it was then. Unset if a dispatcher did.
 	Slot *Slot `protobuf:"bytes,17,opt,name=slot,proto3" json:"slot,omitempty"`
-	// The coordinator chose `request.from_period`, so as to keep the periods that had begun.
+	// The coordinator chose `request.from_period`, so as to keep the periods whose gates have closed. It may rise until the run is decided.
 	FromPeriodChosen bool `protobuf:"varint,24,opt,name=from_period_chosen,json=fromPeriodChosen,proto3" json:"from_period_chosen,omitempty"`
 	// What the run does that its submitter may not expect, such as dropping the scenario in force.
 	Warnings []string `protobuf:"bytes,25,rep,name=warnings,proto3" json:"warnings,omitempty"`
@@ -2952,7 +2961,7 @@ type SubmitRunRequest struct {
 	Deadline *durationpb.Duration `protobuf:"bytes,2,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	Scenario string               `protobuf:"bytes,3,opt,name=scenario,proto3" json:"scenario,omitempty"`
 	// The periods before this one stay as the latest version has them. In a study with times, a
-	// run that gives 0 keeps those that have begun, unless it sets `rewrite_past`.
+	// run that gives 0 keeps those whose gates have closed, unless it sets `rewrite_past`.
 	FromPeriod uint32 `protobuf:"varint,4,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
 	// Evaluates a schedule and leaves the version in force alone. The gain was not measured. It is
 	// off because a what-if publishes nothing, and gives way to the runs that do. Turn it on to study
@@ -4762,7 +4771,7 @@ var File_tieline_v1_coordinator_proto protoreflect.FileDescriptor
 const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ctieline/v1/coordinator.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\x99\x06\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\xcb\x06\n" +
 	"\x04Grid\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x14\n" +
@@ -4783,7 +4792,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x06rolled\x18H \x01(\v2\x10.tieline.v1.GridR\x06rolled\x12\x1b\n" +
 	"\tkept_ties\x18P \x03(\tR\bkeptTies\x12!\n" +
 	"\fkept_version\x18Q \x01(\x04R\vkeptVersion\x12)\n" +
-	"\x06limits\x18Z \x03(\v2\x11.tieline.v1.LimitR\x06limitsJ\x04\b4\x105\"\xd5\x01\n" +
+	"\x06limits\x18Z \x03(\v2\x11.tieline.v1.LimitR\x06limits\x120\n" +
+	"\x14gate_closure_minutes\x18^ \x01(\x01R\x12gateClosureMinutesJ\x04\b4\x105\"\xd5\x01\n" +
 	"\x05Limit\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x04ties\x18\x02 \x03(\v2\x18.tieline.v1.Limit.WeightR\x04ties\x129\n" +

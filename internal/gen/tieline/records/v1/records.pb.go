@@ -524,8 +524,10 @@ type Proposal struct {
 	WideGap        bool     `protobuf:"varint,11,opt,name=wide_gap,json=wideGap,proto3" json:"wide_gap,omitempty"`
 	FrozenGapBound *float64 `protobuf:"fixed64,12,opt,name=frozen_gap_bound,json=frozenGapBound,proto3,oneof" json:"frozen_gap_bound,omitempty"`
 	// As in the version that it may become, but not yet signed.
-	Certificate   *v1.Certificate `protobuf:"bytes,23,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	Salts         []*v1.Token     `protobuf:"bytes,24,rep,name=salts,proto3" json:"salts,omitempty"`
+	Certificate *v1.Certificate `protobuf:"bytes,23,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Salts       []*v1.Token     `protobuf:"bytes,24,rep,name=salts,proto3" json:"salts,omitempty"`
+	// As in a Checkpoint.
+	FromPeriod    uint32 `protobuf:"varint,25,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,6 +632,13 @@ func (x *Proposal) GetSalts() []*v1.Token {
 	return nil
 }
 
+func (x *Proposal) GetFromPeriod() uint32 {
+	if x != nil {
+		return x.FromPeriod
+	}
+	return 0
+}
+
 // RestoreOrders are what a person has decided about a restore, where the groups cannot know.
 type RestoreOrders struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -716,7 +725,9 @@ type Checkpoint struct {
 	Held   []string `protobuf:"bytes,10,rep,name=held,proto3" json:"held,omitempty"`
 	Absent []string `protobuf:"bytes,11,rep,name=absent,proto3" json:"absent,omitempty"`
 	// The held areas to whose plans the base version's end prices do not apply.
-	Repriced      []*Repriced `protobuf:"bytes,13,rep,name=repriced,proto3" json:"repriced,omitempty"`
+	Repriced []*Repriced `protobuf:"bytes,13,rep,name=repriced,proto3" json:"repriced,omitempty"`
+	// The first open period. It is later than the stored run's if the run was too late for that.
+	FromPeriod    uint32 `protobuf:"varint,14,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -798,6 +809,13 @@ func (x *Checkpoint) GetRepriced() []*Repriced {
 		return x.Repriced
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetFromPeriod() uint32 {
+	if x != nil {
+		return x.FromPeriod
+	}
+	return 0
 }
 
 // Repriced has a held area's Report.held_per_mwh.
@@ -2016,7 +2034,7 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tfrom_area\x18\x02 \x01(\tR\bfromArea\x12\x17\n" +
 	"\ato_area\x18\x03 \x01(\tR\x06toArea\x12\x0e\n" +
-	"\x02mw\x18\x04 \x01(\x01R\x02mw\"\xca\x03\n" +
+	"\x02mw\x18\x04 \x01(\x01R\x02mw\"\xeb\x03\n" +
 	"\bProposal\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x1b\n" +
@@ -2029,13 +2047,15 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\bwide_gap\x18\v \x01(\bR\awideGap\x12-\n" +
 	"\x10frozen_gap_bound\x18\f \x01(\x01H\x00R\x0efrozenGapBound\x88\x01\x01\x129\n" +
 	"\vcertificate\x18\x17 \x01(\v2\x17.tieline.v1.CertificateR\vcertificate\x12'\n" +
-	"\x05salts\x18\x18 \x03(\v2\x11.tieline.v1.TokenR\x05saltsB\x13\n" +
+	"\x05salts\x18\x18 \x03(\v2\x11.tieline.v1.TokenR\x05salts\x12\x1f\n" +
+	"\vfrom_period\x18\x19 \x01(\rR\n" +
+	"fromPeriodB\x13\n" +
 	"\x11_frozen_gap_boundJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17\"\x90\x01\n" +
 	"\rRestoreOrders\x12&\n" +
 	"\x0fgive_up_through\x18\x01 \x01(\x04R\rgiveUpThrough\x12#\n" +
 	"\rbelieved_area\x18\x02 \x01(\tR\fbelievedArea\x12\x1c\n" +
 	"\trefounded\x18\x03 \x01(\bR\trefounded\x12\x14\n" +
-	"\x05ahead\x18\x04 \x01(\bR\x05ahead\"\x8e\x02\n" +
+	"\x05ahead\x18\x04 \x01(\bR\x05ahead\"\xaf\x02\n" +
 	"\n" +
 	"Checkpoint\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12 \n" +
@@ -2046,7 +2066,9 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x04held\x18\n" +
 	" \x03(\tR\x04held\x12\x16\n" +
 	"\x06absent\x18\v \x03(\tR\x06absent\x128\n" +
-	"\brepriced\x18\r \x03(\v2\x1c.tieline.records.v1.RepricedR\brepricedJ\x04\b\f\x10\r\"7\n" +
+	"\brepriced\x18\r \x03(\v2\x1c.tieline.records.v1.RepricedR\brepriced\x12\x1f\n" +
+	"\vfrom_period\x18\x0e \x01(\rR\n" +
+	"fromPeriodJ\x04\b\f\x10\r\"7\n" +
 	"\bRepriced\x12\x12\n" +
 	"\x04area\x18\x01 \x01(\tR\x04area\x12\x17\n" +
 	"\aper_mwh\x18\x02 \x03(\x01R\x06perMwh\"B\n" +
