@@ -1,8 +1,6 @@
 """A PyPSA lake with several outlets, or with a river that has a cost."""
 
 import pytest
-from tieline.area.engines.own.model import NoSolutionError
-from tieline.solvers.problem import InfeasibleAreaError
 
 from tests.adapter.price_taker import by_built_in_solver, by_own_model, inputs
 
@@ -125,11 +123,6 @@ def test_all_that_lies_behind_a_tunnel_says_what_a_lake_keeps(solve, links, broo
     assert solve(inputs(file)).series["stores/lake/e"][2] == pytest.approx(3 * kept_mw, abs=1e-3)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=(InfeasibleAreaError, NoSolutionError),
-    reason="known issue H533: each tunnel counts with the whole turbine",
-)
 def test_a_lake_that_is_out_keeps_what_a_turbine_behind_parallel_tunnels_cannot_take(solve):
     file = flooded_valley([TUNNEL, TUNNEL, TURBINE], p_min_pu=1)
     assert solve(inputs(file)).series["stores/lake/e"][2] == pytest.approx(3 * (130 - 100))
@@ -164,28 +157,35 @@ def test_a_lake_that_is_out_keeps_the_water_that_a_pond_was_set_to_pass_on(solve
     assert solve(inputs(file)).series["stores/lake/e"][2] == pytest.approx(3 * (130 - 100))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=(InfeasibleAreaError, NoSolutionError),
-    reason="known issue H533: a pond counts as if it could take anything",
-)
 def test_a_lake_that_is_out_keeps_what_a_small_pond_below_it_cannot_take(solve):
     file = flooded_valley([TUNNEL, TURBINE], p_min_pu=1)
     file["stores"]["pond"] = {"bus": "forebay", "e_nom": 20}
     assert solve(inputs(file)).series["stores/lake/e"][2] >= 3 * (130 - 100) - 20 - 1e-3
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=(InfeasibleAreaError, NoSolutionError),
-    reason="known issue H533: the store that keeps the water is chosen whatever its room",
-)
 def test_a_full_lake_that_is_out_passes_its_water_to_a_basin_that_is_out_too(solve):
     file = flooded_valley([TUNNEL, TURBINE], p_min_pu=1)
+    flood = [1] * 3 + [0] * 5  # After the outages nothing would have room for it.
+    file["generators"]["river"] |= {"p_min_pu": flood, "p_max_pu": flood}
     file["stores"]["lake"]["e_nom"] = 50
     file["stores"]["basin"] = {"bus": "forebay", "e_nom": 4000, "p_set": [-30] * 3 + [0] * 5}
     file["recorded_outages"]["basin"] = {"from": 0, "until": 3}
     assert solve(inputs(file)).series["stores/basin/e"][2] >= 3 * (130 - 100) - 50 - 1e-3
+
+
+@pytest.mark.parametrize(
+    ("pond", "turbine", "kept_mwh"),
+    [
+        ({"e_nom": 500}, {}, 0),
+        ({"e_nom": 500, "e_set": [None, None, 10] + [None] * 5}, {}, 3 * 30 - 10),
+        ({}, {"p_init": 0, "ramp_limit_up": 0.4}, 3 * 130 - 40 - 80 - 100),
+    ],
+)
+def test_a_lake_that_is_out_keeps_no_more_than_it_must(solve, pond, turbine, kept_mwh):
+    file = flooded_valley([TUNNEL, TURBINE | turbine], p_min_pu=1)
+    file["stores"]["lake"]["e_set"] = [None] * 7 + [600]
+    file["stores"]["pond"] = {"bus": "forebay"} | pond
+    assert solve(inputs(file)).series["stores/lake/e"][2] == pytest.approx(kept_mwh, abs=1e-3)
 
 
 def test_a_battery_that_is_out_is_not_charged_by_the_sun_beside_it(solve):

@@ -96,7 +96,7 @@ class ComponentDraft:
             if series not in self._quantities:
                 raise UntranslatableError(f"global_constraints.{name} counts a committable unit")
             if isinstance(counted, Generator):
-                uses[series] = weight * self._hours
+                uses[series] = constraint.per_mwh(weight, counted.efficiency) * self._hours
             else:
                 uses[series] = -weight * self._last
                 left -= weight * self._history.level_before(series, counted)

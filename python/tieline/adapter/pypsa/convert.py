@@ -12,7 +12,7 @@ import numpy as np
 
 from tieline.adapter import Area
 from tieline.adapter.pypsa import attributes
-from tieline.adapter.pypsa.equivalents import simplify
+from tieline.adapter.pypsa.equivalents import simplify, without_transformer_types
 from tieline.adapter.pypsa.file import COMPONENTS, NetworkFile
 from tieline.study import InputError
 from tieline.study.documents import Source, parse, write_whole
@@ -40,6 +40,7 @@ def write_area(
         reason = f"are not supported, and {item} has one"
         raise InputError(str(path), "extendable capacities that have not been optimised", reason)
     network = _copy(network)
+    without_transformer_types(network)
     network.optimize.fix_optimal_capacities()
     network.calculate_dependent_values()  # a standard type gives a line its reactance
     constraints = network.global_constraints

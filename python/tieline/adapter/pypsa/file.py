@@ -83,7 +83,7 @@ class Load(Component):
 class Generator(Component):
     bus: str
     carrier: str = ""
-    efficiency: Positive = 1
+    efficiency: Efficiencies = _default(1)
     p_nom: Amount = 0
     p_min_pu: Values = _default(0)
     p_max_pu: Values = _default(1)
@@ -240,6 +240,10 @@ class GlobalConstraint(Component):
     sense: Literal["<=", "==", ">="] = "=="
     constant: Number = 0
 
+    def per_mwh(self, weight: float, efficiency: Floats) -> Floats:
+        """By period, what a MWh of a generator's output counts."""
+        return weight / efficiency ** (self.type == "primary_energy")
+
 
 # PyPSA's name for the members of each list.
 COMPONENTS = {
@@ -343,11 +347,10 @@ class NetworkFile(Model):
         }
 
     def weight(self, constraint: GlobalConstraint, item: Generator | StorageUnit | Store) -> float:
-        """That of a MWh in a constraint."""
+        """That of a MWh in a constraint, before a generator's efficiency."""
         if constraint.type != "primary_energy":
             return float(item.carrier == constraint.carrier_attribute)
-        weight = self.carriers.get(item.carrier, {}).get(constraint.carrier_attribute, 0)
-        return weight / getattr(item, "efficiency", 1)
+        return self.carriers.get(item.carrier, {}).get(constraint.carrier_attribute, 0)
 
     def counted(self, constraint: GlobalConstraint) -> Iterator[tuple[str, Component, float]]:
         """Each output or level that a constraint counts, its component, and a MWh's weight.

@@ -191,7 +191,8 @@ class History:
             for series, component, weight in file.counted(constraint):
                 values = np.asarray(plan[series], float).round(DECIMALS)
                 if isinstance(component, Generator):
-                    use += weight * file.snapshot_hours * values
+                    weights = constraint.per_mwh(weight, component.efficiency)
+                    use += weights * file.snapshot_hours * values
                 else:
                     use -= weight * np.diff(values, prepend=self.level_before(series, component))
             item = f"global_constraints/{name}"
@@ -241,12 +242,19 @@ class History:
         use = np.zeros(self._length)
         for series, component, weight in self._file.counted(constraint):
             if isinstance(component, Generator):
-                use += weight * self._file.snapshot_hours * self._past(series)
+                weights = constraint.per_mwh(weight, self._past_efficiency(series))
+                use += weights * self._file.snapshot_hours * self._past(series)
             else:
                 stated = _stated_level(component)
                 levels = np.where(self._existed(series), self._values(series), stated)
                 use -= weight * np.diff(levels, prepend=stated)
         return use
+
+    def _past_efficiency(self, series: str) -> Floats:
+        """Periods before the file's first count towards none of its budgets."""
+        name = series.removeprefix("generators/").removesuffix("/p")
+        stated = np.atleast_1d(self._area.file["generators"][name].get("efficiency", 1.0))
+        return stated.take(np.arange(-self._length, 0) + self._area.from_period, mode="clip")
 
     def _existed(self, series: str) -> Bools:
         item = series.rpartition("/")[0]

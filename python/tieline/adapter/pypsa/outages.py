@@ -8,9 +8,9 @@ import numpy as np
 
 from tieline.adapter import Area
 from tieline.adapter.pypsa.file import Generator, Link, NetworkFile, StorageUnit, Store
+from tieline.adapter.pypsa.forced_inflow import forced_inflows_mw
 from tieline.adapter.pypsa.history import History
 from tieline.adapter.pypsa.outage_periods import out_periods
-from tieline.adapter.pypsa.reach import forced_inflow_mw
 from tieline.area.model.outage_rules import Course, course
 from tieline.area.model.stretch import windows
 from tieline.common.arrays import Bools, Floats
@@ -51,24 +51,14 @@ def taken_out(
                 update |= _idle(item, out) | ramps
             members[name] = item.model_copy(update=update)
     file = file.model_copy(update=changes)  # A store's inflow depends on the others' outages.
-    stated = file.stores
-    lapsed = {  # An outage takes a set point to 0, so no other store may make room for it.
-        name: store.model_copy(
-            update={"p_set": np.multiply(store.p_set, ~out_periods(file, area, name))}
-        )
-        for name, store in stated.items()
-    }
-    file = file.model_copy(update={"stores": lapsed})
-    for name, store in stated.items():  # One by one, so that no two keep the same water.
-        idle = _idle_store(store, file, out_periods(file, area, name))
-        file = file.model_copy(update={"stores": file.stores | {name: idle}})
-    return file, courses
+    outs = {name: out for name in file.stores if (out := out_periods(file, area, name)).any()}
+    forced = forced_inflows_mw(file, history, outs)
+    idle = {name: _idle_store(file.stores[name], outs[name], forced[name]) for name in outs}
+    return file.model_copy(update={"stores": file.stores | idle}), courses
 
 
-def _idle_store(store: Store, file: NetworkFile, out: Bools) -> Store:
-    if not out.any():
-        return store
-    update = {"p_set": np.where(out, -forced_inflow_mw(store, file), store.p_set)}
+def _idle_store(store: Store, out: Bools, forced_mw: Floats) -> Store:
+    update = {"p_set": np.where(out, -forced_mw, store.p_set)}
     if store.is_cyclic and out.all() and store.standing_loss.any():
         update["e_min_pu"] = store.e_min_pu.clip(max=0)  # Only an empty one can close its cycle.
     return store.model_copy(update=update)

@@ -1,7 +1,5 @@
 """The levels that a network's stores can reach by their own powers."""
 
-from collections.abc import Iterator
-
 import numpy as np
 
 from tieline.adapter import Area
@@ -60,14 +58,6 @@ def with_reachable_set_points(file: NetworkFile, area: Area, history: History) -
     return file.model_copy(update={"storage_units": units})
 
 
-def forced_inflow_mw(store: Store, file: NetworkFile) -> Floats:
-    """What must reach a store's bus, and nothing else there can take."""
-    least_mw: Floats = _fed_mw(store, file, seen={store.bus})[0]
-    can_stop = (g for g in file.generators.values() if g.bus == store.bus and g.committable)
-    avoidable_mw = sum(g.p_nom * g.p_min_pu.clip(0) * np.isnan(g.p_set) for g in can_stop)
-    return (least_mw - avoidable_mw).clip(0)
-
-
 def _is_paid_for(generator: Generator, file: NetworkFile) -> Bools:
     """By period, whether its output has more than a token cost."""
     cost = generator.marginal_cost
@@ -123,60 +113,19 @@ def _powers(series: str, store: StorageUnit | Store, file: NetworkFile, history:
     return Powers(hours * in_mw.clip(min=0), hours * out_mw.clip(min=0), kept)
 
 
-def _fed_mw(store: Store, file: NetworkFile, seen: set[str] | None = None) -> Floats:
-    """The least and the most that the rest of its bus can give a store, which has no own limit.
-
-    With `seen`, what lies behind its links counts too.
-    """
+def _fed_mw(store: Store, file: NetworkFile) -> Floats:
+    """The least and the most that the rest of its bus can give a store, which has no own limit."""
     bus = store.bus
     if bus in file.grid_buses() or sum(other.bus == bus for other in file.levels().values()) > 1:
         return np.full((2, len(store.p_set)), [[-np.inf], [np.inf]])
     fed_mw = np.zeros((2, len(store.p_set)))
     for generator in (each for each in file.generators.values() if each.bus == bus):
         fed_mw += _stated_mw(generator)
-    for link, rate, far, far_rate in _links_at(bus, file):
-        flow_mw = (
-            _stated_mw(link) if seen is None else _passable_mw(link, far, far_rate, file, seen)
-        )
-        fed_mw += np.sort(rate * flow_mw, axis=0)
+    for link in file.links.values():
+        rate = (link.bus1 == bus) * link.efficiency - (link.bus0 == bus)
+        fed_mw += np.sort(rate * _stated_mw(link), axis=0)
     fed_mw -= sum(load.p_set for load in file.loads.values() if load.bus == bus)
     return fed_mw
-
-
-def _passable_mw(link: Link, bus: str, rate: Floats, file: NetworkFile, seen: set[str]) -> Floats:
-    """A link's range, as far as one of its buses can balance that. No possible flow is outside it.
-
-    Each bus narrows one link only, so the range may be too wide where links form a loop, and a
-    store without a set point counts as if it could take anything.
-    """
-    stated_mw = _stated_mw(link)
-    stores = [store for store in file.levels().values() if store.bus == bus]
-    is_free = any(isinstance(s, StorageUnit) or np.isnan(s.p_set).all() for s in stores)
-    if bus in seen or bus in file.grid_buses() or is_free:
-        return stated_mw
-    seen.add(bus)
-    rest_mw = np.zeros_like(stated_mw)
-    for store in stores:
-        rest_mw += np.where(np.isnan(store.p_set), [[-np.inf], [np.inf]], store.p_set)
-    for generator in (each for each in file.generators.values() if each.bus == bus):
-        low, high = _stated_mw(generator)
-        rest_mw += (low.clip(max=0), high.clip(min=0)) if generator.committable else (low, high)
-    for other, other_rate, far, far_rate in _links_at(bus, file):
-        if other is not link:
-            rest_mw += np.sort(other_rate * _passable_mw(other, far, far_rate, file, seen), axis=0)
-    rest_mw -= sum(load.p_set for load in file.loads.values() if load.bus == bus)
-    balanced_mw = np.divide(-rest_mw, rate, out=stated_mw.copy(), where=rate != 0)
-    return np.sort(balanced_mw, axis=0).clip(*stated_mw)
-
-
-def _links_at(bus: str, file: NetworkFile) -> Iterator[tuple[Link, Floats, str, Floats]]:
-    """Each with what a MW of its flow gives this bus, its other bus, and what it gives that."""
-    for link in file.links.values():
-        takes = np.full_like(link.efficiency, -1)
-        if link.bus0 == bus:
-            yield link, takes, link.bus1, link.efficiency
-        if link.bus1 == bus:
-            yield link, link.efficiency, link.bus0, takes
 
 
 def _stated_mw(item: Generator | Link) -> Floats:

@@ -139,11 +139,13 @@ class Rules:
         used, heaviest = self._history.spent[name], 0.0
         for series, component, weight in self._file.counted(constraint):
             if isinstance(component, Generator):
-                used += weight * self._hours * self._plan[series].sum()
+                weights = constraint.per_mwh(weight, component.efficiency)
+                heaviest = max(heaviest, np.abs(weights).max())
+                used += self._hours * float(weights @ self._plan[series])
             else:
                 level_mwh = self._history.level_before(series, component)
                 used += weight * (level_mwh - self._plan[series][-1])
-            heaviest = max(heaviest, abs(weight))
+                heaviest = max(heaviest, abs(weight))
         over = used - constraint.constant
         excess = {"<=": over, "==": abs(over), ">=": -over}[constraint.sense]
         # A budget in megatonnes must not have a tolerance of thousands of MWh.
