@@ -4,7 +4,6 @@ The gateway's word that its vote is revoked, or has no tail, excuses a refusal o
 finds no plan either.
 """
 
-import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, nullcontext
 from dataclasses import replace
@@ -17,8 +16,6 @@ from tests.chains.problem import TOLERANCE_MW, Problem, problem_of
 from tests.chains.system import PERIOD_HOURS, PERIODS
 from tests.waiting import eventually
 
-# An area follows its own plan after 5 s without the coordinator (docs/daily-use.md).
-CUT_OFF_S = 7
 # If new files leave no tail, an area plans so many of the horizon's last periods again with it.
 PERIODS_TO_PREPARE = 12 // PERIOD_HOURS
 
@@ -31,8 +28,8 @@ class Absence:
         self._base = self._in_force = chain.latest
         self.roll = (PERIODS - self._base.offset % PERIODS) * chain.system.timed
         self._ended: dict[str, str] = {}  # why the vote covers no run, as in Request.uncovered
-        self._has_new_files = False
-        self._next_roll: list[Period] = []  # as the area has planned it for those
+        self._voted_on = chain.system
+        self._has_new_files = self._has_adopted = False
         self._vote = self._cluster.own_vote(area)
         self._has_tail = self._vote.HasField("rolled_start")
         chain.counts["votes with a tail" if self._has_tail else "votes without a tail"] += 1
@@ -48,25 +45,25 @@ class Absence:
         return self._chain.latest.version == self._base.version and self._in_force != self._base
 
     @contextmanager
-    def changing_files(self, *, cut_off: bool) -> Iterator[None]:
+    def changing_files(self, *, cut_off: bool, adopts: bool) -> Iterator[None]:
         """Afterwards the area has planned again, or the coordinator has its revocation."""
         cluster, area, base = self._cluster, self._area, self._base
         before = self._chain.system
         with cluster.without(None) if cut_off else nullcontext():
             yield
-            time.sleep(CUT_OFF_S * cut_off)
-            eventually(lambda: (vote := cluster.own_vote(area)).revoked or not vote.replanning)
-            own = read_periods(saved := cluster.save_in_force(area), base.signs)
+            eventually(lambda: not cluster.own_vote(area).replanning)
+            if adopts and cluster.own_vote(area).awaits_adoption:
+                cluster.command("adopt", "--area", area)
+                self._has_adopted = True
+                self._chain.counts["adoptions"] += 1
+            own = read_periods(cluster.save_in_force(area), base.signs)
         self._has_new_files |= self._chain.system != before
-        if (saved / "next-roll").exists():
-            self._next_roll = read_periods(saved / "next-roll", base.signs)
         pairs = zip(own, base.periods[base.offset :], strict=True)
         followed = (with_plan_of(area, self._chain.system, *pair) for pair in pairs)
         self._in_force = replace(base, periods=(*base.periods[: base.offset], *followed))
-        opens = base.offset + base.first
-        assert self._in_force.periods[:opens] == base.periods[:opens], "it planned its past again"
-        if cut_off:
-            self._chain.note_followed(self._in_force)
+        kept = base.offset + base.first if self._has_adopted else None
+        assert self._in_force.periods[:kept] == base.periods[:kept], "that was never adopted"
+        self._chain.note_followed(self._in_force)
         if (vote := cluster.own_vote(area)).revoked:
             self._chain.counts["votes revoked"] += 1
             assert not self._has_a_plan(), f"the vote is revoked, although a plan exists: {vote}"
@@ -87,22 +84,20 @@ class Absence:
             uncovered["it has not confirmed the first periods"] = "only from period|does not cover"
             if held and self._has_new_files:
                 uncovered["only its old plan has the first periods"] = "on other files"
-        if held and self._in_force.periods[:opens] != base.periods[:opens]:
-            uncovered["its new plan has another past"] = "on other files"
+        is_unread = self._has_new_files and not self._has_adopted
+        if held and is_unread and shift + first > base.first:
+            uncovered["its new plan may have another past"] = "on other files"
         if used := self._removed_ties_in(base.periods[opens:]):
             said = "|".join(["for other ties", *(f"on {name} in period" for name in used)])
             uncovered["its plan uses a tie that has been removed"] = said
-        request = Request(base, shift, first, in_force=self._in_force, uncovered=uncovered)
+        request = Request(self._in_force, shift, first, uncovered=uncovered)
         if held:
             self._cluster.kill_worker(area)
-            went_on = self._chain.run(replace(request, held=area))
+            went_on = self._chain.run(replace(request, held=area, reopens=is_unread))
+        elif self._has_adopted and shift + first >= base.first:
+            went_on = self._chain.run(replace(request, absent=area))
         else:
-            reopens = self._has_new_files and shift + first < base.first
-            request = replace(request, base=self._in_force, absent=area, reopens=reopens)
-            if went_on := self._chain.run(request):
-                self._chain.note_followed(self._in_force)
-                if reopens:
-                    self._stay_on_plan_in_force(shift)
+            went_on = self._run_on_own_plans(replace(request, base=base, absent=area))
         self._cluster.up()
         self._chain.counts["frozen at a new plan"] += went_on and self._in_force != base
         return went_on
@@ -115,14 +110,24 @@ class Absence:
             if tie.removed and self._area in tie.ends and any(p.flow_mw(name) for p in periods)
         ]
 
-    def _stay_on_plan_in_force(self, shift: int) -> None:
-        """The area never followed the latest version's plan, so no run may continue that."""
-        latest, system = self._chain.latest, self._chain.system
-        own = self._next_roll if shift else self._in_force.periods[latest.offset :]
-        pairs = zip(own, latest.periods[latest.offset :], strict=True)
-        followed = (with_plan_of(self._area, system, *pair) for pair in pairs)
-        periods = (*latest.periods[: latest.offset], *followed)
-        self._chain.note_followed(replace(latest, periods=periods))
+    def _run_on_own_plans(self, request: Request) -> bool:
+        """The version has the vote's plan, for the files of that time. The record stays."""
+        chain, area, today, then = self._chain, self._area, self._chain.system, self._voted_on
+        adopted = list(self._in_force.periods[request.offset :])
+        if self._has_adopted and request.shift:
+            adopted = read_periods(
+                self._cluster.save_in_force(area) / "next-roll", chain.latest.signs
+            )
+        units = today.units | {n: unit for n, unit in then.units.items() if unit.area == area}
+        chain.system = replace(today.with_area(area, then.areas[area]), units=units)
+        went_on = chain.run(request)
+        chain.system, latest = today, chain.latest
+        if went_on and self._has_adopted:
+            pairs = zip(adopted, latest.periods[latest.offset :], strict=True)
+            followed = (with_plan_of(area, today, *pair) for pair in pairs)
+            periods = (*latest.periods[: latest.offset], *followed)
+            chain.note_followed(replace(latest, periods=periods))
+        return went_on
 
     def _has_a_plan(self) -> bool:
         base = self._base

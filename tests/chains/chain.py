@@ -41,8 +41,7 @@ class Request:
     held: str = ""  # the area that has no worker
     absent: str = ""  # the area that is out of reach
     improve_for_s: int = 0
-    in_force: History | None = None  # the base, with the plan that the frozen area's gateway serves
-    reopens: bool = False  # whether it opens periods that the absent area's new plan had kept
+    reopens: bool = False  # whether the held area has a new plan, which nobody has read
     # Why the run need not go on without that area, and for each cause a pattern of its refusal.
     uncovered: Mapping[str, str] = field(default_factory=dict)
 
@@ -273,8 +272,7 @@ class Chain:
         ties = [name for name, tie in system.ties.items() if area in tie.ends]  # removed ones too
         units = [name for name, unit in system.units.items() if unit.area == area]
         stores = [name for name, store in system.stores.items() if store.area == area]
-        in_force = request.in_force or request.base
-        for old, new in zip(in_force.periods[problem.periods.start :], planned, strict=False):
+        for old, new in zip(request.base.periods[problem.periods.start :], planned, strict=False):
             assert all(new.flow_mw(tie) == old.flow_mw(tie) for tie in ties), "frozen flows moved"
             if request.reopens:  # It has a plan of its own, which is judged by limits and cost.
                 continue

@@ -162,11 +162,11 @@ class _Events:
             self._tie_outage(absence.roll)
         elif kind == "forecast":
             revised = self._new_forecast(area, rng.choice([5, 40, 150]))
-            with absence.changing_files(cut_off=cut_off):
+            with absence.changing_files(cut_off=cut_off, adopts=rng.random() < 0.6):
                 self._chain.revise(area, revised)
             self._chain.load(revised)
         elif kind == "unit" and system.timed:  # Without times, any outage may count as a trip.
-            with absence.changing_files(cut_off=cut_off):
+            with absence.changing_files(cut_off=cut_off, adopts=rng.random() < 0.6):
                 self._new_outage(f"{area}-{rng.choice(['base', 'mid'])}", absence.roll)
 
     # Outages.

@@ -39,7 +39,7 @@ def with_northern_demand(system: System, mw: float) -> System:
 
 def without_coal_tomorrow(chain: Chain) -> Absence:
     absence = Absence(chain, "north")
-    with absence.changing_files(cut_off=False):
+    with absence.changing_files(cut_off=False, adopts=False):
         chain.record_outage("north-base", TOMORROW[2:4])
     return absence
 
@@ -85,14 +85,15 @@ def test_no_run_opens_periods_in_which_an_absent_area_used_a_removed_tie(chain: 
 
 def test_a_held_area_does_not_rewrite_the_periods_that_a_run_keeps(chain: Chain) -> None:
     absence = Absence(chain, "north")
-    with absence.changing_files(cut_off=False):
+    with absence.changing_files(cut_off=False, adopts=False):
         chain.revise("north", with_northern_demand(chain.system, 250))
     assert not absence.run(first=3, held=True)
 
 
-def test_an_absent_areas_new_plan_keeps_the_published_past(chain: Chain) -> None:
+@pytest.mark.parametrize("adopts", [True, False])
+def test_an_absent_areas_new_plan_counts_only_if_adopted(chain: Chain, adopts: bool) -> None:
     absence = Absence(chain, "north")
-    with absence.changing_files(cut_off=True):
+    with absence.changing_files(cut_off=True, adopts=adopts):
         chain.revise("north", with_northern_demand(chain.system, 250))
     assert absence.run(first=3)
     assert chain.run(Request(chain.latest, first=4))
@@ -100,17 +101,18 @@ def test_an_absent_areas_new_plan_keeps_the_published_past(chain: Chain) -> None
         [round(period.running["north-base"][0]) for period in periods]
         for periods in (chain.latest.published, chain.latest.periods)
     )
-    assert (told, followed) == ([300] * 3 + [350] * 3, [350] * PERIODS)
+    if adopts:
+        assert (told, followed) == ([300] * 3 + [350] * 3, [350] * PERIODS)
+    else:
+        assert told == followed == [300] * 4 + [350] * 2
 
 
 @pytest.mark.parametrize("shift", [0, 2])
-def test_a_missed_version_that_reopens_periods_has_a_plan_that_is_never_followed(
-    chain: Chain, shift: int
-) -> None:
+def test_a_missed_version_that_reopens_periods_leaves_the_record(chain: Chain, shift: int) -> None:
     assert chain.run(Request(chain.latest, shift=PERIODS - 2))
     assert chain.run(Request(chain.latest, first=4))
     absence = Absence(chain, "north")
-    with absence.changing_files(cut_off=False):
+    with absence.changing_files(cut_off=False, adopts=True):
         chain.revise("north", with_northern_demand(chain.system, 250))
     assert absence.run(shift, first=2 - shift)
     assert chain.run(Request(chain.latest, first=5 - shift))
@@ -118,4 +120,4 @@ def test_a_missed_version_that_reopens_periods_has_a_plan_that_is_never_followed
         [round(period.running["north-base"][0]) for period in periods[PERIODS - 2 :][:PERIODS]]
         for periods in (chain.latest.published, chain.latest.periods)
     )
-    assert (told, followed) == ([300] * 2 + [350] * 4, [300] * 4 + [350] * 2)
+    assert (told, followed) == ([300] * 5 + [350], [300] * 4 + [350] * 2)

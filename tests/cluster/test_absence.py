@@ -85,14 +85,18 @@ def test_an_area_that_is_cut_off_plans_again_or_else_revokes_its_vote(tmp_path: 
         rig.commit()
         old = in_force()
         assert not warned()
-        assert in_force("next-roll")["start"] == "2090-01-02T00:00:00Z"
         with rig.paused("coordinator-0"):
             assert rig("schedule", "--node", GATEWAY).status == 4
             revise(1.001)
-            eventually(lambda: in_force() != old)
+            eventually(lambda: "tieline adopt" in warned())
+            assert in_force() == old
+            assert rig("adopt", "--area", NORTH, "--json").json()["from_period"] == 0
+            assert in_force() != old
             assert in_force()["flows"] == old["flows"]
+            assert in_force("next-roll")["start"] == "2090-01-02T00:00:00Z"
             revise(9)
             eventually(lambda: "telephone a dispatcher" in str(status()["warnings"]))
             assert "revoked its standing vote" in warned()
+            assert "nothing was adopted" in rig("adopt", "--area", NORTH).stderr
         eventually(lambda: "telephone" not in str(status()["warnings"]))
         assert status()["standing_votes"][NORTH]["revoked"]

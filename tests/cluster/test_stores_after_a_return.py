@@ -59,8 +59,9 @@ def returned(tmp_path_factory) -> Return:
         out_from = begun() + 1
         rig("outage", "battery", "--area", NORTH, "--from", out_from, "--json").json()
         rig("revise", added, "--patch", "--area", NORTH, "--json").json()
+        adopted_from = rig("adopt", "--area", NORTH, "--json").json()["from_period"]
         with rig.paused(GATEWAY):
-            charging_periods = max(out_from, begun())
+            charging_periods = max(out_from, adopted_from, begun())
             assert run(charging_periods, "--allow-hold")["absent"] == [NORTH]
             eventually(lambda: begun() > charging_periods + 2)
         eventually(lambda: rig("schedule", "--version", 2, "--out", rig.new_result()).status == 0)

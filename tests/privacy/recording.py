@@ -245,7 +245,8 @@ class _Script:
         assert self.coordinator.status().standing_votes[0].HasField("rolled_start")
         _, plan = self.north.in_force()
         load(demand=NUMBERS["demand of a private plan"])
-        eventually(lambda: self.north.in_force()[1] != plan)
+        self.north.adopt()
+        assert self.north.in_force()[1] != plan
         load(demand=NUMBERS["demand that ends a vote"])
         eventually(lambda: self.coordinator.status().standing_votes[0].revoked)
         self.recording.why_revoked = self.north.status().standing_votes[0].trouble

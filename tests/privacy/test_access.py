@@ -81,6 +81,7 @@ AT_GATEWAY = {
         "ConfirmFiles",
         "GetSchedule",
         "GetPlan",
+        "AdoptPlan",
         "GetFailure",
         "GetBulletin",
         "GetReachedLimits",

@@ -123,7 +123,7 @@ func toFormat7(ctx context.Context, a publish.Archive) (err error) {
 	if a.Area == "" {
 		err = errors.Join(completeVotes(ctx, a), dropRepeatedConsents(ctx, a.Store))
 	} else {
-		err = errors.Join(completeOffers(ctx, a.Store), listReplans(ctx, a.Store), markOldVersions(ctx, a.Store), stopRepeatingConsent(ctx, a.Store))
+		err = errors.Join(completeOffers(ctx, a.Store), restoreOwnPlans(ctx, a.Store), markOldVersions(ctx, a.Store), stopRepeatingConsent(ctx, a.Store))
 	}
 	if err != nil {
 		return err
@@ -132,6 +132,9 @@ func toFormat7(ctx context.Context, a publish.Archive) (err error) {
 }
 
 func toFormat8(ctx context.Context, a publish.Archive) error {
+	if err := adoptWhatWasFollowed(ctx, a.Store); err != nil {
+		return err
+	}
 	return write(ctx, a.Store, store.Change{Put: []store.Entry{store.Counter(formatKey, 8)}})
 }
 

@@ -2,9 +2,7 @@ package migration
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"strconv"
 	"strings"
 
 	records "tieline/internal/gen/tieline/records/v1"
@@ -60,61 +58,27 @@ func completeOffers(ctx context.Context, s store.Store) error {
 	return err
 }
 
-// listReplans converts an area's standing plans. The newest had taken the place of the vote's own, and those that it had
-// replaced were kept by the time from which each counted. That was 0 for the vote's own.
-func listReplans(ctx context.Context, s store.Store) error {
+// restoreOwnPlans puts back the plans that came with an area's vote. The newest had taken their place, and those that it had
+// replaced were kept by the time from which each counted. Nobody has adopted any of those.
+func restoreOwnPlans(ctx context.Context, s store.Store) error {
 	const plansKey, voteKey = "standing/plan", "standing/vote"
-	type dated struct {
-		plans, sources string
-		sinceMS        uint64
-	}
-	var times []string
+	var replaced []string
 	var vote *pb.StandingVote
-	var hasPlans bool
-	newest := dated{plans: plansKey, sources: "standing/sources"}
-	err := store.Read(ctx, s, store.Names("replaced/plan/", &times), store.Count("standing/since", &newest.sinceMS), store.One(voteKey, &vote), store.Has(plansKey, &hasPlans))
-	if err != nil || vote == nil || !hasPlans {
+	var own *records.StandingPlan
+	err := store.Read(ctx, s, store.Names("replaced/plan/", &replaced), store.One(voteKey, &vote), store.One(plansKey, &own))
+	if err != nil || vote == nil || own == nil {
 		return err
 	}
-	var all []dated
-	for _, at := range slices.Sorted(slices.Values(times)) {
-		sinceMS, unreadable := strconv.ParseUint(at, 10, 64)
-		all, err = append(all, dated{"replaced/plan/" + at, "replaced/sources/" + at, sinceMS}), errors.Join(err, unreadable)
-	}
-	var own *records.StandingPlan
-	list := &records.Replans{}
-	for _, old := range append(all, newest) {
-		var plans *records.StandingPlan
-		var sources []byte
-		if err = errors.Join(err, store.Read(ctx, s, store.One(old.plans, &plans), store.Bytes(old.sources, &sources))); err != nil {
-			return err
-		}
-		if plans.Vote.FromPeriod = plans.Brief.FromPeriod; own == nil {
-			own = plans
-		}
-		if old.sinceMS == 0 {
-			continue
-		}
-		replan := &records.Replans_Replan{Number: uint64(len(list.Replans) + 1), State: publish.Planned, Files: plans.Files, SinceUnixMs: int64(old.sinceMS)}
-		list.Replans = append(list.Replans, replan)
-		newPlans, newSources := publish.ReplanKeys(own, replan.Number)
-		change := store.Change{Put: []store.Entry{store.Record(newPlans, plans)}}
-		if len(sources) > 0 {
-			change.Put = append(change.Put, store.Entry{Key: newSources, Value: sources})
-		}
-		if err := write(ctx, s, change); err != nil {
+	if len(replaced) > 0 {
+		if err := store.Read(ctx, s, store.One("replaced/plan/"+slices.Min(replaced), &own)); err != nil {
 			return err
 		}
 	}
-	vote.FromPeriod = own.Vote.FromPeriod
-	change := store.Change{
+	own.Vote.FromPeriod, vote.FromPeriod = own.Brief.FromPeriod, own.Brief.FromPeriod
+	return write(ctx, s, store.Change{
 		Put:    []store.Entry{store.Record(plansKey, own), store.Record(voteKey, vote)},
-		Delete: []store.Span{store.Under("replaced/"), store.Key(newest.sources), store.Key("standing/since")},
-	}
-	if len(list.Replans) > 0 {
-		change.Put = append(change.Put, store.Record(publish.ReplansKey(own), list))
-	}
-	return write(ctx, s, change)
+		Delete: []store.Span{store.Under("replaced/"), store.Key("standing/sources"), store.Key("standing/since")},
+	})
 }
 
 // markOldVersions records up to which version an area's unread ones have their plans stored beside them.

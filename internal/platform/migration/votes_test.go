@@ -30,7 +30,7 @@ func TestAVoteGetsTheFirstPeriodOfTheRunThatGaveIt(t *testing.T) {
 	}
 }
 
-func TestAnAreaKeepsEachPlanThatItMadeWhileCutOff(t *testing.T) {
+func TestAnAreaKeepsThePlansOfItsVote(t *testing.T) {
 	o, vote := newOld(t, "north"), &pb.StandingVote{Version: 1, LastVersion: 97}
 	plans := func(key, name string, from uint32) store.Entry {
 		return store.Record(key, &records.StandingPlan{Vote: vote, Brief: &pb.Brief{FromPeriod: from}, PlanGzip: []byte(name), Files: []byte(name)})
@@ -44,13 +44,39 @@ func TestAnAreaKeepsEachPlanThatItMadeWhileCutOff(t *testing.T) {
 	area := publish.Area{Store: o.Memory}
 	s, err := area.Standing(t.Context())
 	must(t, err)
-	var got []string
-	for _, replan := range append([]*records.Replans_Replan{nil}, s.Replans.GetReplans()...) {
-		plans, err := area.PlansOf(t.Context(), s, replan)
-		must(t, err)
-		got = append(got, fmt.Sprintf("%s from period %d since %d", plans.PlanGzip, plans.Vote.FromPeriod, replan.GetSinceUnixMs()))
+	if string(s.Own.PlanGzip) != "own" || s.Vote.FromPeriod != 1 || s.Replans != nil {
+		t.Errorf("the area has %v", s)
 	}
-	if want := "[own from period 1 since 0 second from period 2 since 1000 third from period 3 since 2000]"; fmt.Sprint(got) != want || string(s.Files()) != "third" {
-		t.Errorf("the area has %v", got)
+}
+
+func TestWhatAnAreaHadFollowedStaysInItsRecord(t *testing.T) {
+	followed := &records.Replans_Replan{Number: 2, State: publish.Planned, Adopted: true}
+	for want, list := range map[string]*records.Replans{
+		"2":   {Replans: []*records.Replans_Replan{{Number: 1, State: 4}, followed, {Number: 3, State: publish.Planned}}},
+		"3":   {Replans: []*records.Replans_Replan{followed, {Number: 3, State: publish.Planned}}, Published: 3},
+		"own": {FollowedTail: true},
+		"":    {Replans: []*records.Replans_Replan{{Number: 3, State: publish.Planned}}},
+	} {
+		o, vote := newOld(t, "north"), &pb.StandingVote{Version: 1, LastVersion: 97}
+		own := &records.StandingPlan{Vote: vote, Brief: &pb.Brief{}, PlanGzip: []byte("own")}
+		o.put(store.Record("standing/vote", vote), store.Record("standing/plan", own), store.Record(publish.ReplansKey(own), list))
+		for _, replan := range list.Replans {
+			key, _ := publish.ReplanKeys(own, replan.Number)
+			o.put(store.Record(key, &records.StandingPlan{PlanGzip: fmt.Append(nil, replan.Number)}))
+		}
+		for range 2 {
+			o.put(store.Counter(formatKey, 7))
+			o.migrate()
+		}
+		area := publish.Area{Store: o.Memory}
+		s, err := area.Standing(t.Context())
+		must(t, err)
+		var got *records.StandingPlan
+		if s.Record() != nil {
+			got, err = area.PlansOf(t.Context(), s, s.Record())
+		}
+		if string(got.GetPlanGzip()) != want || s.Newest() != s.Record() {
+			t.Errorf("the record is %v, and not %q, in %v (%v)", got, want, s.Replans, err)
+		}
 	}
 }

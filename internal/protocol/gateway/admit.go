@@ -30,7 +30,7 @@ func (l *Leader) admit(r *run, b *branch) {
 		var departed *records.StandingPlan
 		var hasVoted bool
 		err := store.Read(ctx, l.Area.Store,
-			store.One(publish.InputsKey(brief), &copied), store.One(followedKey(brief), &departed), publish.HasStandingPlans(&hasVoted))
+			store.One(publish.InputsKey(brief), &copied), store.One(adoptedKey(brief), &departed), publish.HasStandingPlans(&hasVoted))
 		if err == nil && brief.WhatIf && hasVoted && departed == nil {
 			departed, err = fixPastOfWhatIf(ctx, l.Area, brief)
 		}

@@ -17,7 +17,7 @@ import (
 // those plans, for a hold as for a new vote.
 type confirmedEarlier struct {
 	standing publish.Standing
-	// files are the run's own, and departed is its record under followedKey.
+	// files are the run's own, and departed is its record under adoptedKey.
 	files    *records.Inputs
 	departed *records.StandingPlan
 	// plans were confirmed on those files and these ties, continue the run's past, and are on its horizon. Otherwise they are
@@ -32,15 +32,13 @@ type confirmedEarlier struct {
 
 func readConfirmed(ctx context.Context, area publish.Area, brief *pb.Brief) (c *confirmedEarlier, err error) {
 	c = &confirmedEarlier{}
-	c.standing, err = area.Standing(ctx, store.One(publish.InputsKey(brief), &c.files), store.One(followedKey(brief), &c.departed))
+	c.standing, err = area.Standing(ctx, store.One(publish.InputsKey(brief), &c.files), store.One(adoptedKey(brief), &c.departed))
 	s, files := c.standing, filesDigest(c.files)
 	if err != nil || s.Vote == nil || s.Own == nil || brief.BackToVersion != 0 || s.Vote.Version > brief.BaseVersion {
 		return c, err
 	}
 	c.hasOtherFiles = !bytes.Equal(s.Own.Files, files)
-	replan, plans, err := newestPlans(ctx, area, s, s.Last.Key, func(replan *records.Replans_Replan) bool {
-		return isUsable(replan) && bytes.Equal(replan.Files, files)
-	})
+	replan, plans, err := plansForFiles(ctx, area, s, files)
 	onHorizon := publish.OnHorizon(plans, brief)
 	if err != nil || onHorizon == nil || !bytes.Equal(plans.Files, files) || !onSameHours(c.files, onHorizon.Brief, brief) {
 		return c, err
@@ -51,7 +49,7 @@ func readConfirmed(ctx context.Context, area publish.Area, brief *pb.Brief) (c *
 	if !frozen.SameTies(confirmed.WithoutRemovedTies(run).Ties, brief.Ties) {
 		return c, nil
 	}
-	if c.isNew = !isPublished(s, replan); c.isNew || c.departed != nil {
+	if c.isNew = replan.GetNumber() != s.Replans.GetPublished(); c.isNew || c.departed != nil {
 		if continues, err := c.continuesThePast(ctx, area, plans, brief); err != nil || !continues {
 			return c, err
 		}
@@ -60,7 +58,16 @@ func readConfirmed(ctx context.Context, area publish.Area, brief *pb.Brief) (c *
 	return c, nil
 }
 
-// continuesThePast reports whether some plans agree with what the area has followed, in all that a run keeps or drops.
+// plansForFiles returns the last plans that were made for some files, or else the vote's own, on the horizon in force.
+func plansForFiles(ctx context.Context, area publish.Area, s publish.Standing, files []byte) (*records.Replans_Replan, *records.StandingPlan, error) {
+	replan := s.LastReplan(func(replan *records.Replans_Replan) bool {
+		return replan.State == publish.Planned && bytes.Equal(replan.Files, files)
+	})
+	plans, err := area.PlansOf(ctx, s, replan)
+	return replan, publish.OnHorizon(plans, s.Last.Key), err
+}
+
+// continuesThePast reports whether some plans agree with the record, in all that a run keeps or drops.
 func (c *confirmedEarlier) continuesThePast(ctx context.Context, area publish.Area, plans *records.StandingPlan, brief *pb.Brief) (bool, error) {
 	followed, err := continuedPlan(ctx, area, brief, c.departed)
 	if err != nil || followed == nil || c.departed != nil && c.departed.Brief.StartUnixMs != plans.Brief.StartUnixMs {

@@ -104,8 +104,7 @@ func (h heldFile) next(ctx context.Context, s store.Store, path string, request 
 // call whose reply was lost can be repeated.
 func revise(ctx context.Context, s store.Store, file string, request *pb.LoadAreaRequest) (uint64, error) {
 	for {
-		var votes publish.Glance
-		held, err := readHeld(ctx, s, votes.Queries()...)
+		held, err := readHeld(ctx, s)
 		if err != nil {
 			return 0, err
 		}
@@ -118,21 +117,11 @@ func revise(ctx context.Context, s store.Store, file string, request *pb.LoadAre
 			return 0, machine.InputErrorf("%s: was made from revision %d, but the area now has revision %d", file, replaces, held.revision)
 		}
 		once.Answer(ctx, held.revision+1)
-		revised, err := changeFiles(ctx, s, &votes, store.Change{If: []store.Condition{store.CounterAt(revisionKey, held.revision)}, Put: next.entries}, next.note)
+		revised, err := audit.Write(ctx, s, store.Change{If: []store.Condition{store.CounterAt(revisionKey, held.revision)}, Put: next.entries}, next.note)
 		if err != nil || revised {
 			return held.revision + 1, err
 		}
 	}
-}
-
-// changeFiles is the only way to replace the area's file or a patch.
-func changeFiles(ctx context.Context, s store.Store, votes *publish.Glance, change store.Change, note audit.Note) (bool, error) {
-	if votes.MayHaveVote() {
-		if err := listOutgoingFiles(ctx, s); err != nil {
-			return false, err
-		}
-	}
-	return audit.Write(ctx, s, change, note)
 }
 
 // ReadArea reads the latest revision of an area's file.

@@ -17,7 +17,6 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/acceptance"
 	"tieline/internal/protocol/folder"
-	"tieline/internal/protocol/publish"
 )
 
 // maxFileBytes is what LoadArea can be sent too.
@@ -146,10 +145,7 @@ func (f *folderChange) write(ctx context.Context, s store.Store, fileGzip []byte
 	switch {
 	case err != nil:
 	case len(f.notes) > 0:
-		var votes publish.Glance
-		if err = store.Read(ctx, s, votes.Queries()...); err == nil {
-			_, err = changeFiles(ctx, s, &votes, f.change, audit.Note{Subject: f.subject, Text: strings.Join(f.notes, "; ")})
-		}
+		_, err = audit.Write(ctx, s, f.change, audit.Note{Subject: f.subject, Text: strings.Join(f.notes, "; ")})
 	case len(f.change.Put) > 0:
 		_, err = once.Write(ctx, s, f.change)
 	}

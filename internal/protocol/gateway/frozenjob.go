@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
-	"time"
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
@@ -68,26 +67,16 @@ func frozenTask(standing *records.StandingPlan, shift, from int, basePlan, hint 
 	return task, err
 }
 
-// begunBy returns the first period of a horizon and its tail that has not begun by a time, or else the last.
-func begunBy(unixMS int64, brief *pb.Brief, roll int) (period int, isAhead bool) {
-	if brief.StartUnixMs == 0 {
-		return 0, false
-	}
-	h := publish.Horizon{Start: time.UnixMilli(brief.StartUnixMs), Period: time.Duration(brief.PeriodMs) * time.Millisecond}
-	begun, last := max(h.PeriodAt(time.UnixMilli(unixMS)), 0), int(brief.Periods)+roll-1
-	return min(begun, last), begun <= last
-}
-
-// firstDeparture is when some plans first differ from others for their horizon and its tail, or else when they end.
-func firstDeparture(plans, from *records.StandingPlan) (unixMS int64) {
-	brief, periods := plans.Brief, int(plans.Brief.Periods)
-	first, err := firstDifference(plans.PlanGzip, from.PlanGzip, brief)
+// firstDeparture is the first period of a horizon and its tail in which some plans differ from others, or else their end.
+func firstDeparture(plans, from *records.StandingPlan) int {
+	periods := int(plans.Brief.Periods)
+	first, err := firstDifference(plans.PlanGzip, from.PlanGzip, plans.Brief)
 	if err == nil && first == periods && plans.RolledPlanGzip != nil && from.RolledPlanGzip != nil {
-		first, err = firstDifference(plans.RolledPlanGzip, from.RolledPlanGzip, brief)
+		first, err = firstDifference(plans.RolledPlanGzip, from.RolledPlanGzip, plans.Brief)
 		first = max(first+publish.RollOf(plans), periods)
 	}
 	if err != nil {
-		first = 0
+		return 0
 	}
-	return brief.StartUnixMs + int64(max(first, int(min(brief.FromPeriod, plans.Vote.FromPeriod))))*brief.PeriodMs
+	return first
 }

@@ -196,7 +196,6 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 	if instruction.Epoch != l.agenda.GetEpoch() {
 		l.firstAgendaAt = now
 	}
-	l.standing.contact.hearAgenda(now.Sub(l.agendaAt))
 	l.agenda, l.agendaAt = instruction, now
 	l.hearTime(agenda)
 	l.endRuns(func(r *run) bool {

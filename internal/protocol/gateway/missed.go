@@ -1,19 +1,20 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/frozen"
 	"tieline/internal/protocol/publish"
 )
 
-// Each version that committed without the area gets the plan for the files that the area had then. If the area found none
-// for those, it gets the last that was confirmed before, which is what the standing vote promised.
+// A version that committed without the area gets the plan that the area's record has from that version's first open period
+// on. So nothing depends on when it was decided, or on a worker.
 
 // planOf is Area.Plan, for a reader that must not wait for the leader's next look.
 func planOf(ctx context.Context, area publish.Area, number uint64) (uint64, []byte, error) {
@@ -28,20 +29,15 @@ func planOf(ctx context.Context, area publish.Area, number uint64) (uint64, []by
 	return found, plan, err
 }
 
-// settleMissed gives the missed versions their plans in order, up to the first whose plan is still awaited. Any replica may
-// call it.
+// settleMissed gives the missed versions their plans in order. Any replica may call it.
 func settleMissed(ctx context.Context, area publish.Area) error {
 	numbers, err := area.Missed(ctx)
 	if err != nil || len(numbers) == 0 {
 		return err
 	}
 	s, err := area.Standing(ctx)
-	var files records.Inputs
-	if err == nil {
-		err = readFiles(ctx, area.Store, s.Own.GetBrief().GetScenario(), &files)
-	}
-	if err != nil || s.Own != nil && (!bytes.Equal(s.Files(), filesDigest(&files)) || s.LastReplan(isGuessed) != nil) {
-		return err // The leader has yet to say when the files changed.
+	if err != nil {
+		return err
 	}
 	for _, number := range numbers {
 		version, err := area.AsInstalled(ctx, number)
@@ -52,11 +48,9 @@ func settleMissed(ctx context.Context, area publish.Area) error {
 		case version.Unread:
 			err = settleUnread(ctx, area, s, version)
 		default:
-			s.Replans, err = settle(ctx, area, s, version, numbers[len(numbers)-1])
+			s.Replans, err = settle(ctx, area, s, version)
 		}
-		if errors.Is(err, publish.ErrPlanAwaited) {
-			return nil
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -64,25 +58,16 @@ func settleMissed(ctx context.Context, area publish.Area) error {
 }
 
 // settle gives one version its plan, and returns the vote's list as it is then.
-func settle(ctx context.Context, area publish.Area, s publish.Standing, version *pb.Version, lastMissed uint64) (*records.Replans, error) {
-	after := s
-	after.Replans = proto.CloneOf(s.Replans)
-	chosen, err := choosePlans(ctx, area, after, version)
+func settle(ctx context.Context, area publish.Area, s publish.Standing, version *pb.Version) (*records.Replans, error) {
+	number, plans, err := recordFrom(ctx, area, s, version)
 	if err != nil {
 		return nil, err
-	}
-	plans := publish.PlansFor(chosen.plans, version)
-	if plans == nil {
+	} else if plans == nil {
 		return s.Replans, area.SettleWithoutPlans(ctx, version)
 	}
-	if version.Number == lastMissed && chosen.replan.GetOutdated() && !chosen.reopened { // The area follows it from its return on.
-		chosen.replan.Outdated, chosen.unfollowed = false, false
-	}
-	if after.Replans != nil {
-		after.Replans.Published, after.Replans.PublishedUnfollowed = chosen.replan.GetNumber(), chosen.unfollowed
-	}
-	if chosen.replan != nil && !chosen.replan.Outdated {
-		chosen.replan.Followed = true
+	list := proto.CloneOf(s.Replans)
+	if list != nil {
+		list.Published = number
 	}
 	before, err := area.LastKnownPlan(ctx, version.Number-1)
 	if err != nil {
@@ -92,94 +77,42 @@ func settle(ctx context.Context, area publish.Area, s publish.Standing, version 
 	brief.FromPeriod = version.Origin.GetFromPeriod()
 	plan, err := planOn(version.Ties, plans)
 	if err == nil {
-		plan, err = asPublished(plan, brief, before, chosen.unfollowed || !isPublished(s, chosen.replan))
+		plan, err = asPublished(plan, brief, before, number != s.Replans.GetPublished())
 	}
 	if err != nil {
 		return nil, err
 	}
-	return after.Replans, area.Settle(ctx, publish.Settlement{Version: version, Standing: s, Plans: plans, PlanGzip: plan, Replans: after.Replans})
+	return list, area.Settle(ctx, publish.Settlement{Version: version, Standing: s, Plans: plans, PlanGzip: plan, Replans: list})
 }
 
-// isPublished reports whether the area's last version has a replan's plan, or for nil the vote's own.
-func isPublished(s publish.Standing, replan *records.Replans_Replan) bool {
-	return replan.GetNumber() == s.Replans.GetPublished() && !s.Replans.GetPublishedUnfollowed()
-}
-
-// A choice has the plans for a missed version, on its horizon, and the replan whose files they are for.
-type choice struct {
-	replan               *records.Replans_Replan
-	plans                *records.StandingPlan
-	unfollowed, reopened bool
-}
-
-// choosePlans takes only plans that were confirmed for all of the version's open periods, and continue the true past.
-// With ErrPlanAwaited it returns the replan for which a worker is needed first, and that replan's plans if it has any.
-func choosePlans(ctx context.Context, area publish.Area, s publish.Standing, version *pb.Version) (c choice, err error) {
-	if c.replan = replanAt(s, version); lacksPlan(c.replan) {
-		return c, publish.ErrPlanAwaited
-	}
-	then, from := c.replan, version.Origin.GetFromPeriod()
-	opensUnixMS := version.Key.StartUnixMs + int64(from)*version.Key.PeriodMs
-	for last := c.replan.GetNumber(); ; last = c.replan.Number - 1 {
-		c.replan, c.plans, err = newestPlans(ctx, area, s, version.Key, func(replan *records.Replans_Replan) bool {
-			return replan.Number <= last && (replan == then || !replan.Outdated || replan.DepartsUnixMs >= opensUnixMS)
-		})
-		c.unfollowed = c.replan.GetOutdated()
-		if err != nil || c.replan == nil || c.plans == nil || c.plans.Vote.FromPeriod <= from && !(c.unfollowed && c.replan.DepartsUnixMs < opensUnixMS) {
-			return c, err
+// recordFrom returns the last plans that were in force by a version's first open period, on its horizon, and their number.
+// They are never older than those of the version before. That is why it passes over plans that cover less than the vote
+// does: a later roll would have to do without them.
+func recordFrom(ctx context.Context, area publish.Area, s publish.Standing, version *pb.Version) (uint64, *records.StandingPlan, error) {
+	opens := frozen.ShiftBetween(s.Own.Brief, version.Key) + int(version.Origin.GetFromPeriod())
+	for _, replan := range slices.Backward(s.Replans.GetReplans()) {
+		if !replan.Adopted || int(replan.FromPeriod) > opens && replan.Number > s.Replans.Published {
+			continue
 		}
-		switch tried := c.replan.Reopening; {
-		case tried == nil || tried.StartUnixMs != version.Key.StartUnixMs || tried.FromPeriod != from:
-			return c, publish.ErrPlanAwaited
-		case tried.Planned:
-			c.plans, err = area.ReopeningOf(ctx, s, c.replan)
-			return choice{c.replan, c.plans, true, true}, err
+		plans, err := area.PlansOf(ctx, s, replan)
+		if onHorizon := publish.PlansFor(plans, version); err != nil || onHorizon != nil && s.Upholds(plans) {
+			return replan.Number, onHorizon, err
 		}
 	}
+	return 0, publish.PlansFor(s.Own, version), nil
 }
 
-// replanAt returns the one for the files that the area had when a version was decided, or nil if those were the vote's own.
-func replanAt(s publish.Standing, version *pb.Version) *records.Replans_Replan {
-	return s.LastReplan(func(replan *records.Replans_Replan) bool {
-		return replan.SinceUnixMs <= version.GetOrigin().GetDecidedUnixMs() || replan.Number <= s.Replans.Published
-	})
-}
-
-func lacksPlan(replan *records.Replans_Replan) bool {
-	return replan != nil && (replan.State == publish.Awaited || replan.State == publish.Overtaken)
-}
-
-// settleUnread is for a version whose time is not known. Its plan is known only if the area has had no other.
+// settleUnread is for a version whose periods are not known. It gets the vote's own plans, unless an earlier one has newer ones.
 func settleUnread(ctx context.Context, area publish.Area, s publish.Standing, version *pb.Version) error {
 	before, err := area.LastKnownPlan(ctx, version.Number)
 	if err != nil {
 		return err
 	}
-	if s.Newest() != nil || before == nil {
+	if s.Replans.GetPublished() != 0 || before == nil {
 		return area.SettleWithoutPlans(ctx, version)
 	}
 	if _, stated, err := asFollowed(before.PlanGzip); err != nil || stated { // That would depend on the periods that it keeps.
 		return area.SettleWithoutPlans(ctx, version)
 	}
 	return area.SettleUnread(ctx, version, s.Own)
-}
-
-// newestPlans returns the last of some replans whose plans cover a horizon, with those plans on it. For want of one it
-// returns the vote's own. They are nil if those do not cover it either, or if the right ones are no longer kept.
-func newestPlans(ctx context.Context, area publish.Area, s publish.Standing, horizon *pb.PlanKey, among func(*records.Replans_Replan) bool,
-) (*records.Replans_Replan, *records.StandingPlan, error) {
-	before := s.Newest().GetNumber() + 1
-	for {
-		replan := s.LastReplan(func(replan *records.Replans_Replan) bool {
-			return replan.Number < before && (replan.State == publish.Planned || replan.State == publish.Dropped) && among(replan)
-		})
-		if replan.GetState() == publish.Dropped {
-			return replan, nil, nil
-		}
-		plans, err := area.PlansOf(ctx, s, replan)
-		if plans = publish.OnHorizon(plans, horizon); plans != nil || replan == nil || err != nil {
-			return replan, plans, err
-		}
-		before = replan.Number
-	}
 }

@@ -16,7 +16,6 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/folder"
 	"tieline/internal/protocol/formerstart"
-	"tieline/internal/protocol/publish"
 )
 
 const (
@@ -154,15 +153,14 @@ func setPatch(ctx context.Context, s store.Store, file string, request *pb.LoadA
 	for done := false; !done && err == nil; {
 		var current []byte
 		var wasRevised, marked bool
-		var votes publish.Glance
-		queries := append(votes.Queries(), store.Bytes(key, &current), store.Has(revisedKey, &wasRevised), store.Has(mark, &marked))
+		queries := []store.Query{store.Bytes(key, &current), store.Has(revisedKey, &wasRevised), store.Has(mark, &marked)}
 		if err := store.Read(ctx, s, queries...); err != nil {
 			return err
 		}
 		change.If = []store.Condition{{Key: key, Exists: current != nil, Value: current}}
 		switch {
 		case !bytes.Equal(current, next) || marked:
-			done, err = changeFiles(ctx, s, &votes, change, note)
+			done, err = audit.Write(ctx, s, change, note)
 		case revised != wasRevised: // No run will differ, so the log has nothing to say.
 			done, err = once.Write(ctx, s, change)
 		default:

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/frozen"
@@ -17,9 +18,8 @@ func ReadPlan(ctx context.Context, area publish.Area, name string, request *pb.G
 		plan, err = area.WhatIfPlan(ctx, of.WhatIfRun)
 	} else if request.InForce && request.GetVersion() == 0 {
 		var schedule *pb.Schedule
-		var standing publish.Standing
-		if schedule, standing, err = area.InForce(ctx); err == nil {
-			plan, rolled, err = plansInForce(ctx, area, standing)
+		if schedule, _, err = area.InForce(ctx); err == nil && schedule.Version > 0 {
+			plan, rolled, err = adoptedInForce(ctx, area, schedule.Version)
 		}
 		if response.Version = schedule.GetVersion(); err == nil && plan == nil {
 			response.Version, plan, err = planOf(ctx, area, response.Version)
@@ -50,15 +50,16 @@ func ReadPlan(ctx context.Context, area publish.Area, name string, request *pb.G
 	return response, err
 }
 
-// plansInForce returns what an area follows while it is cut off, over the horizon in force and that of the next roll. It
-// returns neither if that is its last version's plan.
-func plansInForce(ctx context.Context, area publish.Area, s publish.Standing) (plan, rolled []byte, err error) {
-	if s.Vote == nil || s.Own == nil {
-		return nil, nil, nil
+// adoptedInForce returns the plans that the operator has adopted, over the horizon of the area's last version and that of
+// the next roll. It returns neither if that version's plan is in force.
+func adoptedInForce(ctx context.Context, area publish.Area, number uint64) (plan, rolled []byte, err error) {
+	version, err := area.AsInstalled(ctx, number)
+	if err != nil {
+		return nil, nil, err
 	}
-	_, plans, err := newestPlans(ctx, area, s, s.Last.Key, isUsable)
-	if s.Newest().GetState() == publish.Failed { // The area knows that it cannot follow that tail.
-		return plans.GetPlanGzip(), nil, err
+	plans, err := adoptedPlans(ctx, area, version, true)
+	if plans != nil && plans.Brief.StartUnixMs != version.Key.GetStartUnixMs() {
+		return nil, nil, fmt.Errorf("version %d has rolled, and %s", number, endsBeforeRoll)
 	}
 	return plans.GetPlanGzip(), plans.GetRolledPlanGzip(), err
 }

@@ -33,22 +33,17 @@ const (
 
 	noWorkerHasPlanned = "the files have changed, and no worker has planned again"
 	clocksDisagree     = "the files have changed, and the gateway's clocks disagree about which periods have begun"
+	endsBeforeRoll     = "the adopted plan has no tail, so only a run can plan the periods after it"
 )
 
-// replan is one attempt to confirm a vote's flows on some files.
+// replan is one attempt to confirm a vote's flows on the files of its newest replan.
 type replan struct {
 	standing publish.Standing
-	listed   *records.Replans_Replan
 	files    *records.Inputs
-	// given has the vote's own plans, and followed those that the area follows, on the horizon in force.
+	// given has the vote's own plans, and followed those of the record, on the horizon in force.
 	given, followed *records.StandingPlan
-	// continues is the number of the replan that has the latter.
-	continues uint64
-	// urgent says that a missed version awaits its plan, and so does the next run.
-	urgent bool
-	// reopens is that version, if the plan that the area has made for the same files does not fit its first open period.
-	// The new plan is then for that version alone.
-	reopens *pb.Version
+	// from is the first period that it plans, counted from the start of the vote's horizon.
+	from int
 
 	// since is when the leader saw the first files that it has yet to plan for, and servedSince when the job last lacked a worker.
 	since, servedSince time.Time
@@ -56,87 +51,57 @@ type replan struct {
 	job                *frozenJob
 	// confirmed has what the validator has accepted in this attempt, and nothing else. It is nil until there is something.
 	confirmed *records.StandingPlan
-	// ended is set once that is all, and failure while the revocation has yet to be stored.
+	// ended is set once that is all, and why is the last thing that went wrong. failure has that while the revocation has yet
+	// to be stored.
 	ended, revoked bool
-	failure        string
+	why, failure   string
 }
 
-func (p *replan) isNewest() bool { return p.listed.GetNumber() == p.standing.Newest().GetNumber() }
+func (p *replan) listed() *records.Replans_Replan { return p.standing.Newest() }
 
-// decidesVote reports whether the attempt is for the plan in force, on which alone the vote depends.
-func (p *replan) decidesVote() bool { return p.isNewest() && p.reopens == nil }
-
+// fail revokes the vote, unless all that has failed is to find a plan from a later period that the operator has stated.
 func (p *replan) fail(why string) {
-	if !p.revoked && p.decidesVote() {
+	if p.why = why; !p.revoked && (!p.listed().Stated || p.confirmed != nil) {
 		p.failure, p.revoked = why, true
 	}
 }
 
 func (p *replan) revoke(ctx context.Context, area publish.Area, why string) error {
-	if p.standing.Vote == nil || !p.decidesVote() {
-		return nil
-	}
 	files := filesDigest(p.files)
 	return area.Revoke(ctx, p.standing, why, func(copied *records.Inputs) bool { return !bytes.Equal(filesDigest(copied), files) })
 }
 
-// serve makes this the attempt that a missed version awaits, if it awaits any.
-func (p *replan) serve(ctx context.Context, area publish.Area, number uint64) error {
-	version, err := area.AsInstalled(ctx, number)
-	if err != nil || version.Unread || version.Repeats != 0 || publish.OnHorizon(p.standing.Own, version.Key) == nil {
-		return err
-	}
-	awaited, err := choosePlans(ctx, area, p.standing, version)
-	if !errors.Is(err, publish.ErrPlanAwaited) {
-		return err
-	}
-	if awaited.plans != nil {
-		p.reopens = version
-	}
-	if p.listed, p.urgent, p.standing.Last = awaited.replan, true, version; p.isNewest() {
-		return nil
-	}
-	p.files, err = area.FilesOf(ctx, p.standing, p.listed)
-	return err
-}
-
 // finish stores what the attempt has confirmed, which may be nothing, and reports whether that has departed already.
 func (p *replan) finish(ctx context.Context, area publish.Area, m moment) (late bool, err error) {
-	if p.reopens != nil {
-		return false, area.FinishReopening(ctx, p.standing, p.listed.Number, p.reopens, p.confirmed)
+	ended := proto.CloneOf(p.listed())
+	ended.FromPeriod = max(uint32(p.from), ended.AskedFromPeriod)
+	if ended.State, ended.DepartsPeriod = publish.Planned, ended.FromPeriod; p.confirmed == nil {
+		ended.State, ended.Failure = publish.Failed, p.why
+		return false, area.FinishReplan(ctx, p.standing, ended, nil)
 	}
-	if p.standing.Vote != nil && p.decidesVote() && publish.RollOf(p.confirmed) > 0 && p.confirmed.EvePlanGzip == nil && p.given.EvePlanGzip != nil {
+	if publish.RollOf(p.confirmed) > 0 && p.confirmed.EvePlanGzip == nil && p.given.EvePlanGzip != nil {
 		if err := area.RevokeEve(ctx, p.standing.Vote); err != nil {
 			return false, err
 		}
 	}
-	departs := p.departsUnixMS()
-	late = departs != 0 && departs < m.now(p.standing.Own).UnixMilli()
-	return late, area.FinishReplan(ctx, p.standing, p.listed.Number, p.confirmed, departs, late)
+	ended.DepartsPeriod = max(ended.DepartsPeriod, uint32(p.standing.Shift()+firstDeparture(p.confirmed, p.followed)))
+	first, _ := firstOpen(p.standing, m.now(p.standing.Own))
+	return first > int(ended.DepartsPeriod), area.FinishReplan(ctx, p.standing, ended, p.confirmed)
 }
 
 // readPlans completes an attempt that a worker is to be given.
 func (p *replan) readPlans(ctx context.Context, area publish.Area) error {
 	s := p.standing
-	p.given = publish.OnHorizon(s.Own, s.Last.Key)
-	continued, followed, err := newestPlans(ctx, area, s, s.Last.Key, func(replan *records.Replans_Replan) bool {
-		return replan.Followed && replan.Number < p.listed.Number || replan.Number == p.listed.Number && isUsable(replan)
-	})
-	p.followed, p.continues = followed, continued.GetNumber()
+	followed, err := area.PlansOf(ctx, s, s.Record())
+	p.given, p.followed = publish.OnHorizon(s.Own, s.Last.Key), publish.OnHorizon(followed, s.Last.Key)
 	return err
 }
 
 func (l *Leader) replaceReplan(next *replan) {
 	old, since := l.standing.replan, l.Host.Now()
 	if old != nil && next != nil && publish.ReplansKey(old.standing.Own) == publish.ReplansKey(next.standing.Own) {
-		if old.listed.Number == next.listed.Number && old.reopens.GetNumber() == next.reopens.GetNumber() && old.continues == next.continues {
-			next.standing.Last = old.standing.Last // The attempt keeps its horizon.
-			if next.urgent != old.urgent && !old.ended && old.job.isOpen() {
-				l.pool.Close(old.pooled)
-				old.pooled = l.pool.OpenOwn(replanRun, l.agenda.GetAgenda(), next.urgent)
-				l.pool.Offer(old.pooled, old.job.Job)
-			}
-			old.standing, old.listed, old.urgent = next.standing, next.listed, next.urgent
+		if old.listed().Number == next.listed().Number {
+			old.standing.Replans = next.standing.Replans // The attempt keeps its horizon.
 			return
 		} else if !old.ended {
 			since = old.since // A stream of revisions must not put the revocation off.
@@ -157,7 +122,7 @@ func (l *Leader) advanceReplan() {
 		return
 	}
 	now, wait := l.Host.Now(), replanAfter
-	if p.urgent {
+	if p.listed().AskedFromPeriod > 0 {
 		wait = 0
 	} else if now.Sub(l.agendaAt) < replanAfter && slices.ContainsFunc(l.runs, func(r *run) bool { return !r.beganAsWhatIf }) {
 		wait = replanAfterRun
@@ -171,33 +136,17 @@ func (l *Leader) advanceReplan() {
 			p.fail(clocksDisagree)
 		}
 	case p.job == nil && waited >= wait:
-		p.pooled = l.pool.OpenOwn(replanRun, l.agenda.GetAgenda(), p.urgent)
+		p.pooled = l.pool.OpenOwn(replanRun, l.agenda.GetAgenda())
 		l.beginReplan(p)
 	case p.job.isOpen() && (l.lacksWorkers() && waited >= workerWithin || waited >= replanWithin):
-		if p.fail(noWorkerHasPlanned); p.urgent && now.Sub(p.servedSince) >= replanWithin { // The runs must not wait for ever.
-			l.endReplan(p)
-		}
+		p.fail(noWorkerHasPlanned)
 	}
 }
 
-// isByClock reports whether the vote's periods were still ahead when its last version was decided.
-func (p *replan) isByClock() bool {
-	_, hasFuture := begunBy(cmp.Or(p.standing.Last.Origin.GetDecidedUnixMs(), p.listed.SinceUnixMs), p.given.Brief, publish.RollOf(p.given))
-	return hasFuture
-}
-
-// firstOpen is the first period that has not begun by a time.
-func (p *replan) firstOpen(unixMS int64) int {
-	period := int(p.standing.Last.Origin.GetFromPeriod())
-	if p.reopens != nil {
-		return period
-	}
-	// A plan that was confirmed only from a later trip on has not made the periods before that the past.
-	period = max(period, int(min(p.followed.Vote.FromPeriod, p.followed.Brief.FromPeriod)))
-	if begun, _ := begunBy(unixMS, p.given.Brief, publish.RollOf(p.given)); p.isByClock() {
-		return max(period, begun)
-	}
-	return period
+// opens is the first period that the attempt may change at some time.
+func (p *replan) opens(at time.Time) int {
+	first, _ := firstOpen(p.standing, at)
+	return max(first, int(p.listed().AskedFromPeriod))
 }
 
 // doubtsWhatHasBegun reports whether no plan is safe. One clock would have it change the past, and the other miss a change
@@ -205,24 +154,19 @@ func (p *replan) firstOpen(unixMS int64) int {
 func (l *Leader) doubtsWhatHasBegun(p *replan) bool {
 	m := l.moment()
 	latest := m.now(p.standing.Own).Add(l.standing.lead)
-	return !p.urgent && p.firstOpen(latest.Add(-m.doubt()).UnixMilli()) != p.firstOpen(latest.UnixMilli())
+	return p.opens(latest.Add(-m.doubt())) != p.opens(latest)
 }
 
 func (l *Leader) beginReplan(p *replan) {
-	periods, opensUnixMS := int(p.given.Brief.Periods), p.listed.SinceUnixMs
-	if !p.urgent { // A plan that is to be followed can change only what is still ahead.
-		opensUnixMS = l.moment().now(p.standing.Own).Add(l.standing.lead).UnixMilli()
-		if !isGuessed(p.listed) { // A guess may be by a clock that has been outvoted since.
-			opensUnixMS = max(opensUnixMS, p.listed.SinceUnixMs)
-		}
-	}
-	switch from := p.firstOpen(opensUnixMS); {
-	case from < periods:
+	p.from = p.opens(l.moment().now(p.standing.Own).Add(l.standing.lead))
+	switch from, periods := p.from-p.standing.Shift(), int(p.given.Brief.Periods); {
+	case p.followed != nil && from < periods:
 		l.offerReplan(p, 0, from, p.followed.PlanGzip, p.followed.PlanGzip)
-	case p.followed.RolledPlanGzip == nil: // Only the tail is still ahead.
-		l.offerTail(p, periods, p.followed.PlanGzip)
-	default:
+	case p.followed.GetRolledPlanGzip() != nil: // Only the tail is still ahead.
 		l.offerTail(p, from, p.followed.RolledPlanGzip)
+	default:
+		p.fail(endsBeforeRoll)
+		l.endReplan(p)
 	}
 }
 
@@ -234,7 +178,7 @@ func (l *Leader) offerTail(p *replan, from int, base []byte) {
 // offerReplan offers the job for the vote's horizon, or for the one that begins `shift` periods later.
 func (l *Leader) offerReplan(p *replan, shift, from int, base, hint []byte) {
 	task, err := frozenTask(p.given, shift, from, base, hint)
-	task.Brief.Run, task.OpensExactly = replanRun, p.reopens != nil
+	task.Brief.Run = replanRun
 	if before := cmp.Or(p.confirmed, p.followed); shift > 0 && err == nil {
 		if p.confirmed != nil {
 			task.PeriodsToPrepare = before.Brief.Periods - before.Vote.FromPeriod
@@ -243,7 +187,7 @@ func (l *Leader) offerReplan(p *replan, shift, from int, base, hint []byte) {
 			task.EveOfPlanJson, err = decompress(before.PlanGzip)
 		}
 	}
-	id := fmt.Sprintf("%s-%016x-%d-%d/0", InputsName(task.Brief, p.listed.Files), p.standing.Own.Proposal, p.listed.Number, p.reopens.GetNumber())
+	id := fmt.Sprintf("%s-%016x-%d/0", InputsName(task.Brief, p.listed().Files), p.standing.Own.Proposal, p.listed().Number)
 	p.job = &frozenJob{Job: &pb.Job{Id: id, Run: replanRun, Inputs: id, Frozen: task}}
 	if l.pool.Offer(p.pooled, p.job.Job); err != nil {
 		l.finishReplan(&pb.FinishJobRequest{Failure: err.Error()})
@@ -259,7 +203,7 @@ func (l *Leader) finishReplan(result *pb.FinishJobRequest) {
 	case p.job.plan == nil:
 		p.fail("the files have changed, and there is no new plan: " + p.job.failure)
 	case shift == 0:
-		if p.confirmed = p.withoutTail(brief, from, p.job.plan); publish.RollOf(p.given) > 0 && p.reopens == nil {
+		if p.confirmed = p.withoutTail(brief, from, p.job.plan); publish.RollOf(p.given) > 0 {
 			l.offerTail(p, int(brief.Periods), p.job.plan)
 			return
 		}
@@ -278,7 +222,7 @@ func (l *Leader) finishReplan(result *pb.FinishJobRequest) {
 func (p *replan) withoutTail(brief *pb.Brief, from uint32, plan []byte) *records.StandingPlan {
 	vote := proto.CloneOf(p.given.Vote)
 	vote.FromPeriod, vote.RolledStart, vote.Trouble = from, nil, ""
-	return &records.StandingPlan{Vote: vote, Brief: brief, Flows: p.given.Flows, Files: p.listed.Files, PlanGzip: plan}
+	return &records.StandingPlan{Vote: vote, Brief: brief, Flows: p.given.Flows, Files: p.listed().Files, PlanGzip: plan}
 }
 
 func (l *Leader) endReplan(p *replan) {
@@ -317,14 +261,6 @@ func (l *Leader) replanToSave() machine.Effect {
 			}
 		}
 	}
-}
-
-// departsUnixMS is when the new plan first differs from the one that the area follows, or 0 if the clock never gets there.
-func (p *replan) departsUnixMS() int64 {
-	if p.confirmed == nil || !p.isByClock() {
-		return 0
-	}
-	return firstDeparture(p.confirmed, p.followed)
 }
 
 // replanJob returns the job that is on offer, or nil.

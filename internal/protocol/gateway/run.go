@@ -111,10 +111,6 @@ func (l *Leader) effect(r *run, busy *bool, work func(context.Context) (then fun
 				then()
 			case errors.Is(err, publish.ErrRunOver):
 				r.leave() // The next agenda ends it.
-			case errors.Is(err, publish.ErrPlanAwaited): // The run must wait for that plan, and cannot hold the area meanwhile.
-				if b := r.branch(publish.HoldBranch); b != nil && b.unanswered() && b.order.GetOrder().GetHold() != nil {
-					l.respond(b, b.order, voting(pb.Vote_VOTE_FILES_REVISED))
-				}
 			case !errors.Is(err, publish.ErrBaseMoved): // A new order follows.
 				l.Log.Warn("cannot carry out an order", "run", r.id, "error", err)
 			}

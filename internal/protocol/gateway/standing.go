@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
@@ -20,22 +18,16 @@ import (
 // A leader watches every standing vote that could count: the installed one, and those that await their decision. It lists
 // each change of the files as a replan, which replan.go then carries out. See journal/frozen-plans.md.
 
-const (
-	// The pauses between two looks at the votes and the files, with a vote and without.
-	watchInterval, idleWatchInterval = 500 * time.Millisecond, 10 * time.Second
-	// After so long a silence, which is more than a failover takes, the operator follows the area's own plan in force.
-	cutOffAfter = 5 * time.Second
-)
+// The pauses between two looks at the votes and the files, with a vote and without.
+const watchInterval, idleWatchInterval = 500 * time.Millisecond, 10 * time.Second
 
 // standing is what a leader does about the area's standing votes.
 type standing struct {
 	watching machine.Periodic
-	// seen has the revisions of the votes and the files, as they were at lookedAt.
+	// seen has the revisions of the votes and the files at the last look. Until reviewBy, only a change calls for a review.
 	seen     map[string]int64
-	lookedAt time.Time
+	reviewBy time.Time
 	hasVote  bool
-	contact  contact
-	uptime   uptime
 	// revoked is for the receipts.
 	revoked *records.Revocation
 	replan  *replan
@@ -50,31 +42,27 @@ func (l *Leader) watchVotes() {
 		interval = watchInterval
 	}
 	l.advanceReplan()
-	l.watchContact()
-	l.watchUptime()
-	l.tryPlanInForce()
 	if !s.watching.Due(l.Host.Now()) {
 		return
 	}
-	seen, at, m, save := s.seen, l.Host.Now(), l.moment(), l.replanToSave()
+	seen, reviewBy, at, m, save := s.seen, s.reviewBy, l.Host.Now(), l.moment(), l.replanToSave()
 	s.watching.Start(l.Host, interval, l.guarded(func(ctx context.Context) func() {
 		if save != nil {
 			return save(ctx)
 		}
 		var glance publish.Glance
 		var next *replan
+		var freshFor time.Duration
 		queries := glance.Queries()
 		err := store.Read(ctx, l.Area.Store, append(queries, store.Revisions(areaKey, glance.Revisions), store.Revisions("patch", glance.Revisions))...)
-		due := !maps.Equal(glance.Revisions, seen) || m.staysCutOff() || slices.ContainsFunc(glance.Replans, m.mayChange)
+		due := !maps.Equal(glance.Revisions, seen) || at.After(reviewBy)
 		if err != nil || glance.Restored {
 			return s.watching.Hasten
 		}
 		if due {
-			next, err = reviewVotes(ctx, l.Area, m)
+			next, freshFor, err = reviewVotes(ctx, l.Area, m)
 		}
 		return func() {
-			s.uptime.noteRead(l.Host.Now())
-			s.contact.matters = m.contactMatters(&glance)
 			if s.revoked = glance.Revoked; err != nil {
 				s.watching.Hasten()
 				return
@@ -82,15 +70,18 @@ func (l *Leader) watchVotes() {
 			if s.hasVote = glance.MayHaveVote(); s.hasVote && interval == idleWatchInterval {
 				s.watching.Hasten()
 			}
-			if s.seen, s.lookedAt = glance.Revisions, at; due {
+			if s.seen = glance.Revisions; due {
+				s.reviewBy = at.Add(freshFor)
 				l.replaceReplan(next)
 			}
 		}
 	}))
 }
 
-// reviewVotes brings the records up to date, and returns the first replan that a worker must do, or nil.
-func reviewVotes(ctx context.Context, area publish.Area, m moment) (first *replan, err error) {
+// reviewVotes brings the records up to date, and returns the first replan that a worker must do, or nil. It also says
+// how soon a plan that has been made will be too old to adopt.
+func reviewVotes(ctx context.Context, area publish.Area, m moment) (first *replan, freshFor time.Duration, err error) {
+	freshFor = forEver
 	votes, err := allVotes(ctx, area)
 	if err == nil {
 		err = area.ForgetReplans(ctx, votes)
@@ -103,11 +94,31 @@ func reviewVotes(ctx context.Context, area publish.Area, m moment) (first *repla
 		if first == nil {
 			first = next
 		}
+		freshFor = min(freshFor, m.freshFor(s))
 	}
 	if err == nil {
 		err = settleMissed(ctx, area)
 	}
-	return first, err
+	return first, freshFor, err
+}
+
+const forEver = 1000 * time.Hour
+
+// freshFor says for how long a vote's newest plan will continue the record. That ends when a period begins in which the
+// two differ. The area then plans again, so that its operator has something to adopt and a run something to hold it at.
+func (m moment) freshFor(s publish.Standing) time.Duration {
+	newest := s.Newest()
+	if s.Vote == nil || newest.GetState() != publish.Planned || newest.Adopted {
+		return forEver
+	}
+	departs := time.UnixMilli(s.Own.Brief.StartUnixMs + int64(newest.DepartsPeriod)*s.Own.Brief.PeriodMs)
+	now := m.now(s.Own)
+	if first, isAhead := firstOpen(s, now); isAhead && first > int(newest.DepartsPeriod) {
+		return 0
+	} else if departs.Before(now) {
+		return forEver
+	}
+	return departs.Sub(now) + time.Millisecond
 }
 
 // allVotes returns the installed one, even if it is empty, and then the undecided ones. It reads them in the opposite order,
@@ -119,9 +130,8 @@ func allVotes(ctx context.Context, area publish.Area) ([]publish.Standing, error
 }
 
 func reviewVote(ctx context.Context, area publish.Area, s publish.Standing, m moment) (*replan, error) {
-	missed, err := area.Missed(ctx)
-	if err != nil || s.Vote == nil && (len(missed) == 0 || s.Own == nil) {
-		return nil, err
+	if s.Vote == nil {
+		return nil, nil
 	}
 	p := &replan{standing: s, files: &records.Inputs{}}
 	if err := readFiles(ctx, area.Store, s.Own.GetBrief().GetScenario(), p.files); err != nil {
@@ -132,31 +142,22 @@ func reviewVote(ctx context.Context, area publish.Area, s publish.Standing, m mo
 	} else if s.Own == nil {
 		return nil, p.revoke(ctx, area, "a restore has lost its plan")
 	}
-	if m.isCutOff() && !s.Undecided {
-		if m.serves, err = area.KnowsItsFlows(ctx); err != nil {
+	if files := filesDigest(p.files); !bytes.Equal(s.Files(), files) || m.freshFor(s) == 0 {
+		var err error
+		if p.standing, err = area.ListReplan(ctx, s, &records.Replans_Replan{Files: files}, p.files); err != nil {
 			return nil, err
 		}
 	}
-	list, err := m.updated(ctx, area, s, filesDigest(p.files))
-	if err == nil && proto.Size(list) > 0 && !proto.Equal(list, s.Replans) {
-		p.standing.Replans, err = list, area.ListReplans(ctx, s, list, p.files)
-	}
-	if err == nil && p.standing.AwaitsPlan() {
-		p.listed = p.standing.Newest()
-	}
-	if err == nil && len(missed) > 0 && !s.Undecided {
-		err = p.serve(ctx, area, missed[0])
-	}
-	switch {
-	case err != nil || p.listed == nil:
-		return nil, err
-	case consentOf(p.files).standingVote:
+	if !p.standing.AwaitsPlan() {
+		return nil, nil
+	} else if consentOf(p.files).standingVote {
 		return p, p.readPlans(ctx, area)
 	}
-	if err := p.revoke(ctx, area, "the area's file no longer sets standing_vote"); err != nil {
+	p.why = "the area's file no longer sets standing_vote"
+	if err := p.revoke(ctx, area, p.why); err != nil {
 		return nil, err
 	}
-	_, err = p.finish(ctx, area, m)
+	_, err := p.finish(ctx, area, m)
 	return nil, err
 }
 
@@ -173,6 +174,7 @@ func StandingVotes(ctx context.Context, area publish.Area) (shown []*pb.Standing
 		err = readFiles(ctx, area.Store, s.Own.GetBrief().GetScenario(), &files)
 		vote := s.Vote
 		vote.Area, vote.Replanning = area.Name, !vote.Revoked && (s.AwaitsPlan() || !bytes.Equal(s.Files(), filesDigest(&files)))
+		vote.AwaitsAdoption = !s.Undecided && !vote.Replanning && s.Newest().GetState() == publish.Planned && !s.Newest().Adopted
 		if !s.Undecided || !worst.GetRevoked() && (vote.Revoked || vote.Replanning && !worst.GetReplanning()) {
 			worst, shown = vote, []*pb.StandingVote{vote}
 		}

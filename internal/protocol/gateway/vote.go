@@ -22,12 +22,14 @@ type ballot struct {
 	// tail is nil until a worker has tried to confirm it.
 	tail        *frozenJob
 	clockOffset time.Duration
-	// The effect reads the rest: whether the run has a record under followedKey, and the plan whose past it keeps.
+	// The effect reads the rest: whether the run continues an adopted plan, and the plan whose past it keeps. An area that
+	// could adopt one has a turn.
+	turn     []publish.Turn
 	departed bool
 	kept     *records.Prepared
 }
 
-var errAnotherPast = errors.New("the area has followed another plan since the run began")
+var errAnotherPast = errors.New("the operator has adopted another plan since the run began")
 
 func voting(vote pb.Vote) *pb.Report { return &pb.Report{Body: &pb.Report_Vote{Vote: vote}} }
 
@@ -70,15 +72,22 @@ func (l *Leader) vote(ctx context.Context, b ballot) (*pb.Report, error) {
 	brief, order := b.brief, b.order
 	var result *records.Result
 	var plan []byte
-	var hasVoted bool
+	var hasVoted, hasTail bool
+	var turn publish.Turn
 	queries := []store.Query{
-		store.One(resultKey(brief.Run, order.State), &result), store.Bytes(planKey(brief.Run, order.State), &plan), store.Has(followedKey(brief), &b.departed),
-		publish.HasStandingPlans(&hasVoted),
+		store.One(resultKey(brief.Run, order.State), &result), store.Bytes(planKey(brief.Run, order.State), &plan), store.Has(adoptedKey(brief), &b.departed),
+		store.Has(tailKey(brief), &hasTail), publish.HasStandingPlans(&hasVoted),
 	}
 	if brief.FromPeriod > 0 {
 		queries = append(queries, publish.StoredPlan(publish.PastVersion(brief), &b.kept))
 	}
-	err := store.Read(ctx, l.Area.Store, queries...)
+	err := store.Read(ctx, l.Area.Store, append(queries, turn.Queries()...)...)
+	if hasVoted && !brief.WhatIf {
+		b.turn = []publish.Turn{turn}
+	}
+	if err == nil && hasTail && !b.departed {
+		b.departed, err = opensInTail(ctx, l.Area, brief)
+	}
 	if err == nil && hasVoted && !brief.WhatIf && (brief.FromPeriod > 0 || brief.StartUnixMs != 0) {
 		var outdated bool
 		if outdated, err = continuesAnotherPast(ctx, l.Area, brief); outdated && err != nil {
@@ -131,7 +140,7 @@ func (l *Leader) voteFor(ctx context.Context, b ballot, plan, planJSON []byte) (
 	if plan, err = asPublished(plan, brief, b.kept, b.departed); err != nil {
 		return nil, err
 	}
-	err = l.Area.Prepare(ctx, brief, order, plan, offer)
+	err = l.Area.Prepare(ctx, brief, order, plan, offer, b.turn...)
 	if !b.consent.standingVote || brief.WhatIf {
 		return voting(pb.Vote_VOTE_PREPARED), err
 	}

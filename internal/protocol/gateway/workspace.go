@@ -48,10 +48,10 @@ func joinRun(ctx context.Context, area publish.Area, order *pb.Order) ([]*record
 	var inputs records.Inputs
 	var joined, copied, hasVoted bool
 	var results []*records.Result
-	var followedEarlier []string
+	var adoptedEarlier []string
 	key, member := publish.InputsKey(brief), publish.Joined(brief.Run)
 	err := readFiles(ctx, s, brief.Scenario, &inputs, store.Count(revisionKey, &inputs.Revision), publish.HasStandingPlans(&hasVoted),
-		publish.LastKeptFollowed(&followedEarlier), store.Has(member.Key, &joined), store.Has(key, &copied), store.All(store.Under(resultPrefix(brief.Run)), &results))
+		publish.LastAdoptedEarlier(&adoptedEarlier), store.Has(member.Key, &joined), store.Has(key, &copied), store.All(store.Under(resultPrefix(brief.Run)), &results))
 	if err != nil || copied {
 		return results, err
 	}
@@ -65,12 +65,12 @@ func joinRun(ctx context.Context, area publish.Area, order *pb.Order) ([]*record
 	}
 	change.If = append(change.If, store.Absent(key))
 	change.Put = append(change.Put, store.Record(key, &inputs))
-	if hasVoted || len(followedEarlier) > 0 {
-		followed, err := followedRecords(ctx, area, brief)
+	if hasVoted || len(adoptedEarlier) > 0 {
+		adopted, err := adoptedPast(ctx, area, brief)
 		if err != nil {
 			return nil, err
 		}
-		change.Put = append(change.Put, followed...)
+		change.Put = append(change.Put, adopted.entries(brief)...)
 	}
 	if copied, err = s.Write(ctx, change); err == nil && !copied {
 		err = publish.ErrRunOver // Or else an earlier attempt has landed, and the next will see that.
@@ -92,7 +92,7 @@ func readInputs(ctx context.Context, area publish.Area, name string, brief *pb.B
 	var inputs *records.Inputs
 	var departed *records.StandingPlan
 	var tail []byte
-	err := store.Read(ctx, area.Store, store.One(publish.InputsKey(brief), &inputs), store.One(followedKey(brief), &departed), store.Bytes(tailKey(brief), &tail))
+	err := store.Read(ctx, area.Store, store.One(publish.InputsKey(brief), &inputs), store.One(adoptedKey(brief), &departed), store.Bytes(tailKey(brief), &tail))
 	if err != nil {
 		return nil, err
 	}

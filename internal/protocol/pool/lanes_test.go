@@ -85,7 +85,7 @@ func TestTwoLanesCountAsOneWorker(t *testing.T) {
 
 func TestAnAreasOwnPlanHasFullPriorityWhileNoRunIsOpen(t *testing.T) {
 	r := newRig()
-	r.Offer(r.OpenOwn("own", nil, false), &pb.Job{Id: "own"})
+	r.Offer(r.OpenOwn("own", nil), &pb.Job{Id: "own"})
 	if r.take(&pb.TakeJobRequest{}).GetJob() == nil && r.take(&pb.TakeJobRequest{WhatIf: true}).GetJob() != nil {
 		t.Skip("known issue KH7: On a saturated machine, a cut-off area's new plans get only a what-if's share of the processor.")
 	}

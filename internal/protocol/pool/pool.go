@@ -102,9 +102,8 @@ func (p *Pool) Open(order *pb.Order, agenda *pb.Agenda) *Branch {
 }
 
 // OpenOwn is Open for work that no coordinator knows of. It shares the what-ifs' lanes, so as to delay no publishing run.
-// If those need its result, it goes ahead of them instead.
-func (p *Pool) OpenOwn(id string, agenda *pb.Agenda, needed bool) *Branch {
-	r := &Branch{id: id, whatIf: !needed, own: true, since: p.Now()}
+func (p *Pool) OpenOwn(id string, agenda *pb.Agenda) *Branch {
+	r := &Branch{id: id, whatIf: true, own: true, since: p.Now()}
 	p.runs = append(p.runs, r)
 	p.Rank(agenda)
 	return r

@@ -88,7 +88,8 @@ type Area struct {
 
 // Prepare stores a plan, and those of a standing vote unless `offer` is nil. Once it has returned nil, only the run's
 // outcome or a new version can remove them. A repeat changes nothing, even with another offer: see VoteGiven.
-func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, planGzip []byte, offer *records.StandingPlan) error {
+// An area that could adopt a plan gives the turn in which it has checked this one's past.
+func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, planGzip []byte, offer *records.StandingPlan, turn ...Turn) error {
 	key, base := preparedKey(order.Key), order.Key.BaseVersion
 	conditions := []store.Condition{Joined(brief.Run)}
 	if brief.WhatIf {
@@ -107,7 +108,11 @@ func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, p
 	if offer != nil {
 		entries = append(entries, store.Record(offerKey(order.Key), offer))
 	}
-	stored, err := a.Store.Write(ctx, store.Change{If: append(conditions, store.Absent(key)), Put: entries})
+	change := store.Change{If: append(conditions, store.Absent(key)), Put: entries}
+	for _, t := range turn {
+		t.take(&change)
+	}
+	stored, err := a.Store.Write(ctx, change)
 	if err != nil || stored {
 		return err
 	}

@@ -46,12 +46,7 @@ func (a Area) answersAlone(ctx context.Context) (s position, alone bool, err err
 	return s, alone && s.standing.GetLastVersion() <= s.installed, err
 }
 
-// KnowsItsFlows reports whether no later version can have changed the flows on the area's ties.
-func (a Area) KnowsItsFlows(ctx context.Context) (bool, error) {
-	_, knows, err := a.knowsItsFlows(ctx)
-	return knows, err
-}
-
+// knowsItsFlows reports whether no later version can have changed the flows on the area's ties.
 func (a Area) knowsItsFlows(ctx context.Context) (s position, knows bool, err error) {
 	// These come first, since they end only after the writes that the read must see.
 	doubted := a.MayBeExpelled != nil && a.MayBeExpelled(ctx) || a.Doubt.stands()

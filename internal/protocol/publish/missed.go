@@ -12,19 +12,19 @@ import (
 	"tieline/internal/protocol/frozen"
 )
 
-// An area installs a version that it has missed at once, but without a plan, since it may still be planning for the files
-// of that time. The version gets its plan in a second write, once and for all.
+// An area installs a version that it has missed without a plan. A second write, which needs no worker, gives it the plan
+// that the area's record has for it, once and for all.
 
 const (
 	// missedPrefix has the versions that await that write.
 	missedPrefix = standingPrefix + "missed"
-	// passedOverPrefix has, for a version that was installed unread, the version whose vote it rests on, if the area had
-	// no other plans than that vote's own. passedOverPlansPrefix keeps those.
+	// passedOverPrefix has, for a version that was installed unread, the version whose vote it rests on, if it has that
+	// vote's own plans. passedOverPlansPrefix keeps those.
 	passedOverPrefix, passedOverPlansPrefix = "passed-over", "passed-over-plans"
 )
 
 // ErrPlanAwaited means that a missed version has yet to get its plan.
-var ErrPlanAwaited = errors.New("the area missed that version, and has yet to plan for the files that it had then")
+var ErrPlanAwaited = errors.New("the area missed that version, and has yet to store its plan")
 
 // Missed returns the numbers of the versions that await their plans, in order.
 func (a Area) Missed(ctx context.Context) (numbers []uint64, err error) {
@@ -74,9 +74,9 @@ type Settlement struct {
 // Settle makes that write. Like the others below, it returns ErrRaced if another has come first.
 func (a Area) Settle(ctx context.Context, s Settlement) error {
 	version, change := s.Version, store.Change{}
-	from := sourcesOf(s.Standing.Own, s.Standing.LastReplan(func(replan *records.Replans_Replan) bool { return replan.Number == s.Replans.GetPublished() }))
+	from := sourcesOf(s.Standing.Own, s.Replans.GetPublished())
 	if s.Replans != nil {
-		change = listing(s.Standing, s.Replans)
+		change = listing(s.Standing, s.Replans, nil)
 	}
 	first := min(max(version.Origin.GetFromPeriod(), s.Plans.Vote.FromPeriod), s.Plans.Brief.Periods-1)
 	made := sources{brief: FrozenTask(s.Plans, 0, int(first)).Brief}

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,27 +10,20 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	records "tieline/internal/gen/tieline/records/v1"
-	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 )
 
-// An area that is cut off may plan again several times before it hears of the versions that it has missed. Each of those
-// must get the plan for the files of its own time, so the area keeps every plan that it confirms for a vote.
+// When its files change, an area plans again at the flows of its standing vote. Such a plan counts for nothing until the
+// operator adopts it, or a run holds the area at it.
 
-const (
-	// replansPrefix has the list for each vote, and replannedPrefix the plans and their sources.
-	replansPrefix, replannedPrefix = standingPrefix + "replans/", "replanned/"
-	// mostReplans bounds the plans that are kept for one vote, besides its own.
-	mostReplans = 192
-)
+// replansPrefix has the list for each vote, and replannedPrefix the plans and their sources.
+const replansPrefix, replannedPrefix = standingPrefix + "replans/", "replanned/"
 
 // The states of a replan.
 const (
-	Awaited   = records.Replans_Replan_STATE_UNSPECIFIED
-	Planned   = records.Replans_Replan_STATE_PLANNED
-	Failed    = records.Replans_Replan_STATE_FAILED
-	Overtaken = records.Replans_Replan_STATE_OVERTAKEN
-	Dropped   = records.Replans_Replan_STATE_DROPPED
+	Awaited = records.Replans_Replan_STATE_UNSPECIFIED
+	Planned = records.Replans_Replan_STATE_PLANNED
+	Failed  = records.Replans_Replan_STATE_FAILED
 )
 
 // ErrRaced means that a record has changed since it was read, so that nothing was written.
@@ -70,11 +64,6 @@ func (s Standing) LastReplan(matches func(*records.Replans_Replan) bool) *record
 	return nil
 }
 
-// LastFollowed returns the one whose plans the area follows, or nil for the vote's own.
-func (s Standing) LastFollowed() *records.Replans_Replan {
-	return s.LastReplan((*records.Replans_Replan).GetFollowed)
-}
-
 // Files returns the digest of the last files that the vote is known to have met.
 func (s Standing) Files() []byte {
 	if newest := s.Newest(); newest != nil {
@@ -102,94 +91,54 @@ func (a Area) listedPlans(ctx context.Context, key string) (plans *records.Stand
 	return plans, err
 }
 
-// ListReplans replaces a vote's list. If that adds a replan, it keeps the files that this is for.
-func (a Area) ListReplans(ctx context.Context, s Standing, list *records.Replans, files *records.Inputs) error {
-	change := listing(s, list)
-	if number := (Standing{Replans: list}).Newest().GetNumber(); number != s.Newest().GetNumber() {
-		if made := (&sources{inputs: proto.CloneOf(files), brief: s.Own.Brief}).record(); made != nil {
-			_, key := ReplanKeys(s.Own, number)
-			change.Put = append(change.Put, store.Entry{Key: key, Value: made})
-		}
+// ListReplan adds one that is to be planned for some files, and returns the vote as it is then.
+func (a Area) ListReplan(ctx context.Context, s Standing, next *records.Replans_Replan, files *records.Inputs) (Standing, error) {
+	after := s
+	after.Replans = cmp.Or(proto.CloneOf(s.Replans), &records.Replans{})
+	next.Number = s.Newest().GetNumber() + 1
+	after.Replans.Replans = append(after.Replans.Replans, next)
+	lastPlanned := after.LastReplan(func(replan *records.Replans_Replan) bool { return replan.State == Planned }) // A run may hold the area at it.
+	change := listing(s, after.Replans, func(earlier *records.Replans_Replan) bool { return !earlier.Adopted && earlier != lastPlanned })
+	if made := (&sources{inputs: proto.CloneOf(files), brief: s.Own.Brief}).record(); made != nil {
+		_, key := ReplanKeys(s.Own, next.Number)
+		change.Put = append(change.Put, store.Entry{Key: key, Value: made})
+	}
+	return after, a.write(ctx, change)
+}
+
+// FinishReplan replaces the newest with what it has come to. The plans are nil if it has failed.
+func (a Area) FinishReplan(ctx context.Context, s Standing, ended *records.Replans_Replan, plans *records.StandingPlan) error {
+	list := proto.CloneOf(s.Replans)
+	list.Replans[len(list.Replans)-1] = ended
+	change := listing(s, list, nil)
+	if key, _ := ReplanKeys(s.Own, ended.Number); plans != nil {
+		change.Put = append(change.Put, store.Record(key, plans))
 	}
 	return a.write(ctx, change)
 }
 
-// sourcesOf is the key of a replan's sources, or for nil of the vote's own.
-func sourcesOf(own *records.StandingPlan, replan *records.Replans_Replan) string {
-	if replan == nil {
+// sourcesOf is the key of a replan's sources, or for 0 of the vote's own.
+func sourcesOf(own *records.StandingPlan, number uint64) string {
+	if number == 0 {
 		return sourcesKey(own.Vote.Version)
 	}
-	_, key := ReplanKeys(own, replan.Number)
+	_, key := ReplanKeys(own, number)
 	return key
 }
 
-// FilesOf reads those of a replan. They are nil if they were too large to keep.
-func (a Area) FilesOf(ctx context.Context, s Standing, replan *records.Replans_Replan) (files *records.Inputs, err error) {
-	err = store.Read(ctx, a.Store, store.One(sourcesOf(s.Own, replan), &files))
-	return files, err
-}
-
-func listing(s Standing, list *records.Replans) store.Change {
-	return store.Change{If: []store.Condition{unchanged(ReplansKey(s.Own), s.Replans)}, Put: []store.Entry{store.Record(ReplansKey(s.Own), list)}}
-}
-
-// FinishReplan ends one with the plans that were confirmed, or with nil. They are late if they have departed already.
-func (a Area) FinishReplan(ctx context.Context, s Standing, number uint64, plans *records.StandingPlan, departsUnixMS int64, late bool) error {
-	list := proto.CloneOf(s.Replans)
-	replan := Standing{Replans: list}.LastReplan(func(replan *records.Replans_Replan) bool { return replan.Number == number })
-	if replan.State, replan.DepartsUnixMs, replan.Outdated = Planned, departsUnixMS, late; plans == nil {
-		replan.State = Failed
-	}
-	var dropped []uint64
-	if number == s.Newest().Number {
-		dropped = dropOldest(list)
-	}
-	change := listing(s, list)
-	if key, _ := ReplanKeys(s.Own, number); plans != nil {
-		change.Put = append(change.Put, store.Record(key, plans))
-	}
-	for _, number := range dropped {
-		plansKey, sourcesKey := ReplanKeys(s.Own, number)
-		change.Delete = append(change.Delete, store.Key(plansKey), store.Key(sourcesKey), store.Key(reopeningKey(s.Own, number)))
-	}
-	return a.write(ctx, change)
-}
-
-func reopeningKey(own *records.StandingPlan, number uint64) string {
-	return numbered(replannedPrefix+nameOf(own)+"/reopening", number)
-}
-
-// FinishReopening ends an attempt to plan a replan's files for a missed version, with the plan that was confirmed or with nil.
-func (a Area) FinishReopening(ctx context.Context, s Standing, number uint64, version *pb.Version, plans *records.StandingPlan) error {
-	list := proto.CloneOf(s.Replans)
-	replan := Standing{Replans: list}.LastReplan(func(replan *records.Replans_Replan) bool { return replan.Number == number })
-	replan.Reopening = &records.Replans_Reopening{StartUnixMs: version.Key.StartUnixMs, FromPeriod: version.Origin.GetFromPeriod(), Planned: plans != nil}
-	change := listing(s, list)
-	if plans != nil {
-		change.Put = append(change.Put, store.Record(reopeningKey(s.Own, number), plans))
-	}
-	return a.write(ctx, change)
-}
-
-// ReopeningOf reads that plan.
-func (a Area) ReopeningOf(ctx context.Context, s Standing, replan *records.Replans_Replan) (*records.StandingPlan, error) {
-	return a.listedPlans(ctx, reopeningKey(s.Own, replan.Number))
-}
-
-// dropOldest shortens a list that has grown too long. It spares the plan that the area last followed.
-func dropOldest(list *records.Replans) (numbers []uint64) {
-	followed := Standing{Replans: list}.LastFollowed()
-	for _, replan := range list.Replans[:max(len(list.Replans)-mostReplans, 0)] {
-		if replan == followed {
-			continue
+// listing replaces a vote's list. It deletes the replans that are of no more use, but never the newest or the published one.
+func listing(s Standing, list *records.Replans, isOfNoUse func(*records.Replans_Replan) bool) (change store.Change) {
+	newest := Standing{Replans: list}.Newest()
+	list.Replans = slices.DeleteFunc(list.Replans, func(replan *records.Replans_Replan) bool {
+		if isOfNoUse == nil || replan == newest || replan.Number == list.Published || !isOfNoUse(replan) {
+			return false
 		}
-		if replan.State != Dropped {
-			numbers = append(numbers, replan.Number)
-		}
-		replan.State, replan.Followed = Dropped, false
-	}
-	list.Replans = slices.CompactFunc(list.Replans, func(a, b *records.Replans_Replan) bool { return a.State == Dropped && b.State == Dropped })
-	return numbers
+		plans, sources := ReplanKeys(s.Own, replan.Number)
+		change.Delete = append(change.Delete, store.Key(plans), store.Key(sources))
+		return true
+	})
+	change.If, change.Put = []store.Condition{unchanged(ReplansKey(s.Own), s.Replans)}, []store.Entry{store.Record(ReplansKey(s.Own), list)}
+	return change
 }
 
 // ForgetReplans deletes those of all votes but some.
@@ -199,7 +148,7 @@ func (a Area) ForgetReplans(ctx context.Context, except []Standing) error {
 	for _, name := range names {
 		if err == nil && !slices.ContainsFunc(except, func(s Standing) bool { return s.Own != nil && nameOf(s.Own) == name }) {
 			change := store.Change{Delete: []store.Span{store.Key(replansPrefix + name), store.Under(replannedPrefix + name + "/")}}
-			if err = a.keepFollowed(ctx, &change, name); err == nil {
+			if err = a.keepAdopted(ctx, &change, name); err == nil {
 				err = a.write(ctx, change)
 			}
 		}

@@ -45,13 +45,16 @@ type Standing struct {
 	Vote *pb.StandingVote
 	// Own has the plans that came with it, and is nil if they are lost.
 	Own *records.StandingPlan
-	// Replans is nil unless the files have changed since, or the area has followed the tail.
+	// Replans is nil unless the files have changed since, or the operator has adopted the tail.
 	Replans *records.Replans
 	// Last is the last version that has its flows, as far as the area knows. Only its key and its origin are set.
 	Last *pb.Version
 	// Undecided says that the area has yet to hear whether that version has committed.
 	Undecided bool
 }
+
+// Shift counts the periods by which the last version's horizon begins later than the vote's.
+func (s Standing) Shift() int { return frozen.ShiftBetween(s.Own.Brief, s.Last.Key) }
 
 // Standing reads the vote that the area's last version lists.
 func (a Area) Standing(ctx context.Context, also ...store.Query) (s Standing, err error) {
@@ -99,9 +102,7 @@ func versionOf(brief *pb.Brief) *pb.Version {
 type Glance struct {
 	// Revisions changes whenever any of the records about them does.
 	Revisions map[string]int64
-	Vote      *pb.StandingVote
 	Revoked   *records.Revocation
-	Replans   []*records.Replans
 	Restored  bool
 
 	records, prepared []string
@@ -115,8 +116,8 @@ func (g *Glance) Queries() []store.Query {
 	g.Revisions = map[string]int64{}
 	return []store.Query{
 		store.Revisions(standingPrefix, g.Revisions), store.Revisions(preparedPrefix, g.Revisions), store.One(ownRevocationKey, &g.Revoked),
-		store.All(store.Under(replansPrefix), &g.Replans), store.Has(store.RestoredKey, &g.Restored),
-		store.LastNames(standingPrefix, 1, &g.records), store.LastNames(preparedPrefix, 1, &g.prepared), store.One(standingVoteKey, &g.Vote),
+		store.Has(store.RestoredKey, &g.Restored),
+		store.LastNames(standingPrefix, 1, &g.records), store.LastNames(preparedPrefix, 1, &g.prepared),
 	}
 }
 

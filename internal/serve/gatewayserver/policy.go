@@ -31,6 +31,7 @@ var Policy = rpc.Policy{
 
 	api.GatewayServiceGetScheduleProcedure:        rpc.Allow(operators, rpc.WithMajority, rpc.AreasVersions, rpc.OwnParty),
 	api.GatewayServiceGetPlanProcedure:            rpc.Allow(operators, rpc.WithMajority, rpc.AreasVersions, rpc.OwnParty),
+	api.GatewayServiceAdoptPlanProcedure:          rpc.Allow(operators, rpc.WithMajority, rpc.AreasVersions, rpc.OwnParty),
 	api.GatewayServiceGetBulletinProcedure:        rpc.Allow(operators, rpc.WithMajority, rpc.AreasVersions, rpc.OwnParty),
 	api.GatewayServiceGetStatusProcedure:          rpc.Allow(operators, rpc.WithMajority, rpc.AreasVersions, rpc.OwnParty),
 	api.ControlRoomServiceGetDetailProcedure:      rpc.Allow(operators, rpc.WithMajority, rpc.AreasVersions, rpc.OwnParty),

@@ -446,37 +446,13 @@ func TestAnAreaThatIsCutOffPlansAgainAtItsFrozenFlows(t *testing.T) {
 		t.Errorf("north's operator is shown %v", vote)
 	}
 	s.wantAbsent(s.rollTo(midnight), absentAfter, "north")
+	s.adopt()
 	after := s.planInForce(s.north)
 	if vote := s.ownVote(s.north); vote.Revoked || vote.Replanning || after.Data == before.Data || fmt.Sprint(after.FlowsMW) != fmt.Sprint(before.FlowsMW) {
 		t.Errorf("north has %v after %v, and %v", after, before, vote)
 	}
 	if s.bringBack(s.north); s.planInForce(s.north).Data != after.Data || s.planInForce(s.north).StartUnixMS != midnight.UnixMilli() {
 		t.Errorf("north has installed %v", s.planInForce(s.north))
-	}
-}
-
-func TestAMissedVersionKeepsThePlanThatWasInForceAtItsCommit(t *testing.T) {
-	s := newVoting(t)
-	s.lose(s.north)
-	s.wantAbsent(s.goOn(), absentAfter, "north")
-	before := s.planInForce(s.north)
-	s.must(func() error { return s.loadArea(s.north) })
-	s.runFor(5 * time.Second)
-	s.wantAbsent(s.goOn(), time.Second, "north")
-	s.bringBack(s.north)
-	fileOf := func(version uint64) string {
-		var plan toy.Plan
-		s.must(func() error {
-			_, text, err := s.gateway(s.north).Plan(ctx, version)
-			return errors.Join(err, json.Unmarshal([]byte(gunzip(text)), &plan))
-		})
-		return plan.Data
-	}
-	if fileOf(3) == before.Data {
-		t.Fatal("version 3 lacks the new plan")
-	}
-	if fileOf(2) != before.Data {
-		t.Error("version 2 has a plan for a file that was loaded after its commit")
 	}
 }
 
@@ -488,19 +464,21 @@ func TestEachMissedVersionHasThePlanAndTheFilesOfItsTime(t *testing.T) {
 		want[s.wantAbsent(run, absentAfter, "north").Version] = s.planInForce(s.north).Data
 		s.runFor(time.Minute)
 	}
-	revise := func() {
-		s.must(func() error { return s.loadArea(s.north) })
+	revise := func(from uint32) {
+		if s.must(func() error { return s.loadArea(s.north) }); s.adoptFrom(&from) != nil {
+			t.Fatal("the plan was not adopted")
+		}
 		s.runFor(time.Minute)
 	}
 	commit(s.goOn())
-	revise()
-	revise() // No version has the one before.
-	commit(s.goOn())
+	revise(1)
+	revise(1) // No version has the one before.
+	commit(s.submit(keeping(1)))
 	commit(s.rollTo(midnight))
 	s.kill(s.north.leader())
-	revise()
-	commit(s.goOn())
-	revise()
+	revise(3)
+	commit(s.submit(keeping(1)))
+	revise(4)
 	newest := s.planInForce(s.north).Data
 	s.bringBack(s.north)
 	for version, data := range want {

@@ -38,9 +38,7 @@ type voter struct {
 	// failedOn is the last file for which its worker found no plan. revoking has that for each of its own revocations, and
 	// revokedFor for the last that the coordinator has recorded.
 	failedOn, revokedFor string
-	// failures has every job of that kind.
-	failures []failedReplan
-	revoking map[uint64]string
+	revoking             map[uint64]string
 }
 
 func decode[T any, M interface {
@@ -253,7 +251,10 @@ func (s *schedule) leave(g *group) {
 }
 
 func (s *schedule) changeAnArea() {
-	_ = pick(&s.scheduler, s.loadArea, s.loadArea, s.trip, s.telephone)(pick(&s.scheduler, s.areas...))
+	g := pick(&s.scheduler, s.areas...)
+	if _ = pick(&s.scheduler, s.loadArea, s.loadArea, s.trip, s.telephone)(g); s.chance(0.5) {
+		_, _, _ = s.adoptAt(g, &pb.AdoptPlanRequest{FromPeriod: pick(&s.scheduler, nil, nil, proto.Uint32(2))})
+	}
 }
 
 func (s *schedule) planAbsences(timed bool) {

@@ -37,9 +37,13 @@ func solveWithAUnit(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequ
 	if json.Unmarshal(result.PlanJson, &plan) == nil && json.Unmarshal(inputs.AreaJson, &file) == nil {
 		output := slices.Repeat([]int{file.Output}, int(brief.Periods))
 		if brief.FromPeriod > 0 && json.Unmarshal(baseJSON, &base) == nil {
-			copy(output[:brief.FromPeriod], base.Output[(brief.StartUnixMs-base.StartUnixMS)/brief.PeriodMs:])
+			var tail unitPlan
+			_ = json.Unmarshal(inputs.FollowedTailJson, &tail)
+			for period := range output[:brief.FromPeriod] {
+				output[period] = outputAt(brief.StartUnixMs+int64(period)*brief.PeriodMs, brief.PeriodMs, base, tail)
+			}
 		}
-		if job.Frozen != nil && !job.Frozen.OpensExactly && brief.FromPeriod == 0 {
+		if job.Frozen != nil && brief.FromPeriod == 0 {
 			clear(output[:file.TripsAt])
 			result.ConfirmedFromPeriod = uint32(file.TripsAt)
 		}
@@ -51,6 +55,18 @@ func solveWithAUnit(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequ
 		}
 	}
 	return result
+}
+
+// unscheduled is the output in a period for which the area has no plan.
+const unscheduled = -1
+
+func outputAt(unixMS, periodMS int64, plans ...unitPlan) int {
+	for _, plan := range plans {
+		if period := int((unixMS - plan.StartUnixMS) / periodMS); 0 <= period && period < len(plan.Output) {
+			return plan.Output[period]
+		}
+	}
+	return unscheduled
 }
 
 // newWithAUnit has its output at 0 in version 1.
@@ -112,7 +128,7 @@ func (s *story) wantNoPlan(version uint64, why error) {
 func TestAMissedVersionKeepsThePublishedPastAndStatesTheTrueOne(t *testing.T) {
 	s := newWithAUnit(t, evening)
 	s.lose(s.north)
-	s.setOutput(7)
+	s.adoptOutput(7)
 	s.wantAbsent(s.submit(keeping(1)), absentAfter, "north")
 	s.bringBack(s.north)
 	s.setOutput(9)
@@ -120,19 +136,6 @@ func TestAMissedVersionKeepsThePublishedPastAndStatesTheTrueOne(t *testing.T) {
 	s.dismiss(s.north)
 	s.wantHeld(s.submit(keeping(2)), 8*time.Second, "north")
 	s.wantOutputs("[0 7 7] after [7]", "[0 7 9] after [7 7]", "[0 7 9] after [7 7]")
-}
-
-func TestARunContinuesAPrivatePlanOnlyIfTheAreaWasCutOffWithIt(t *testing.T) {
-	for want, cutOff := range map[string]bool{"[0 0 7] after [7 7]": true, "[0 0 7] after []": false} {
-		s := newWithAUnit(t, evening)
-		if cutOff {
-			s.lose(s.north)
-		}
-		s.setOutput(7)
-		s.bringBack(s.north)
-		s.wantAbsent(s.submit(keeping(2)), time.Second)
-		s.wantOutputs(want)
-	}
 }
 
 func TestAHeldAreaDoesNotRewriteThePast(t *testing.T) {
@@ -157,28 +160,9 @@ func TestAPrivatePlanThatNobodyHasFollowedIsConfirmedAgainAsTimePasses(t *testin
 	s.north.leader().skew = 8 * time.Hour
 	s.setOutput(7)
 	s.runTo(time.Minute + 10*time.Second)
-	s.lose(s.north)
-	s.wantAbsent(s.submit(keeping(2)), absentAfter, "north")
-	s.bringBack(s.north)
+	s.dismiss(s.north)
+	s.wantHeld(s.submit(keeping(2)), 8*time.Second, "north")
 	s.wantOutputs("[0 0 7] after []")
-}
-
-func TestWhichPlanAMissedVersionGetsDoesNotDependOnTheAreasClocks(t *testing.T) {
-	for _, skew := range []time.Duration{-time.Hour, time.Hour} {
-		for _, newLeader := range []bool{false, true} {
-			s := newWithAUnit(t, evening)
-			if s.lose(s.north); newLeader {
-				s.kill(s.north.leader())
-			}
-			s.wantAbsent(s.goOn(), absentAfter, "north")
-			s.north.leader().skew = skew
-			s.runFor(time.Second)
-			s.setOutput(7)
-			s.wantAbsent(s.goOn(), time.Second, "north")
-			s.bringBack(s.north)
-			s.wantOutputs("[0 0 0] after []", "[7 7 7] after []")
-		}
-	}
 }
 
 func TestAnAreaThatIsCutOffAfterItsVotePlansAgainForThatVote(t *testing.T) {
@@ -186,67 +170,12 @@ func TestAnAreaThatIsCutOffAfterItsVotePlansAgainForThatVote(t *testing.T) {
 	run := s.goOn()
 	s.until(votes(s.north), func(*leader) { s.lose(s.north) })
 	s.wantCommitted(run, 2)
-	for _, mw := range []int{7, 9} {
-		s.setOutput(mw)
-		s.wantAbsent(s.goOn(), absentAfter, "north")
-	}
-	s.bringBack(s.north)
-	s.wantOutputs("[0 0 0] after []", "[7 7 7] after []", "[9 9 9] after []")
-}
-
-func TestAMissedVersionWaitsForThePlanThatIsStillBeingMade(t *testing.T) {
-	s := newWithAUnit(t, evening)
-	s.north.shelf = shelf{}
-	s.lose(s.north)
-	s.dismiss(s.north)
 	s.setOutput(7)
 	s.wantAbsent(s.goOn(), absentAfter, "north")
-	s.wantAbsent(s.goOn(), time.Second, "north")
-	s.bringBack(s.north)
-	s.wantLatest(3, s.north)
-	s.wantNoPlan(2, publish.ErrPlanAwaited)
-	s.archiveAllButOne(s.north)
-	s.wantNotHeld(s.goOn(), "confirmed on other files")
-	next := s.submit(intraday(time.Minute))
-	s.hire(s.north, 10*ms)
-	s.wantCommitted(next, 4)
-	s.wantOutputs("[7 7 7] after []", "[7 7 7] after []", "[7 7 7] after []")
-}
-
-func TestAVersionBetweenTwoQuickChangesGetsAPlanForTheFirst(t *testing.T) {
-	s := newWithAUnit(t, evening)
-	s.lose(s.north)
 	s.dismiss(s.north)
-	s.setOutput(7)
-	s.wantAbsent(s.goOn(), absentAfter, "north")
-	s.setOutput(9)
-	s.wantAbsent(s.submit(keeping(1)), time.Second, "north")
-	s.hire(s.north, 10*ms)
-	s.runFor(5 * time.Second)
 	s.bringBack(s.north)
-	s.wantOutputs("[7 7 7] after []", "[7 9 9] after [9]")
-}
-
-func TestAnOvertakenRunWaitsUntilTheMissedVersionHasItsPlan(t *testing.T) {
-	s := newStory(t, 1)
-	s.solver = solveWithAUnit
-	s.optIn(s.areas...)
-	s.commit(1, 1)
-	overtaken := s.submit(dayAhead(time.Hour)) // Without times it needs no new plans.
-	s.until(ordersPrepare, func(*leader) { s.lose(s.north) })
-	s.dismiss(s.north)
-	var file *pb.GetAreaResponse
-	s.must(func() (err error) { file, err = gateway.ReadArea(ctx, s.anyReplica(s.north)); return err })
-	s.setOutput(7)
-	s.wantAbsent(s.goOn(), absentAfter, "north")
-	s.must(func() error {
-		_, err := gateway.LoadArea(s.dated(), s.anyReplica(s.north), "north", &pb.LoadAreaRequest{Json: file.Json})
-		return err
-	})
-	s.bringBack(s.north)
-	s.hire(s.north, 10*ms)
-	s.wantCommitted(overtaken, 3)
-	s.wantOutputs("[7 7 7] after []", "[0 0 0] after []")
+	s.wantHeld(s.goOn(), 8*time.Second, "north")
+	s.wantOutputs("[0 0 0] after []", "[0 0 0] after []", "[7 7 7] after []")
 }
 
 func TestARestoredGatewayGivesAMissedVersionItsOwnPlanOrNone(t *testing.T) {
@@ -255,7 +184,7 @@ func TestARestoredGatewayGivesAMissedVersionItsOwnPlanOrNone(t *testing.T) {
 	s.kill(s.north.leader())
 	restore := s.backUp(s.north)
 	s.lose(s.north)
-	s.setOutput(7)
+	s.adoptOutput(7)
 	s.wantAbsent(s.goOn(), absentAfter, "north")
 	s.wantAbsent(s.goOn(), time.Second, "north")
 	s.bringBack(s.north)
@@ -266,12 +195,12 @@ func TestARestoredGatewayGivesAMissedVersionItsOwnPlanOrNone(t *testing.T) {
 	s.wantNoPlan(3, publish.ErrNotFound)
 }
 
-func TestAVersionThatWasPassedOverGetsNoNeighboursPlan(t *testing.T) {
+func TestAVersionThatWasPassedOverGetsThePlanOfItsVote(t *testing.T) {
 	s := newWithAUnit(t, evening)
 	s.coordinator.shelf = shelf{}
 	s.kill(s.coordinator.leader())
 	s.lose(s.north)
-	s.setOutput(7)
+	s.adoptOutput(7)
 	s.wantAbsent(s.rollTo(midnight), 2*absentAfter, "north")
 	s.wantAbsent(s.goOn(), time.Second, "north")
 	s.archiveAllButOne(s.coordinator)
@@ -279,12 +208,8 @@ func TestAVersionThatWasPassedOverGetsNoNeighboursPlan(t *testing.T) {
 	clear(s.coordinator.shelf)
 	s.bringBack(s.north)
 	maps.Copy(s.coordinator.shelf, files)
-	s.wantNoPlan(2, publish.ErrNotFound)
-	s.promises.planNotKnown = map[string]uint64{"north": 2}
 	s.wantCommitted(s.submit(keeping(1)), 4)
-	if got := s.planOf(4).String(); got != "[7 7 7] after []" {
-		t.Errorf("version 4 has %s", got)
-	}
+	s.wantOutputs("[0 0 0] after []", "[7 7 7] after []", "[7 7 7] after []")
 	for _, inputs := range s.workers[0].inputs {
 		if inputs.RolledFromPlanJson != nil {
 			t.Error("north's worker would take its starting state from a plan that it did not follow")

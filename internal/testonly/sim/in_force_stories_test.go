@@ -14,7 +14,7 @@ import (
 	"tieline/internal/protocol/publish"
 )
 
-// Whatever an area was told to follow while it was cut off, the next run continues.
+// Whatever an operator has adopted, the next run continues.
 
 func TestARunContinuesAPrivatePlanFromJustBeforeTheCut(t *testing.T) {
 	s := newStory(t, 1)
@@ -23,18 +23,19 @@ func TestARunContinuesAPrivatePlanFromJustBeforeTheCut(t *testing.T) {
 	s.commit(1, 1)
 	s.setOutput(7)
 	s.lose(s.north)
+	s.adopt()
 	s.runFor(12 * time.Second)
 	s.bringBack(s.north)
 	s.wantCommitted(s.submit(keeping(2)), 2)
 	s.wantOutputs("[0 0 7] after [7 7]")
 }
 
-func TestARunIsGivenTheTailThatACutOffAreaHasFollowed(t *testing.T) {
+func TestARunIsGivenATailOnlyIfItWasAdopted(t *testing.T) {
 	for _, c := range []struct {
-		cutOffUntil time.Duration
-		output      int
-		want        string
-	}{{200 * time.Second, 0, "[0 0 0]"}, {200 * time.Second, 7, "[7 7 7]"}, {170 * time.Second, 0, "[]"}} {
+		adopts bool
+		output int
+		want   string
+	}{{true, 0, "[0 0 0]"}, {true, 7, "[7 7 7]"}, {false, 0, "[]"}, {false, 7, "[]"}} {
 		s := newStory(t, 1)
 		var tail unitPlan
 		s.solver = func(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
@@ -48,7 +49,10 @@ func TestARunIsGivenTheTailThatACutOffAreaHasFollowed(t *testing.T) {
 		if s.lose(s.north); c.output != 0 {
 			s.setOutput(c.output)
 		}
-		s.runTo(c.cutOffUntil)
+		if c.adopts {
+			s.adopt()
+		}
+		s.runTo(200 * time.Second)
 		s.bringBack(s.north)
 		s.runTo(210 * time.Second)
 		s.wantCommitted(s.submit(from(dawn.Add(3*time.Minute), &pb.SubmitRunRequest{Deadline: durationpb.New(time.Minute)})), 2)
@@ -62,7 +66,7 @@ func TestARunThatUndoesARollContinuesWhatACutOffAreaHadFollowed(t *testing.T) {
 	for _, missesTheRoll := range []bool{false, true} {
 		s := newWithAUnit(t, evening)
 		s.lose(s.north)
-		if s.setOutput(7); !missesTheRoll {
+		if s.adoptOutput(7); !missesTheRoll {
 			s.bringBack(s.north)
 		}
 		s.wantCommitted(s.rollTo(midnight), 2)
@@ -105,8 +109,9 @@ func TestAVersionThatWasPassedOverBeforeAnUpgradeKeepsItsPlan(t *testing.T) {
 }
 
 // newByTheClock has a day of three minutes that has just begun, and north's output at 0.
-func newByTheClock(t *testing.T) *story {
-	s := newStory(t, 1)
+func newByTheClock(t *testing.T) *story { return byTheClock(newStory(t, 1)) }
+
+func byTheClock(s *story) *story {
 	s.solver = solveWithAUnit
 	s.optIn(s.areas...)
 	s.changeGrid(func(grid *pb.Grid) { grid.PeriodMinutes = 1; s.acceptTies("", grid) })
@@ -126,19 +131,15 @@ func (s *story) wantInForce(want string) {
 	}
 }
 
-func TestAnOutdatedPlanIsNeitherServedNorFollowed(t *testing.T) {
+func TestAPlanThatHasDepartedFromTheRecordCannotBeAdopted(t *testing.T) {
 	s := newByTheClock(t)
 	s.setOutput(7)
-	s.wantInForce("[0 7 7] [7 7 7]")
 	s.dismiss(s.north)
 	s.runTo(70 * time.Second)
-	s.lose(s.north)
-	s.runFor(10 * time.Second)
-	s.wantInForce("[0 0 0] [0 0 0]")
-	s.bringBack(s.north)
+	s.wantNoAdoption(nil, "takes a worker")
 	s.hire(s.north, 10*ms)
-	s.wantCommitted(s.submit(keeping(2)), 2)
-	s.wantOutputs("[0 0 7] after []")
+	s.adopt()
+	s.wantInForce("[0 0 7] [7 7 7]")
 }
 
 func TestAPlanThatIsMadeLateLeavesThePassedPeriodsAlone(t *testing.T) {
@@ -150,20 +151,11 @@ func TestAPlanThatIsMadeLateLeavesThePassedPeriodsAlone(t *testing.T) {
 		s.runTo(c.hiredAt)
 		s.hire(s.north, c.takes)
 		s.runTo(100 * time.Second)
+		s.adopt()
 		s.wantInForce("[0 0 7] [7 7 7]")
 		s.workers[len(s.workers)-1].solveTime = ms
 		s.bringBack(s.north)
 	}
-}
-
-func TestAPlanIsNotFollowedIfTheAreaReturnsBeforeItDeparts(t *testing.T) {
-	s := newByTheClock(t)
-	s.lose(s.north)
-	s.setOutput(7)
-	s.bringBack(s.north)
-	s.runTo(70 * time.Second)
-	s.wantCommitted(s.submit(keeping(2)), 2)
-	s.wantOutputs("[0 0 7] after []")
 }
 
 func TestARunThatSpansACutContinuesWhatWasFollowedMeanwhile(t *testing.T) {
@@ -172,7 +164,7 @@ func TestARunThatSpansACutContinuesWhatWasFollowedMeanwhile(t *testing.T) {
 	request.AllowHold = false
 	run := s.submit(request)
 	s.until(ordersPrepare, func(*leader) { s.lose(s.north) })
-	s.setOutput(7)
+	s.adoptOutput(7)
 	s.runTo(70 * time.Second)
 	s.bringBack(s.north)
 	s.wantCommitted(run, 2)
@@ -182,10 +174,10 @@ func TestARunThatSpansACutContinuesWhatWasFollowedMeanwhile(t *testing.T) {
 func TestANewPlanForTheTailAloneIsFollowed(t *testing.T) {
 	s := newByTheClock(t)
 	s.runTo(130 * time.Second)
-	s.setOutput(7)
+	s.adoptOutput(7)
 	s.lose(s.north)
 	s.runTo(190 * time.Second)
-	s.setOutput(9)
+	s.adoptOutput(9)
 	s.wantInForce("[0 0 0] [7 9 9]")
 	s.bringBack(s.north)
 }
@@ -193,7 +185,7 @@ func TestANewPlanForTheTailAloneIsFollowed(t *testing.T) {
 func TestARestoreKeepsTheFollowedPlanThatItsBackupHas(t *testing.T) {
 	s := newByTheClock(t)
 	s.lose(s.north)
-	s.setOutput(7)
+	s.adoptOutput(7)
 	s.runTo(70 * time.Second)
 	s.bringBack(s.north)
 	s.backUp(s.north)()
@@ -202,98 +194,21 @@ func TestARestoreKeepsTheFollowedPlanThatItsBackupHas(t *testing.T) {
 	s.wantOutputs("[0 0 7] after [0 7]")
 }
 
-func TestAPlanThatCannotBeServedIsNotFollowed(t *testing.T) {
+func TestARunAfterAGapIsGivenWhatWasAdopted(t *testing.T) {
 	s := newByTheClock(t)
-	run := s.goOn()
-	s.until(votes(s.north), func(*leader) { s.lose(s.north) })
-	s.wantCommitted(run, 2)
-	s.setOutput(7)
-	s.runTo(70 * time.Second)
-	s.bringBack(s.north)
-	s.wantCommitted(s.submit(keeping(2)), 3)
-	s.wantOutputs("[0 0 0] after []", "[0 0 7] after []")
-}
-
-func TestARunAfterAGapIsGivenWhatWasFollowed(t *testing.T) {
-	for until, start := range map[time.Duration]time.Time{70 * time.Second: dawn, 200 * time.Second: dawn.Add(3 * time.Minute)} {
-		s := newByTheClock(t)
-		s.lose(s.north)
-		s.setOutput(7)
-		s.runTo(until)
-		s.bringBack(s.north)
-		var base unitPlan
-		s.solver = func(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
-			if inputs.Area == "north" {
-				_ = json.Unmarshal(inputs.BasePlanJson, &base)
-			}
-			return solveWithAUnit(inputs, job)
-		}
-		s.wantCommitted(s.rollTo(dawn.Add(4*time.Minute)), 2)
-		if base.Output[2] != 7 || base.StartUnixMS != start.UnixMilli() {
-			t.Errorf("after a cut until %v, the run continues %v from %d", until, base, base.StartUnixMS)
-		}
-	}
-}
-
-func TestAnAreaThatHasReturnedFollowsItsLatestVersion(t *testing.T) {
-	s := newByTheClock(t)
-	run := s.goOn()
-	s.until(votes(s.north), func(*leader) { s.lose(s.north) })
-	s.wantCommitted(run, 2)
-	s.setOutput(7)
-	s.wantAbsent(s.submit(keeping(1)), absentAfter, "north")
-	s.runTo(70 * time.Second)
-	s.bringBack(s.north)
-	s.wantCommitted(s.submit(keeping(2)), 4)
-	s.wantOutputs("[0 0 0] after []", "[0 7 7] after []", "[0 7 7] after []")
-}
-
-func TestAMissedVersionGetsFilesThatNoLeaderHasSeen(t *testing.T) {
-	s := newWithAUnit(t, evening)
-	s.pause(s.north.leader(), time.Minute)
-	s.setOutput(7)
-	s.wantAbsent(s.submit(keeping(0)), absentAfter, "north")
-	s.runFor(time.Second)
-	s.setOutput(9)
-	s.runFor(time.Minute)
-	s.wantOutputs("[7 7 7] after []")
-}
-
-func TestAWhatIfThatBeginsAgainOnAMissedVersionDoesNotBlockItsPlan(t *testing.T) {
-	s := newWithAUnit(t, evening)
-	open := s.submit(mayHold(s.slowScenario(3*time.Minute, time.Hour)))
-	s.runFor(2 * time.Second)
 	s.lose(s.north)
-	s.dismiss(s.north)
-	s.setOutput(7)
-	s.wantAbsent(s.submit(keeping(0)), absentAfter, "north")
-	s.setOutput(9)
-	s.wantAbsent(s.submit(keeping(0)), absentAfter, "north")
+	s.adoptOutput(7)
+	s.runTo(200 * time.Second)
 	s.bringBack(s.north)
-	s.must(func() error { return s.ledger().RevokeFor(ctx, "north") })
-	s.runFor(5 * time.Second)
-	s.hire(s.north, 10*ms)
-	s.runFor(3 * time.Second)
-	s.wantCommitted(s.submit(mayHold(dayAhead(20*time.Second))), 4)
-	if run := s.await(open); run.Outcome != pb.Run_OUTCOME_EVALUATED || run.Absent != nil {
-		t.Errorf("the what-if did not begin again with north: %v", run)
+	var base, tail unitPlan
+	s.solver = func(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
+		if inputs.Area == "north" {
+			_, _ = json.Unmarshal(inputs.BasePlanJson, &base), json.Unmarshal(inputs.FollowedTailJson, &tail)
+		}
+		return solveWithAUnit(inputs, job)
 	}
-}
-
-func TestAMissedVersionIsNotPlannedAtAWhatIfsPriority(t *testing.T) {
-	s := newWithAUnit(t, evening)
-	s.lose(s.north)
-	s.dismiss(s.north)
-	s.setOutput(7)
-	s.wantAbsent(s.submit(keeping(0)), absentAfter, "north")
-	s.bringBack(s.north)
-	var job *pb.Job
-	s.do(func() {
-		s.north.leader().gateway.Await("publishing lane", &pb.TakeJobRequest{}, func(r *pb.TakeJobResponse) { job = r.GetJob() })
-	})
-	if s.runFor(time.Second); job.GetFrozen() == nil {
-		t.Errorf("the lane for publishing runs was given %v", job)
+	s.wantCommitted(s.rollTo(dawn.Add(4*time.Minute)), 2)
+	if got := fmt.Sprint(base.Output, tail.Output); got != "[0 7 7] [7 7 7]" {
+		t.Errorf("the run continues %s", got)
 	}
-	s.hire(s.north, 10*ms)
-	s.runFor(time.Minute)
 }

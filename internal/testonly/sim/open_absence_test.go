@@ -8,36 +8,8 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/coordinator"
-	"tieline/internal/protocol/gateway"
 	"tieline/internal/testonly/toy"
 )
-
-// Period 1 lasts from 60 to 120 s, and north learns of version 3 only after it.
-func TestAMissedVersionIsNotFollowedBeforeTheAreaReturns(t *testing.T) {
-	s := newByTheClock(t)
-	run := s.goOn()
-	s.until(votes(s.north), func(*leader) { s.lose(s.north) })
-	s.wantCommitted(run, 2)
-	s.setOutput(7)
-	s.wantAbsent(s.submit(keeping(1)), absentAfter, "north")
-	s.runTo(130 * time.Second)
-	s.do(func() {
-		if served, err := gateway.ReadPlan(ctx, s.gateway(s.north), "north", &pb.GetPlanRequest{InForce: true}); err == nil {
-			t.Errorf("north can read a plan while its vote is undecided: %s", served.Json)
-		}
-	})
-	s.bringBack(s.north)
-	s.wantCommitted(s.submit(keeping(2)), 4)
-	plan := s.planOf(4)
-	followed := plan.Followed.Output
-	if followed == nil {
-		followed = plan.Output
-	}
-	if followed[1] == 7 {
-		t.Skip("known issue W465: a plan counts as followed in periods before anybody could read it")
-	}
-	t.Errorf("known issue W465 is gone, if north has followed 0 in period 1: %v", plan)
-}
 
 func TestAnAbsentAreaIsNotPublishedWithThePricesOfAnOlderPlan(t *testing.T) {
 	s := newVoting(t)
@@ -54,7 +26,7 @@ func TestAnAbsentAreaIsNotPublishedWithThePricesOfAnOlderPlan(t *testing.T) {
 		}
 		return result
 	}
-	s.setOutput(7)
+	s.adoptOutput(7)
 	run := s.wantAbsent(s.submit(keeping(1)), time.Minute, "north")
 	s.bringBack(s.north)
 	if plan := s.readPlan(ofVersion(run.Version)).Json; !bytes.Contains(plan, []byte(newPrices)) {

@@ -66,9 +66,7 @@ type promises struct {
 	// ballots has the key of each Prepare by its epoch and sequence, and absences counts the standing votes that were used.
 	ballots  map[[2]uint64]*pb.PlanKey
 	absences int
-	// planNotKnown has, by area, a version for which a story has shown that the area cannot know its plan.
-	planNotKnown map[string]uint64
-	gates        gates
+	gates    gates
 }
 
 type (
@@ -174,7 +172,6 @@ func (p *promises) solved(inputs *pb.GetInputsResponse, job *pb.Job, result *pb.
 		if result.PlanJson == nil {
 			g := p.world.area(inputs.Area)
 			g.failedOn = string(inputs.AreaJson)
-			g.failures = append(g.failures, failedReplan{g.failedOn, job.Frozen.Brief})
 		}
 		return
 	}
@@ -292,7 +289,7 @@ func (p *promises) auditVersion(version uint64, members map[string]bool) {
 			continue
 		}
 		members[g.area] = true
-		plan := p.auditPlan(g, ofVersion(version), whole.Flows, amnesia(g) || version == p.planNotKnown[g.area])
+		plan := p.auditPlan(g, ofVersion(version), whole.Flows, amnesia(g))
 		if plan == nil {
 			continue
 		}

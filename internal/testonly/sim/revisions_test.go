@@ -143,7 +143,7 @@ func (p *promises) auditFiles() {
 		var before []string
 		for version := uint64(1); version <= p.newestSeen; version++ {
 			files := p.filesBehind(g, version)
-			if g.files.older(files, before) && !p.hadNoPlanFor(g, version, before) {
+			if g.files.older(files, before) {
 				p.broken(noOlderFiles, "version %d rests on %q in %q, after %q", version, files, g.area, before)
 			}
 			if files != nil {
@@ -151,23 +151,6 @@ func (p *promises) auditFiles() {
 			}
 		}
 	}
-}
-
-type failedReplan struct {
-	file  string
-	brief *pb.Brief
-}
-
-// hadNoPlanFor reports whether a version went on without an area whose files say that it has tripped, and whose worker had
-// failed on them for that very vote, and for periods that the version needs. The manual gives it the last plan that was
-// confirmed before them, although a version that asked for less may have one for those files.
-func (p *promises) hadNoPlanFor(g *group, version uint64, files []string) bool {
-	base, _ := p.world.ledger().Base(ctx, version)
-	key := base.Version.GetKey()
-	return slices.Contains(key.GetAbsent(), g.area) && strings.Contains(files[0], toy.Tripped) && slices.ContainsFunc(g.failures, func(f failedReplan) bool {
-		vote := base.StandingVote(g.area) // A restore loses it.
-		return "area"+f.file == files[0] && f.brief.StartUnixMs <= key.StartUnixMs && (vote == nil || vote.Version == f.brief.BaseVersion)
-	})
 }
 
 // filesBehind returns nil if a restore has lost them, or the area had yet to join.

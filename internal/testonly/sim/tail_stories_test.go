@@ -34,7 +34,7 @@ func TestATimetableOfOneDayPlansTheNextBeforeItBeginsWithoutAnArea(t *testing.T)
 			s.runTo(time.Minute)
 			if c.fail(s, s.north); c.changesAt > 0 {
 				s.runTo(c.changesAt)
-				s.setOutput(7)
+				s.adoptOutput(7)
 			}
 			s.runTo(3*time.Minute + 30*time.Second)
 			s.endOtherTimetable()
@@ -72,7 +72,7 @@ func TestACutOffAreaFollowsTheNewPlanThatPreparesForItsTail(t *testing.T) {
 	s := newWithAUnit(t, evening)
 	s.solver = solveWithPreparation
 	s.lose(s.north)
-	s.setOutput(0)
+	s.adoptOutput(0)
 	s.wantCommitted(s.submit(keeping(1)), 2)
 	s.wantCommitted(s.rollTo(midnight), 3)
 	s.bringBack(s.north)

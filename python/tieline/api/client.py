@@ -29,6 +29,7 @@ from tieline.client.improving import improvement
 from tieline.common.bad_request import not_utf8
 from tieline.operations.cluster import Cluster, Settings, loading
 from tieline.v1.coordinator_pb2 import Run
+from tieline.v1.gateway_pb2 import AdoptPlanResponse
 
 if TYPE_CHECKING:
     from tieline.api.explanations import Explanations
@@ -157,6 +158,13 @@ class Client:
                     yield in_full(found.version)
 
         return each(after)
+
+    def adopt(self, from_period: int | None = None, area: str | None = None) -> AdoptPlanResponse:
+        """Does what `tieline adopt` does, and says from when the plan is in force."""
+        if not 0 <= (from_period or 0) < 2**32:
+            raise BadRequestError(f"from_period: {from_period} is not a period of the horizon")
+        with Gateway(self.access.endpoint(self.access.own_area(area))) as gateway:
+            return gateway.adopt(from_period)
 
     def day(self, day: date, zone: tzinfo, as_of: Schedule | None = None) -> Schedule:
         """One local delivery day, as it stood with a schedule, by default the latest version."""

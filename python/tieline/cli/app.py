@@ -7,6 +7,7 @@ import typer
 
 from tieline.cli import (
     acceptance,
+    adoption,
     audit,
     conform,
     demo,
@@ -70,6 +71,7 @@ PANELS: dict[str, tuple[Callable[..., None], ...]] = {
         revisions.revise,
         outages.outage,
         scenarios.scenarios,
+        adoption.adopt,
         votes.revoke_vote,
         quotas.quota,
         audit.audit,

@@ -61,7 +61,8 @@ def schedule(
         Option(
             "--in-force",
             help="Give your area's flows and plan in force, which it knows even while it is cut "
-            "off with a standing vote. The version's number may then not be the latest.",
+            "off with a standing vote. That is the published plan, or one that you have adopted. "
+            "The version's number may not be the latest.",
         ),
     ] = False,
     node: Annotated[str | None, Option(metavar="NAME", help="Ask this replica only.")] = None,
@@ -124,7 +125,7 @@ def _warn_of_vote(endpoint: Endpoint) -> None:
     """The plan in force may not suit the latest files. The flows stand without this."""
     with suppress(BadRequestError, UnavailableError), Gateway(endpoint, _GLANCE_S) as gateway:
         for vote in gateway.status().standing_votes:
-            if warning := next(votes.own_warnings(vote, None), None):
+            for warning in votes.own_warnings(vote, None):
                 log.warning("%s. See `tieline status`.", warning.rstrip("."))
 
 

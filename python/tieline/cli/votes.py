@@ -68,6 +68,8 @@ def own_warnings(vote: StandingVote, recorded: StandingVote | None) -> Iterator[
         yield f"{area} has new files, and has yet to plan again at the flows of its standing vote"
     elif vote.trouble:
         yield f"the standing vote of {area} does not cover the next roll{why}"
+    if vote.awaits_adoption and not recorded:
+        yield f"{area} has a plan for its newest files: if no run comes, run `tieline adopt`"
 
 
 def _state(vote: StandingVote, latest_version: int) -> str:

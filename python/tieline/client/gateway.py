@@ -96,6 +96,13 @@ class Gateway(Replicas[GatewayServiceStub]):
             if plan.version <= schedule.version:  # Otherwise one was installed between the reads.
                 return schedule, plan
 
+    def adopt(
+        self, from_period: int | None = None, patience_s: float = 180
+    ) -> pb.AdoptPlanResponse:
+        """Puts the plan for the newest files in force, by default from the next period to begin."""
+        request = pb.AdoptPlanRequest(from_period=from_period, ticket=self._ticket())
+        return self.change(lambda stub: stub.AdoptPlan, request, patience_s)
+
     def what_if_plan(self, run_id: str) -> bytes:
         return self._plan(pb.GetPlanRequest(what_if_run=run_id))
 

@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from google.protobuf import timestamp_pb2 as google_dot_protobuf_dot_timestamp__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16tieline/v1/audit.proto\x12\ntieline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xaf\x02\n\nAuditEntry\x12\x0e\n\x06number\x18\x01 \x01(\x04\x12&\n\x02\x61t\x18\x02 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\n\n\x02\x62y\x18\x03 \x01(\t\x12/\n\x07subject\x18\x04 \x01(\x0e\x32\x1e.tieline.v1.AuditEntry.Subject\x12\x0c\n\x04text\x18\x05 \x01(\t\"\x9d\x01\n\x07Subject\x12\x17\n\x13SUBJECT_UNSPECIFIED\x10\x00\x12\x11\n\rSUBJECT_FILES\x10\x01\x12\x13\n\x0fSUBJECT_OUTAGES\x10\x02\x12\x15\n\x11SUBJECT_TIMETABLE\x10\x03\x12\x11\n\rSUBJECT_TRUST\x10\x04\x12\x11\n\rSUBJECT_VOTES\x10\x05\x12\x14\n\x10SUBJECT_WHAT_IFS\x10\x06\"1\n\x10ListAuditRequest\x12\r\n\x05limit\x18\x01 \x01(\r\x12\x0e\n\x06\x62\x65\x66ore\x18\x02 \x01(\x04\"J\n\x11ListAuditResponse\x12\'\n\x07\x65ntries\x18\x01 \x03(\x0b\x32\x16.tieline.v1.AuditEntry\x12\x0c\n\x04mark\x18< \x01(\tb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16tieline/v1/audit.proto\x12\ntieline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc2\x02\n\nAuditEntry\x12\x0e\n\x06number\x18\x01 \x01(\x04\x12&\n\x02\x61t\x18\x02 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\n\n\x02\x62y\x18\x03 \x01(\t\x12/\n\x07subject\x18\x04 \x01(\x0e\x32\x1e.tieline.v1.AuditEntry.Subject\x12\x0c\n\x04text\x18\x05 \x01(\t\"\xb0\x01\n\x07Subject\x12\x17\n\x13SUBJECT_UNSPECIFIED\x10\x00\x12\x11\n\rSUBJECT_FILES\x10\x01\x12\x13\n\x0fSUBJECT_OUTAGES\x10\x02\x12\x15\n\x11SUBJECT_TIMETABLE\x10\x03\x12\x11\n\rSUBJECT_TRUST\x10\x04\x12\x11\n\rSUBJECT_VOTES\x10\x05\x12\x14\n\x10SUBJECT_WHAT_IFS\x10\x06\x12\x11\n\rSUBJECT_PLANS\x10\x07\"1\n\x10ListAuditRequest\x12\r\n\x05limit\x18\x01 \x01(\r\x12\x0e\n\x06\x62\x65\x66ore\x18\x02 \x01(\x04\"J\n\x11ListAuditResponse\x12\'\n\x07\x65ntries\x18\x01 \x03(\x0b\x32\x16.tieline.v1.AuditEntry\x12\x0c\n\x04mark\x18< \x01(\tb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -33,11 +33,11 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'tieline.v1.audit_pb2', _glo
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
   _globals['_AUDITENTRY']._serialized_start=72
-  _globals['_AUDITENTRY']._serialized_end=375
+  _globals['_AUDITENTRY']._serialized_end=394
   _globals['_AUDITENTRY_SUBJECT']._serialized_start=218
-  _globals['_AUDITENTRY_SUBJECT']._serialized_end=375
-  _globals['_LISTAUDITREQUEST']._serialized_start=377
-  _globals['_LISTAUDITREQUEST']._serialized_end=426
-  _globals['_LISTAUDITRESPONSE']._serialized_start=428
-  _globals['_LISTAUDITRESPONSE']._serialized_end=502
+  _globals['_AUDITENTRY_SUBJECT']._serialized_end=394
+  _globals['_LISTAUDITREQUEST']._serialized_start=396
+  _globals['_LISTAUDITREQUEST']._serialized_end=445
+  _globals['_LISTAUDITRESPONSE']._serialized_start=447
+  _globals['_LISTAUDITRESPONSE']._serialized_end=521
 # @@protoc_insertion_point(module_scope)

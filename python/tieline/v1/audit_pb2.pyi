@@ -41,6 +41,8 @@ class AuditEntry(_message.Message):
         SUBJECT_VOTES: AuditEntry._Subject.ValueType  # 5
         SUBJECT_WHAT_IFS: AuditEntry._Subject.ValueType  # 6
         """A quota, or a what-if that an operator submitted."""
+        SUBJECT_PLANS: AuditEntry._Subject.ValueType  # 7
+        """A plan that an area's operator has adopted."""
 
     class Subject(_Subject, metaclass=_SubjectEnumTypeWrapper): ...
     SUBJECT_UNSPECIFIED: AuditEntry.Subject.ValueType  # 0
@@ -52,6 +54,8 @@ class AuditEntry(_message.Message):
     SUBJECT_VOTES: AuditEntry.Subject.ValueType  # 5
     SUBJECT_WHAT_IFS: AuditEntry.Subject.ValueType  # 6
     """A quota, or a what-if that an operator submitted."""
+    SUBJECT_PLANS: AuditEntry.Subject.ValueType  # 7
+    """A plan that an area's operator has adopted."""
 
     NUMBER_FIELD_NUMBER: _builtins.int
     AT_FIELD_NUMBER: _builtins.int

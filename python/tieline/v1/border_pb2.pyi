@@ -2468,6 +2468,7 @@ class Origin(_message.Message):
     SLOT_UNIX_MS_FIELD_NUMBER: _builtins.int
     DAY_AHEAD_SLOT_FIELD_NUMBER: _builtins.int
     ALLOW_HOLD_FIELD_NUMBER: _builtins.int
+    UNSCHEDULED_FIELD_NUMBER: _builtins.int
     key_digest_high: _builtins.int
     """The first 128 bits of the SHA-256 of the run's idempotency key, or 0 if it had none."""
     key_digest_low: _builtins.int
@@ -2480,6 +2481,10 @@ class Origin(_message.Message):
     day_ahead_slot: _builtins.bool
     allow_hold: _builtins.bool
     """As in the request. It depends on no area."""
+    @_builtins.property
+    def unscheduled(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """The kept periods that passed with no version in force. -1 stands for the one before the horizon."""
+
     def __init__(
         self,
         *,
@@ -2492,10 +2497,11 @@ class Origin(_message.Message):
         slot_unix_ms: _builtins.int = ...,
         day_ahead_slot: _builtins.bool = ...,
         allow_hold: _builtins.bool = ...,
+        unscheduled: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["allow_hold", b"allow_hold", "day_ahead_slot", b"day_ahead_slot", "deadline_unix_ms", b"deadline_unix_ms", "decided_unix_ms", b"decided_unix_ms", "from_period", b"from_period", "key_digest_high", b"key_digest_high", "key_digest_low", b"key_digest_low", "slot_unix_ms", b"slot_unix_ms", "submitted_unix_ms", b"submitted_unix_ms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["allow_hold", b"allow_hold", "day_ahead_slot", b"day_ahead_slot", "deadline_unix_ms", b"deadline_unix_ms", "decided_unix_ms", b"decided_unix_ms", "from_period", b"from_period", "key_digest_high", b"key_digest_high", "key_digest_low", b"key_digest_low", "slot_unix_ms", b"slot_unix_ms", "submitted_unix_ms", b"submitted_unix_ms", "unscheduled", b"unscheduled"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

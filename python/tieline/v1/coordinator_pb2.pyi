@@ -459,6 +459,7 @@ class Schedule(_message.Message):
     HELD_FIELD_NUMBER: _builtins.int
     ABSENT_AREAS_FIELD_NUMBER: _builtins.int
     SHADOW_PRICES_FIELD_NUMBER: _builtins.int
+    UNSCHEDULED_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     period_minutes: _builtins.float
     absent: _builtins.bool
@@ -481,6 +482,10 @@ class Schedule(_message.Message):
     def shadow_prices(self) -> _containers.RepeatedCompositeFieldContainer[Global___ShadowPrice]:
         """Only at the coordinator. An area gets those of the limits on nothing but its own ties and net export."""
 
+    @_builtins.property
+    def unscheduled(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """The periods that passed with no version in force. Nothing was scheduled in them, whatever `flows` has there."""
+
     def __init__(
         self,
         *,
@@ -492,10 +497,11 @@ class Schedule(_message.Message):
         held: _abc.Iterable[_builtins.str] | None = ...,
         absent_areas: _abc.Iterable[_builtins.str] | None = ...,
         shadow_prices: _abc.Iterable[Global___ShadowPrice] | None = ...,
+        unscheduled: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "absent_areas", b"absent_areas", "flows", b"flows", "held", b"held", "period_minutes", b"period_minutes", "shadow_prices", b"shadow_prices", "start", b"start", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "absent_areas", b"absent_areas", "flows", b"flows", "held", b"held", "period_minutes", b"period_minutes", "shadow_prices", b"shadow_prices", "start", b"start", "unscheduled", b"unscheduled", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -518,6 +524,7 @@ class StandingVote(_message.Message):
     RUN_FIELD_NUMBER: _builtins.int
     FROM_PERIOD_FIELD_NUMBER: _builtins.int
     EVE_START_FIELD_NUMBER: _builtins.int
+    AWAITS_ADOPTION_FIELD_NUMBER: _builtins.int
     area: _builtins.str
     version: _builtins.int
     """The version with which the area gave it, and the last that it can count for."""
@@ -534,6 +541,8 @@ class StandingVote(_message.Message):
     """The run in which the area gave it."""
     from_period: _builtins.int
     """The first period of the latest version that the area has confirmed. It covers no run that opens an earlier one."""
+    awaits_adoption: _builtins.bool
+    """Only at a gateway: the area has a plan for its newest files, which its operator has not adopted."""
     @_builtins.property
     def rolled_start(self) -> _timestamp_pb2.Timestamp:
         """If the area has confirmed the tail: when the horizon of the next roll begins."""
@@ -562,10 +571,11 @@ class StandingVote(_message.Message):
         run: _builtins.str = ...,
         from_period: _builtins.int = ...,
         eve_start: _timestamp_pb2.Timestamp | None = ...,
+        awaits_adoption: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["eve_start", b"eve_start", "rolled_start", b"rolled_start", "until", b"until"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["area", b"area", "eve_start", b"eve_start", "from_period", b"from_period", "last_version", b"last_version", "replanning", b"replanning", "revoked", b"revoked", "rolled_start", b"rolled_start", "run", b"run", "trouble", b"trouble", "until", b"until", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area", b"area", "awaits_adoption", b"awaits_adoption", "eve_start", b"eve_start", "from_period", b"from_period", "last_version", b"last_version", "replanning", b"replanning", "revoked", b"revoked", "rolled_start", b"rolled_start", "run", b"run", "trouble", b"trouble", "until", b"until", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -5,6 +5,7 @@ A gateway's API for its own area's operator. None of this leaves the area."""
 
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
+from google.protobuf import timestamp_pb2 as _timestamp_pb2
 from tieline.v1 import border_pb2 as _border_pb2
 from tieline.v1 import ticket_pb2 as _ticket_pb2
 from tieline.v1 import worker_pb2 as _worker_pb2
@@ -152,7 +153,7 @@ class GetPlanRequest(_message.Message):
     with_inputs: _builtins.bool
     """Also read what the plan was made from, which is kept for the last 200 of each kind."""
     in_force: _builtins.bool
-    """As in GetScheduleRequest. After a change of files this is the plan that the area has made again at the same flows."""
+    """As in GetScheduleRequest. This is the plan that the operator has adopted since the last version, if there is one."""
     def __init__(
         self,
         *,
@@ -184,7 +185,7 @@ class GetPlanResponse(_message.Message):
     json: _builtins.bytes
     """The worker's dispatch document, which has no "version" key of its own."""
     rolled_json: _builtins.bytes
-    """With `in_force`: the plan for the horizon of the next roll, if the standing vote covers that."""
+    """With `in_force`: the plan for the horizon of the next roll, if the operator has adopted one."""
     @_builtins.property
     def inputs(self) -> _worker_pb2.GetInputsResponse: ...
     def __init__(
@@ -202,6 +203,67 @@ class GetPlanResponse(_message.Message):
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___GetPlanResponse: _TypeAlias = GetPlanResponse  # noqa: Y015
+
+@_typing.final
+class AdoptPlanRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    FROM_PERIOD_FIELD_NUMBER: _builtins.int
+    TICKET_FIELD_NUMBER: _builtins.int
+    from_period: _builtins.int
+    """The first period that may differ from the plan in force, counted from the start of that plan's horizon and on into
+    its tail. The default is the first that has not begun.
+    """
+    @_builtins.property
+    def ticket(self) -> _ticket_pb2.Ticket: ...
+    def __init__(
+        self,
+        *,
+        from_period: _builtins.int | None = ...,
+        ticket: _ticket_pb2.Ticket | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_from_period", b"_from_period", "from_period", b"from_period", "ticket", b"ticket"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_from_period", b"_from_period", "from_period", b"from_period", "ticket", b"ticket"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    _WhichOneofReturnType__from_period: _TypeAlias = _typing.Literal["from_period"]  # noqa: Y015
+    _WhichOneofArgType__from_period: _TypeAlias = _typing.Literal["_from_period", b"_from_period"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__from_period) -> _WhichOneofReturnType__from_period | None: ...
+
+Global___AdoptPlanRequest: _TypeAlias = AdoptPlanRequest  # noqa: Y015
+
+@_typing.final
+class AdoptPlanResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    VERSION_FIELD_NUMBER: _builtins.int
+    FROM_PERIOD_FIELD_NUMBER: _builtins.int
+    FROM_FIELD_NUMBER: _builtins.int
+    UNTIL_FIELD_NUMBER: _builtins.int
+    CHANGED_FIELD_NUMBER: _builtins.int
+    version: _builtins.int
+    """The area's last version, which may not be the latest."""
+    from_period: _builtins.int
+    """The adopted plan counts from this period of that version's horizon on."""
+    changed: _builtins.bool
+    """False if that plan had been adopted before."""
+    @_builtins.property
+    def until(self) -> _timestamp_pb2.Timestamp: ...
+    def __init__(
+        self,
+        *,
+        version: _builtins.int = ...,
+        from_period: _builtins.int = ...,
+        until: _timestamp_pb2.Timestamp | None = ...,
+        changed: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["from", b"from", "until", b"until"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["changed", b"changed", "from", b"from", "from_period", b"from_period", "until", b"until", "version", b"version"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___AdoptPlanResponse: _TypeAlias = AdoptPlanResponse  # noqa: Y015
 
 @_typing.final
 class GetFailureRequest(_message.Message):

@@ -68,6 +68,11 @@ class GatewayServiceStub:
                 request_serializer=tieline_dot_v1_dot_gateway__pb2.GetPlanRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_gateway__pb2.GetPlanResponse.FromString,
                 _registered_method=True)
+        self.AdoptPlan = channel.unary_unary(
+                '/tieline.v1.GatewayService/AdoptPlan',
+                request_serializer=tieline_dot_v1_dot_gateway__pb2.AdoptPlanRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_gateway__pb2.AdoptPlanResponse.FromString,
+                _registered_method=True)
         self.GetFailure = channel.unary_unary(
                 '/tieline.v1.GatewayService/GetFailure',
                 request_serializer=tieline_dot_v1_dot_gateway__pb2.GetFailureRequest.SerializeToString,
@@ -170,6 +175,14 @@ class GatewayServiceServicer:
 
     def GetPlan(self, request, context):
         """GetPlan reads the area's plan for a version or for an evaluated what-if.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def AdoptPlan(self, request, context):
+        """AdoptPlan puts the plan for the area's newest files in force, with its tail, at the flows of its standing vote.
+        Later runs continue from it. It needs no coordinator, and is `unavailable` until a worker has made that plan.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -286,6 +299,11 @@ def add_GatewayServiceServicer_to_server(servicer, server):
                     servicer.GetPlan,
                     request_deserializer=tieline_dot_v1_dot_gateway__pb2.GetPlanRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_gateway__pb2.GetPlanResponse.SerializeToString,
+            ),
+            'AdoptPlan': grpc.unary_unary_rpc_method_handler(
+                    servicer.AdoptPlan,
+                    request_deserializer=tieline_dot_v1_dot_gateway__pb2.AdoptPlanRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_gateway__pb2.AdoptPlanResponse.SerializeToString,
             ),
             'GetFailure': grpc.unary_unary_rpc_method_handler(
                     servicer.GetFailure,
@@ -506,6 +524,33 @@ class GatewayService:
             '/tieline.v1.GatewayService/GetPlan',
             tieline_dot_v1_dot_gateway__pb2.GetPlanRequest.SerializeToString,
             tieline_dot_v1_dot_gateway__pb2.GetPlanResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def AdoptPlan(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.GatewayService/AdoptPlan',
+            tieline_dot_v1_dot_gateway__pb2.AdoptPlanRequest.SerializeToString,
+            tieline_dot_v1_dot_gateway__pb2.AdoptPlanResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -54,6 +54,10 @@ class GatewayServiceStub:
     """GetSchedule is a linearizable read of one version's flows on the area's own ties."""
     GetPlan: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.GetPlanRequest, _gateway_pb2.GetPlanResponse]
     """GetPlan reads the area's plan for a version or for an evaluated what-if."""
+    AdoptPlan: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.AdoptPlanRequest, _gateway_pb2.AdoptPlanResponse]
+    """AdoptPlan puts the plan for the area's newest files in force, with its tail, at the flows of its standing vote.
+    Later runs continue from it. It needs no coordinator, and is `unavailable` until a worker has made that plan.
+    """
     GetFailure: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.GetFailureRequest, _gateway_pb2.GetFailureResponse]
     """GetFailure reads the text of the error that this area met in a run."""
     GetBulletin: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.GetBulletinRequest, _gateway_pb2.GetBulletinResponse]
@@ -104,6 +108,10 @@ class GatewayServiceAsyncStub(GatewayServiceStub):
     """GetSchedule is a linearizable read of one version's flows on the area's own ties."""
     GetPlan: _aio.UnaryUnaryMultiCallable[_gateway_pb2.GetPlanRequest, _gateway_pb2.GetPlanResponse]  # type: ignore[assignment]
     """GetPlan reads the area's plan for a version or for an evaluated what-if."""
+    AdoptPlan: _aio.UnaryUnaryMultiCallable[_gateway_pb2.AdoptPlanRequest, _gateway_pb2.AdoptPlanResponse]  # type: ignore[assignment]
+    """AdoptPlan puts the plan for the area's newest files in force, with its tail, at the flows of its standing vote.
+    Later runs continue from it. It needs no coordinator, and is `unavailable` until a worker has made that plan.
+    """
     GetFailure: _aio.UnaryUnaryMultiCallable[_gateway_pb2.GetFailureRequest, _gateway_pb2.GetFailureResponse]  # type: ignore[assignment]
     """GetFailure reads the text of the error that this area met in a run."""
     GetBulletin: _aio.UnaryUnaryMultiCallable[_gateway_pb2.GetBulletinRequest, _gateway_pb2.GetBulletinResponse]  # type: ignore[assignment]
@@ -187,6 +195,16 @@ class GatewayServiceServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_gateway_pb2.GetPlanResponse, _abc.Awaitable[_gateway_pb2.GetPlanResponse]]:
         """GetPlan reads the area's plan for a version or for an evaluated what-if."""
+
+    @_abc_1.abstractmethod
+    def AdoptPlan(
+        self,
+        request: _gateway_pb2.AdoptPlanRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_gateway_pb2.AdoptPlanResponse, _abc.Awaitable[_gateway_pb2.AdoptPlanResponse]]:
+        """AdoptPlan puts the plan for the area's newest files in force, with its tail, at the flows of its standing vote.
+        Later runs continue from it. It needs no coordinator, and is `unavailable` until a worker has made that plan.
+        """
 
     @_abc_1.abstractmethod
     def GetFailure(

@@ -74,15 +74,12 @@ class FrozenTask(_message.Message):
     BASE_PLAN_JSON_FIELD_NUMBER: _builtins.int
     FLOWS_FIELD_NUMBER: _builtins.int
     HINT_PLAN_JSON_FIELD_NUMBER: _builtins.int
-    OPENS_EXACTLY_FIELD_NUMBER: _builtins.int
     PERIODS_TO_PREPARE_FIELD_NUMBER: _builtins.int
     EVE_OF_PLAN_JSON_FIELD_NUMBER: _builtins.int
     base_plan_json: _builtins.bytes
     """The plan to continue, whose periods before `brief.from_period` are kept."""
     hint_plan_json: _builtins.bytes
     """An earlier plan for that horizon, if there is one, which may still serve."""
-    opens_exactly: _builtins.bool
-    """The plan must hold from `brief.from_period`. Otherwise it may keep the periods before a later trip as well."""
     periods_to_prepare: _builtins.int
     """For a tail: so many of the base plan's last periods may change, if there is no tail otherwise."""
     eve_of_plan_json: _builtins.bytes
@@ -102,13 +99,12 @@ class FrozenTask(_message.Message):
         base_plan_json: _builtins.bytes = ...,
         flows: _abc.Iterable[_border_pb2.Flow] | None = ...,
         hint_plan_json: _builtins.bytes = ...,
-        opens_exactly: _builtins.bool = ...,
         periods_to_prepare: _builtins.int = ...,
         eve_of_plan_json: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["brief", b"brief"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["base_plan_json", b"base_plan_json", "brief", b"brief", "eve_of_plan_json", b"eve_of_plan_json", "flows", b"flows", "hint_plan_json", b"hint_plan_json", "opens_exactly", b"opens_exactly", "periods_to_prepare", b"periods_to_prepare"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["base_plan_json", b"base_plan_json", "brief", b"brief", "eve_of_plan_json", b"eve_of_plan_json", "flows", b"flows", "hint_plan_json", b"hint_plan_json", "periods_to_prepare", b"periods_to_prepare"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

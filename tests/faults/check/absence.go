@@ -1,10 +1,10 @@
 package check
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"tieline/tests/faults/record"
 )
@@ -38,37 +38,8 @@ func absent(h *history, complain complain) {
 			if r.Outcome == record.Committed && !h.keepsPlan(area, r, h.byVersion[r.Version-1]) {
 				complain("%s did not keep %s at its plan and flows of the version before", r, area)
 			}
-			if r.Outcome == record.Committed && h.followsAnUnreadPlan(area, r) {
-				complain("%s says that %s followed a plan which its gateway never served", r, area)
-			}
 		}
 	}
-}
-
-// followsAnUnreadPlan reports whether a version keeps another past than that of the area's vote, although nobody could read another.
-func (h *history) followsAnUnreadPlan(area string, r *run) bool {
-	given := h.lastVote(area, r.Version)
-	return given != nil && h.servedNothing(area, record.Span{Start: given.Decided.Add(record.CutOffAfter / 2), End: r.known.End}) &&
-		h.firstChange(h.asFollowed, area, given, r) < min(int(r.FromPeriod), h.Setup.Periods-h.shift(given, r), h.periodsEnded(r))
-}
-
-func (h *history) periodsEnded(r *run) int {
-	if h.Setup.Day == nil {
-		return 0
-	}
-	return int(r.Decided.Sub(r.Start) / h.period())
-}
-
-// servedNothing reports whether an area's gateway was asked what is in force during some time, and never said.
-func (h *history) servedNothing(area string, during record.Span) (asked bool) {
-	for _, call := range h.Calls {
-		if call.Op == record.ReadInForce && h.group(call) == area && call.Overlaps(during) {
-			if asked = during.Start.Before(during.End); call.Code == "" {
-				return false
-			}
-		}
-	}
-	return asked
 }
 
 // lastVote is the run of the last version up to this one for which the area voted in person, or nil.
@@ -178,16 +149,13 @@ func (h *history) mayHaveChangedFiles(area string, r *run, during record.Span) b
 	})
 }
 
-// mayKeepOldFiles reports whether a version was committed on a vote that its area had revoked, unheard.
-func (h *history) mayKeepOldFiles(area string, r *run) bool {
-	return r.lacks(area) && h.revokedItself(area, h.lastVote(area, r.Version)) && !h.hadPlanned(area, r, h.Calls[len(h.Calls)-1].End)
-}
-
-// hadPlanned reports whether an absent area was seen to have a plan for its files, between a version's commit and some time.
-func (h *history) hadPlanned(area string, r *run, by time.Time) bool {
-	return h.sawVote(area, h.lastVote(area, r.Version), func(call record.Call, v record.Vote) bool {
-		return h.group(call) == area && !v.Replanning && !v.Revoked && record.Span{Start: r.known.End, End: by}.Contains(call.Span)
-	})
+// plannedIn is the run in which an area made the plan that another has. No operator here adopts one, so a version that went
+// on without the area has the plan of its vote.
+func (h *history) plannedIn(area string, r *run) *run {
+	if r.lacks(area) {
+		return cmp.Or(h.lastVote(area, r.Latest), r)
+	}
+	return r
 }
 
 // summariseAbsences shows that the checks had cases to judge.
@@ -196,9 +164,6 @@ func (h *history) summariseAbsences(counts map[string]int) {
 		for area := range strings.FieldsSeq(r.Absent) {
 			if given := h.lastVote(area, r.Version); given != nil {
 				counts["plans of absent areas after a roll"] += min(h.shift(given, r), 1)
-				if h.fileOf(area, r) != h.fileOf(area, given) {
-					counts["plans of absent areas on new files"]++
-				}
 			}
 		}
 	}

@@ -79,15 +79,13 @@ func TestDoctoredAbsencesBreakExactlyTheirPromises(t *testing.T) {
 	})
 }
 
-const secondPlan = `{"mw": [0, 7, 7, 7], "x-end_prices": {"ns": [5, 5, 5, 5]}}`
-
-// missingTwo has periods of 10 s. The north votes for version 1, gets new files, and misses versions 2 and 3. Those are
+// missingTwo has periods of 10 s. The north votes for version 1, and misses versions 2 and 3. Those are
 // decided after 9 and 29 s, and open periods 1 and 3.
-func missingTwo(thirdPlan string, serves bool) *story {
+func missingTwo(thirdPlan, thirdFile string) *story {
 	s := lacking()
 	s.Calls, s.Faults[0].Span = nil, span(3, 40)
 	s.Setup.Periods, s.Setup.Day = 4, &record.Day{Length: 20 * time.Second}
-	for i, plan := range []string{`{"mw": [0, 0, 0, 0]}`, secondPlan, thirdPlan} {
+	for i, plan := range []string{`{"mw": [0, 0, 0, 0]}`, `{"mw": [0, 0, 0, 0]}`, thirdPlan} {
 		version, decided := uint64(i+1), []float64{1, 9, 29}[i]
 		request := record.Request{Key: fmt.Sprint(version), AllowHold: true}
 		run := record.Run{ID: request.Key, Decision: committed(version)}
@@ -98,59 +96,25 @@ func missingTwo(thirdPlan string, serves bool) *story {
 		during := span(decided, decided+0.1)
 		s.add(record.Call{Span: during, Op: record.Follow, Node: "c", Request: request, Run: run})
 		s.add(record.Call{Span: during, Op: record.ReadPlan, Node: "n", Version: version, Body: plan})
-		s.add(record.Call{Span: during, Op: record.ReadInputs, Node: "n", Request: request, Body: fmt.Sprint("file ", min(i, 1))})
+		s.add(record.Call{Span: during, Op: record.ReadInputs, Node: "n", Request: request, Body: []string{"old", "old", thirdFile}[i]})
 	}
-	s.add(record.Call{Span: span(15, 16), Op: record.ReadInForce, Node: "n", Code: map[bool]string{false: record.NoReply}[serves]})
 	return s
 }
 
-func TestAnAbsentAreaGetsAnotherPlanOnlyIfNobodyCouldReadItsLast(t *testing.T) {
+func TestAnAbsentAreaThatAdoptsNothingKeepsItsPlanAndItsFile(t *testing.T) {
 	for _, c := range []struct {
-		third        string
-		serves, kept bool
+		plan, file string
+		kept       bool
 	}{
-		{secondPlan, true, true},
-		{secondPlan, false, false},
-		{`{"mw": [0, 7, 7, 7], "x-end_prices": {"ns": [5, 6, 5, 5]}}`, true, false},
-		{`{"mw": [0, 7, 7, 6], "followed": {"mw": [0, 0, 0]}}`, false, true},
-		{`{"mw": [0, 7, 7, 6], "followed": {"mw": [0, 0, 0]}}`, true, false},
-		{`{"mw": [0, 7, 7, 6], "followed": {"mw": [1, 0, 0]}}`, false, false},
+		{`{"mw": [0, 0, 0, 0]}`, "old", true},
+		{`{"mw": [0, 0, 0, 0]}`, "new", false},
+		{`{"mw": [0, 0, 0, 7]}`, "new", false},
+		{`{"mw": [0, 0, 0, 7]}`, "old", false},
+		{`{"mw": [0, 0, 0, 0], "x-end_prices": {"ns": [5, 6, 5, 5]}}`, "old", false},
+		{`{"mw": [0, 0, 0, 0], "followed": {"mw": [0, 0, 7]}}`, "old", false},
 	} {
-		if evidence := check.Evidence(&missingTwo(c.third, c.serves).Record, "absent"); (evidence == nil) != c.kept {
+		if evidence := check.Evidence(&missingTwo(c.plan, c.file).Record, "absent"); (evidence == nil) != c.kept {
 			t.Errorf("%+v: %q", c, evidence)
-		}
-	}
-}
-
-func TestAnAbsentAreaStaysOnItsOldPlanOnlyIfItsNewOneCameLate(t *testing.T) {
-	const stayed = `{"mw": [0, 7, 7, 7], "followed": {"mw": [0, 0, 7]}}`
-	says := func(node string, second float64, replanning bool) record.Call {
-		votes := []record.Vote{{Area: "north", Version: 1, Replanning: replanning}}
-		return record.Call{Span: span(second, second+0.1), Op: record.ReadVotes, Node: node, Votes: votes}
-	}
-	revision := record.Call{Span: span(8, 8.1), Op: record.Revise, Node: "n"}
-	for _, c := range []struct {
-		name, third string
-		reads       []record.Call
-		kept        bool
-	}{
-		{"it was still planning", stayed, []record.Call{says("n", 9.7, true), says("n", 10.5, false)}, true},
-		{"its last word was about older files", stayed, []record.Call{says("n", 8.05, false), says("n", 10.5, false)}, true},
-		{"its last word is old", stayed, []record.Call{says("n", 7, true), says("n", 10.5, false)}, false},
-		{"it is old, but the next is the same", stayed, []record.Call{says("n", 7, true), says("n", 10.5, true)}, true},
-		{"it was planning for later files", stayed, []record.Call{says("n", 8.5, false), says("n", 9.7, true)}, false},
-		{"it had planned before the version", stayed, []record.Call{says("n", 8.2, true), says("n", 8.5, false)}, false},
-		{"it had planned before the period", stayed, []record.Call{says("n", 9.2, true), says("n", 9.7, false)}, false},
-		{"it planned again later", stayed, []record.Call{says("n", 9.7, false), says("n", 10.5, true)}, false},
-		{"only the coordinator was asked", stayed, []record.Call{says("c", 9.7, true)}, false},
-		{"an earlier period differs", `{"mw": [0, 7, 7, 7], "followed": {"mw": [1, 0, 7]}}`, []record.Call{says("n", 9.7, true)}, false},
-	} {
-		s := missingTwo(c.third, true)
-		for _, call := range append(c.reads, revision) {
-			s.add(call)
-		}
-		if evidence := check.Evidence(&s.Record, "absent"); (evidence == nil) != c.kept {
-			t.Errorf("%s: %q", c.name, evidence)
 		}
 	}
 }

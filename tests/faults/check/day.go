@@ -200,12 +200,9 @@ func revisions(h *history, complain complain) {
 		for i, load := range history[area] {
 			switch {
 			case !known || load.Op != record.Revise:
-			case load.Revision > used && load.End.Before(r.known.Start) && !h.mayKeepOldFiles(area, r):
+			case load.Revision > used && load.End.Before(h.plannedIn(area, r).known.Start):
 				complain("%s has revision %d of %s, though %s had loaded %d", r, used, area, describe(load), load.Revision)
-			case r.lacks(area):
-				if load.Revision == used && h.hadPlanned(area, r, h.firstTry(load, history[area][i-1].End)) {
-					complain("%s has revision %d of %s, which was loaded after its commit by %s", r, used, area, describe(load))
-				}
+			case r.lacks(area): // The check of absences wants the very file of its vote.
 			case load.Revision == used && !overtaken && reached >= 0 && h.firstTry(load, history[area][i-1].End).After(r.calls[reached].End):
 				complain("%s has revision %d of %s, loaded after %s showed it under way", r, used, area, describe(r.calls[reached]))
 			}

@@ -81,7 +81,7 @@ func (h *history) eachOutageInForce(visit func(r *run, begun record.Call, period
 			ended := slices.ContainsFunc(endsAsked[begun.Outage], func(asked time.Time) bool {
 				return asked.After(begun.Start) && asked.Before(r.known.End)
 			})
-			if !begun.End.Before(filesAsOf) || ended || h.mayKeepOldFiles(begun.Outage.Area, r) {
+			if !begun.End.Before(filesAsOf) || ended || r.lacks(begun.Outage.Area) && !begun.End.Before(h.plannedIn(begun.Outage.Area, r).known.Start) {
 				continue
 			}
 			for period := int(r.FromPeriod); period < h.Setup.Periods; period++ {

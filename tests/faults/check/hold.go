@@ -42,60 +42,15 @@ func (h *history) keepsPlan(area string, r, before *run) bool {
 	}
 	shift := h.shift(before, r)
 	samePlan := h.plans[r][area] == h.plans[before][area]
-	if h.Setup.Day != nil { // On new files it has planned again, which feasible, revisions and past judge.
-		samePlan = h.fileOf(area, r) != h.fileOf(area, before) || h.keepsPlanOnSameFiles(area, r, before)
+	if h.Setup.Day != nil { // A held area has planned again on new files, which feasible, revisions and past judge.
+		samePlan = !r.lacks(area)
+		if h.fileOf(area, r) == h.fileOf(area, before) {
+			samePlan = min(h.firstChange(h.asFollowed, area, before, r), h.firstChange(h.ownPrices, area, before, r)) == h.Setup.Periods-shift
+		}
 	}
 	return samePlan && maps.EqualFunc(h.share(h.flows(r.Flows), area), h.share(h.flows(before.Flows), area), func(now, then []float64) bool {
 		return len(now) == len(then) && slices.Equal(now[:len(now)-shift], then[shift:])
 	})
-}
-
-// keepsPlanOnSameFiles allows another plan only where one of the two was never followed. Until that opens, they must agree.
-func (h *history) keepsPlanOnSameFiles(area string, r, before *run) bool {
-	shift, first := h.shift(before, r), h.firstChange(h.asFollowed, area, before, r)
-	wasUnread := h.hasNewPlan(area, before) && h.servedNothing(area, record.Span{Start: h.plansFrom(before), End: r.Decided})
-	if wasUnread || h.reopens(area, r, before) || h.reopens(area, before, r) {
-		return first >= min(int(r.FromPeriod), int(before.FromPeriod)-shift)
-	}
-	return min(first, h.firstChange(h.ownPrices, area, before, r)) == h.Setup.Periods-shift
-}
-
-// hasNewPlan reports whether a version went on without an area whose files had changed since its vote.
-func (h *history) hasNewPlan(area string, r *run) bool {
-	given := h.lastVote(area, r.Version)
-	return r.lacks(area) && given != nil && h.fileOf(area, r) != h.fileOf(area, given)
-}
-
-// reopens reports whether a version went on without an area that had new files, and opened an earlier period than another
-// version, which had begun before it was decided or before the area had planned. The area's own plan may not reach back so
-// far, so that version may get one of its own.
-func (h *history) reopens(area string, r, other *run) bool {
-	opens := h.plansFrom(r)
-	return h.hasNewPlan(area, r) && opens.Before(h.plansFrom(other)) && (opens.Before(r.Decided) || h.wasStillPlanning(area, r, opens))
-}
-
-// lateness is the most by which the word of a gateway may be old, although each of its replicas is asked every second.
-const lateness = 2 * time.Second
-
-// wasStillPlanning reports whether an absent area lacked a plan for a version's files at some time. It had never said that
-// it had one, and it either spoke just before or was still planning when it next did.
-func (h *history) wasStillPlanning(area string, r *run, at time.Time) (spoke bool) {
-	given := h.lastVote(area, r.Version)
-	for _, call := range h.voteReads { // They are in the order of their ends.
-		i := slices.IndexFunc(call.Votes, func(v record.Vote) bool { return v.Area == area && v.Version == given.Version })
-		if i < 0 || h.group(call) != area {
-			continue
-		}
-		if !call.End.Before(at) {
-			return spoke || call.Votes[i].Replanning
-		}
-		ofOlderFiles := call.Start.Before(r.Decided) && h.mayHaveChangedFiles(area, given, record.Span{Start: call.Start, End: r.Decided})
-		if !call.Votes[i].Replanning && !ofOlderFiles {
-			return false
-		}
-		spoke = spoke || at.Sub(call.Start) <= lateness
-	}
-	return spoke
 }
 
 func (h *history) isWorker(node string) bool { return h.Setup.Groups[node] == "" }

@@ -19,11 +19,10 @@ type Vote struct {
 	Trouble string `json:",omitempty"`
 }
 
-// What docs/daily-use.md promises.
+// What docs/absence.md promises.
 const (
 	VoteLasts   = 96
 	AbsentAfter = 15 * time.Second
-	CutOffAfter = 5 * time.Second
 	CatchUpTime = 30 * time.Second
 )
 

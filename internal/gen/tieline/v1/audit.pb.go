@@ -36,6 +36,8 @@ const (
 	AuditEntry_SUBJECT_VOTES     AuditEntry_Subject = 5
 	// A quota, or a what-if that an operator submitted.
 	AuditEntry_SUBJECT_WHAT_IFS AuditEntry_Subject = 6
+	// A plan that an area's operator has adopted.
+	AuditEntry_SUBJECT_PLANS AuditEntry_Subject = 7
 )
 
 // Enum value maps for AuditEntry_Subject.
@@ -48,6 +50,7 @@ var (
 		4: "SUBJECT_TRUST",
 		5: "SUBJECT_VOTES",
 		6: "SUBJECT_WHAT_IFS",
+		7: "SUBJECT_PLANS",
 	}
 	AuditEntry_Subject_value = map[string]int32{
 		"SUBJECT_UNSPECIFIED": 0,
@@ -57,6 +60,7 @@ var (
 		"SUBJECT_TRUST":       4,
 		"SUBJECT_VOTES":       5,
 		"SUBJECT_WHAT_IFS":    6,
+		"SUBJECT_PLANS":       7,
 	}
 )
 
@@ -280,14 +284,14 @@ var File_tieline_v1_audit_proto protoreflect.FileDescriptor
 const file_tieline_v1_audit_proto_rawDesc = "" +
 	"\n" +
 	"\x16tieline/v1/audit.proto\x12\n" +
-	"tieline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xce\x02\n" +
+	"tieline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe1\x02\n" +
 	"\n" +
 	"AuditEntry\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12*\n" +
 	"\x02at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x128\n" +
 	"\asubject\x18\x04 \x01(\x0e2\x1e.tieline.v1.AuditEntry.SubjectR\asubject\x12\x12\n" +
-	"\x04text\x18\x05 \x01(\tR\x04text\"\x9d\x01\n" +
+	"\x04text\x18\x05 \x01(\tR\x04text\"\xb0\x01\n" +
 	"\aSubject\x12\x17\n" +
 	"\x13SUBJECT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSUBJECT_FILES\x10\x01\x12\x13\n" +
@@ -295,7 +299,8 @@ const file_tieline_v1_audit_proto_rawDesc = "" +
 	"\x11SUBJECT_TIMETABLE\x10\x03\x12\x11\n" +
 	"\rSUBJECT_TRUST\x10\x04\x12\x11\n" +
 	"\rSUBJECT_VOTES\x10\x05\x12\x14\n" +
-	"\x10SUBJECT_WHAT_IFS\x10\x06\"@\n" +
+	"\x10SUBJECT_WHAT_IFS\x10\x06\x12\x11\n" +
+	"\rSUBJECT_PLANS\x10\a\"@\n" +
 	"\x10ListAuditRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\"Y\n" +

@@ -4653,7 +4653,9 @@ type Origin struct {
 	SlotUnixMs   int64 `protobuf:"varint,7,opt,name=slot_unix_ms,json=slotUnixMs,proto3" json:"slot_unix_ms,omitempty"`
 	DayAheadSlot bool  `protobuf:"varint,8,opt,name=day_ahead_slot,json=dayAheadSlot,proto3" json:"day_ahead_slot,omitempty"`
 	// As in the request. It depends on no area.
-	AllowHold     bool `protobuf:"varint,9,opt,name=allow_hold,json=allowHold,proto3" json:"allow_hold,omitempty"`
+	AllowHold bool `protobuf:"varint,9,opt,name=allow_hold,json=allowHold,proto3" json:"allow_hold,omitempty"`
+	// The kept periods that passed with no version in force. -1 stands for the one before the horizon.
+	Unscheduled   []int32 `protobuf:"zigzag32,20,rep,packed,name=unscheduled,proto3" json:"unscheduled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4749,6 +4751,13 @@ func (x *Origin) GetAllowHold() bool {
 		return x.AllowHold
 	}
 	return false
+}
+
+func (x *Origin) GetUnscheduled() []int32 {
+	if x != nil {
+		return x.Unscheduled
+	}
+	return nil
 }
 
 // Recall asks, for a coordinator restored from a backup, what the area has after a version.
@@ -5924,7 +5933,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"tie_hashes\x18\x06 \x03(\v2\x11.tieline.v1.TokenR\ttieHashes\x12'\n" +
 	"\x05nonce\x18\a \x01(\v2\x11.tieline.v1.TokenR\x05nonce\x12\x16\n" +
 	"\x06signer\x18\b \x03(\x06R\x06signer\x12\x1c\n" +
-	"\tsignature\x18\t \x03(\x06R\tsignature\"\xdc\x02\n" +
+	"\tsignature\x18\t \x03(\x06R\tsignature\"\xfe\x02\n" +
 	"\x06Origin\x12&\n" +
 	"\x0fkey_digest_high\x18\x01 \x01(\x06R\rkeyDigestHigh\x12$\n" +
 	"\x0ekey_digest_low\x18\x02 \x01(\x06R\fkeyDigestLow\x12\x1f\n" +
@@ -5937,7 +5946,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"slotUnixMs\x12$\n" +
 	"\x0eday_ahead_slot\x18\b \x01(\bR\fdayAheadSlot\x12\x1d\n" +
 	"\n" +
-	"allow_hold\x18\t \x01(\bR\tallowHold\"q\n" +
+	"allow_hold\x18\t \x01(\bR\tallowHold\x12 \n" +
+	"\vunscheduled\x18\x14 \x03(\x11R\vunscheduled\"q\n" +
 	"\x06Recall\x12#\n" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\x12$\n" +
 	"\rwants_charges\x18\xce\x04 \x01(\bR\fwantsCharges\x12\x1c\n" +

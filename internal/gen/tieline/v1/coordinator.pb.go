@@ -1102,7 +1102,9 @@ type Schedule struct {
 	// The areas that were out of reach, and whose standing votes counted. Their ties kept their flows.
 	AbsentAreas []string `protobuf:"bytes,21,rep,name=absent_areas,json=absentAreas,proto3" json:"absent_areas,omitempty"`
 	// Only at the coordinator. An area gets those of the limits on nothing but its own ties and net export.
-	ShadowPrices  []*ShadowPrice `protobuf:"bytes,90,rep,name=shadow_prices,json=shadowPrices,proto3" json:"shadow_prices,omitempty"`
+	ShadowPrices []*ShadowPrice `protobuf:"bytes,90,rep,name=shadow_prices,json=shadowPrices,proto3" json:"shadow_prices,omitempty"`
+	// The periods that passed with no version in force. Nothing was scheduled in them, whatever `flows` has there.
+	Unscheduled   []uint32 `protobuf:"varint,22,rep,packed,name=unscheduled,proto3" json:"unscheduled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1193,6 +1195,13 @@ func (x *Schedule) GetShadowPrices() []*ShadowPrice {
 	return nil
 }
 
+func (x *Schedule) GetUnscheduled() []uint32 {
+	if x != nil {
+		return x.Unscheduled
+	}
+	return nil
+}
+
 // StandingVote lets runs with `allow_hold` go on without an area, at flows that it has confirmed.
 type StandingVote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1217,9 +1226,11 @@ type StandingVote struct {
 	FromPeriod uint32 `protobuf:"varint,10,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
 	// With a horizon of one day, a timetable first rolls to the day's last period, which it keeps. If the vote covers that
 	// roll too, this is when that period begins.
-	EveStart      *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=eve_start,json=eveStart,proto3" json:"eve_start,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EveStart *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=eve_start,json=eveStart,proto3" json:"eve_start,omitempty"`
+	// Only at a gateway: the area has a plan for its newest files, which its operator has not adopted.
+	AwaitsAdoption bool `protobuf:"varint,12,opt,name=awaits_adoption,json=awaitsAdoption,proto3" json:"awaits_adoption,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StandingVote) Reset() {
@@ -1327,6 +1338,13 @@ func (x *StandingVote) GetEveStart() *timestamppb.Timestamp {
 		return x.EveStart
 	}
 	return nil
+}
+
+func (x *StandingVote) GetAwaitsAdoption() bool {
+	if x != nil {
+		return x.AwaitsAdoption
+	}
+	return false
 }
 
 // Progress is where an unfinished run stood at its last checkpoint, so a failover does not set it back.
@@ -4839,7 +4857,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\bTiePatch\x12!\n" +
 	"\x03tie\x18\x01 \x01(\v2\x0f.tieline.v1.TieR\x03tie\x12\x16\n" +
 	"\x06fields\x18\x02 \x03(\tR\x06fields\x12\x16\n" +
-	"\x06remove\x18\x03 \x01(\bR\x06remove\"\xb2\x02\n" +
+	"\x06remove\x18\x03 \x01(\bR\x06remove\"\xd4\x02\n" +
 	"\bSchedule\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12&\n" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x120\n" +
@@ -4848,7 +4866,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x06absent\x18\x05 \x01(\bR\x06absent\x12\x12\n" +
 	"\x04held\x18\x14 \x03(\tR\x04held\x12!\n" +
 	"\fabsent_areas\x18\x15 \x03(\tR\vabsentAreas\x12<\n" +
-	"\rshadow_prices\x18Z \x03(\v2\x17.tieline.v1.ShadowPriceR\fshadowPrices\"\x90\x03\n" +
+	"\rshadow_prices\x18Z \x03(\v2\x17.tieline.v1.ShadowPriceR\fshadowPrices\x12 \n" +
+	"\vunscheduled\x18\x16 \x03(\rR\vunscheduled\"\xb9\x03\n" +
 	"\fStandingVote\x12\x12\n" +
 	"\x04area\x18\x01 \x01(\tR\x04area\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
@@ -4864,7 +4883,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\vfrom_period\x18\n" +
 	" \x01(\rR\n" +
 	"fromPeriod\x127\n" +
-	"\teve_start\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\beveStart\"\xd0\a\n" +
+	"\teve_start\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\beveStart\x12'\n" +
+	"\x0fawaits_adoption\x18\f \x01(\bR\x0eawaitsAdoption\"\xd0\a\n" +
 	"\bProgress\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1f\n" +

@@ -11,6 +11,7 @@ package tielinev1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -293,7 +294,7 @@ type GetPlanRequest struct {
 	Of isGetPlanRequest_Of `protobuf_oneof:"of"`
 	// Also read what the plan was made from, which is kept for the last 200 of each kind.
 	WithInputs bool `protobuf:"varint,3,opt,name=with_inputs,json=withInputs,proto3" json:"with_inputs,omitempty"`
-	// As in GetScheduleRequest. After a change of files this is the plan that the area has made again at the same flows.
+	// As in GetScheduleRequest. This is the plan that the operator has adopted since the last version, if there is one.
 	InForce       bool `protobuf:"varint,40,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -392,7 +393,7 @@ type GetPlanResponse struct {
 	// The worker's dispatch document, which has no "version" key of its own.
 	Json   []byte             `protobuf:"bytes,2,opt,name=json,proto3" json:"json,omitempty"`
 	Inputs *GetInputsResponse `protobuf:"bytes,3,opt,name=inputs,proto3" json:"inputs,omitempty"`
-	// With `in_force`: the plan for the horizon of the next roll, if the standing vote covers that.
+	// With `in_force`: the plan for the horizon of the next roll, if the operator has adopted one.
 	RolledJson    []byte `protobuf:"bytes,40,opt,name=rolled_json,json=rolledJson,proto3" json:"rolled_json,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -456,6 +457,140 @@ func (x *GetPlanResponse) GetRolledJson() []byte {
 	return nil
 }
 
+type AdoptPlanRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first period that may differ from the plan in force, counted from the start of that plan's horizon and on into
+	// its tail. The default is the first that has not begun.
+	FromPeriod    *uint32 `protobuf:"varint,1,opt,name=from_period,json=fromPeriod,proto3,oneof" json:"from_period,omitempty"`
+	Ticket        *Ticket `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptPlanRequest) Reset() {
+	*x = AdoptPlanRequest{}
+	mi := &file_tieline_v1_gateway_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptPlanRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptPlanRequest) ProtoMessage() {}
+
+func (x *AdoptPlanRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_gateway_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptPlanRequest.ProtoReflect.Descriptor instead.
+func (*AdoptPlanRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AdoptPlanRequest) GetFromPeriod() uint32 {
+	if x != nil && x.FromPeriod != nil {
+		return *x.FromPeriod
+	}
+	return 0
+}
+
+func (x *AdoptPlanRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+type AdoptPlanResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The area's last version, which may not be the latest.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The adopted plan counts from this period of that version's horizon on.
+	FromPeriod uint32 `protobuf:"varint,2,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
+	// When that period begins, and when the plan or its tail ends. Unset in a study without times.
+	From  *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	Until *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=until,proto3" json:"until,omitempty"`
+	// False if that plan had been adopted before.
+	Changed       bool `protobuf:"varint,5,opt,name=changed,proto3" json:"changed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptPlanResponse) Reset() {
+	*x = AdoptPlanResponse{}
+	mi := &file_tieline_v1_gateway_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptPlanResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptPlanResponse) ProtoMessage() {}
+
+func (x *AdoptPlanResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_gateway_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptPlanResponse.ProtoReflect.Descriptor instead.
+func (*AdoptPlanResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AdoptPlanResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AdoptPlanResponse) GetFromPeriod() uint32 {
+	if x != nil {
+		return x.FromPeriod
+	}
+	return 0
+}
+
+func (x *AdoptPlanResponse) GetFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *AdoptPlanResponse) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *AdoptPlanResponse) GetChanged() bool {
+	if x != nil {
+		return x.Changed
+	}
+	return false
+}
+
 type GetFailureRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Run           string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -465,7 +600,7 @@ type GetFailureRequest struct {
 
 func (x *GetFailureRequest) Reset() {
 	*x = GetFailureRequest{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[6]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +612,7 @@ func (x *GetFailureRequest) String() string {
 func (*GetFailureRequest) ProtoMessage() {}
 
 func (x *GetFailureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[6]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +625,7 @@ func (x *GetFailureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFailureRequest.ProtoReflect.Descriptor instead.
 func (*GetFailureRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{6}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetFailureRequest) GetRun() string {
@@ -509,7 +644,7 @@ type GetFailureResponse struct {
 
 func (x *GetFailureResponse) Reset() {
 	*x = GetFailureResponse{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[7]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +656,7 @@ func (x *GetFailureResponse) String() string {
 func (*GetFailureResponse) ProtoMessage() {}
 
 func (x *GetFailureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[7]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +669,7 @@ func (x *GetFailureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFailureResponse.ProtoReflect.Descriptor instead.
 func (*GetFailureResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{7}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetFailureResponse) GetText() string {
@@ -554,7 +689,7 @@ type GetBulletinRequest struct {
 
 func (x *GetBulletinRequest) Reset() {
 	*x = GetBulletinRequest{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[8]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +701,7 @@ func (x *GetBulletinRequest) String() string {
 func (*GetBulletinRequest) ProtoMessage() {}
 
 func (x *GetBulletinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[8]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +714,7 @@ func (x *GetBulletinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBulletinRequest.ProtoReflect.Descriptor instead.
 func (*GetBulletinRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{8}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetBulletinRequest) GetVersion() uint64 {
@@ -601,7 +736,7 @@ type GetBulletinResponse struct {
 
 func (x *GetBulletinResponse) Reset() {
 	*x = GetBulletinResponse{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[9]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +748,7 @@ func (x *GetBulletinResponse) String() string {
 func (*GetBulletinResponse) ProtoMessage() {}
 
 func (x *GetBulletinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[9]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +761,7 @@ func (x *GetBulletinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBulletinResponse.ProtoReflect.Descriptor instead.
 func (*GetBulletinResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{9}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetBulletinResponse) GetBulletin() *Bulletin {
@@ -652,7 +787,7 @@ type GetReachedLimitsRequest struct {
 
 func (x *GetReachedLimitsRequest) Reset() {
 	*x = GetReachedLimitsRequest{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[10]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +799,7 @@ func (x *GetReachedLimitsRequest) String() string {
 func (*GetReachedLimitsRequest) ProtoMessage() {}
 
 func (x *GetReachedLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[10]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +812,7 @@ func (x *GetReachedLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReachedLimitsRequest.ProtoReflect.Descriptor instead.
 func (*GetReachedLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{10}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetReachedLimitsRequest) GetVersion() uint64 {
@@ -696,7 +831,7 @@ type GetReachedLimitsResponse struct {
 
 func (x *GetReachedLimitsResponse) Reset() {
 	*x = GetReachedLimitsResponse{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[11]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +843,7 @@ func (x *GetReachedLimitsResponse) String() string {
 func (*GetReachedLimitsResponse) ProtoMessage() {}
 
 func (x *GetReachedLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[11]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +856,7 @@ func (x *GetReachedLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReachedLimitsResponse.ProtoReflect.Descriptor instead.
 func (*GetReachedLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{11}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetReachedLimitsResponse) GetLimits() *ReachedLimits {
@@ -742,7 +877,7 @@ type ForgetEpochRequest struct {
 
 func (x *ForgetEpochRequest) Reset() {
 	*x = ForgetEpochRequest{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[12]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +889,7 @@ func (x *ForgetEpochRequest) String() string {
 func (*ForgetEpochRequest) ProtoMessage() {}
 
 func (x *ForgetEpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[12]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +902,7 @@ func (x *ForgetEpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetEpochRequest.ProtoReflect.Descriptor instead.
 func (*ForgetEpochRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{12}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ForgetEpochRequest) GetEpoch() uint64 {
@@ -792,7 +927,7 @@ type ForgetEpochResponse struct {
 
 func (x *ForgetEpochResponse) Reset() {
 	*x = ForgetEpochResponse{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[13]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +939,7 @@ func (x *ForgetEpochResponse) String() string {
 func (*ForgetEpochResponse) ProtoMessage() {}
 
 func (x *ForgetEpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[13]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +952,7 @@ func (x *ForgetEpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetEpochResponse.ProtoReflect.Descriptor instead.
 func (*ForgetEpochResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 type LeaveRequest struct {
@@ -829,7 +964,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[14]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +976,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[14]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +989,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{14}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LeaveRequest) GetTicket() *Ticket {
@@ -872,7 +1007,7 @@ type LeaveResponse struct {
 
 func (x *LeaveResponse) Reset() {
 	*x = LeaveResponse{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[15]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +1019,7 @@ func (x *LeaveResponse) String() string {
 func (*LeaveResponse) ProtoMessage() {}
 
 func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[15]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1032,7 @@ func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveResponse.ProtoReflect.Descriptor instead.
 func (*LeaveResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 var File_tieline_v1_gateway_proto protoreflect.FileDescriptor
@@ -905,7 +1040,7 @@ var File_tieline_v1_gateway_proto protoreflect.FileDescriptor
 const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x18tieline/v1/gateway.proto\x12\n" +
-	"tieline.v1\x1a\x1btieline/v1/acceptance.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\x1a\x17tieline/v1/worker.proto\"\xca\x01\n" +
+	"tieline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btieline/v1/acceptance.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\x1a\x17tieline/v1/worker.proto\"\xca\x01\n" +
 	"\x0fLoadAreaRequest\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12\x12\n" +
 	"\x04json\x18\x02 \x01(\fR\x04json\x12\x1a\n" +
@@ -937,7 +1072,19 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\x04json\x18\x02 \x01(\fR\x04json\x125\n" +
 	"\x06inputs\x18\x03 \x01(\v2\x1d.tieline.v1.GetInputsResponseR\x06inputs\x12\x1f\n" +
 	"\vrolled_json\x18( \x01(\fR\n" +
-	"rolledJson\"%\n" +
+	"rolledJson\"t\n" +
+	"\x10AdoptPlanRequest\x12$\n" +
+	"\vfrom_period\x18\x01 \x01(\rH\x00R\n" +
+	"fromPeriod\x88\x01\x01\x12*\n" +
+	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticketB\x0e\n" +
+	"\f_from_period\"\xca\x01\n" +
+	"\x11AdoptPlanResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
+	"\vfrom_period\x18\x02 \x01(\rR\n" +
+	"fromPeriod\x12.\n" +
+	"\x04from\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x120\n" +
+	"\x05until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x18\n" +
+	"\achanged\x18\x05 \x01(\bR\achanged\"%\n" +
 	"\x11GetFailureRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\"(\n" +
 	"\x12GetFailureResponse\x12\x12\n" +
@@ -957,15 +1104,15 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\x13ForgetEpochResponse\":\n" +
 	"\fLeaveRequest\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x0f\n" +
-	"\rLeaveResponse2\xb9\n" +
-	"\n" +
+	"\rLeaveResponse2\x83\v\n" +
 	"\x0eGatewayService\x12E\n" +
 	"\bLoadArea\x12\x1b.tieline.v1.LoadAreaRequest\x1a\x1c.tieline.v1.LoadAreaResponse\x12B\n" +
 	"\aGetArea\x12\x1a.tieline.v1.GetAreaRequest\x1a\x1b.tieline.v1.GetAreaResponse\x12T\n" +
 	"\rListScenarios\x12 .tieline.v1.ListScenariosRequest\x1a!.tieline.v1.ListScenariosResponse\x12Q\n" +
 	"\fConfirmFiles\x12\x1f.tieline.v1.ConfirmFilesRequest\x1a .tieline.v1.ConfirmFilesResponse\x12N\n" +
 	"\vGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12B\n" +
-	"\aGetPlan\x12\x1a.tieline.v1.GetPlanRequest\x1a\x1b.tieline.v1.GetPlanResponse\x12K\n" +
+	"\aGetPlan\x12\x1a.tieline.v1.GetPlanRequest\x1a\x1b.tieline.v1.GetPlanResponse\x12H\n" +
+	"\tAdoptPlan\x12\x1c.tieline.v1.AdoptPlanRequest\x1a\x1d.tieline.v1.AdoptPlanResponse\x12K\n" +
 	"\n" +
 	"GetFailure\x12\x1d.tieline.v1.GetFailureRequest\x1a\x1e.tieline.v1.GetFailureResponse\x12N\n" +
 	"\vGetBulletin\x12\x1e.tieline.v1.GetBulletinRequest\x1a\x1f.tieline.v1.GetBulletinResponse\x12]\n" +
@@ -996,7 +1143,7 @@ func file_tieline_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_gateway_proto_rawDescData
 }
 
-var file_tieline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tieline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_tieline_v1_gateway_proto_goTypes = []any{
 	(*LoadAreaRequest)(nil),          // 0: tieline.v1.LoadAreaRequest
 	(*LoadAreaResponse)(nil),         // 1: tieline.v1.LoadAreaResponse
@@ -1004,85 +1151,93 @@ var file_tieline_v1_gateway_proto_goTypes = []any{
 	(*GetAreaResponse)(nil),          // 3: tieline.v1.GetAreaResponse
 	(*GetPlanRequest)(nil),           // 4: tieline.v1.GetPlanRequest
 	(*GetPlanResponse)(nil),          // 5: tieline.v1.GetPlanResponse
-	(*GetFailureRequest)(nil),        // 6: tieline.v1.GetFailureRequest
-	(*GetFailureResponse)(nil),       // 7: tieline.v1.GetFailureResponse
-	(*GetBulletinRequest)(nil),       // 8: tieline.v1.GetBulletinRequest
-	(*GetBulletinResponse)(nil),      // 9: tieline.v1.GetBulletinResponse
-	(*GetReachedLimitsRequest)(nil),  // 10: tieline.v1.GetReachedLimitsRequest
-	(*GetReachedLimitsResponse)(nil), // 11: tieline.v1.GetReachedLimitsResponse
-	(*ForgetEpochRequest)(nil),       // 12: tieline.v1.ForgetEpochRequest
-	(*ForgetEpochResponse)(nil),      // 13: tieline.v1.ForgetEpochResponse
-	(*LeaveRequest)(nil),             // 14: tieline.v1.LeaveRequest
-	(*LeaveResponse)(nil),            // 15: tieline.v1.LeaveResponse
-	(*Ticket)(nil),                   // 16: tieline.v1.Ticket
-	(*GetInputsResponse)(nil),        // 17: tieline.v1.GetInputsResponse
-	(*Bulletin)(nil),                 // 18: tieline.v1.Bulletin
-	(*ReachedLimits)(nil),            // 19: tieline.v1.ReachedLimits
-	(*ListScenariosRequest)(nil),     // 20: tieline.v1.ListScenariosRequest
-	(*ConfirmFilesRequest)(nil),      // 21: tieline.v1.ConfirmFilesRequest
-	(*GetScheduleRequest)(nil),       // 22: tieline.v1.GetScheduleRequest
-	(*AcceptTiesRequest)(nil),        // 23: tieline.v1.AcceptTiesRequest
-	(*CapWhatIfsRequest)(nil),        // 24: tieline.v1.CapWhatIfsRequest
-	(*GetAcceptanceRequest)(nil),     // 25: tieline.v1.GetAcceptanceRequest
-	(*ListAnsweredRequest)(nil),      // 26: tieline.v1.ListAnsweredRequest
-	(*ListAuditRequest)(nil),         // 27: tieline.v1.ListAuditRequest
-	(*GetStatusRequest)(nil),         // 28: tieline.v1.GetStatusRequest
-	(*ListScenariosResponse)(nil),    // 29: tieline.v1.ListScenariosResponse
-	(*ConfirmFilesResponse)(nil),     // 30: tieline.v1.ConfirmFilesResponse
-	(*GetScheduleResponse)(nil),      // 31: tieline.v1.GetScheduleResponse
-	(*AcceptTiesResponse)(nil),       // 32: tieline.v1.AcceptTiesResponse
-	(*CapWhatIfsResponse)(nil),       // 33: tieline.v1.CapWhatIfsResponse
-	(*GetAcceptanceResponse)(nil),    // 34: tieline.v1.GetAcceptanceResponse
-	(*ListAnsweredResponse)(nil),     // 35: tieline.v1.ListAnsweredResponse
-	(*ListAuditResponse)(nil),        // 36: tieline.v1.ListAuditResponse
-	(*GetStatusResponse)(nil),        // 37: tieline.v1.GetStatusResponse
+	(*AdoptPlanRequest)(nil),         // 6: tieline.v1.AdoptPlanRequest
+	(*AdoptPlanResponse)(nil),        // 7: tieline.v1.AdoptPlanResponse
+	(*GetFailureRequest)(nil),        // 8: tieline.v1.GetFailureRequest
+	(*GetFailureResponse)(nil),       // 9: tieline.v1.GetFailureResponse
+	(*GetBulletinRequest)(nil),       // 10: tieline.v1.GetBulletinRequest
+	(*GetBulletinResponse)(nil),      // 11: tieline.v1.GetBulletinResponse
+	(*GetReachedLimitsRequest)(nil),  // 12: tieline.v1.GetReachedLimitsRequest
+	(*GetReachedLimitsResponse)(nil), // 13: tieline.v1.GetReachedLimitsResponse
+	(*ForgetEpochRequest)(nil),       // 14: tieline.v1.ForgetEpochRequest
+	(*ForgetEpochResponse)(nil),      // 15: tieline.v1.ForgetEpochResponse
+	(*LeaveRequest)(nil),             // 16: tieline.v1.LeaveRequest
+	(*LeaveResponse)(nil),            // 17: tieline.v1.LeaveResponse
+	(*Ticket)(nil),                   // 18: tieline.v1.Ticket
+	(*GetInputsResponse)(nil),        // 19: tieline.v1.GetInputsResponse
+	(*timestamppb.Timestamp)(nil),    // 20: google.protobuf.Timestamp
+	(*Bulletin)(nil),                 // 21: tieline.v1.Bulletin
+	(*ReachedLimits)(nil),            // 22: tieline.v1.ReachedLimits
+	(*ListScenariosRequest)(nil),     // 23: tieline.v1.ListScenariosRequest
+	(*ConfirmFilesRequest)(nil),      // 24: tieline.v1.ConfirmFilesRequest
+	(*GetScheduleRequest)(nil),       // 25: tieline.v1.GetScheduleRequest
+	(*AcceptTiesRequest)(nil),        // 26: tieline.v1.AcceptTiesRequest
+	(*CapWhatIfsRequest)(nil),        // 27: tieline.v1.CapWhatIfsRequest
+	(*GetAcceptanceRequest)(nil),     // 28: tieline.v1.GetAcceptanceRequest
+	(*ListAnsweredRequest)(nil),      // 29: tieline.v1.ListAnsweredRequest
+	(*ListAuditRequest)(nil),         // 30: tieline.v1.ListAuditRequest
+	(*GetStatusRequest)(nil),         // 31: tieline.v1.GetStatusRequest
+	(*ListScenariosResponse)(nil),    // 32: tieline.v1.ListScenariosResponse
+	(*ConfirmFilesResponse)(nil),     // 33: tieline.v1.ConfirmFilesResponse
+	(*GetScheduleResponse)(nil),      // 34: tieline.v1.GetScheduleResponse
+	(*AcceptTiesResponse)(nil),       // 35: tieline.v1.AcceptTiesResponse
+	(*CapWhatIfsResponse)(nil),       // 36: tieline.v1.CapWhatIfsResponse
+	(*GetAcceptanceResponse)(nil),    // 37: tieline.v1.GetAcceptanceResponse
+	(*ListAnsweredResponse)(nil),     // 38: tieline.v1.ListAnsweredResponse
+	(*ListAuditResponse)(nil),        // 39: tieline.v1.ListAuditResponse
+	(*GetStatusResponse)(nil),        // 40: tieline.v1.GetStatusResponse
 }
 var file_tieline_v1_gateway_proto_depIdxs = []int32{
-	16, // 0: tieline.v1.LoadAreaRequest.ticket:type_name -> tieline.v1.Ticket
-	17, // 1: tieline.v1.GetPlanResponse.inputs:type_name -> tieline.v1.GetInputsResponse
-	18, // 2: tieline.v1.GetBulletinResponse.bulletin:type_name -> tieline.v1.Bulletin
-	19, // 3: tieline.v1.GetReachedLimitsResponse.limits:type_name -> tieline.v1.ReachedLimits
-	16, // 4: tieline.v1.ForgetEpochRequest.ticket:type_name -> tieline.v1.Ticket
-	16, // 5: tieline.v1.LeaveRequest.ticket:type_name -> tieline.v1.Ticket
-	0,  // 6: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
-	2,  // 7: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
-	20, // 8: tieline.v1.GatewayService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	21, // 9: tieline.v1.GatewayService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	22, // 10: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	4,  // 11: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
-	6,  // 12: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
-	8,  // 13: tieline.v1.GatewayService.GetBulletin:input_type -> tieline.v1.GetBulletinRequest
-	10, // 14: tieline.v1.GatewayService.GetReachedLimits:input_type -> tieline.v1.GetReachedLimitsRequest
-	23, // 15: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
-	24, // 16: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
-	25, // 17: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
-	26, // 18: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
-	14, // 19: tieline.v1.GatewayService.Leave:input_type -> tieline.v1.LeaveRequest
-	12, // 20: tieline.v1.GatewayService.ForgetEpoch:input_type -> tieline.v1.ForgetEpochRequest
-	27, // 21: tieline.v1.GatewayService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	28, // 22: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	1,  // 23: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
-	3,  // 24: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
-	29, // 25: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	30, // 26: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	31, // 27: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	5,  // 28: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
-	7,  // 29: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
-	9,  // 30: tieline.v1.GatewayService.GetBulletin:output_type -> tieline.v1.GetBulletinResponse
-	11, // 31: tieline.v1.GatewayService.GetReachedLimits:output_type -> tieline.v1.GetReachedLimitsResponse
-	32, // 32: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
-	33, // 33: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
-	34, // 34: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
-	35, // 35: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
-	15, // 36: tieline.v1.GatewayService.Leave:output_type -> tieline.v1.LeaveResponse
-	13, // 37: tieline.v1.GatewayService.ForgetEpoch:output_type -> tieline.v1.ForgetEpochResponse
-	36, // 38: tieline.v1.GatewayService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	37, // 39: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	23, // [23:40] is the sub-list for method output_type
-	6,  // [6:23] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	18, // 0: tieline.v1.LoadAreaRequest.ticket:type_name -> tieline.v1.Ticket
+	19, // 1: tieline.v1.GetPlanResponse.inputs:type_name -> tieline.v1.GetInputsResponse
+	18, // 2: tieline.v1.AdoptPlanRequest.ticket:type_name -> tieline.v1.Ticket
+	20, // 3: tieline.v1.AdoptPlanResponse.from:type_name -> google.protobuf.Timestamp
+	20, // 4: tieline.v1.AdoptPlanResponse.until:type_name -> google.protobuf.Timestamp
+	21, // 5: tieline.v1.GetBulletinResponse.bulletin:type_name -> tieline.v1.Bulletin
+	22, // 6: tieline.v1.GetReachedLimitsResponse.limits:type_name -> tieline.v1.ReachedLimits
+	18, // 7: tieline.v1.ForgetEpochRequest.ticket:type_name -> tieline.v1.Ticket
+	18, // 8: tieline.v1.LeaveRequest.ticket:type_name -> tieline.v1.Ticket
+	0,  // 9: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
+	2,  // 10: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
+	23, // 11: tieline.v1.GatewayService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	24, // 12: tieline.v1.GatewayService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	25, // 13: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	4,  // 14: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
+	6,  // 15: tieline.v1.GatewayService.AdoptPlan:input_type -> tieline.v1.AdoptPlanRequest
+	8,  // 16: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
+	10, // 17: tieline.v1.GatewayService.GetBulletin:input_type -> tieline.v1.GetBulletinRequest
+	12, // 18: tieline.v1.GatewayService.GetReachedLimits:input_type -> tieline.v1.GetReachedLimitsRequest
+	26, // 19: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
+	27, // 20: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
+	28, // 21: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
+	29, // 22: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
+	16, // 23: tieline.v1.GatewayService.Leave:input_type -> tieline.v1.LeaveRequest
+	14, // 24: tieline.v1.GatewayService.ForgetEpoch:input_type -> tieline.v1.ForgetEpochRequest
+	30, // 25: tieline.v1.GatewayService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	31, // 26: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	1,  // 27: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
+	3,  // 28: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
+	32, // 29: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	33, // 30: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	34, // 31: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	5,  // 32: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
+	7,  // 33: tieline.v1.GatewayService.AdoptPlan:output_type -> tieline.v1.AdoptPlanResponse
+	9,  // 34: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
+	11, // 35: tieline.v1.GatewayService.GetBulletin:output_type -> tieline.v1.GetBulletinResponse
+	13, // 36: tieline.v1.GatewayService.GetReachedLimits:output_type -> tieline.v1.GetReachedLimitsResponse
+	35, // 37: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
+	36, // 38: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
+	37, // 39: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
+	38, // 40: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
+	17, // 41: tieline.v1.GatewayService.Leave:output_type -> tieline.v1.LeaveResponse
+	15, // 42: tieline.v1.GatewayService.ForgetEpoch:output_type -> tieline.v1.ForgetEpochResponse
+	39, // 43: tieline.v1.GatewayService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	40, // 44: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	27, // [27:45] is the sub-list for method output_type
+	9,  // [9:27] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_gateway_proto_init() }
@@ -1100,13 +1255,14 @@ func file_tieline_v1_gateway_proto_init() {
 		(*GetPlanRequest_Version)(nil),
 		(*GetPlanRequest_WhatIfRun)(nil),
 	}
+	file_tieline_v1_gateway_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_gateway_proto_rawDesc), len(file_tieline_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -124,8 +124,6 @@ type FrozenTask struct {
 	Flows []*Flow `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
 	// An earlier plan for that horizon, if there is one, which may still serve.
 	HintPlanJson []byte `protobuf:"bytes,4,opt,name=hint_plan_json,json=hintPlanJson,proto3" json:"hint_plan_json,omitempty"`
-	// The plan must hold from `brief.from_period`. Otherwise it may keep the periods before a later trip as well.
-	OpensExactly bool `protobuf:"varint,5,opt,name=opens_exactly,json=opensExactly,proto3" json:"opens_exactly,omitempty"`
 	// For a tail: so many of the base plan's last periods may change, if there is no tail otherwise.
 	PeriodsToPrepare uint32 `protobuf:"varint,6,opt,name=periods_to_prepare,json=periodsToPrepare,proto3" json:"periods_to_prepare,omitempty"`
 	// If set, the plan that ends where this horizon begins. The area is then to confirm a plan for its eve as well.
@@ -190,13 +188,6 @@ func (x *FrozenTask) GetHintPlanJson() []byte {
 		return x.HintPlanJson
 	}
 	return nil
-}
-
-func (x *FrozenTask) GetOpensExactly() bool {
-	if x != nil {
-		return x.OpensExactly
-	}
-	return false
 }
 
 func (x *FrozenTask) GetPeriodsToPrepare() uint32 {
@@ -910,16 +901,15 @@ const file_tieline_v1_worker_proto_rawDesc = "" +
 	"\x06inputs\x18\x03 \x01(\tR\x06inputs\x12$\n" +
 	"\x04task\x18\x04 \x01(\v2\x10.tieline.v1.TaskR\x04task\x12\x14\n" +
 	"\x05state\x18\x05 \x01(\fR\x05state\x12.\n" +
-	"\x06frozen\x18( \x01(\v2\x16.tieline.v1.FrozenTaskR\x06frozen\"\xa5\x02\n" +
+	"\x06frozen\x18( \x01(\v2\x16.tieline.v1.FrozenTaskR\x06frozen\"\x86\x02\n" +
 	"\n" +
 	"FrozenTask\x12'\n" +
 	"\x05brief\x18\x01 \x01(\v2\x11.tieline.v1.BriefR\x05brief\x12$\n" +
 	"\x0ebase_plan_json\x18\x02 \x01(\fR\fbasePlanJson\x12&\n" +
 	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12$\n" +
-	"\x0ehint_plan_json\x18\x04 \x01(\fR\fhintPlanJson\x12#\n" +
-	"\ropens_exactly\x18\x05 \x01(\bR\fopensExactly\x12,\n" +
+	"\x0ehint_plan_json\x18\x04 \x01(\fR\fhintPlanJson\x12,\n" +
 	"\x12periods_to_prepare\x18\x06 \x01(\rR\x10periodsToPrepare\x12'\n" +
-	"\x10eve_of_plan_json\x18\a \x01(\fR\reveOfPlanJson\"\xe0\x01\n" +
+	"\x10eve_of_plan_json\x18\a \x01(\fR\reveOfPlanJsonJ\x04\b\x05\x10\x06\"\xe0\x01\n" +
 	"\x0eTakeJobRequest\x12\x14\n" +
 	"\x05seats\x18\x01 \x01(\rR\x05seats\x12\x1b\n" +
 	"\twarm_runs\x18\x02 \x03(\tR\bwarmRuns\x12\x1d\n" +

@@ -176,10 +176,12 @@ function uncompared(version, reason, outages) {
 }
 
 function cutOff(version) {
-  const { revoked, replanning } = state.status?.standingVotes?.[0] ?? {};
+  const { revoked, replanning, awaitsAdoption } = state.status?.standingVotes?.[0] ?? {};
   const advice = replanning
     ? "Keep its flows. The plan does not yet allow for the last change to your files."
-    : `Keep following this plan. Its prices, changes and gain are those of version ${version} as it was published.`;
+    : awaitsAdoption
+      ? "Your area has a plan for its newest files. Run tieline adopt before you follow it."
+      : `Keep following this plan. Its prices, changes and gain are those of version ${version} as it was published.`;
   return {
     look: revoked ? "standing" : "past",
     word: "CUT OFF",

@@ -197,11 +197,10 @@ class FrozenJob:
         yield from _if_checkable(inputs, self._base)
         if (first := _first_broken(inputs, self._base)) > self._brief.from_period:
             later = self._inputs(self._file, first)
-            may_trip = first in self._trips and not self._task.opens_exactly
             with suppress(NoSolutionError, InfeasibleAreaError):
                 for plan in self._plans(later, guided=True):
                     yield inputs, plan
-                    if may_trip:  # Then it is no plan for the periods before.
+                    if first in self._trips:  # Then it is no plan for the periods before.
                         yield later, plan
         yield from ((inputs, plan) for plan in self._plans(inputs, guided=True))
 

@@ -32,10 +32,6 @@ const (
 	Replans_Replan_STATE_UNSPECIFIED Replans_Replan_State = 0
 	Replans_Replan_STATE_PLANNED     Replans_Replan_State = 1
 	Replans_Replan_STATE_FAILED      Replans_Replan_State = 2
-	// There were plans from this time on, which are no longer kept.
-	Replans_Replan_STATE_DROPPED Replans_Replan_State = 3
-	// The files changed again first. The area plans for these only if it turns out to have missed a version meanwhile.
-	Replans_Replan_STATE_OVERTAKEN Replans_Replan_State = 4
 )
 
 // Enum value maps for Replans_Replan_State.
@@ -44,15 +40,11 @@ var (
 		0: "STATE_UNSPECIFIED",
 		1: "STATE_PLANNED",
 		2: "STATE_FAILED",
-		3: "STATE_DROPPED",
-		4: "STATE_OVERTAKEN",
 	}
 	Replans_Replan_State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
 		"STATE_PLANNED":     1,
 		"STATE_FAILED":      2,
-		"STATE_DROPPED":     3,
-		"STATE_OVERTAKEN":   4,
 	}
 )
 
@@ -1368,20 +1360,17 @@ func (x *StandingPlan) GetEvePlanGzip() []byte {
 	return nil
 }
 
-// Replans lists the times at which an area has had to plan again at the flows of one standing vote.
+// Replans lists the plans that an area has made at the flows of one standing vote: those that its operator has adopted,
+// and the newest. Its periods count from the start of that vote's horizon.
 type Replans struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replans []*Replans_Replan      `protobuf:"bytes,1,rep,name=replans,proto3" json:"replans,omitempty"`
 	// The number of the one whose plan the last missed version has, or 0 for the vote's own.
 	Published uint64 `protobuf:"varint,2,opt,name=published,proto3" json:"published,omitempty"`
-	// That version has an outdated plan or that of a reopening, which the area has never followed.
-	PublishedUnfollowed bool `protobuf:"varint,3,opt,name=published_unfollowed,json=publishedUnfollowed,proto3" json:"published_unfollowed,omitempty"`
-	// The area was cut off after its horizon had run out, so it followed the plan for the next roll.
-	FollowedTail bool `protobuf:"varint,4,opt,name=followed_tail,json=followedTail,proto3" json:"followed_tail,omitempty"`
-	// Set with the first followed plan: one period before the horizon begins. Until then only a run says what has passed.
-	ClockCountsUnixMs int64 `protobuf:"varint,5,opt,name=clock_counts_unix_ms,json=clockCountsUnixMs,proto3" json:"clock_counts_unix_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only in format 7: the area had followed the plan for the next roll.
+	FollowedTail  bool `protobuf:"varint,4,opt,name=followed_tail,json=followedTail,proto3" json:"followed_tail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Replans) Reset() {
@@ -1428,25 +1417,11 @@ func (x *Replans) GetPublished() uint64 {
 	return 0
 }
 
-func (x *Replans) GetPublishedUnfollowed() bool {
-	if x != nil {
-		return x.PublishedUnfollowed
-	}
-	return false
-}
-
 func (x *Replans) GetFollowedTail() bool {
 	if x != nil {
 		return x.FollowedTail
 	}
 	return false
-}
-
-func (x *Replans) GetClockCountsUnixMs() int64 {
-	if x != nil {
-		return x.ClockCountsUnixMs
-	}
-	return 0
 }
 
 // Revocation ends some of an area's standing votes.
@@ -1808,25 +1783,22 @@ func (x *Carried_Tie) GetMw() float64 {
 
 type Replans_Replan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// It counts from 1, and names the StandingPlan and its files.
+	// It names the StandingPlan and its files. 0 is the vote's own, which is listed only if it was adopted.
 	Number uint64               `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	State  Replans_Replan_State `protobuf:"varint,2,opt,name=state,proto3,enum=tieline.records.v1.Replans_Replan_State" json:"state,omitempty"`
 	// A digest of those files.
 	Files []byte `protobuf:"bytes,3,opt,name=files,proto3" json:"files,omitempty"`
-	// When they changed, in the coordinator's time.
-	SinceUnixMs int64 `protobuf:"varint,4,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
-	// Unless 0, that time is a guess by the leader with this name, which had yet to hear from the coordinator.
-	GuessedBy uint64 `protobuf:"fixed64,5,opt,name=guessed_by,json=guessedBy,proto3" json:"guessed_by,omitempty"`
-	// That time again, counted from the start of that leader's term. It lets the leader correct its guess.
-	GuessedAfterMs int64 `protobuf:"varint,10,opt,name=guessed_after_ms,json=guessedAfterMs,proto3" json:"guessed_after_ms,omitempty"`
-	// When the plan first differs from the one that the area followed before, or 0 if the clock never gets there.
-	DepartsUnixMs int64 `protobuf:"varint,6,opt,name=departs_unix_ms,json=departsUnixMs,proto3" json:"departs_unix_ms,omitempty"`
-	// The area was cut off with this plan in force, or a version has it. So later plans continue it.
-	Followed bool `protobuf:"varint,7,opt,name=followed,proto3" json:"followed,omitempty"`
-	// It was not in force when it departed, so it continues a past that has not happened. It is never followed.
-	Outdated bool `protobuf:"varint,9,opt,name=outdated,proto3" json:"outdated,omitempty"`
-	// The last attempt to plan these files for a missed version that opens earlier periods than their plan does.
-	Reopening     *Replans_Reopening `protobuf:"bytes,8,opt,name=reopening,proto3" json:"reopening,omitempty"`
+	// The operator has put it in force. The last such plan is the area's record.
+	Adopted bool `protobuf:"varint,7,opt,name=adopted,proto3" json:"adopted,omitempty"`
+	// The first period that was planned for those files or, once it is adopted, from which it is in force.
+	FromPeriod uint32 `protobuf:"varint,11,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
+	// The first in which it differs from the record. It cannot be adopted from a later one.
+	DepartsPeriod uint32 `protobuf:"varint,12,opt,name=departs_period,json=departsPeriod,proto3" json:"departs_period,omitempty"`
+	// Unless 0, an attempt to adopt it has asked for a plan from this period, and the operator may have stated that.
+	AskedFromPeriod uint32 `protobuf:"varint,13,opt,name=asked_from_period,json=askedFromPeriod,proto3" json:"asked_from_period,omitempty"`
+	Stated          bool   `protobuf:"varint,14,opt,name=stated,proto3" json:"stated,omitempty"`
+	// Why there is no plan.
+	Failure       string `protobuf:"bytes,15,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1882,114 +1854,46 @@ func (x *Replans_Replan) GetFiles() []byte {
 	return nil
 }
 
-func (x *Replans_Replan) GetSinceUnixMs() int64 {
+func (x *Replans_Replan) GetAdopted() bool {
 	if x != nil {
-		return x.SinceUnixMs
-	}
-	return 0
-}
-
-func (x *Replans_Replan) GetGuessedBy() uint64 {
-	if x != nil {
-		return x.GuessedBy
-	}
-	return 0
-}
-
-func (x *Replans_Replan) GetGuessedAfterMs() int64 {
-	if x != nil {
-		return x.GuessedAfterMs
-	}
-	return 0
-}
-
-func (x *Replans_Replan) GetDepartsUnixMs() int64 {
-	if x != nil {
-		return x.DepartsUnixMs
-	}
-	return 0
-}
-
-func (x *Replans_Replan) GetFollowed() bool {
-	if x != nil {
-		return x.Followed
+		return x.Adopted
 	}
 	return false
 }
 
-func (x *Replans_Replan) GetOutdated() bool {
-	if x != nil {
-		return x.Outdated
-	}
-	return false
-}
-
-func (x *Replans_Replan) GetReopening() *Replans_Reopening {
-	if x != nil {
-		return x.Reopening
-	}
-	return nil
-}
-
-type Replans_Reopening struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// That version's horizon and first open period.
-	StartUnixMs   int64  `protobuf:"varint,1,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
-	FromPeriod    uint32 `protobuf:"varint,2,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
-	Planned       bool   `protobuf:"varint,3,opt,name=planned,proto3" json:"planned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Replans_Reopening) Reset() {
-	*x = Replans_Reopening{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Replans_Reopening) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Replans_Reopening) ProtoMessage() {}
-
-func (x *Replans_Reopening) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Replans_Reopening.ProtoReflect.Descriptor instead.
-func (*Replans_Reopening) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{18, 1}
-}
-
-func (x *Replans_Reopening) GetStartUnixMs() int64 {
-	if x != nil {
-		return x.StartUnixMs
-	}
-	return 0
-}
-
-func (x *Replans_Reopening) GetFromPeriod() uint32 {
+func (x *Replans_Replan) GetFromPeriod() uint32 {
 	if x != nil {
 		return x.FromPeriod
 	}
 	return 0
 }
 
-func (x *Replans_Reopening) GetPlanned() bool {
+func (x *Replans_Replan) GetDepartsPeriod() uint32 {
 	if x != nil {
-		return x.Planned
+		return x.DepartsPeriod
+	}
+	return 0
+}
+
+func (x *Replans_Replan) GetAskedFromPeriod() uint32 {
+	if x != nil {
+		return x.AskedFromPeriod
+	}
+	return 0
+}
+
+func (x *Replans_Replan) GetStated() bool {
+	if x != nil {
+		return x.Stated
 	}
 	return false
+}
+
+func (x *Replans_Replan) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
 }
 
 var File_tieline_records_v1_records_proto protoreflect.FileDescriptor
@@ -2108,37 +2012,26 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x05files\x18\x06 \x01(\fR\x05files\x12\x1a\n" +
 	"\bproposal\x18\a \x01(\x06R\bproposal\x12&\n" +
 	"\x0fclock_offset_ms\x18\b \x01(\x03R\rclockOffsetMs\x12\"\n" +
-	"\reve_plan_gzip\x18\t \x01(\fR\vevePlanGzip\"\xd2\x06\n" +
+	"\reve_plan_gzip\x18\t \x01(\fR\vevePlanGzip\"\xac\x04\n" +
 	"\aReplans\x12<\n" +
 	"\areplans\x18\x01 \x03(\v2\".tieline.records.v1.Replans.ReplanR\areplans\x12\x1c\n" +
-	"\tpublished\x18\x02 \x01(\x04R\tpublished\x121\n" +
-	"\x14published_unfollowed\x18\x03 \x01(\bR\x13publishedUnfollowed\x12#\n" +
-	"\rfollowed_tail\x18\x04 \x01(\bR\ffollowedTail\x12/\n" +
-	"\x14clock_counts_unix_ms\x18\x05 \x01(\x03R\x11clockCountsUnixMs\x1a\xf5\x03\n" +
+	"\tpublished\x18\x02 \x01(\x04R\tpublished\x12#\n" +
+	"\rfollowed_tail\x18\x04 \x01(\bR\ffollowedTail\x1a\x93\x03\n" +
 	"\x06Replan\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12>\n" +
 	"\x05state\x18\x02 \x01(\x0e2(.tieline.records.v1.Replans.Replan.StateR\x05state\x12\x14\n" +
-	"\x05files\x18\x03 \x01(\fR\x05files\x12\"\n" +
-	"\rsince_unix_ms\x18\x04 \x01(\x03R\vsinceUnixMs\x12\x1d\n" +
-	"\n" +
-	"guessed_by\x18\x05 \x01(\x06R\tguessedBy\x12(\n" +
-	"\x10guessed_after_ms\x18\n" +
-	" \x01(\x03R\x0eguessedAfterMs\x12&\n" +
-	"\x0fdeparts_unix_ms\x18\x06 \x01(\x03R\rdepartsUnixMs\x12\x1a\n" +
-	"\bfollowed\x18\a \x01(\bR\bfollowed\x12\x1a\n" +
-	"\boutdated\x18\t \x01(\bR\boutdated\x12C\n" +
-	"\treopening\x18\b \x01(\v2%.tieline.records.v1.Replans.ReopeningR\treopening\"k\n" +
+	"\x05files\x18\x03 \x01(\fR\x05files\x12\x18\n" +
+	"\aadopted\x18\a \x01(\bR\aadopted\x12\x1f\n" +
+	"\vfrom_period\x18\v \x01(\rR\n" +
+	"fromPeriod\x12%\n" +
+	"\x0edeparts_period\x18\f \x01(\rR\rdepartsPeriod\x12*\n" +
+	"\x11asked_from_period\x18\r \x01(\rR\x0faskedFromPeriod\x12\x16\n" +
+	"\x06stated\x18\x0e \x01(\bR\x06stated\x12\x18\n" +
+	"\afailure\x18\x0f \x01(\tR\afailure\"O\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PLANNED\x10\x01\x12\x10\n" +
-	"\fSTATE_FAILED\x10\x02\x12\x11\n" +
-	"\rSTATE_DROPPED\x10\x03\x12\x13\n" +
-	"\x0fSTATE_OVERTAKEN\x10\x04\x1aj\n" +
-	"\tReopening\x12\"\n" +
-	"\rstart_unix_ms\x18\x01 \x01(\x03R\vstartUnixMs\x12\x1f\n" +
-	"\vfrom_period\x18\x02 \x01(\rR\n" +
-	"fromPeriod\x12\x18\n" +
-	"\aplanned\x18\x03 \x01(\bR\aplanned\"y\n" +
+	"\fSTATE_FAILED\x10\x02\"\x04\b\x03\x10\x03\"\x04\b\x04\x10\x04J\x04\b\x04\x10\aJ\x04\b\b\x10\vJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"y\n" +
 	"\n" +
 	"Revocation\x12'\n" +
 	"\x0fthrough_version\x18\x01 \x01(\x04R\x0ethroughVersion\x12\x12\n" +
@@ -2178,7 +2071,7 @@ func file_tieline_records_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_records_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_tieline_records_v1_records_proto_goTypes = []any{
 	(Replans_Replan_State)(0),     // 0: tieline.records.v1.Replans.Replan.State
 	(*Counter)(nil),               // 1: tieline.records.v1.Counter
@@ -2207,65 +2100,63 @@ var file_tieline_records_v1_records_proto_goTypes = []any{
 	nil,                           // 24: tieline.records.v1.Silences.MsEntry
 	(*Carried_Tie)(nil),           // 25: tieline.records.v1.Carried.Tie
 	(*Replans_Replan)(nil),        // 26: tieline.records.v1.Replans.Replan
-	(*Replans_Reopening)(nil),     // 27: tieline.records.v1.Replans.Reopening
-	(*v1.Run)(nil),                // 28: tieline.v1.Run
-	(*v1.PlanKey)(nil),            // 29: tieline.v1.PlanKey
-	(*v1.Timetable)(nil),          // 30: tieline.v1.Timetable
-	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
-	(*v1.Grid)(nil),               // 32: tieline.v1.Grid
-	(*v1.Price)(nil),              // 33: tieline.v1.Price
-	(*v1.Flow)(nil),               // 34: tieline.v1.Flow
-	(*v1.ShadowPrice)(nil),        // 35: tieline.v1.ShadowPrice
-	(*v1.StandingVote)(nil),       // 36: tieline.v1.StandingVote
-	(*v1.Progress)(nil),           // 37: tieline.v1.Progress
-	(*v1.Certificate)(nil),        // 38: tieline.v1.Certificate
-	(*v1.Token)(nil),              // 39: tieline.v1.Token
-	(*v1.Progress_Sample)(nil),    // 40: tieline.v1.Progress.Sample
-	(*v1.Brief)(nil),              // 41: tieline.v1.Brief
-	(*v1.Answer)(nil),             // 42: tieline.v1.Answer
-	(*v1.Holding)(nil),            // 43: tieline.v1.Holding
-	(*v1.Limit)(nil),              // 44: tieline.v1.Limit
+	(*v1.Run)(nil),                // 27: tieline.v1.Run
+	(*v1.PlanKey)(nil),            // 28: tieline.v1.PlanKey
+	(*v1.Timetable)(nil),          // 29: tieline.v1.Timetable
+	(*timestamppb.Timestamp)(nil), // 30: google.protobuf.Timestamp
+	(*v1.Grid)(nil),               // 31: tieline.v1.Grid
+	(*v1.Price)(nil),              // 32: tieline.v1.Price
+	(*v1.Flow)(nil),               // 33: tieline.v1.Flow
+	(*v1.ShadowPrice)(nil),        // 34: tieline.v1.ShadowPrice
+	(*v1.StandingVote)(nil),       // 35: tieline.v1.StandingVote
+	(*v1.Progress)(nil),           // 36: tieline.v1.Progress
+	(*v1.Certificate)(nil),        // 37: tieline.v1.Certificate
+	(*v1.Token)(nil),              // 38: tieline.v1.Token
+	(*v1.Progress_Sample)(nil),    // 39: tieline.v1.Progress.Sample
+	(*v1.Brief)(nil),              // 40: tieline.v1.Brief
+	(*v1.Answer)(nil),             // 41: tieline.v1.Answer
+	(*v1.Holding)(nil),            // 42: tieline.v1.Holding
+	(*v1.Limit)(nil),              // 43: tieline.v1.Limit
 }
 var file_tieline_records_v1_records_proto_depIdxs = []int32{
 	24, // 0: tieline.records.v1.Silences.ms:type_name -> tieline.records.v1.Silences.MsEntry
-	28, // 1: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
-	29, // 2: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
-	30, // 3: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
-	31, // 4: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
-	32, // 5: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
-	33, // 6: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
-	34, // 7: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
+	27, // 1: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
+	28, // 2: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
+	29, // 3: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
+	30, // 4: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
+	31, // 5: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
+	32, // 6: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
+	33, // 7: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
 	7,  // 8: tieline.records.v1.Basis.carried:type_name -> tieline.records.v1.Carried
-	35, // 9: tieline.records.v1.Basis.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	36, // 10: tieline.records.v1.Basis.standing_votes:type_name -> tieline.v1.StandingVote
+	34, // 9: tieline.records.v1.Basis.shadow_prices:type_name -> tieline.v1.ShadowPrice
+	35, // 10: tieline.records.v1.Basis.standing_votes:type_name -> tieline.v1.StandingVote
 	25, // 11: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
-	29, // 12: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	34, // 13: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	28, // 12: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	33, // 13: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
 	6,  // 14: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	37, // 15: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	38, // 16: tieline.records.v1.Proposal.certificate:type_name -> tieline.v1.Certificate
-	39, // 17: tieline.records.v1.Proposal.salts:type_name -> tieline.v1.Token
-	37, // 18: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	36, // 15: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	37, // 16: tieline.records.v1.Proposal.certificate:type_name -> tieline.v1.Certificate
+	38, // 17: tieline.records.v1.Proposal.salts:type_name -> tieline.v1.Token
+	36, // 18: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
 	11, // 19: tieline.records.v1.Checkpoint.repriced:type_name -> tieline.records.v1.Repriced
-	40, // 20: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
-	31, // 21: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	41, // 22: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
-	42, // 23: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	43, // 24: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	36, // 25: tieline.records.v1.StandingPlan.vote:type_name -> tieline.v1.StandingVote
-	41, // 26: tieline.records.v1.StandingPlan.brief:type_name -> tieline.v1.Brief
-	34, // 27: tieline.records.v1.StandingPlan.flows:type_name -> tieline.v1.Flow
+	39, // 20: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
+	30, // 21: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	40, // 22: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	41, // 23: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	42, // 24: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	35, // 25: tieline.records.v1.StandingPlan.vote:type_name -> tieline.v1.StandingVote
+	40, // 26: tieline.records.v1.StandingPlan.brief:type_name -> tieline.v1.Brief
+	33, // 27: tieline.records.v1.StandingPlan.flows:type_name -> tieline.v1.Flow
 	26, // 28: tieline.records.v1.Replans.replans:type_name -> tieline.records.v1.Replans.Replan
-	28, // 29: tieline.records.v1.Sealed.figures:type_name -> tieline.v1.Run
-	44, // 30: tieline.records.v1.Sealed.limits:type_name -> tieline.v1.Limit
+	27, // 29: tieline.records.v1.Sealed.figures:type_name -> tieline.v1.Run
+	43, // 30: tieline.records.v1.Sealed.limits:type_name -> tieline.v1.Limit
 	7,  // 31: tieline.records.v1.Sealed.carried:type_name -> tieline.records.v1.Carried
 	0,  // 32: tieline.records.v1.Replans.Replan.state:type_name -> tieline.records.v1.Replans.Replan.State
-	27, // 33: tieline.records.v1.Replans.Replan.reopening:type_name -> tieline.records.v1.Replans.Reopening
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }
@@ -2281,7 +2172,7 @@ func file_tieline_records_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_records_v1_records_proto_rawDesc), len(file_tieline_records_v1_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,6 +50,9 @@ const (
 	GatewayServiceGetScheduleProcedure = "/tieline.v1.GatewayService/GetSchedule"
 	// GatewayServiceGetPlanProcedure is the fully-qualified name of the GatewayService's GetPlan RPC.
 	GatewayServiceGetPlanProcedure = "/tieline.v1.GatewayService/GetPlan"
+	// GatewayServiceAdoptPlanProcedure is the fully-qualified name of the GatewayService's AdoptPlan
+	// RPC.
+	GatewayServiceAdoptPlanProcedure = "/tieline.v1.GatewayService/AdoptPlan"
 	// GatewayServiceGetFailureProcedure is the fully-qualified name of the GatewayService's GetFailure
 	// RPC.
 	GatewayServiceGetFailureProcedure = "/tieline.v1.GatewayService/GetFailure"
@@ -102,6 +105,9 @@ type GatewayServiceClient interface {
 	GetSchedule(context.Context, *v1.GetScheduleRequest) (*v1.GetScheduleResponse, error)
 	// GetPlan reads the area's plan for a version or for an evaluated what-if.
 	GetPlan(context.Context, *v1.GetPlanRequest) (*v1.GetPlanResponse, error)
+	// AdoptPlan puts the plan for the area's newest files in force, with its tail, at the flows of its standing vote.
+	// Later runs continue from it. It needs no coordinator, and is `unavailable` until a worker has made that plan.
+	AdoptPlan(context.Context, *v1.AdoptPlanRequest) (*v1.AdoptPlanResponse, error)
 	// GetFailure reads the text of the error that this area met in a run.
 	GetFailure(context.Context, *v1.GetFailureRequest) (*v1.GetFailureResponse, error)
 	// GetBulletin asks the coordinator what has happened there since a version, and whether the next run could start.
@@ -173,6 +179,12 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+GatewayServiceGetPlanProcedure,
 			connect.WithSchema(gatewayServiceMethods.ByName("GetPlan")),
+			connect.WithClientOptions(opts...),
+		),
+		adoptPlan: connect.NewClient[v1.AdoptPlanRequest, v1.AdoptPlanResponse](
+			httpClient,
+			baseURL+GatewayServiceAdoptPlanProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("AdoptPlan")),
 			connect.WithClientOptions(opts...),
 		),
 		getFailure: connect.NewClient[v1.GetFailureRequest, v1.GetFailureResponse](
@@ -252,6 +264,7 @@ type gatewayServiceClient struct {
 	confirmFiles     *connect.Client[v1.ConfirmFilesRequest, v1.ConfirmFilesResponse]
 	getSchedule      *connect.Client[v1.GetScheduleRequest, v1.GetScheduleResponse]
 	getPlan          *connect.Client[v1.GetPlanRequest, v1.GetPlanResponse]
+	adoptPlan        *connect.Client[v1.AdoptPlanRequest, v1.AdoptPlanResponse]
 	getFailure       *connect.Client[v1.GetFailureRequest, v1.GetFailureResponse]
 	getBulletin      *connect.Client[v1.GetBulletinRequest, v1.GetBulletinResponse]
 	getReachedLimits *connect.Client[v1.GetReachedLimitsRequest, v1.GetReachedLimitsResponse]
@@ -313,6 +326,15 @@ func (c *gatewayServiceClient) GetSchedule(ctx context.Context, req *v1.GetSched
 // GetPlan calls tieline.v1.GatewayService.GetPlan.
 func (c *gatewayServiceClient) GetPlan(ctx context.Context, req *v1.GetPlanRequest) (*v1.GetPlanResponse, error) {
 	response, err := c.getPlan.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AdoptPlan calls tieline.v1.GatewayService.AdoptPlan.
+func (c *gatewayServiceClient) AdoptPlan(ctx context.Context, req *v1.AdoptPlanRequest) (*v1.AdoptPlanResponse, error) {
+	response, err := c.adoptPlan.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -436,6 +458,9 @@ type GatewayServiceHandler interface {
 	GetSchedule(context.Context, *v1.GetScheduleRequest) (*v1.GetScheduleResponse, error)
 	// GetPlan reads the area's plan for a version or for an evaluated what-if.
 	GetPlan(context.Context, *v1.GetPlanRequest) (*v1.GetPlanResponse, error)
+	// AdoptPlan puts the plan for the area's newest files in force, with its tail, at the flows of its standing vote.
+	// Later runs continue from it. It needs no coordinator, and is `unavailable` until a worker has made that plan.
+	AdoptPlan(context.Context, *v1.AdoptPlanRequest) (*v1.AdoptPlanResponse, error)
 	// GetFailure reads the text of the error that this area met in a run.
 	GetFailure(context.Context, *v1.GetFailureRequest) (*v1.GetFailureResponse, error)
 	// GetBulletin asks the coordinator what has happened there since a version, and whether the next run could start.
@@ -503,6 +528,12 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		GatewayServiceGetPlanProcedure,
 		svc.GetPlan,
 		connect.WithSchema(gatewayServiceMethods.ByName("GetPlan")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gatewayServiceAdoptPlanHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceAdoptPlanProcedure,
+		svc.AdoptPlan,
+		connect.WithSchema(gatewayServiceMethods.ByName("AdoptPlan")),
 		connect.WithHandlerOptions(opts...),
 	)
 	gatewayServiceGetFailureHandler := connect.NewUnaryHandlerSimple(
@@ -585,6 +616,8 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceGetScheduleHandler.ServeHTTP(w, r)
 		case GatewayServiceGetPlanProcedure:
 			gatewayServiceGetPlanHandler.ServeHTTP(w, r)
+		case GatewayServiceAdoptPlanProcedure:
+			gatewayServiceAdoptPlanHandler.ServeHTTP(w, r)
 		case GatewayServiceGetFailureProcedure:
 			gatewayServiceGetFailureHandler.ServeHTTP(w, r)
 		case GatewayServiceGetBulletinProcedure:
@@ -638,6 +671,10 @@ func (UnimplementedGatewayServiceHandler) GetSchedule(context.Context, *v1.GetSc
 
 func (UnimplementedGatewayServiceHandler) GetPlan(context.Context, *v1.GetPlanRequest) (*v1.GetPlanResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.GetPlan is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) AdoptPlan(context.Context, *v1.AdoptPlanRequest) (*v1.AdoptPlanResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.GatewayService.AdoptPlan is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) GetFailure(context.Context, *v1.GetFailureRequest) (*v1.GetFailureResponse, error) {
