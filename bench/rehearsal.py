@@ -28,7 +28,7 @@ from tieline.area.tasks.responder import Responder
 from tieline.area.worker.config import share_of_floor
 from tieline.reference.audit import starting_flows
 from tieline.study import Result, Study
-from tieline.v1.border_pb2 import Task
+from tieline.v1.border_pb2 import OutsideEquivalent, Task
 from tieline.v1.coordinator_pb2 import Progress
 from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
 
@@ -202,7 +202,10 @@ class _Stage:
         for call in (call for call in calls if call["Task"]):
             name, task = _CallName.of(call), Task.FromString(base64.b64decode(call["Task"]))
             job = Job(task=task, state=self._states[task.from_state].state).SerializeToString()
-            futures[name] = task, self._workers[name.area].submit(_answer, name.branch, job)
+            futures[name] = (
+                task,
+                self._workers[name.area].submit(_answer, name.branch, job, call["Outside"]),
+            )
         for name, (task, future) in futures.items():
             data, seconds = future.result()
             reply = FinishJobRequest.FromString(data)
@@ -273,18 +276,21 @@ def _inputs(study: Study, area: str, setting: Setting) -> bytes:
 
 # In each area's process. A branch has a solver of its own, as it would on a spare worker.
 _responders: defaultdict[int, Responder]
+_message: GetInputsResponse
 
 
 def _start(inputs: bytes, solver: str, search: SearchSettings) -> None:
-    global _responders
+    global _message, _responders
     load_solver(solver)  # as a worker does before it is ready
-    _responders = defaultdict(
-        partial(Responder, GetInputsResponse.FromString(inputs), solver, search)
-    )
+    _message = GetInputsResponse.FromString(inputs)
+    _responders = defaultdict(partial(Responder, _message, solver, search))
 
 
-def _answer(branch: int, job: bytes) -> tuple[bytes, float]:
+def _answer(branch: int, job: bytes, outside: dict[str, Any] | None) -> tuple[bytes, float]:
     started = _processor_s()
+    if outside and not _message.brief.HasField("outside"):  # A new brief takes new responders.
+        _message.brief.outside.CopyFrom(OutsideEquivalent(**outside))
+        _responders.clear()
     reply = _responders[branch].answer(Job.FromString(job))
     return reply.SerializeToString(), _processor_s() - started
 

@@ -38,7 +38,9 @@ type event struct {
 
 type call struct {
 	method.CallName
-	Task []byte // only the first time that the call is listed
+	// These two come only the first time that the call is listed.
+	Task    []byte
+	Outside *pb.OutsideEquivalent
 }
 
 type standing struct {
@@ -108,6 +110,7 @@ func negotiate(in *json.Decoder, out *json.Encoder) error {
 			c := call{CallName: open.CallName}
 			if !listed[c.CallName] {
 				var err error
+				c.Outside = run.Outside(open.Area)
 				if c.Task, err = proto.Marshal(open.Task); err != nil {
 					return err
 				}

@@ -192,6 +192,7 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 		checkNumbers("residual_change", []float64{answer.GetResidualChange()}, 1, true),
 		checkNumbers("residual", []float64{answer.GetResidual()}, 1, true),
 		checkNumbers("typical_price", []float64{answer.GetTypicalPrice()}, 1, true),
+		checkNumbers("base_mva", []float64{answer.GetBaseMva()}, 1, true),
 		checkNumbers("excess_mw", []float64{answer.GetExcessMw()}, 1, true),
 	); err != nil {
 		return err

@@ -88,13 +88,12 @@ func (m *market) tiesDeliver(scheduleMW, flowsMW table.Table, t int, nearMW, mar
 	return true
 }
 
-// askToCheckLines asks the areas whose verdict is missing or out of date. A circulation does not touch the
-// lines of an area whose ties meet at one bus.
+// askToCheckLines asks the areas whose verdict is missing or out of date.
 func (b *branch) askToCheckLines(m *market, flowsMW table.Table, doubtsMW []float64) {
 	b.askAside(func(a *area) *pb.Task {
 		exportsMW, state := m.coupling.Exports(a.Index, flowsMW)[:a.Ties], m.Areas[a.Index].confirmedState()
 		was := a.Lines
-		if !m.steers(a) || was.State == state && slices.EqualFunc(was.ExportsMW, exportsMW, slices.Equal) {
+		if !m.mindsLoopFlows(a) || was.State == state && slices.EqualFunc(was.ExportsMW, exportsMW, slices.Equal) {
 			return nil
 		}
 		a.Lines = lineCheck{State: state, ExportsMW: exportsMW}

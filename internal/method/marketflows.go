@@ -6,7 +6,6 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
-	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/table"
 )
 
@@ -35,6 +34,11 @@ func (a *area) withNetOf(exportsMW table.Table, netMW func(t int) float64) table
 
 // steers reports whether the area's dispatch can change its market flows.
 func (m *market) steers(a *area) bool { return a.meshed() && !m.coupling.Meshes[a.Index].OneBus }
+
+// mindsLoopFlows reports whether a circulation can overload something that the area watches.
+func (m *market) mindsLoopFlows(a *area) bool {
+	return m.steers(a) || m.coupling.Meshes[a.Index].Outside != nil
+}
 
 // lawfulPrices are the proving prices in a grid with loops, where the prices on an area's ties may truly
 // differ. An area's split between its ties costs nothing until a line is full, so any error in those
@@ -111,36 +115,6 @@ func (m *market) firmWhereStuck(a *area, wasMW, movedMW table.Table) {
 func (p *pricing) straining(b *branch) bool {
 	return p.Rounds < b.run.Settings.Kirchhoff.StrainingRounds && !b.run.Budget.hurried() &&
 		b.Market.some(func(a *area) bool { return called(a) && a.Straining })
-}
-
-// surveying comes first in a run whose ties have reactances. Each area that a loop may pass through tells
-// the reactances between its own ties. That takes no solver, so even a slow area is waited for.
-type surveying struct{}
-
-func needsSurvey(b *branch) bool { return b.run.Coupling.Meshed() && !b.run.Surveyed }
-
-func startSurveying(*branch) stage { return &surveying{} }
-
-func (*surveying) step(b *branch) event {
-	r, m := b.run, b.Market
-	if b.StageRounds == 0 {
-		b.askOnly((*area).meshed, func(*area) *pb.Task { return &pb.Task{Kind: &pb.Task_Survey{Survey: &pb.SurveyTask{}}} })
-		return pending
-	}
-	if r.Surveyed = true; r.Base.Warm {
-		m.clear()
-	}
-	if r.Base.FlowsMW != nil { // A version has no market flows, so today's stand in until the areas have answered.
-		r.Base.FlowsMW = slices.Concat(r.Base.FlowsMW, m.FlowsMW[len(r.Base.FlowsMW):])
-	}
-	return started
-}
-
-func (*surveying) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
-	a.State = 0
-	if name := b.run.Names[a.Index]; b.run.Coupling.Describe(a.Index, answer.GetThevenin()) != nil {
-		b.run.Failure = &Failure{pb.Run_REFUSAL_BAD_INPUT, "the reactances of " + name + " cancel, so no power flow exists", []string{name}}
-	}
 }
 
 // meshed reports whether the area has rows of market flows, after those of its ties.

@@ -82,7 +82,7 @@ func (p *pump) countMisses(b *branch, mismatchesMW table.Table) {
 	for t := range p.Misses {
 		missed := b.Market.shortIn(t) || p.Astray[t]
 		for i, a := range b.Market.Areas {
-			if b.Market.steers(a) && !a.meets(a.Ties, t) {
+			if b.Market.mindsLoopFlows(a) && !a.meets(a.Ties, t) {
 				p.FullLines[i][t]++
 			}
 		}

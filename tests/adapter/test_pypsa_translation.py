@@ -114,7 +114,7 @@ def test_a_solved_network_with_a_phase_shift_keeps_pypsas_optimum(tmp_path):
     n.optimize(log_to_console=False, include_objective_constant=False, threads=1)
     n.remove("Generator", "tie")
     inputs = inputs_of(study(tmp_path, n))
-    assert not isinstance(engine_for_own_file(inputs, DEFAULT_SETTINGS), TranslatedEngine)
+    assert isinstance(engine_for_own_file(inputs, DEFAULT_SETTINGS), TranslatedEngine)
     own = OwnModel(inputs)
     best = own.solve(prices_only(-HOURS * PRICES[None], 0), own.nothing_fixed(), integral=True)
     assert validate(inputs, own.plan(best)).violations == ()

@@ -34,6 +34,7 @@ def files(folder: Path) -> dict[Path, bytes]:
         {"buses": 600, "periods": 4},
         {"reactances": True, "areas": 5},
         {"contingencies": True, "buses": 30},
+        {"contingencies": True, "reactances": True, "areas": 5},
         {"storage": True, "losses": True, "flow_based": True, "period_minutes": 15},
         {"reactances": True, "buses": 600, "periods": 4},
     ],

@@ -65,7 +65,9 @@ def test_an_awkward_case_becomes_a_feasible_study(tmp_path: Path) -> None:
     curve = [(point["mw"], point["cost"]) for point in unit["piecewise_production"]]
     assert curve == [(10, 300), (20, 600), (50, 1500), (80, 3000), (100, 4000)]
     assert unit["startup"][0]["cost"] == 500
-    assert [remark.split()[0] for remark in remarks] == ["Buses", "Buses", "Negative", "Phase"]
+    assert [remark.split()[0] for remark in remarks] == ["Buses", "Buses", "Negative"]
+    assert one["network"]["lines"]["l2"]["shift_degrees"] == 5
+    assert one["network"]["base_mva"] == 100
     study.write(tmp_path)
     assert relax_central(load_study(tmp_path)).bound is not None
 
@@ -104,7 +106,7 @@ def test_an_awkward_case_becomes_a_feasible_study(tmp_path: Path) -> None:
         ("0  60 0", "0 -60 0", "mpc.branch: row 3 has a RATE_A that is negative"),
         ("60 0 0 0   0 1 -30 30", "60 0 0 0 0 1 30 -30", "row 3 has nothing between its ANGMIN"),
         ("60 0 0 0   0 1 -30 30", "60 0 0 0 0 1 20 30", "row 3 has no flow within both"),
-        ("5 1 -30 30", "5 1 -2 30", "mpc.branch: row 2 limits the angle more in one direction"),
+        ("5 1 -30 30", "0 1 -2 30", "mpc.branch: row 2 limits the angle more in one direction"),
         ("mpc.baseMVA = 100;", "", "mpc.baseMVA: must be a positive number"),
         ("3 1  90 0 0 0 2 ", "3 1 90 0 0 0 2.5 ", "row 3 has a BUS_AREA that is not a whole"),
         ("50 1500", "50 2500", "mpc.gencost: row 2 is not convex"),
@@ -187,6 +189,7 @@ def test_nothing_is_simplified_in_silence(tmp_path, old, new, remark):
         ("-0.2 0 60 0 0 0 0 1 -2 4", (17.453, 34.907)),
         ("0.2 0 60 0 0 0 0 1 0 360", (60, 0)),
         ("0.2 0 60 0 0 0 0 1 0 0", (60, 60)),
+        ("0.2 0 60 0 0 0 150 1 148 154", (34.907, 17.453)),
     ],
 )
 def test_limits_on_the_angle_limit_the_flow(tmp_path, branch, limits_mw):

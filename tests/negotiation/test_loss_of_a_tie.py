@@ -1,21 +1,14 @@
 """Two equal circuits of 50 MW bring cheap power to `b`. If one trips, the other carries it all."""
 
 import pytest
-from tieline import BadRequestError
 from tieline.study import load_study
 
 from bench.rehearsal import Setting, rehearse
 from tests.cluster.rig import write_json
 from tests.page.pair import PERIODS, TIE, area
 
-NO_SUCH_LINE = pytest.mark.xfail(
-    strict=True, raises=BadRequestError, reason="known issue KB8: no tie can be a contingency"
-)
 
-
-@pytest.mark.parametrize(
-    ("contingencies", "each_mw"), [([], 50), pytest.param(["one"], 25, marks=NO_SUCH_LINE)]
-)
+@pytest.mark.parametrize(("contingencies", "each_mw"), [([], 50), (["one"], 25)])
 def test_a_schedule_survives_the_loss_of_a_tie(negotiator, tmp_path, contingencies, each_mw):
     ties = dict.fromkeys(["one", "two"], TIE | {"kind": "ac", "reactance": 0.1})
     write_json(tmp_path / "grid.json", {"periods": PERIODS, "areas": ["a", "b"], "ties": ties})
@@ -28,6 +21,7 @@ def test_a_schedule_survives_the_loss_of_a_tie(negotiator, tmp_path, contingenci
     }
     for name, per_mwh in ("a", 20), ("b", 90):
         file = area(g=per_mwh) | {"network": network, "share_market_flows": True}
+        file["share_equivalent"] = True
         write_json(tmp_path / f"areas/{name}.json", file)
     run = rehearse(load_study(tmp_path), Setting(negotiator))
     assert run.result, run.reason

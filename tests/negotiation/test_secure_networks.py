@@ -55,6 +55,7 @@ def write_secure_study(folder, seed):
             for line in network["lines"].values():
                 line["limit_mw"] = rng.choice([30, 60])
         area |= {"network": network, "share_market_flows": is_meshed, "shedding_price": 500}
+        area["share_equivalent"] = is_meshed
         write_json(path, area)
 
 

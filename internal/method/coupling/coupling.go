@@ -27,6 +27,8 @@ type Coupling struct {
 	// Meshes has one for each area, which is empty unless the area has market flows.
 	Meshes []Mesh
 	Limits []Limit
+	// BaseMVA is that of the ties' reactances, or 0 if the grid gives none.
+	BaseMVA float64
 
 	// These are made when first needed, since a checkpoint leaves them out.
 	loops   []*loopLaw // by period
@@ -72,7 +74,7 @@ func New(grid *pb.Grid, fromPeriod int, base ...*pb.Flow) *Coupling {
 			tie.Sides[n] = Side{area, len(c.Ends[area])}
 			c.Ends[area] = append(c.Ends[area], End{Tie: k, Sign: float64(1 - 2*n)})
 		}
-		c.Ties = append(c.Ties, tie)
+		c.Ties, c.BaseMVA = append(c.Ties, tie), max(c.BaseMVA, public.GetBaseMva())
 	}
 	c.Limits = table.Each(grid.GetLimits(), func(limit *pb.Limit) Limit { return c.readLimit(limit, grid.GetAreas(), fromPeriod) })
 	c.addMeshes(grid.GetAreas())

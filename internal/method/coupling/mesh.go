@@ -18,13 +18,16 @@ const largestMarketFlowMW = 1e7
 //
 // Let x be the area's exports on those ties, and w its market flows. Apart from a constant, the voltage
 // angles at the ties' midpoints are then Drive·w − Reactance·x. Both ends of a tie see the same angle.
+// Phase shifts are a part of w, so nothing here knows of them.
 type Mesh struct {
 	// Ends are those ties among the area's own. Its market flows are its last len(Ends) rows.
 	Ends []int
 	// Equivalents has one for each period, or one for all if the area's network does not change.
 	Equivalents []Equivalent
-	// OneBus says that the ties meet at one bus. The market flows are then zero, whatever the dispatch.
+	// OneBus says that the ties meet at one bus. The market flows are then constant, whatever the dispatch.
 	OneBus bool
+	// Outside is nil unless the area has contingencies.
+	Outside *Outside
 }
 
 // An Equivalent is an area's network as its ties see it.

@@ -103,8 +103,11 @@ func limitsIn(grid *pb.Grid, area, scenario string) (*pb.TieLimits, error) {
 // may give a longer list for one of them, where the grid has a single number for the others.
 func evened(tie *pb.Tie, periods int) *pb.Tie {
 	tie = proto.CloneOf(tie)
-	longest := max(len(tie.LimitMw), len(tie.ReverseLimitMw), len(tie.RampMw))
-	for _, mw := range []*[]float64{&tie.LimitMw, &tie.ReverseLimitMw, &tie.RampMw} {
+	longest := 0
+	for _, mw := range publish.SeriesOf(tie) {
+		longest = max(longest, len(*mw))
+	}
+	for _, mw := range publish.SeriesOf(tie) {
 		if n := len(*mw); n >= max(periods, 1) {
 			*mw = append(*mw, slices.Repeat((*mw)[n-1:], longest-n)...)
 		}

@@ -75,12 +75,34 @@ func malformed(brief *pb.Brief) string {
 	if slices.ContainsFunc(brief.StartingFlows, func(flow *pb.Flow) bool { return len(flow.Mw) != 1 || !(math.Abs(flow.Mw[0]) <= largestMW) }) {
 		return "a tie's starting flow is not one finite number"
 	}
+	if brief.Outside != nil && !fits(brief.Outside, brief) {
+		return "the outside equivalent does not have a finite number for each pair of ties with market flows, in each open period"
+	}
 	return ""
 }
 
+func fits(outside *pb.OutsideEquivalent, brief *pb.Brief) bool {
+	meshed := 0
+	for _, tie := range limitsOf(brief).Ties {
+		if tie.HasReactance && !closed(tie) {
+			meshed++
+		}
+	}
+	periods := int(brief.Periods - brief.FromPeriod)
+	return meshed > 1 && len(outside.Cases) == periods && int(slices.Max(outside.Cases)) < periods &&
+		len(outside.Susceptances) == int(slices.Max(outside.Cases)+1)*meshed*(meshed-1)/2 &&
+		!slices.ContainsFunc(outside.Susceptances, func(x float64) bool { return !(math.Abs(x) <= largestMW) })
+}
+
 func wellFormed(tie *pb.Tie, periods int) bool {
-	if len(tie.LimitMw) != periods || len(tie.ReverseLimitMw) != periods || len(tie.RampMw) != 0 && len(tie.RampMw) != periods {
+	if len(tie.LimitMw) != periods || len(tie.ReverseLimitMw) != periods {
 		return false
+	}
+	numbers := []float64{tie.GetFlowT0Mw(), tie.GetReactance(), tie.BaseMva}
+	for _, series := range publish.SeriesOf(tie) {
+		if numbers = append(numbers, *series...); len(*series) != periods {
+			return false
+		}
 	}
 	if !(0 <= tie.LossFactor && tie.LossFactor <= publish.LargestLossFactor) {
 		return false
@@ -90,7 +112,6 @@ func wellFormed(tie *pb.Tie, periods int) bool {
 			return false
 		}
 	}
-	numbers := slices.Concat(tie.LimitMw, tie.ReverseLimitMw, tie.RampMw, []float64{tie.GetFlowT0Mw(), tie.GetReactance()})
 	return !slices.ContainsFunc(numbers, func(mw float64) bool { return !(math.Abs(mw) <= largestMW) }) // Written so that a NaN fails.
 }
 

@@ -98,7 +98,11 @@ func changedTies(planned, today *pb.Grid, from int) (changed []*pb.Tie, otherwis
 // sameOtherwise compares what else binds a tie's flow from a period on. A run lifts the ramps into and out of an outage,
 // which may since have been withdrawn: see liftRamps.
 func sameOtherwise(tie, was *pb.Tie, from int) bool {
-	if tie.GetReactance() != was.GetReactance() || tie.LossFactor != was.LossFactor || len(tie.RampMw) != len(was.RampMw) {
+	if tie.GetReactance() != was.GetReactance() || tie.LossFactor != was.LossFactor || len(tie.RampMw) != len(was.RampMw) || tie.BaseMva != was.BaseMva {
+		return false
+	}
+	sameAhead := func(a, b []float64) bool { return slices.Equal(a[min(from, len(a)):], b[min(from, len(b)):]) }
+	if !sameAhead(tie.EmergencyLimitMw, was.EmergencyLimitMw) || !sameAhead(tie.ShiftDegrees, was.ShiftDegrees) {
 		return false
 	}
 	for t := from; t < len(tie.RampMw); t++ {

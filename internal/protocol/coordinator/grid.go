@@ -85,6 +85,12 @@ func checkTie(tie *pb.Tie, grid *pb.Grid) error {
 		return fmt.Errorf("loss_factor: must be from 0 to %g", publish.LargestLossFactor)
 	case tie.LossFactor != 0 && tie.Reactance != nil:
 		return errors.New("loss_factor: is only for ties without a reactance")
+	case !(finite(tie.BaseMva) && tie.BaseMva >= 0):
+		return errors.New("base_mva: must be a finite number, and not negative")
+	case tie.Reactance != nil && slices.ContainsFunc(grid.Ties, func(other *pb.Tie) bool { return other.Reactance != nil && other.BaseMva != tie.BaseMva }):
+		return errors.New("base_mva: must be the same on all ties with a reactance")
+	case len(tie.ShiftDegrees) > 0 && (tie.Reactance == nil || tie.BaseMva == 0):
+		return errors.New("shift_degrees: needs a reactance, and base_mva")
 	}
 	if err := checkSeries("limit_mw", tie.LimitMw, grid); err != nil {
 		return err
@@ -97,13 +103,16 @@ func checkTie(tie *pb.Tie, grid *pb.Grid) error {
 			return fmt.Errorf("limit_mw[%d]: contradicts reverse_limit_mw, so that no flow is possible", period)
 		}
 	}
-	if len(tie.RampMw) == 0 {
-		return nil
+	for field, series := range publish.SeriesOf(tie) {
+		isAmount := series == &tie.RampMw || series == &tie.EmergencyLimitMw
+		if period := slices.IndexFunc(*series, func(mw float64) bool { return mw < 0 }); period >= 0 && isAmount {
+			return fmt.Errorf("%s[%d]: must not be negative", field, period)
+		}
+		if err := checkSeries(field, *series, grid); err != nil {
+			return err
+		}
 	}
-	if period := slices.IndexFunc(tie.RampMw, func(mw float64) bool { return mw < 0 }); period >= 0 {
-		return fmt.Errorf("ramp_mw[%d]: must not be negative", period)
-	}
-	return checkSeries("ramp_mw", tie.RampMw, grid)
+	return nil
 }
 
 func checkSeries(field string, mw []float64, grid *pb.Grid) error {

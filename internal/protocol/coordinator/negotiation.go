@@ -26,6 +26,12 @@ type StateKeeper interface {
 	StatesInUse(area string) []uint64
 }
 
+// Surveyor is a Negotiation that works out the outside equivalents for the areas' contingencies.
+type Surveyor interface {
+	// Outside returns nil until it is known, and for an area that needs none.
+	Outside(area string) *pb.OutsideEquivalent
+}
+
 // Method makes negotiations.
 type Method struct {
 	New     func(method.Problem) Negotiation

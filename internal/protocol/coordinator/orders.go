@@ -65,6 +65,9 @@ func (l *Leader) order(r *run, area string, want *pb.Order) {
 		RolledFromVersion: r.past.Basis.GetCarried().GetVersion(), Rolled: r.past.RollsInto(r.horizon()),
 		DayMs: dayOf(r.submittedGrid).Milliseconds(), UnplannedUntilUnixMs: unplannedUntilUnixMS(r.Run, r.horizon(), r.scheduledBase()),
 	}
+	if surveyor, surveys := r.negotiation.(Surveyor); surveys {
+		want.Brief.Outside = surveyor.Outside(area)
+	}
 	l.briefOfOperators(r.Run, area, want.Brief)
 	r.orders[area] = append(r.orders[area], l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Order{Order: want}}))
 }

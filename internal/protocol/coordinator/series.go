@@ -24,9 +24,11 @@ type series struct {
 
 func (s series) varies() bool { return slices.Min(*s.mw) != slices.Max(*s.mw) }
 
-func seriesOf(tie *pb.Tie) []series {
-	all := []series{{"limit_mw", &tie.LimitMw}, {"reverse_limit_mw", &tie.ReverseLimitMw}, {"ramp_mw", &tie.RampMw}}
-	return slices.DeleteFunc(all, func(s series) bool { return len(*s.mw) == 0 })
+func seriesOf(tie *pb.Tie) (all []series) {
+	for field, mw := range publish.SeriesOf(tie) {
+		all = append(all, series{field, mw})
+	}
+	return all
 }
 
 func seriesOfLimit(limit *pb.Limit) []series {

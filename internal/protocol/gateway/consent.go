@@ -14,17 +14,17 @@ import (
 )
 
 // consent is what an area's files allow to leave besides tie values, multipliers and residuals.
-type consent struct{ marketFlows, offers, standingVote bool }
+type consent struct{ marketFlows, equivalent, offers, standingVote bool }
 
 // stillGiven returns as much of a run's consent as the files in force give too.
 func (c consent) stillGiven(ctx context.Context, s store.Store, scenario string) (consent, error) {
-	if !c.marketFlows && !c.offers {
+	if !c.marketFlows && !c.equivalent && !c.offers {
 		return c, nil
 	}
 	var inForce records.Inputs
 	err := readFiles(ctx, s, scenario, &inForce)
 	today := consentOf(&inForce)
-	return consent{c.marketFlows && today.marketFlows, c.offers && today.offers, c.standingVote}, err // A vote is revoked instead.
+	return consent{c.marketFlows && today.marketFlows, c.equivalent && today.equivalent, c.offers && today.offers, c.standingVote}, err // A vote is revoked instead.
 }
 
 func consentOf(inputs *records.Inputs) (given consent) {
@@ -42,6 +42,9 @@ func consentOf(inputs *records.Inputs) (given consent) {
 		if value, stated := keys["share_market_flows"]; stated {
 			given.marketFlows = string(value) == "true"
 		}
+		if value, stated := keys["share_equivalent"]; stated {
+			given.equivalent = string(value) == "true"
+		}
 		if value, stated := keys["share_offers"]; stated {
 			given.offers = string(value) == "true"
 		}
@@ -58,7 +61,7 @@ func (l *Leader) sendAnswer(r *run, b *branch, answer *pb.Answer) {
 	instruction, given := b.order, r.consent
 	answer = tryout.Blurred(instruction.GetOrder().GetTask(), answer)
 	send := func() {
-		l.respond(b, instruction, &pb.Report{Body: &pb.Report_Answer{Answer: given.allowed(answer)}})
+		l.respond(b, instruction, &pb.Report{Body: &pb.Report_Answer{Answer: given.allowed(instruction.GetOrder().GetTask(), answer)}})
 	}
 	if !given.offers || len(answer.OfferedMw) == 0 && answer.ResidualChange == nil {
 		send()
@@ -72,13 +75,14 @@ func (l *Leader) sendAnswer(r *run, b *branch, answer *pb.Answer) {
 }
 
 // allowed returns as much of an answer as may leave the area, whatever build or solver its worker has.
-func (c consent) allowed(answer *pb.Answer) *pb.Answer {
+func (c consent) allowed(task *pb.Task, answer *pb.Answer) *pb.Answer {
 	answer = proto.CloneOf(answer)
 	if !c.offers {
 		answer.OfferedMw, answer.ResidualChange = nil, nil
 	}
 	if !c.marketFlows {
-		answer.Thevenin = nil
+		answer.Thevenin, answer.NeedsOutside, answer.BaseMva = nil, false, nil
 	}
+	answer.SharesEquivalent = c.equivalent && task.GetSurvey() != nil
 	return answer
 }

@@ -178,7 +178,7 @@ func sinceMidnightMS(brief *pb.Brief) int64 {
 // openPart returns a copy of a tie without what concerns only the periods that a run keeps.
 func openPart(tie *pb.Tie, brief *pb.Brief) *pb.Tie {
 	tie = proto.CloneOf(tie)
-	for _, series := range []*[]float64{&tie.LimitMw, &tie.ReverseLimitMw, &tie.RampMw} {
+	for _, series := range publish.SeriesOf(tie) {
 		*series = (*series)[min(int(brief.FromPeriod), len(*series)):]
 	}
 	if brief.FromPeriod > 0 {

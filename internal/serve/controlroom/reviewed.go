@@ -59,7 +59,7 @@ var shown = fieldsOf(map[string]string{
 	"StoreHealth":       `used_bytes quota_bytes days_left filling full damage archive_trouble`,
 	"SubmitRunRequest":  `key deadline scenario from_period what_if start rewrite_past back_to_version improvement allow_hold id`,
 	"SubmitRunResponse": `run`,
-	"Tie":               `name from_area to_area kind limit_mw reverse_limit_mw ramp_mw flow_t0_mw reactance loss_factor`,
+	"Tie":               `name from_area to_area kind limit_mw reverse_limit_mw ramp_mw flow_t0_mw reactance loss_factor emergency_limit_mw shift_degrees base_mva`,
 	"TieLimits":         `scenario periods period_ms ties`,
 	"TieLimits.Tie":     `name from_area to_area limit_mw reverse_limit_mw forced_mw has_reactance loss_factor`,
 	"TieOutage":         `tie from until from_period until_period booked`,

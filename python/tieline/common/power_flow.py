@@ -65,6 +65,10 @@ class PowerFlow:
         """[branch, case], from injections [bus, case]."""
         return np.asarray(self._flow_per_angle @ self.angles(injections_mw))
 
+    def pushed_mw(self, shifts_mw: Floats) -> Floats:
+        """[bus, case]: the injections that move the angles as phase shifts [branch, case] do."""
+        return np.asarray(self._branches.T @ shifts_mw)
+
     def is_on_loop(self) -> Bools:
         """[branch]. Only those carry any of a random circulation, whatever the reactances."""
         branches, buses = self._branches.shape
@@ -83,10 +87,22 @@ class PowerFlow:
 
 
 class SwitchedPowerFlow:
-    """A network whose branches go in and out of service, as a table [branch, period] says."""
+    """A network whose branches go in and out of service, as a table [branch, period] says.
 
-    def __init__(self, buses: int, ends: ArrayLike, reactances: ArrayLike, in_service: Bools):
+    A phase shift is given in the same form, as the MW that it takes off its branch's flow while
+    the angles stay as they are.
+    """
+
+    def __init__(
+        self,
+        buses: int,
+        ends: ArrayLike,
+        reactances: ArrayLike,
+        in_service: Bools,
+        shifts_mw: Floats | float = 0,
+    ):
         pairs, self._shape = np.reshape(ends, (-1, 2)), in_service.shape
+        self._buses, self._shifts_mw = buses, np.where(in_service, shifts_mw, 0.0)
         # The branches in service, the periods that have just those, and their power flow.
         self.topologies = [
             (np.flatnonzero(on), periods, PowerFlow(buses, pairs[on], np.asarray(reactances)[on]))
@@ -96,7 +112,14 @@ class SwitchedPowerFlow:
 
     def flows_mw(self, injections_mw: Floats) -> Floats:
         """[branch, period], from injections [bus, period]."""
-        flows_mw = np.zeros(self._shape)
+        flows_mw, injections_mw = np.zeros(self._shape), injections_mw + self.pushed_mw()
         for closed, periods, power_flow in self.topologies:
             flows_mw[np.ix_(closed, periods)] = power_flow.flows_mw(injections_mw[:, periods])
-        return flows_mw
+        return flows_mw - self._shifts_mw
+
+    def pushed_mw(self) -> Floats:
+        """[bus, period]: the injections that move the angles as the phase shifts do."""
+        pushed_mw = np.zeros((self._buses, self._shape[1]))
+        for closed, periods, power_flow in self.topologies if self._shifts_mw.any() else ():
+            pushed_mw[:, periods] = power_flow.pushed_mw(self._shifts_mw[np.ix_(closed, periods)])
+        return pushed_mw

@@ -154,6 +154,8 @@ class Line(NamedTuple):
     to_bus: str
     reactance: float
     limit_mw: Floats
+    # For a phase shifter: its flow is the difference in angle over the reactance, less this.
+    shift_mw: Floats | None = None
 
 
 class Network(NamedTuple):

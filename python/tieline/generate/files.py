@@ -11,8 +11,14 @@ from tieline.common.arrays import Floats
 from tieline.generate.draft import BASE, COLD_SNAP, WIND_FORECAST, Draft, peaks_mw
 from tieline.generate.flow_based import draw_domain
 from tieline.generate.folder import write_study
-from tieline.generate.loop_flows import admit, draw_reactances, spliced, with_physical_flows
-from tieline.generate.network import Layout, draw_layout, draw_network, secure
+from tieline.generate.loop_flows import (
+    admit,
+    draw_reactances,
+    highest_after_losses,
+    spliced,
+    with_physical_flows,
+)
+from tieline.generate.network import Layout, draw_layout, draw_network, emergency_limit_mw, secure
 from tieline.generate.stores import draw_stores
 from tieline.generate.ties import TieDraft, draw_losses
 from tieline.generate.updates import ONE_MORE_MW, draw_updates
@@ -71,7 +77,7 @@ def finish(draft: Draft) -> GeneratedStudy:
         for scenario in (COLD_SNAP, WIND_FORECAST)
         if all(scenario in area.operations for area in draft.areas.values())
     ]
-    witnesses = {
+    witnesses = drawn = {
         scenario: {area: _plan(draft, area, scenario) for area in draft.areas}
         for scenario in (BASE, *weathers)
     }
@@ -89,7 +95,7 @@ def finish(draft: Draft) -> GeneratedStudy:
             plans = [each[name] for each in witnesses.values()]
             network = draw_network(streams[name], layouts[name], area.tight_line_share, plans)
             if draft.settings.contingencies:
-                secure(network, layouts[name], plans)
+                secure(network, _admit_losses(draft, layouts, drawn, tripped, name))
             areas[name]["network"] = network
     scenarios = {
         scenario: {f"areas/{area}.json": _weather(draft, area, scenario) for area in draft.areas}
@@ -146,6 +152,25 @@ def _obey_loop_law(
     return physical
 
 
+def _admit_losses(
+    draft: Draft, layouts: dict[str, Layout], drawn: Witnesses, tripped: str | None, area: str
+) -> Floats:
+    """Give an area's ties with a reactance emergency limits that admit the witnesses. Return the
+    most that each of its lines carries after a loss."""
+    ties = {name: tie for name, tie in draft.ties.items() if tie.reactance}
+    layouts = layouts if ties else {area: layouts[area]}
+    cases = [(plans, ties) for plans in drawn.values()]
+    if tripped in ties:
+        others = {name: tie for name, tie in ties.items() if name != tripped}
+        cases.append((drawn[BASE], others))
+    found = [highest_after_losses(plans, layouts, closed, area) for plans, closed in cases]
+    for name, mw in (pair for on_ties, _ in found for pair in on_ties.items()):
+        tie = ties[name]
+        needed_mw = emergency_limit_mw(np.max([tie.limit_mw, tie.reverse_limit_mw]), mw)
+        tie.emergency_limit_mw = max(tie.emergency_limit_mw or 0, needed_mw)
+    return np.asarray(np.max([on_lines for _, on_lines in found], axis=0))
+
+
 def _own_ties(draft: Draft, area: str) -> dict[str, TieDraft]:
     return {name: tie for name, tie in draft.ties.items() if area in (tie.from_area, tie.to_area)}
 
@@ -194,6 +219,8 @@ def _area_document(draft: Draft, name: str) -> Document:
         document["storage"] = {key: store.document for key, store in area.stores.items()}
     if draft.settings.reactances:
         document["share_market_flows"] = True
+    if draft.settings.reactances and draft.settings.contingencies:
+        document["share_equivalent"] = True
     if draft.settings.share_offers:
         document["share_offers"] = True
     if draft.settings.standing_votes:
@@ -209,7 +236,7 @@ def unit_document(name: str, unit: ThermalGenerator) -> Document:
 def _tie_document(tie: TieDraft) -> Document:
     document = {"from": tie.from_area, "to": tie.to_area, "kind": tie.kind}
     fields = "limit_mw", "reverse_limit_mw", "ramp_mw", "flow_t0_mw", "reactance", "loss_factor"
-    for field in fields:
+    for field in (*fields, "emergency_limit_mw"):
         if (value := getattr(tie, field)) is not None:
             document[field] = _plain(value)
     return document

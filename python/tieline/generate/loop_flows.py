@@ -32,6 +32,38 @@ def with_physical_flows(
     """Return the same dispatch and net exports, with the flows of one DC power flow on `ties`."""
     if not ties:
         return dict(plans)
+    _, flows_mw = _joined(plans, layouts, ties)
+    physical = dict(zip(ties, flows_mw, strict=False))
+    return {
+        area: replace(plan, flows_mw={n: physical.get(n, mw) for n, mw in plan.flows_mw.items()})
+        for area, plan in plans.items()
+    }
+
+
+def highest_after_losses(
+    plans: Mapping[str, Plan],
+    layouts: Mapping[str, Layout],
+    ties: Mapping[str, TieDraft],
+    area: str,
+) -> tuple[dict[str, float], Floats]:
+    """The most that each of an area's `ties` and lines carries after the loss of one of them."""
+    power_flow, flows_mw = _joined(plans, layouts, ties)
+    owners = [(tie.from_area, tie.to_area) for tie in ties.values()]
+    owners += [(name, name) for name, layout in layouts.items() for _ in layout.ends]
+    own = np.flatnonzero([area in pair for pair in owners])
+    lost, factors = power_flow.outage_factors(own[power_flow.is_on_loop()[own]])
+    highest_mw = np.zeros(len(own))
+    for branch, shares in zip(lost, factors[own].T, strict=True):
+        after_mw = flows_mw[own] + np.outer(shares, flows_mw[branch])
+        highest_mw = np.maximum(highest_mw, np.abs(after_mw).max(axis=1))
+    names = [name for name, pair in zip(ties, owners, strict=False) if area in pair]
+    return dict(zip(names, highest_mw.tolist(), strict=False)), highest_mw[len(names) :]
+
+
+def _joined(
+    plans: Mapping[str, Plan], layouts: Mapping[str, Layout], ties: Mapping[str, TieDraft]
+) -> tuple[PowerFlow, Floats]:
+    """The network of `ties` and then of each area's lines, and its flows [branch, period]."""
     sizes = [len(layout.shares) for layout in layouts.values()]
     first = dict(zip(layouts, np.cumsum([0, *sizes[:-1]]).tolist(), strict=True))
     ends = [
@@ -42,18 +74,14 @@ def with_physical_flows(
     for area, layout in layouts.items():
         ends += [[first[area] + start, first[area] + end] for start, end in layout.ends]
         reactances += layout.reactances
-    injections_mw = np.zeros((sum(sizes), len(next(iter(ties.values())).flow_mw)))
-    for (area, layout), size in zip(layouts.items(), sizes, strict=True):
-        injections_mw[first[area] :][:size] = layout.net_mw(layout.supply_mw(plans[area]))
+    injections_mw = np.vstack(
+        [each.net_mw(each.supply_mw(plans[a])) for a, each in layouts.items()]
+    )
     for (name, tie), (start, end) in zip(ties.items(), ends, strict=False):
         injections_mw[start] += plans[tie.from_area].flows_mw[name]
         injections_mw[end] -= plans[tie.from_area].flows_mw[name]
-    flows_mw = PowerFlow(sum(sizes), ends, reactances).flows_mw(injections_mw)
-    physical = dict(zip(ties, flows_mw, strict=False))
-    return {
-        area: replace(plan, flows_mw={n: physical.get(n, mw) for n, mw in plan.flows_mw.items()})
-        for area, plan in plans.items()
-    }
+    power_flow = PowerFlow(sum(sizes), ends, reactances)
+    return power_flow, power_flow.flows_mw(injections_mw)
 
 
 def spliced(before: Plan, after: Plan, period: int) -> Plan:

@@ -98,21 +98,16 @@ def draw_network(
     }
 
 
-def secure(network: dict[str, Any], layout: Layout, witnesses: Sequence[Plan]) -> None:
-    """Ask for N-1 security, with emergency limits that are raised where the witness needs it."""
-    buses, lines = len(layout.shares), network["lines"].values()
-    flows_mw = layout.flows_mw(np.hstack([layout.supply_mw(plan) for plan in witnesses]))
-    across = incidence(buses, layout.ends).T.toarray()
-    transfers = PowerFlow(buses, layout.ends, layout.reactances).flows_mw(across)
-    highest_mw = np.zeros(len(lines))
-    for lost, bypassing in enumerate(1 - transfers.diagonal()):
-        if bypassing > 1e-6:  # else its loss splits the network
-            after_mw = flows_mw + np.outer(transfers[:, lost] / bypassing, flows_mw[lost])
-            after_mw[lost] = 0
-            highest_mw = np.maximum(highest_mw, np.abs(after_mw).max(axis=1))
-    for line, mw in zip(lines, highest_mw, strict=True):
-        line["emergency_limit_mw"] = int(max(EMERGENCY * line["limit_mw"], TIGHT_MARGIN * mw)) + 1
+def secure(network: dict[str, Any], highest_mw: Floats) -> None:
+    """Ask for N-1 security, given the most that each line carries after a loss in the witness."""
+    for line, mw in zip(network["lines"].values(), highest_mw, strict=True):
+        line["emergency_limit_mw"] = emergency_limit_mw(line["limit_mw"], mw)
     network["contingencies"] = "all"
+
+
+def emergency_limit_mw(limit_mw: float, highest_mw: float) -> int:
+    """It is raised where the witness needs that."""
+    return int(max(EMERGENCY * limit_mw, TIGHT_MARGIN * highest_mw)) + 1
 
 
 def _draw_lines(

@@ -30,6 +30,7 @@ class TieDraft:
     flow_t0_mw: float | None = None
     reactance: float | None = None  # with one, the witness's flow follows from the dispatch
     loss_factor: float | None = None
+    emergency_limit_mw: float | None = None
 
     def import_mw(self, area: str, flow_mw: Floats) -> Floats:
         """What this flow brings into the area at one of the ends, after its half of the loss."""

@@ -14,6 +14,7 @@ from tieline.area.model.plan import FOLLOWED, OVERLOAD, RESERVE_SHORT, SHED, Pla
 from tieline.area.model.rolling import roll
 from tieline.area.validator import Violation, validate
 from tieline.area.validator.findings import Findings
+from tieline.area.validator.lines import CONTINGENCY
 from tieline.area.validator.physical import injections_at_mw
 from tieline.area.validator.shape import check_past
 from tieline.area.validator.system import check_flow, surplus_mw
@@ -21,6 +22,7 @@ from tieline.common.arrays import Floats
 from tieline.reference.outages import under_outages
 from tieline.reference.physics import Loaded, check_physics
 from tieline.study import InputError, OwnFile, Result, Study
+from tieline.study.meshed import reactance_ties
 from tieline.study.times import DAY_MS, unix_ms
 from tieline.v1.border_pb2 import Flow
 
@@ -82,6 +84,7 @@ def audit(
     findings = Findings("schedule", from_period)
     costs: dict[str, float | None] = dict.fromkeys(study.areas)
     plans, loaded, phantom_mw = {}, {}, 0.0
+    unjoined: list[Violation] = []  # the joined network has the last word on these
     has_reactances = any(tie.reactance for tie in study.grid.ties.values())
     unchecked = tuple(a for a in study.areas if a in result.absent and a not in result.plan_json)
     for area in sorted((result.plan_json.keys() ^ study.areas.keys()) - {*unchecked}):
@@ -97,7 +100,9 @@ def audit(
         if plan.published or inputs.past.published:
             inputs = _after_an_absence(findings, study, inputs, plan, result, base)
         verdict = validate(inputs, plan)
-        findings.violations += verdict.violations
+        for each in verdict.violations:
+            is_joined = each.rule == CONTINGENCY and reactance_ties(inputs.brief)
+            (unjoined if is_joined else findings.violations).append(each)
         if also and verdict.valid:
             findings.violations += also(inputs, plan, result)
         costs[area] = verdict.paid_cost
@@ -114,7 +119,10 @@ def audit(
     mismatch_mw, unsent_mw = _check_agreement(findings, study, schedule, plans)
     error_mw = None
     if loaded.keys() == study.areas.keys() and schedule.keys() == study.grid.ties.keys():
-        error_mw = check_physics(findings, loaded, study.grid.ties, schedule)
+        ties = [tie.message(name, study.grid.base_mva) for name, tie in study.grid.ties.items()]
+        error_mw = check_physics(findings, loaded, ties, schedule)
+    else:
+        findings.violations += unjoined
     hours = study.grid.period_minutes / 60
     phantom_mwh = (phantom_mw + unsent_mw) * hours
     shed_mwh, reserve_short_mwh, overload_mwh = (

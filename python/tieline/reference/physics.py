@@ -1,16 +1,20 @@
 """One DC power flow over all areas, joined by the ties that have a reactance."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
+from tieline.area.validator.contingencies import Contingencies
 from tieline.area.validator.findings import Findings
-from tieline.area.validator.physical import PHYSICAL_MW, planned_limits_mw, tolerated_mw
+from tieline.area.validator.lines import check_contingencies
+from tieline.area.validator.physical import PHYSICAL_MW, tolerated_mw, tolerating
 from tieline.common.arrays import Floats
 from tieline.common.power_flow import SwitchedPowerFlow
-from tieline.study.grid_file import Tie
+from tieline.study.joined import Branch, JoinedNetwork
+from tieline.study.meshed import emergency_limits_mw
 from tieline.study.network import Network
+from tieline.v1.border_pb2 import Tie
 
 
 class Loaded(NamedTuple):
@@ -20,68 +24,71 @@ class Loaded(NamedTuple):
     injections_mw: Floats  # [bus, period]: generation less demand, and nothing from the ties
 
 
-class _Branch(NamedTuple):
-    name: str
-    ends: tuple[int, int]
-    reactance: float
-    limit_mw: Floats
-    reverse_limit_mw: Floats
-
-
 def check_physics(
     findings: Findings,
     areas: Mapping[str, Loaded],
-    ties: Mapping[str, Tie],
+    ties: Sequence[Tie],
     schedule: Mapping[str, Floats],
 ) -> float:
-    """Compare the schedule with the flows that the dispatch causes. Return the widest error."""
-    bus, injections_mw = _number_buses(areas), np.vstack([a.injections_mw for a in areas.values()])
-    branches, scheduled_mw = [], []
-    for name, tie in ties.items():
-        start, end = (bus[a, _tie_bus(areas[a], name)] for a in (tie.from_area, tie.to_area))
-        if tie.reactance is None:
-            injections_mw[[start, end]] += np.outer([-1, 1], schedule[name])
-            injections_mw[[start, end]] -= (tie.loss_factor or 0) * np.abs(schedule[name]) / 2
-        else:
-            limits_mw = tie.limit_mw, tie.reverse_limit_mw
-            branches.append(_Branch(f"flows/{name}", (start, end), tie.reactance, *limits_mw))
-            scheduled_mw.append(schedule[name])
-    in_service = [(b.limit_mw != 0) | (b.reverse_limit_mw != 0) for b in branches]
+    """Compare the schedule with the flows that the dispatch causes, and try the contingencies of
+    each area that has a tie with a reactance. Return the widest error."""
+    joined = JoinedNetwork({name: area.network for name, area in areas.items()}, ties)
+    injections_mw = np.vstack([area.injections_mw for area in areas.values()])
     as_scheduled_mw = injections_mw.copy()
-    for branch, mw in zip(branches, scheduled_mw, strict=True):
-        as_scheduled_mw[list(branch.ends)] += np.outer([-1, 1], mw)
-    for area, (network, _) in areas.items():
-        if network is None or not network.lines:
-            continue
-        in_service.extend(network.in_service())
-        own_mw = as_scheduled_mw[[bus[area, name] for name in network.load_share]]
-        for (name, line), mw in zip(
-            network.lines.items(), planned_limits_mw(network, own_mw), strict=True
-        ):
-            ends = bus[area, line.from_bus], bus[area, line.to_bus]
-            branches.append(_Branch(f"{area}/lines/{name}", ends, line.reactance, mw, mw))
+    for tie in ties:
+        mw, ends = schedule[tie.name], list(joined.ends_of(tie))
+        delivered_mw = np.outer([-1, 1], mw) - tie.loss_factor * np.abs(mw) / 2
+        as_scheduled_mw[ends] += delivered_mw
+        injections_mw[ends] += 0 if tie.HasField("reactance") else delivered_mw
 
-    names, all_ends, reactances, *_ = zip(*branches, strict=True)
-    power_flow = SwitchedPowerFlow(len(bus), all_ends, reactances, np.array(in_service))
+    ties = [tie for tie in ties if tie.HasField("reactance")]
+    planned_mw = [schedule[tie.name] for tie in ties]
+    limits_mw = [(tie.reverse_limit_mw, tie.limit_mw) for tie in ties]
+    emergency_mw = [emergency_limits_mw(tie) for tie in ties]
+    for area, (network, _) in areas.items():
+        if network is not None:
+            own_mw = as_scheduled_mw[[joined.bus[area, name] for name in network.load_share]]
+            planned_mw.extend(on_lines_mw := network.power_flow().flows_mw(own_mw))
+            paid_mw = 0 if network.overload_price is None else np.abs(on_lines_mw)
+            limits_mw += [(mw, mw) for mw in np.maximum(network.limits_mw(), paid_mw)]
+            emergency_mw += [np.array([-mw, mw]) for mw in network.emergency_limits_mw()]
+
+    power_flow, names = joined.power_flow(), [_item(branch) for branch in joined.branches]
     flows_mw = power_flow.flows_mw(injections_mw)
-    forward_mw = flows_mw - tolerated_mw(np.array([b.limit_mw for b in branches]))
-    reverse_mw = -flows_mw - tolerated_mw(np.array([b.reverse_limit_mw for b in branches]))
+    reverse_mw, forward_mw = tolerated_mw(np.stack(limits_mw, axis=1))
     message = "its physical flow exceeds the tolerated overload"
-    findings.limit("overload", names, np.maximum(forward_mw, reverse_mw), message)
-    errors_mw = np.abs(flows_mw[: len(scheduled_mw)] - scheduled_mw)
+    excess_mw = np.maximum(flows_mw - forward_mw, -flows_mw - reverse_mw)
+    findings.limit("overload", names, excess_mw, message)
+    errors_mw = np.abs(flows_mw - planned_mw)[: len(ties)]
     message = f"its physical flow is beyond {PHYSICAL_MW} MW from the schedule"
     findings.limit("physics", names, errors_mw - PHYSICAL_MW, message)
+
+    ranges_mw = np.stack(emergency_mw, axis=1)
+    for area in sorted({end for tie in ties for end in (tie.from_area, tie.to_area)}):
+        if (network := areas[area].network) and network.contingencies:
+            listed = _contingencies(area, network, joined.branches, power_flow, ranges_mw)
+            own = listed.watched
+            items = [_item(joined.branches[branch], area) for branch in own]
+            listed = tolerating(listed, network, np.array(planned_mw)[own])
+            message = "its physical flow exceeds the tolerated emergency overload"
+            check_contingencies(findings, listed, items, flows_mw[own], message)
     return float(errors_mw[:, findings.from_period :].max())
 
 
-def _number_buses(areas: Mapping[str, Loaded]) -> dict[tuple[str, str], int]:
-    buses = (
-        (area, bus)
-        for area, (network, _) in areas.items()
-        for bus in (network.load_share if network else [""])
-    )
-    return {name: number for number, name in enumerate(buses)}
+def _contingencies(
+    area: str,
+    network: Network,
+    branches: Sequence[Branch],
+    power_flow: SwitchedPowerFlow,
+    emergency_mw: Floats,
+) -> Contingencies:
+    own = np.flatnonzero([area in branch.areas for branch in branches])
+    names = [branch.name for branch in branches if area in branch.areas]
+    is_listed = network.are_contingencies(names)
+    return Contingencies(power_flow, own, names, is_listed, emergency_mw[:, own])
 
 
-def _tie_bus(area: Loaded, tie: str) -> str:
-    return area.network.tie_bus[tie] if area.network else ""
+def _item(branch: Branch, watcher: str = "") -> str:
+    if len(branch.areas) == 1:
+        return f"{branch.areas[0]}/lines/{branch.name}"
+    return f"{watcher}/flows/{branch.name}".removeprefix("/")

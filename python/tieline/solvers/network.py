@@ -11,7 +11,7 @@ from itertools import compress
 
 import numpy as np
 
-from tieline.common.arrays import Bools, Ints
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.common.power_flow import topologies
 from tieline.solvers.builder import Builder
 from tieline.solvers.problem import Line
@@ -29,6 +29,15 @@ def in_service(lines: Sequence[Line], periods: int) -> Bools:
     return closed
 
 
+def shifts_mw(lines: Sequence[Line], periods: int) -> Floats:
+    """Return [line, period]."""
+    shifted_mw = np.zeros((len(lines), periods))
+    for index, line in enumerate(lines):
+        if line.shift_mw is not None:
+            shifted_mw[index] = line.shift_mw
+    return shifted_mw
+
+
 def add_network(
     builder: Builder, lines: Sequence[Line], balances: Ints, *, limited: bool = True
 ) -> Ints:
@@ -44,11 +53,13 @@ def add_network(
     builder.add(balances[[line.from_bus for line in lines]], flows, -1)
     builder.add(balances[[line.to_bus for line in lines]], flows)
 
+    shifted_mw = shifts_mw(lines, balances.shape[1])
     for topology, periods in topologies(closed):
         for cycle in cycles(lines, topology):
             drops = np.array([sign * lines[index].reactance for index, sign in cycle.items()])
             drops /= np.abs(drops).max()
-            rows = builder.rows(len(periods), 0, 0)
+            level = -drops @ shifted_mw[list(cycle)][:, periods]
+            rows = builder.rows(len(periods), level, level)
             builder.add(rows, flows[list(cycle)][:, periods], drops[:, None])
     return flows
 

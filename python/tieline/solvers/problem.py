@@ -12,6 +12,7 @@ from enum import IntEnum
 import numpy as np
 
 from tieline.common.arrays import Bools, Floats
+from tieline.common.border import Border
 
 NOISE_MW = 1e-3  # how far a solver may have left an earlier plan beyond a limit
 
@@ -158,6 +159,7 @@ class Line:
     emergency_limit_mw: Floats | None = None  # None if it is `limit_mw`
     # Its loss must leave the others within their emergency limits, unless it splits the network.
     is_contingency: bool = False
+    shift_mw: Floats | None = None  # what a phase shift takes off its flow, at the same angles
 
     @property
     def limit_after_loss_mw(self) -> Floats:
@@ -176,6 +178,7 @@ class TieEnd:
     initial_mw: float | None  # the export in the period before 0, if it is known
     reactance: float = 0.0  # zero for a controllable tie; only a central solve uses it
     loss_share: float = 0.0  # an export x takes x + loss_share * abs(x) from the bus
+    shift_mw: Floats | None = None  # as for a line; only a central solve uses it
 
     def conducts(self) -> Bools:
         """The periods in which the tie obeys Kirchhoff's laws, and is in service."""
@@ -211,6 +214,17 @@ class AreaProblem:
     # If there are any, every table of terms or of exports has their rows after those of the ties.
     market_flows: MarketFlows | None = None
     components: tuple[Component, ...] = ()
+    # With one, a lost flow also detours over ties, and they have emergency limits and can be lost.
+    border: Border | None = None
+
+    @property
+    def has_branches(self) -> bool:
+        """Whether it has lines, or ties that count as lines after a loss."""
+        return bool(self.lines or self.border)
+
+    @property
+    def has_contingencies(self) -> bool:
+        return bool(self.border) or any(line.is_contingency for line in self.lines)
 
     @property
     def size(self) -> float:

@@ -1,21 +1,21 @@
-"""Priced overloads and contingencies, in a programme that has the lines' flows as variables."""
+"""Priced overloads and contingencies, in a programme that has the branches' flows as variables."""
 
 import numpy as np
 from scipy.sparse import csr_array
 
 from tieline.common.arrays import Floats, Ints
 from tieline.solvers.builder import Builder, LazyRows
-from tieline.solvers.line_limits import LineLimits, LineRows
+from tieline.solvers.line_limits import LineLimits, LineRows, intact_limits_mw
 from tieline.solvers.problem import AreaProblem
 
 _LINES_AT_ONCE = 10  # in each period
 
 
 def add_overloads(builder: Builder, problem: AreaProblem, flows: Ints, total: Ints) -> Ints:
-    """Let the flows pass their limits by variables [line, period], which sum to `total`."""
+    """Let the flows pass their limits by variables [branch, period], which sum to `total`."""
     overloads = builder.variables(flows.shape)
     for sign in (1, -1):
-        rows = builder.rows(flows.shape, upper=[line.limit_mw for line in problem.lines])
+        rows = builder.rows(flows.shape, upper=intact_limits_mw(problem))
         builder.add(rows, flows, sign)
         builder.add(rows, overloads, -1)
     sums = builder.rows(problem.periods, 0, 0)

@@ -35,6 +35,9 @@ class System:
 
         self._renewables = self._add_injections(builder, problem.renewables, sign=1)
         self.exports = self._add_injections(builder, problem.ties, sign=-1)
+        self._watched_ties = problem.border.ties if problem.border else np.zeros(0, np.int64)
+        self._border_rows, on_border = self._add_border(builder)
+        self._branch_flows = np.vstack([self.line_flows, on_border])
         self.losses = LossyEnds(builder, problem.ties, self.exports, self.balances)
         self.quantities = add_components(builder, problem.components, problem.periods)
         for variables, each in zip(self.quantities, quantities(problem.components), strict=True):
@@ -44,8 +47,8 @@ class System:
         for exports, tie in zip(self.exports, problem.ties, strict=True):
             if tie.ramp_mw is not None:
                 _add_ramp(builder, exports, tie.ramp_mw, tie.initial_mw)
-        if any(line.is_contingency for line in problem.lines):
-            builder.lazy_sources.append(Contingencies(problem, self.line_flows, self._overloads))
+        if problem.has_contingencies:
+            builder.lazy_sources.append(Contingencies(problem, self._branch_flows, self._overloads))
         self._market_rows, self.market_flows = self._add_market_flows(builder)
 
     def renewable_mw(self, values: Floats) -> Floats:
@@ -60,11 +63,21 @@ class System:
         """Return what one more MW of export would cost, [tie, period]."""
         cost = optimum.duals[self.balances[[tie.bus for tie in self.problem.ties]]]
         cost = self.losses.marginal_cost(cost, optimum, terms)
+        cost[self._watched_ties] -= optimum.duals[self._border_rows]
         if flows := self.problem.market_flows:
             duals = optimum.duals[self._market_rows]
             by_flows = (np.atleast_3d(flows.by_tie) * duals[:, None]).sum(axis=0)
             return np.vstack([cost - by_flows, duals])
         return cost
+
+    def _add_border(self, builder: Builder) -> tuple[Ints, Ints]:
+        """Return the rows and variables of copies of the exports that contingencies concern. The
+        duals are what those limits add to the cost of an export."""
+        exports = self.exports[self._watched_ties]
+        rows, copies = builder.rows(exports.shape, 0, 0), builder.variables(exports.shape, -np.inf)
+        builder.add(rows, exports)
+        builder.add(rows, copies, -1)
+        return rows, copies
 
     def _add_market_flows(self, builder: Builder) -> tuple[Ints, Ints]:
         """Return their rows and variables. What enters at a bus is what its lines take away."""
@@ -98,7 +111,7 @@ class System:
         elif relief.need == Need.RESERVE:
             builder.add(self.reserves, used)
         else:
-            self._overloads = add_overloads(builder, self.problem, self.line_flows, used)
+            self._overloads = add_overloads(builder, self.problem, self._branch_flows, used)
         return used
 
 

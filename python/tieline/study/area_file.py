@@ -154,6 +154,10 @@ class AreaFile(Model):
     # between their buses, and its market flows. Turn it on if one of the area's ties is to have a
     # reactance, and the operator accepts that. See journal/loop-law.md.
     share_market_flows: bool = False  # its consent to ties that have a reactance
+    # Lets the other areas of its joined network have contingencies. It is off because they learn
+    # the reactances of all the rest of that network between their own ties, and in which periods
+    # those change. Turn it on if the operator accepts that. See journal/border-security.md.
+    share_equivalent: bool = False
     # Small areas find cheaper schedules with offers. With them, 47 of 48 small studies were within
     # 0.5% of the best known cost, and the worst was 0.52% above it (at 461d2fe). Without them, 43
     # of 47 were, and the worst was 2.8% above (the method of 5489f1a). It is off because the

@@ -13,8 +13,12 @@ from tieline.study.documents import Source, validated
 from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import check_file_name
 from tieline.study.grid_file import GridFile, parse_grid
+from tieline.study.joined import JoinedNetwork, check_joined, joined_areas
+from tieline.study.meshed import base_of_ties, meshed_ties, needs_outside
 from tieline.study.model_file import SUFFIXES, read_area_source
+from tieline.study.network import Network
 from tieline.study.own_file import OwnFile
+from tieline.study.own_network import own_network
 from tieline.study.placing import place
 from tieline.study.timeline import since_midnight_ms
 from tieline.study.times import DAY_MS, unix_ms
@@ -71,6 +75,28 @@ class Study:
         self.grid.check_period(from_period)
         return _brief(self.grid, area, self.scenario, from_period)
 
+    def add_outside(self, area: str, brief: border_pb2.Brief) -> None:
+        """Give a brief the equivalent that a survey would, if the area has a use for it and the
+        study has all the files."""
+        file = self.areas[area]
+        if not (isinstance(file, AreaFile) and needs_outside(file.network, brief)):
+            return
+        (group,) = (names for names in joined_areas(self.grid) if area in names)
+        if {*group} <= self.areas.keys():
+            ties = {tie.name: tie for name in group for tie in self.grid.ties_of(name)}
+            joined = JoinedNetwork({n: self._network(n, brief) for n in group}, [*ties.values()])
+            names = [brief.ties[tie].name for tie in meshed_ties(brief)]
+            brief.outside.CopyFrom(joined.outside(area, names, brief.from_period))
+
+    def _network(self, area: str, run: border_pb2.Brief) -> Network | None:
+        """Over a run's horizon, and on the ties' base."""
+        file, brief = self.areas[area], self.brief(area, run.from_period)
+        brief.day_ms = run.day_ms
+        if isinstance(file, OwnFile):
+            return own_network(file.check(brief), brief)
+        network = place(area, file, brief, rolled=run.rolled).network
+        return network and network.on_base(base_of_ties(brief))
+
 
 def _brief(grid: GridFile, area: str, scenario: str = "", from_period: int = 0) -> border_pb2.Brief:
     return border_pb2.Brief(
@@ -117,6 +143,7 @@ def load_study(
         patch_json[name] = patch.content if patch else b""
     for stray in patches.values():
         raise InputError(stray.name, "", "patches an area that is not among grid.json's areas")
+    check_joined(grid, areas)
     return Study(scenario or "", grid, grid_patch, areas, area_json, patch_json)
 
 

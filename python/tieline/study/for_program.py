@@ -26,4 +26,6 @@ def _beyond_plain(network: Network | None) -> Iterator[str]:
     if network is None:
         return
     yield from (f"load_share.{bus}" for bus, share in network.load_share.items() if np.ptp(share))
+    for name, line in network.lines.items():
+        yield from [f"lines.{name}.shift_degrees"] * (line.shift_degrees is not None)
     yield from (field for field in ("contingencies", "overload_price") if getattr(network, field))

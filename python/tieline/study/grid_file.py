@@ -21,6 +21,7 @@ from tieline.study.fields import (
     Model,
     Name,
     Number,
+    Positive,
     Series,
     Time,
     forbid,
@@ -31,12 +32,16 @@ from tieline.study.timeline import Timeline
 from tieline.study.times import DAY_MS, unix_ms
 from tieline.v1 import border_pb2, coordinator_pb2
 
-_SERIES = ("limit_mw", "reverse_limit_mw", "ramp_mw")
+_SERIES = ("limit_mw", "reverse_limit_mw", "ramp_mw", "emergency_limit_mw", "shift_degrees")
 
 
 def _lists_in(tie: object) -> tuple[str, ...]:
     fields = tie if isinstance(tie, dict) else {}
     return tuple(field for field in _SERIES if isinstance(fields.get(field), list))
+
+
+def _listed(series: Floats | None) -> list[float]:
+    return [] if series is None else list(series.tolist())
 
 
 # A version with more could not be stored in one write.
@@ -62,6 +67,8 @@ class Tie(Model):
     # physical flows. See journal/loop-law.md.
     reactance: Number | None = None  # with one, the flow obeys Kirchhoff's laws
     loss_factor: Annotated[Number, Field(ge=0, le=0.2)] = 0.0
+    emergency_limit_mw: AmountSeries | None = None  # after a contingency; by default its limits
+    shift_degrees: Series | None = None
 
     _states_reverse_limit: bool = PrivateAttr(default=True)
     _lists: tuple[str, ...] = PrivateAttr(default=())
@@ -95,12 +102,14 @@ class Tie(Model):
             raise FieldError("must not be zero", "reactance")
         if self.reactance is not None and self.loss_factor:
             raise FieldError("is only for ties without a reactance", "loss_factor")
+        if self.reactance is None and self.shift_degrees is not None:
+            raise FieldError("is only for ties with a reactance", "shift_degrees")
         # One limit may be negative: it forces a flow the other way.
         empty = self.limit_mw < -self.reverse_limit_mw
         forbid(empty, "and reverse_limit_mw leave no possible flow", "limit_mw")
         return self
 
-    def message(self, name: str) -> border_pb2.Tie:
+    def message(self, name: str, base_mva: float | None = None) -> border_pb2.Tie:
         return border_pb2.Tie(
             name=name,
             from_area=self.from_area,
@@ -108,10 +117,13 @@ class Tie(Model):
             kind=border_pb2.Tie.KIND_HVDC if self.kind == "hvdc" else border_pb2.Tie.KIND_AC,
             limit_mw=self.limit_mw.tolist(),
             reverse_limit_mw=self.reverse_limit_mw.tolist(),
-            ramp_mw=None if self.ramp_mw is None else self.ramp_mw.tolist(),
+            ramp_mw=_listed(self.ramp_mw),
             flow_t0_mw=self.flow_t0_mw,
             reactance=self.reactance,
             loss_factor=self.loss_factor,
+            emergency_limit_mw=_listed(self.emergency_limit_mw),
+            shift_degrees=_listed(self.shift_degrees),
+            base_mva=base_mva or 0,
         )
 
     def patch_message(self, name: str, change: dict[str, Any]) -> coordinator_pb2.TiePatch:
@@ -147,6 +159,7 @@ class GridFile(Frame):
     """The areas, and the ties between them."""
 
     ties: dict[Name, Tie]
+    base_mva: Positive | None = None  # on which the ties' reactances are per unit
     limits: dict[Name, Limit] = Field(default_factory=dict)
     _longer_ties: dict[str, Tie] = PrivateAttr(default_factory=dict)
     _longer_limits: dict[str, Limit] = PrivateAttr(default_factory=dict)
@@ -157,6 +170,8 @@ class GridFile(Frame):
             if area in self.areas[:index]:
                 raise FieldError(f"{area!r} appears twice", "areas", index)
         for name, tie in self.ties.items():
+            if tie.shift_degrees is not None and self.base_mva is None:
+                raise FieldError(f"is needed, because tie {name!r} has shift_degrees", "base_mva")
             for end, area in (("from", tie.from_area), ("to", tie.to_area)):
                 if area not in self.areas:
                     raise FieldError(f"{area!r} is not one of the grid's areas", "ties", name, end)
@@ -282,7 +297,7 @@ class GridFile(Frame):
             period_minutes=self.period_minutes,
             gate_closure_minutes=self.gate_closure_minutes,
             areas=self.areas,
-            ties=[self._stated_ties[name].message(name) for name in sorted(self.ties)],
+            ties=[self._stated_ties[n].message(n, self.base_mva) for n in sorted(self.ties)],
             limits=[self._stated_limits[name].message(name) for name in sorted(self.limits)],
             listed_series=[listed for listed in self.lists() if listed.tie],
             stated_reverse_limits=[n for n, tie in self.ties.items() if tie.states_reverse_limit],
@@ -294,11 +309,17 @@ class GridFile(Frame):
     def patch_message(self, patch: dict[str, Any]) -> coordinator_pb2.GridPatch:
         """The scenario's patch that made this grid, as the coordinator takes it."""
         message = coordinator_pb2.GridPatch()
-        for name, change in patch.get("ties", {}).items():
+        changes = {name: {} for name in self.ties if "base_mva" in patch} | patch.get("ties", {})
+        for name, change in changes.items():
             if change is None:
                 message.ties.add(tie=border_pb2.Tie(name=name), remove=True)
             elif name in self.ties:
                 message.ties.append(self._stated_ties[name].patch_message(name, change))
+                if (
+                    self.base_mva or "base_mva" in patch
+                ):  # Each tie carries it, and this may be new.
+                    message.ties[-1].tie.base_mva = self.base_mva or 0
+                    message.ties[-1].fields.append("base_mva")
                 for field in _lists_in(change):
                     message.listed_series.add(tie=name, field=field)
         limits = patch.get("limits", {})
@@ -311,7 +332,7 @@ class GridFile(Frame):
     def ties_of(self, area: str) -> list[border_pb2.Tie]:
         """The ties that end in an area, sorted by name."""
         own = [name for name, tie in self.ties.items() if area in (tie.from_area, tie.to_area)]
-        return [self.ties[name].message(name) for name in sorted(own)]
+        return [self.ties[name].message(name, self.base_mva) for name in sorted(own)]
 
     def check_period(self, from_period: int) -> None:
         """Raise InputError unless a run can start at this period."""

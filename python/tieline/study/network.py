@@ -1,7 +1,7 @@
 """An area's optional DC network."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import compress
 from typing import Annotated, Literal, Self
 
@@ -16,6 +16,7 @@ from pydantic import (
 )
 
 from tieline.common.arrays import Bools, Floats
+from tieline.common.border import Border
 from tieline.common.power_flow import SwitchedPowerFlow, topologies
 from tieline.study.errors import FieldError
 from tieline.study.fields import AmountSeries, Model, Number, Positive, Series, forbid, with_default
@@ -33,7 +34,7 @@ def _flags(series: Floats) -> Floats:
 
 def _contingencies(value: object) -> object:
     if value != "all" and not (isinstance(value, list) and {*map(type, value)} <= {str}):
-        raise FieldError('must be a list of the names of lines, or "all"')
+        raise FieldError('must be a list of the names of lines and ties, or "all"')
     return value
 
 
@@ -46,6 +47,7 @@ class Line(Model):
     limit_mw: AmountSeries
     emergency_limit_mw: AmountSeries | None = None  # after a contingency; by default `limit_mw`
     in_service: Annotated[Series, AfterValidator(_flags)] | None = None
+    shift_degrees: Series | None = None
 
     @field_validator("emergency_limit_mw", mode="before")
     @classmethod
@@ -66,6 +68,7 @@ class Network(Model):
 
     load_share: dict[str, Series]
     lines: dict[str, Line]
+    base_mva: Positive | None = None  # on which the reactances are per unit
     generator_bus: dict[str, str] = Field(default_factory=dict)
     tie_bus: dict[str, str] = Field(default_factory=dict)
     contingencies: Annotated[list[str] | str, PlainValidator(_contingencies)] | None = None
@@ -81,10 +84,13 @@ class Network(Model):
         for period in np.flatnonzero(np.abs(totals - 1) > SHARE_TOLERANCE):
             when = f" in period {period}" if np.ptp(totals) else ""
             raise FieldError(f"must sum to 1, not {totals[period]:g}{when}", "load_share")
-        for place, name in enumerate(self.contingencies or ()):
-            if self.contingencies != "all" and name not in self.lines:
-                raise FieldError(f"{name!r} is not one of lines", "contingencies", place)
+        for place, name in self.listed_ties():
+            if name not in self.tie_bus:
+                reason = f"{name!r} is not one of lines, nor a tie of tie_bus"
+                raise FieldError(reason, "contingencies", place)
         for name, line in self.lines.items():
+            if line.shift_degrees is not None and self.base_mva is None:
+                raise FieldError(f"is needed, because line {name!r} has shift_degrees", "base_mva")
             self._check_bus(line.from_bus, "lines", name, "from")
             self._check_bus(line.to_bus, "lines", name, "to")
         self.check_connected()
@@ -108,40 +114,75 @@ class Network(Model):
         anywhere = dict.fromkeys(set(names) - placed, next(iter(self.load_share)))
         return self.model_copy(update={"tie_bus": self.tie_bus | anywhere})
 
-    def power_flow(self) -> SwitchedPowerFlow:
-        """Its buses and lines are in the order of the file. It must have a line."""
+    def on_base(self, base_mva: float) -> Self:
+        """The same network with its reactances per unit on another base, unless either has none."""
+        if not (base_mva and self.base_mva) or base_mva == self.base_mva:
+            return self
+        lines = {
+            name: line.model_copy(update={"reactance": line.reactance * base_mva / self.base_mva})
+            for name, line in self.lines.items()
+        }
+        return self.model_copy(update={"lines": lines, "base_mva": base_mva})
+
+    def power_flow(self, border: Border | None = None) -> SwitchedPowerFlow:
+        """Its buses and lines are in the order of the file, and any border's come after them."""
         index = {bus: number for number, bus in enumerate(self.load_share)}
         ends = [(index[line.from_bus], index[line.to_bus]) for line in self.lines.values()]
         reactances = [line.reactance for line in self.lines.values()]
-        return SwitchedPowerFlow(len(index), ends, reactances, self.in_service())
+        if border is None:
+            tables = self.in_service(), self.shifts_mw()
+            return SwitchedPowerFlow(len(index), ends, reactances, *tables)
+        return SwitchedPowerFlow(
+            len(index) + len(border.ties),
+            [*ends, *border.ends],
+            [*reactances, *border.reactances],
+            np.vstack([self.in_service(), border.in_service]),
+        )
 
     def in_service(self) -> Bools:
         """[line, period]."""
-        closed = np.ones((len(self.lines), len(next(iter(self.load_share.values())))), np.bool_)
+        closed = np.ones(self._shape, np.bool_)
         for index, line in enumerate(self.lines.values()):
             if line.in_service is not None:
                 closed[index] = line.in_service
         return closed
 
+    def shifts_mw(self) -> Floats:
+        """[line, period]: what its phase shift takes off its flow, at the same angles."""
+        shifts_mw = np.zeros(self._shape)
+        for index, line in enumerate(self.lines.values()):
+            if line.shift_degrees is not None and self.base_mva:
+                shifts_mw[index] = self.base_mva * np.radians(line.shift_degrees) / line.reactance
+        return shifts_mw
+
     def limits_mw(self) -> Floats:
         """[line, period]."""
-        return np.array([line.limit_mw for line in self.lines.values()])
+        return np.reshape([line.limit_mw for line in self.lines.values()], self._shape)
 
     def emergency_limits_mw(self) -> Floats:
         """[line, period]."""
         both = ((line.limit_mw, line.emergency_limit_mw) for line in self.lines.values())
-        return np.array([usual if stated is None else stated for usual, stated in both])
+        return np.reshape([usual if own is None else own for usual, own in both], self._shape)
 
-    def is_contingency(self) -> Bools:
-        """[line]."""
-        listed = set(self.lines if self.contingencies == "all" else self.contingencies or ())
-        return np.array([name in listed for name in self.lines], np.bool_)
+    def are_contingencies(self, names: Iterable[str]) -> Bools:
+        """For lines, and for the area's ties that have a reactance."""
+        listed = set(self.contingencies or ())
+        return np.array([self.contingencies == "all" or name in listed for name in names], np.bool_)
+
+    def listed_ties(self) -> Iterator[tuple[int, str]]:
+        """The contingencies that are named but are no lines, each after its place in the list."""
+        listed = self.contingencies if isinstance(self.contingencies, list) else ()
+        return ((place, name) for place, name in enumerate(listed) if name not in self.lines)
 
     def cut_off_without(self, name: str, closed: Bools) -> list[str]:
         """The buses that only this one of the closed lines joins to the first. It is on a loop if
         there are none."""
         lines = compress(self.lines.items(), closed)
         return self._cut_off(line for other, line in lines if other != name)
+
+    @property
+    def _shape(self) -> tuple[int, int]:
+        return len(self.lines), len(next(iter(self.load_share.values())))
 
     def _check_bus(self, bus: str, *path: str) -> None:
         if bus not in self.load_share:
@@ -176,7 +217,8 @@ class Network(Model):
         probe_mw = np.random.default_rng(0).random((len(self.load_share), 1))
         probe_mw = np.tile(probe_mw / probe_mw.sum(), self.in_service().shape[1])
         try:
-            gain = np.abs(self.power_flow().flows_mw(probe_mw)).max()
+            flows_mw = self.power_flow().flows_mw
+            gain = np.abs(flows_mw(probe_mw) - flows_mw(0 * probe_mw)).max()
         except RuntimeError:
             gain = math.inf
         if not gain < LARGEST_SHIFT_FACTOR:

@@ -2,6 +2,8 @@
 
 import numpy as np
 
+from tieline.common import solver_interface
+from tieline.common.arrays import Floats
 from tieline.common.power_flow import PowerFlow
 from tieline.common.solver_interface import Engine, Solver
 from tieline.common.time_limit import interrupted_if_hung
@@ -39,10 +41,18 @@ def own_network(engine: Engine, brief: Brief) -> Network | None:
             to_bus=line.to_bus,
             reactance=line.reactance,
             limit_mw=np.append(past_mw, line.limit_mw),
+            shift_degrees=_degrees(line, brief.from_period),
         )
         for name, line in stated.lines.items()
         if line.from_bus in kept
     }
     # The lines' flows already show what a tie on another island brings, so any bus will do for it.
     tie_bus = {tie: bus if bus in kept else landings[0] for tie, bus in stated.tie_bus.items()}
-    return Network.model_construct(load_share=kept, lines=lines, tie_bus=tie_bus)
+    return Network.model_construct(load_share=kept, lines=lines, tie_bus=tie_bus, base_mva=1)
+
+
+def _degrees(line: solver_interface.Line, from_period: int) -> Floats | None:
+    """On a base of 1."""
+    if line.shift_mw is None:
+        return None
+    return np.pad(np.degrees(line.reactance * np.asarray(line.shift_mw)), (from_period, 0))

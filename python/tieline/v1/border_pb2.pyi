@@ -114,6 +114,9 @@ class Tie(_message.Message):
     FLOW_T0_MW_FIELD_NUMBER: _builtins.int
     REACTANCE_FIELD_NUMBER: _builtins.int
     LOSS_FACTOR_FIELD_NUMBER: _builtins.int
+    EMERGENCY_LIMIT_MW_FIELD_NUMBER: _builtins.int
+    SHIFT_DEGREES_FIELD_NUMBER: _builtins.int
+    BASE_MVA_FIELD_NUMBER: _builtins.int
     name: _builtins.str
     from_area: _builtins.str
     to_area: _builtins.str
@@ -123,6 +126,8 @@ class Tie(_message.Message):
     """If set, the tie obeys Kirchhoff's laws, and is open in a period where both of its limits are 0."""
     loss_factor: _builtins.float
     """From 0 to 0.2. The flow is measured at the tie's middle, and each end supplies loss_factor * |flow| / 2."""
+    base_mva: _builtins.float
+    """That of grid.json, on which the reactance is per unit, or 0 if it gives none. All ties with a reactance have the same."""
     @_builtins.property
     def limit_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """One number a period. The flow lies in [-reverse_limit_mw, limit_mw]."""
@@ -132,6 +137,16 @@ class Tie(_message.Message):
     @_builtins.property
     def ramp_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """One number a period, or none if the flow may change freely."""
+
+    @_builtins.property
+    def emergency_limit_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """One number a period, or none. With a reactance: the most that it may carry either way after a contingency of one of
+        its areas. Without any, its ordinary limits hold then too.
+        """
+
+    @_builtins.property
+    def shift_degrees(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """One number a period, or none. With a reactance, the flow is base_mva * (angle at from - angle at to - shift) / reactance."""
 
     def __init__(
         self,
@@ -146,10 +161,13 @@ class Tie(_message.Message):
         flow_t0_mw: _builtins.float | None = ...,
         reactance: _builtins.float | None = ...,
         loss_factor: _builtins.float = ...,
+        emergency_limit_mw: _abc.Iterable[_builtins.float] | None = ...,
+        shift_degrees: _abc.Iterable[_builtins.float] | None = ...,
+        base_mva: _builtins.float = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_flow_t0_mw", b"_flow_t0_mw", "_reactance", b"_reactance", "flow_t0_mw", b"flow_t0_mw", "reactance", b"reactance"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_flow_t0_mw", b"_flow_t0_mw", "_reactance", b"_reactance", "flow_t0_mw", b"flow_t0_mw", "from_area", b"from_area", "kind", b"kind", "limit_mw", b"limit_mw", "loss_factor", b"loss_factor", "name", b"name", "ramp_mw", b"ramp_mw", "reactance", b"reactance", "reverse_limit_mw", b"reverse_limit_mw", "to_area", b"to_area"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_flow_t0_mw", b"_flow_t0_mw", "_reactance", b"_reactance", "base_mva", b"base_mva", "emergency_limit_mw", b"emergency_limit_mw", "flow_t0_mw", b"flow_t0_mw", "from_area", b"from_area", "kind", b"kind", "limit_mw", b"limit_mw", "loss_factor", b"loss_factor", "name", b"name", "ramp_mw", b"ramp_mw", "reactance", b"reactance", "reverse_limit_mw", b"reverse_limit_mw", "shift_degrees", b"shift_degrees", "to_area", b"to_area"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__flow_t0_mw: _TypeAlias = _typing.Literal["flow_t0_mw"]  # noqa: Y015
     _WhichOneofArgType__flow_t0_mw: _TypeAlias = _typing.Literal["_flow_t0_mw", b"_flow_t0_mw"]  # noqa: Y015
@@ -161,6 +179,38 @@ class Tie(_message.Message):
     def WhichOneof(self, oneof_group: _WhichOneofArgType__reactance) -> _WhichOneofReturnType__reactance | None: ...
 
 Global___Tie: _TypeAlias = Tie  # noqa: Y015
+
+@_typing.final
+class OutsideEquivalent(_message.Message):
+    """OutsideEquivalent is all the rest of a joined network as one area sees it: a line between the midpoints of each pair of
+    its ties that have market flows. It is worked out from the Thevenin matrices of the other areas, with their consent.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    SUSCEPTANCES_FIELD_NUMBER: _builtins.int
+    CASES_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def susceptances(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """For each case, one over each line's reactance, or 0 where no path joins the two: the pairs (0, 1), (0, 2), ..., (1, 2), ..."""
+
+    @_builtins.property
+    def cases(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """The case of each open period. There are several if ties or other areas' lines go in or out of service."""
+
+    def __init__(
+        self,
+        *,
+        susceptances: _abc.Iterable[_builtins.float] | None = ...,
+        cases: _abc.Iterable[_builtins.int] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cases", b"cases", "susceptances", b"susceptances"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___OutsideEquivalent: _TypeAlias = OutsideEquivalent  # noqa: Y015
 
 @_typing.final
 class Flow(_message.Message):
@@ -257,6 +307,7 @@ class Brief(_message.Message):
     NEEDS_PATCH_FIELD_NUMBER: _builtins.int
     UNPLANNED_UNTIL_UNIX_MS_FIELD_NUMBER: _builtins.int
     CHARGE_FIELD_NUMBER: _builtins.int
+    OUTSIDE_FIELD_NUMBER: _builtins.int
     run: _builtins.str
     scenario: _builtins.str
     """The scenario's name, or empty. Each area applies its own private patch, if it has one."""
@@ -302,6 +353,10 @@ class Brief(_message.Message):
     def charge(self) -> Global___Charge:
         """Set in an operator's what-if."""
 
+    @_builtins.property
+    def outside(self) -> Global___OutsideEquivalent:
+        """Only for an area that has asked for it in this run's survey, and only from then on."""
+
     def __init__(
         self,
         *,
@@ -325,10 +380,11 @@ class Brief(_message.Message):
         needs_patch: _builtins.bool = ...,
         unplanned_until_unix_ms: _builtins.int = ...,
         charge: Global___Charge | None = ...,
+        outside: Global___OutsideEquivalent | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["charge", b"charge"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["charge", b"charge", "outside", b"outside"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "back_to_version", b"back_to_version", "base_version", b"base_version", "charge", b"charge", "day_ms", b"day_ms", "for_another_operator", b"for_another_operator", "from_period", b"from_period", "held", b"held", "needs_patch", b"needs_patch", "period_ms", b"period_ms", "periods", b"periods", "rolled", b"rolled", "rolled_from_version", b"rolled_from_version", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "starting_flows", b"starting_flows", "ties", b"ties", "unplanned_until_unix_ms", b"unplanned_until_unix_ms", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "back_to_version", b"back_to_version", "base_version", b"base_version", "charge", b"charge", "day_ms", b"day_ms", "for_another_operator", b"for_another_operator", "from_period", b"from_period", "held", b"held", "needs_patch", b"needs_patch", "outside", b"outside", "period_ms", b"period_ms", "periods", b"periods", "rolled", b"rolled", "rolled_from_version", b"rolled_from_version", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "starting_flows", b"starting_flows", "ties", b"ties", "unplanned_until_unix_ms", b"unplanned_until_unix_ms", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -344,8 +400,9 @@ class Task(_message.Message):
     An area is "meshed" if two or more of its ties have a reactance and are in service in one of those
     periods. Each of its tables then has a further row for each such tie, in the same order, for its market
     flow: the MW that the area's dispatch would drive through the tie if the midpoints of those ties were
-    joined, beyond what its net export would if that came in equal parts from their buses. Market flows
-    sum to zero, and are no part of the net export. They cross only if the area has consented.
+    joined, beyond what its net export would if that came in equal parts from their buses. They include
+    what its phase shifters would drive, and half of each tie's shift. Market flows sum to zero, and are no part of the
+    net export. They cross only if the area has consented.
     """
 
     DESCRIPTOR: _descriptor.Descriptor
@@ -972,7 +1029,7 @@ Global___AppraiseTask: _TypeAlias = AppraiseTask  # noqa: Y015
 
 @_typing.final
 class SurveyTask(_message.Message):
-    """SurveyTask asks a meshed area for Answer.thevenin. It takes no solver call."""
+    """SurveyTask asks an area that has a tie with a reactance for Answer.thevenin and the fields beside it. It takes no solver call."""
 
     DESCRIPTOR: _descriptor.Descriptor
 
@@ -989,7 +1046,7 @@ Global___SurveyTask: _TypeAlias = SurveyTask  # noqa: Y015
 
 @_typing.final
 class CheckTask(_message.Message):
-    """CheckTask has a meshed area's validator check its lines at the flows that its confirmed plan would really
+    """CheckTask has a meshed area's validator check its lines and its contingencies at the flows that its confirmed plan would really
     meet. Answer.shortfall has the periods in which one is overloaded. It takes no solver call.
     """
 
@@ -1107,6 +1164,9 @@ class Answer(_message.Message):
     UNPROVEN_FIELD_NUMBER: _builtins.int
     NO_SOLVER_CALL_FIELD_NUMBER: _builtins.int
     THEVENIN_FIELD_NUMBER: _builtins.int
+    NEEDS_OUTSIDE_FIELD_NUMBER: _builtins.int
+    SHARES_EQUIVALENT_FIELD_NUMBER: _builtins.int
+    BASE_MVA_FIELD_NUMBER: _builtins.int
     OFFERED_MW_FIELD_NUMBER: _builtins.int
     RESIDUAL_CHANGE_FIELD_NUMBER: _builtins.int
     END_PRICES_FIELD_NUMBER: _builtins.int
@@ -1134,6 +1194,12 @@ class Answer(_message.Message):
     """
     no_solver_call: _builtins.bool
     """The answer took no optimisation, so it says nothing of the area's pace."""
+    needs_outside: _builtins.bool
+    """For a SurveyTask: the area is meshed and has contingencies, so it can answer no other task without Brief.outside."""
+    shares_equivalent: _builtins.bool
+    """For a SurveyTask: the area's file sets `share_equivalent`. The gateway fills this in, whatever its worker says."""
+    base_mva: _builtins.float
+    """For a SurveyTask, if the area's file has lines: their `base_mva`, or 0 if it gives none. The Thevenin matrix is on the ties' base."""
     residual_change: _builtins.float
     """With a validated plan, from an area that makes offers: its optimality residual less that of the last such plan
     on the way to this state, rounded to two digits. Two similar plans often have the same rounded residual.
@@ -1191,18 +1257,26 @@ class Answer(_message.Message):
         unproven: _builtins.bool = ...,
         no_solver_call: _builtins.bool = ...,
         thevenin: _abc.Iterable[_builtins.float] | None = ...,
+        needs_outside: _builtins.bool = ...,
+        shares_equivalent: _builtins.bool = ...,
+        base_mva: _builtins.float | None = ...,
         offered_mw: _abc.Iterable[_builtins.float] | None = ...,
         residual_change: _builtins.float | None = ...,
         end_prices: _abc.Iterable[_builtins.float] | None = ...,
         prices_kept_back: _builtins.bool = ...,
         source: Global___Answer.Source.ValueType = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change", "residual_change", b"residual_change"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_residual_change", b"_residual_change", "base_mva", b"base_mva", "residual_change", b"residual_change"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change", "bounded", b"bounded", "end_prices", b"end_prices", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "prices_kept_back", b"prices_kept_back", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shortfall", b"shortfall", "source", b"source", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_residual_change", b"_residual_change", "base_mva", b"base_mva", "bounded", b"bounded", "end_prices", b"end_prices", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "needs_outside", b"needs_outside", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "prices_kept_back", b"prices_kept_back", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shares_equivalent", b"shares_equivalent", "shortfall", b"shortfall", "source", b"source", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    _WhichOneofReturnType__base_mva: _TypeAlias = _typing.Literal["base_mva"]  # noqa: Y015
+    _WhichOneofArgType__base_mva: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva"]  # noqa: Y015
     _WhichOneofReturnType__residual_change: _TypeAlias = _typing.Literal["residual_change"]  # noqa: Y015
     _WhichOneofArgType__residual_change: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change"]  # noqa: Y015
+    @_typing.overload
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__base_mva) -> _WhichOneofReturnType__base_mva | None: ...
+    @_typing.overload
     def WhichOneof(self, oneof_group: _WhichOneofArgType__residual_change) -> _WhichOneofReturnType__residual_change | None: ...
 
 Global___Answer: _TypeAlias = Answer  # noqa: Y015

@@ -209,7 +209,7 @@ func (x FixTask_Rounding) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FixTask_Rounding.Descriptor instead.
 func (FixTask_Rounding) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{10, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Answer_Status int32
@@ -287,7 +287,7 @@ func (x Answer_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Status.Descriptor instead.
 func (Answer_Status) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // A twin is a quick convex model inside an area, which answers the rounds in the place of a slow engine.
@@ -342,7 +342,7 @@ func (x Answer_Source) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Source.Descriptor instead.
 func (Answer_Source) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22, 1}
 }
 
 type Decline_Cause int32
@@ -432,7 +432,7 @@ func (x Decline_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decline_Cause.Descriptor instead.
 func (Decline_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // Upgrade names the older of two builds that cannot work together.
@@ -482,7 +482,7 @@ func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Upgrade.Descriptor instead.
 func (Receipt_Upgrade) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34, 0}
 }
 
 // Archived says which of the versions in the coordinator's archive the area can do without.
@@ -532,7 +532,7 @@ func (x Inquiry_Archived) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Inquiry_Archived.Descriptor instead.
 func (Inquiry_Archived) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
@@ -551,7 +551,14 @@ type Tie struct {
 	// If set, the tie obeys Kirchhoff's laws, and is open in a period where both of its limits are 0.
 	Reactance *float64 `protobuf:"fixed64,9,opt,name=reactance,proto3,oneof" json:"reactance,omitempty"`
 	// From 0 to 0.2. The flow is measured at the tie's middle, and each end supplies loss_factor * |flow| / 2.
-	LossFactor    float64 `protobuf:"fixed64,10,opt,name=loss_factor,json=lossFactor,proto3" json:"loss_factor,omitempty"`
+	LossFactor float64 `protobuf:"fixed64,10,opt,name=loss_factor,json=lossFactor,proto3" json:"loss_factor,omitempty"`
+	// One number a period, or none. With a reactance: the most that it may carry either way after a contingency of one of
+	// its areas. Without any, its ordinary limits hold then too.
+	EmergencyLimitMw []float64 `protobuf:"fixed64,11,rep,packed,name=emergency_limit_mw,json=emergencyLimitMw,proto3" json:"emergency_limit_mw,omitempty"`
+	// One number a period, or none. With a reactance, the flow is base_mva * (angle at from - angle at to - shift) / reactance.
+	ShiftDegrees []float64 `protobuf:"fixed64,12,rep,packed,name=shift_degrees,json=shiftDegrees,proto3" json:"shift_degrees,omitempty"`
+	// That of grid.json, on which the reactance is per unit, or 0 if it gives none. All ties with a reactance have the same.
+	BaseMva       float64 `protobuf:"fixed64,13,opt,name=base_mva,json=baseMva,proto3" json:"base_mva,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,6 +663,83 @@ func (x *Tie) GetLossFactor() float64 {
 	return 0
 }
 
+func (x *Tie) GetEmergencyLimitMw() []float64 {
+	if x != nil {
+		return x.EmergencyLimitMw
+	}
+	return nil
+}
+
+func (x *Tie) GetShiftDegrees() []float64 {
+	if x != nil {
+		return x.ShiftDegrees
+	}
+	return nil
+}
+
+func (x *Tie) GetBaseMva() float64 {
+	if x != nil {
+		return x.BaseMva
+	}
+	return 0
+}
+
+// OutsideEquivalent is all the rest of a joined network as one area sees it: a line between the midpoints of each pair of
+// its ties that have market flows. It is worked out from the Thevenin matrices of the other areas, with their consent.
+type OutsideEquivalent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each case, one over each line's reactance, or 0 where no path joins the two: the pairs (0, 1), (0, 2), ..., (1, 2), ...
+	Susceptances []float64 `protobuf:"fixed64,1,rep,packed,name=susceptances,proto3" json:"susceptances,omitempty"`
+	// The case of each open period. There are several if ties or other areas' lines go in or out of service.
+	Cases         []uint32 `protobuf:"varint,2,rep,packed,name=cases,proto3" json:"cases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutsideEquivalent) Reset() {
+	*x = OutsideEquivalent{}
+	mi := &file_tieline_v1_border_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutsideEquivalent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutsideEquivalent) ProtoMessage() {}
+
+func (x *OutsideEquivalent) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutsideEquivalent.ProtoReflect.Descriptor instead.
+func (*OutsideEquivalent) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OutsideEquivalent) GetSusceptances() []float64 {
+	if x != nil {
+		return x.Susceptances
+	}
+	return nil
+}
+
+func (x *OutsideEquivalent) GetCases() []uint32 {
+	if x != nil {
+		return x.Cases
+	}
+	return nil
+}
+
 // Flow is one tie's flow in every period of the horizon, with the sign of its Tie.
 type Flow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -672,7 +756,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_tieline_v1_border_proto_msgTypes[1]
+	mi := &file_tieline_v1_border_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +768,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[1]
+	mi := &file_tieline_v1_border_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +781,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Flow) GetTie() string {
@@ -740,7 +824,7 @@ type EndPrices struct {
 
 func (x *EndPrices) Reset() {
 	*x = EndPrices{}
-	mi := &file_tieline_v1_border_proto_msgTypes[2]
+	mi := &file_tieline_v1_border_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +836,7 @@ func (x *EndPrices) String() string {
 func (*EndPrices) ProtoMessage() {}
 
 func (x *EndPrices) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[2]
+	mi := &file_tieline_v1_border_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +849,7 @@ func (x *EndPrices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndPrices.ProtoReflect.Descriptor instead.
 func (*EndPrices) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{2}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EndPrices) GetFromPerMwh() []float64 {
@@ -827,14 +911,16 @@ type Brief struct {
 	// Unless 0, the periods from `from_period` until this time have begun with no schedule. Nobody can act on a plan for them.
 	UnplannedUntilUnixMs int64 `protobuf:"varint,132,opt,name=unplanned_until_unix_ms,json=unplannedUntilUnixMs,proto3" json:"unplanned_until_unix_ms,omitempty"`
 	// Set in an operator's what-if.
-	Charge        *Charge `protobuf:"bytes,590,opt,name=charge,proto3" json:"charge,omitempty"`
+	Charge *Charge `protobuf:"bytes,590,opt,name=charge,proto3" json:"charge,omitempty"`
+	// Only for an area that has asked for it in this run's survey, and only from then on.
+	Outside       *OutsideEquivalent `protobuf:"bytes,900,opt,name=outside,proto3" json:"outside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Brief) Reset() {
 	*x = Brief{}
-	mi := &file_tieline_v1_border_proto_msgTypes[3]
+	mi := &file_tieline_v1_border_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +932,7 @@ func (x *Brief) String() string {
 func (*Brief) ProtoMessage() {}
 
 func (x *Brief) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[3]
+	mi := &file_tieline_v1_border_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +945,7 @@ func (x *Brief) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Brief.ProtoReflect.Descriptor instead.
 func (*Brief) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{3}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Brief) GetRun() string {
@@ -1002,6 +1088,13 @@ func (x *Brief) GetCharge() *Charge {
 	return nil
 }
 
+func (x *Brief) GetOutside() *OutsideEquivalent {
+	if x != nil {
+		return x.Outside
+	}
+	return nil
+}
+
 // Task asks an area for one solver call at most.
 //
 // A "table" has one row for each of the area's ties, in the order of its Brief, and one column for
@@ -1010,8 +1103,9 @@ func (x *Brief) GetCharge() *Charge {
 // An area is "meshed" if two or more of its ties have a reactance and are in service in one of those
 // periods. Each of its tables then has a further row for each such tie, in the same order, for its market
 // flow: the MW that the area's dispatch would drive through the tie if the midpoints of those ties were
-// joined, beyond what its net export would if that came in equal parts from their buses. Market flows
-// sum to zero, and are no part of the net export. They cross only if the area has consented.
+// joined, beyond what its net export would if that came in equal parts from their buses. They include
+// what its phase shifters would drive, and half of each tie's shift. Market flows sum to zero, and are no part of the
+// net export. They cross only if the area has consented.
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The `state` of the earlier Answer to continue from, or 0 to start with nothing.
@@ -1049,7 +1143,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_tieline_v1_border_proto_msgTypes[4]
+	mi := &file_tieline_v1_border_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1155,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[4]
+	mi := &file_tieline_v1_border_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1168,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{4}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Task) GetFromState() uint64 {
@@ -1350,7 +1444,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_tieline_v1_border_proto_msgTypes[5]
+	mi := &file_tieline_v1_border_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1456,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[5]
+	mi := &file_tieline_v1_border_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1469,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{5}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Terms) GetTargetsMw() []float64 {
@@ -1417,7 +1511,7 @@ type QuoteTask struct {
 
 func (x *QuoteTask) Reset() {
 	*x = QuoteTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[6]
+	mi := &file_tieline_v1_border_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1523,7 @@ func (x *QuoteTask) String() string {
 func (*QuoteTask) ProtoMessage() {}
 
 func (x *QuoteTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[6]
+	mi := &file_tieline_v1_border_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1536,7 @@ func (x *QuoteTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteTask.ProtoReflect.Descriptor instead.
 func (*QuoteTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{6}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *QuoteTask) GetTargetsMw() []float64 {
@@ -1462,7 +1556,7 @@ type PriceTask struct {
 
 func (x *PriceTask) Reset() {
 	*x = PriceTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[7]
+	mi := &file_tieline_v1_border_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1568,7 @@ func (x *PriceTask) String() string {
 func (*PriceTask) ProtoMessage() {}
 
 func (x *PriceTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[7]
+	mi := &file_tieline_v1_border_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1581,7 @@ func (x *PriceTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriceTask.ProtoReflect.Descriptor instead.
 func (*PriceTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{7}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PriceTask) GetTerms() *Terms {
@@ -1511,7 +1605,7 @@ type BoundTask struct {
 
 func (x *BoundTask) Reset() {
 	*x = BoundTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[8]
+	mi := &file_tieline_v1_border_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1617,7 @@ func (x *BoundTask) String() string {
 func (*BoundTask) ProtoMessage() {}
 
 func (x *BoundTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[8]
+	mi := &file_tieline_v1_border_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1630,7 @@ func (x *BoundTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoundTask.ProtoReflect.Descriptor instead.
 func (*BoundTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{8}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BoundTask) GetMultipliers() []float64 {
@@ -1565,7 +1659,7 @@ type CertifyTask struct {
 
 func (x *CertifyTask) Reset() {
 	*x = CertifyTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[9]
+	mi := &file_tieline_v1_border_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1671,7 @@ func (x *CertifyTask) String() string {
 func (*CertifyTask) ProtoMessage() {}
 
 func (x *CertifyTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[9]
+	mi := &file_tieline_v1_border_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1684,7 @@ func (x *CertifyTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyTask.ProtoReflect.Descriptor instead.
 func (*CertifyTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{9}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CertifyTask) GetDirection() []float64 {
@@ -1633,7 +1727,7 @@ type FixTask struct {
 
 func (x *FixTask) Reset() {
 	*x = FixTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[10]
+	mi := &file_tieline_v1_border_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1739,7 @@ func (x *FixTask) String() string {
 func (*FixTask) ProtoMessage() {}
 
 func (x *FixTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[10]
+	mi := &file_tieline_v1_border_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1752,7 @@ func (x *FixTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FixTask.ProtoReflect.Descriptor instead.
 func (*FixTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{10}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FixTask) GetTerms() *Terms {
@@ -1743,7 +1837,7 @@ type OfferTask struct {
 
 func (x *OfferTask) Reset() {
 	*x = OfferTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[11]
+	mi := &file_tieline_v1_border_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1849,7 @@ func (x *OfferTask) String() string {
 func (*OfferTask) ProtoMessage() {}
 
 func (x *OfferTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[11]
+	mi := &file_tieline_v1_border_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1862,7 @@ func (x *OfferTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferTask.ProtoReflect.Descriptor instead.
 func (*OfferTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{11}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OfferTask) GetMultipliers() []float64 {
@@ -1812,7 +1906,7 @@ type NetBids struct {
 
 func (x *NetBids) Reset() {
 	*x = NetBids{}
-	mi := &file_tieline_v1_border_proto_msgTypes[12]
+	mi := &file_tieline_v1_border_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1918,7 @@ func (x *NetBids) String() string {
 func (*NetBids) ProtoMessage() {}
 
 func (x *NetBids) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[12]
+	mi := &file_tieline_v1_border_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1931,7 @@ func (x *NetBids) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetBids.ProtoReflect.Descriptor instead.
 func (*NetBids) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{12}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NetBids) GetEdgesMw() []float64 {
@@ -1864,7 +1958,7 @@ type SettleTask struct {
 
 func (x *SettleTask) Reset() {
 	*x = SettleTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	mi := &file_tieline_v1_border_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1970,7 @@ func (x *SettleTask) String() string {
 func (*SettleTask) ProtoMessage() {}
 
 func (x *SettleTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	mi := &file_tieline_v1_border_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1983,7 @@ func (x *SettleTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleTask.ProtoReflect.Descriptor instead.
 func (*SettleTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SettleTask) GetTerms() *Terms {
@@ -1932,7 +2026,7 @@ type ConfirmTask struct {
 
 func (x *ConfirmTask) Reset() {
 	*x = ConfirmTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	mi := &file_tieline_v1_border_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2038,7 @@ func (x *ConfirmTask) String() string {
 func (*ConfirmTask) ProtoMessage() {}
 
 func (x *ConfirmTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	mi := &file_tieline_v1_border_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2051,7 @@ func (x *ConfirmTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTask.ProtoReflect.Descriptor instead.
 func (*ConfirmTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConfirmTask) GetTargetsMw() []float64 {
@@ -2055,7 +2149,7 @@ type KeepTask struct {
 
 func (x *KeepTask) Reset() {
 	*x = KeepTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2161,7 @@ func (x *KeepTask) String() string {
 func (*KeepTask) ProtoMessage() {}
 
 func (x *KeepTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2174,7 @@ func (x *KeepTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepTask.ProtoReflect.Descriptor instead.
 func (*KeepTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{15}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeepTask) GetTargetsMw() []float64 {
@@ -2121,7 +2215,7 @@ type PlanTask struct {
 
 func (x *PlanTask) Reset() {
 	*x = PlanTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2227,7 @@ func (x *PlanTask) String() string {
 func (*PlanTask) ProtoMessage() {}
 
 func (x *PlanTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2240,7 @@ func (x *PlanTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanTask.ProtoReflect.Descriptor instead.
 func (*PlanTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PlanTask) GetTerms() *Terms {
@@ -2189,7 +2283,7 @@ type TransitTask struct {
 
 func (x *TransitTask) Reset() {
 	*x = TransitTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2295,7 @@ func (x *TransitTask) String() string {
 func (*TransitTask) ProtoMessage() {}
 
 func (x *TransitTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2308,7 @@ func (x *TransitTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransitTask.ProtoReflect.Descriptor instead.
 func (*TransitTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TransitTask) GetTargetsMw() []float64 {
@@ -2236,7 +2330,7 @@ type AppraiseTask struct {
 
 func (x *AppraiseTask) Reset() {
 	*x = AppraiseTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2342,7 @@ func (x *AppraiseTask) String() string {
 func (*AppraiseTask) ProtoMessage() {}
 
 func (x *AppraiseTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2355,7 @@ func (x *AppraiseTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppraiseTask.ProtoReflect.Descriptor instead.
 func (*AppraiseTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AppraiseTask) GetRecall() bool {
@@ -2271,7 +2365,7 @@ func (x *AppraiseTask) GetRecall() bool {
 	return false
 }
 
-// SurveyTask asks a meshed area for Answer.thevenin. It takes no solver call.
+// SurveyTask asks an area that has a tie with a reactance for Answer.thevenin and the fields beside it. It takes no solver call.
 type SurveyTask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2280,7 +2374,7 @@ type SurveyTask struct {
 
 func (x *SurveyTask) Reset() {
 	*x = SurveyTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2386,7 @@ func (x *SurveyTask) String() string {
 func (*SurveyTask) ProtoMessage() {}
 
 func (x *SurveyTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,10 +2399,10 @@ func (x *SurveyTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyTask.ProtoReflect.Descriptor instead.
 func (*SurveyTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
 }
 
-// CheckTask has a meshed area's validator check its lines at the flows that its confirmed plan would really
+// CheckTask has a meshed area's validator check its lines and its contingencies at the flows that its confirmed plan would really
 // meet. Answer.shortfall has the periods in which one is overloaded. It takes no solver call.
 type CheckTask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2322,7 +2416,7 @@ type CheckTask struct {
 
 func (x *CheckTask) Reset() {
 	*x = CheckTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2428,7 @@ func (x *CheckTask) String() string {
 func (*CheckTask) ProtoMessage() {}
 
 func (x *CheckTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2441,7 @@ func (x *CheckTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTask.ProtoReflect.Descriptor instead.
 func (*CheckTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckTask) GetExportsMw() []float64 {
@@ -2398,6 +2492,12 @@ type Answer struct {
 	// less the means of its rows and columns. It is empty if they are all one bus. If lines going in or out of
 	// service change it, there is one for each open period.
 	Thevenin []float64 `protobuf:"fixed64,30,rep,packed,name=thevenin,proto3" json:"thevenin,omitempty"`
+	// For a SurveyTask: the area is meshed and has contingencies, so it can answer no other task without Brief.outside.
+	NeedsOutside bool `protobuf:"varint,900,opt,name=needs_outside,json=needsOutside,proto3" json:"needs_outside,omitempty"`
+	// For a SurveyTask: the area's file sets `share_equivalent`. The gateway fills this in, whatever its worker says.
+	SharesEquivalent bool `protobuf:"varint,901,opt,name=shares_equivalent,json=sharesEquivalent,proto3" json:"shares_equivalent,omitempty"`
+	// For a SurveyTask, if the area's file has lines: their `base_mva`, or 0 if it gives none. The Thevenin matrix is on the ties' base.
+	BaseMva *float64 `protobuf:"fixed64,902,opt,name=base_mva,json=baseMva,proto3,oneof" json:"base_mva,omitempty"`
 	// For an OfferTask: the net export at each level of price, laid out as the shifts are. An area that makes no
 	// offer leaves it empty. The gateway removes this and the next field unless the area's file sets `share_offers`.
 	OfferedMw []float64 `protobuf:"fixed64,50,rep,packed,name=offered_mw,json=offeredMw,proto3" json:"offered_mw,omitempty"`
@@ -2416,7 +2516,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2528,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2541,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Answer) GetStatus() Answer_Status {
@@ -2542,6 +2642,27 @@ func (x *Answer) GetThevenin() []float64 {
 	return nil
 }
 
+func (x *Answer) GetNeedsOutside() bool {
+	if x != nil {
+		return x.NeedsOutside
+	}
+	return false
+}
+
+func (x *Answer) GetSharesEquivalent() bool {
+	if x != nil {
+		return x.SharesEquivalent
+	}
+	return false
+}
+
+func (x *Answer) GetBaseMva() float64 {
+	if x != nil && x.BaseMva != nil {
+		return *x.BaseMva
+	}
+	return 0
+}
+
 func (x *Answer) GetOfferedMw() []float64 {
 	if x != nil {
 		return x.OfferedMw
@@ -2602,7 +2723,7 @@ type PlanKey struct {
 
 func (x *PlanKey) Reset() {
 	*x = PlanKey{}
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2735,7 @@ func (x *PlanKey) String() string {
 func (*PlanKey) ProtoMessage() {}
 
 func (x *PlanKey) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2748,7 @@ func (x *PlanKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanKey.ProtoReflect.Descriptor instead.
 func (*PlanKey) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PlanKey) GetRun() string {
@@ -2714,7 +2835,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +2847,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +2860,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -2861,7 +2982,7 @@ type GridQuestion struct {
 
 func (x *GridQuestion) Reset() {
 	*x = GridQuestion{}
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +2994,7 @@ func (x *GridQuestion) String() string {
 func (*GridQuestion) ProtoMessage() {}
 
 func (x *GridQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +3007,7 @@ func (x *GridQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridQuestion.ProtoReflect.Descriptor instead.
 func (*GridQuestion) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GridQuestion) GetPeriods() uint32 {
@@ -2935,7 +3056,7 @@ type GridVerdict struct {
 
 func (x *GridVerdict) Reset() {
 	*x = GridVerdict{}
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3068,7 @@ func (x *GridVerdict) String() string {
 func (*GridVerdict) ProtoMessage() {}
 
 func (x *GridVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3081,7 @@ func (x *GridVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridVerdict.ProtoReflect.Descriptor instead.
 func (*GridVerdict) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GridVerdict) GetDecline() *Decline {
@@ -2990,7 +3111,7 @@ type Agenda struct {
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3123,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3136,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Agenda) GetLatestVersion() uint64 {
@@ -3089,7 +3210,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3222,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3235,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Order) GetBrief() *Brief {
@@ -3225,7 +3346,7 @@ type HoldQuestion struct {
 
 func (x *HoldQuestion) Reset() {
 	*x = HoldQuestion{}
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3358,7 @@ func (x *HoldQuestion) String() string {
 func (*HoldQuestion) ProtoMessage() {}
 
 func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3371,7 @@ func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldQuestion.ProtoReflect.Descriptor instead.
 func (*HoldQuestion) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
 }
 
 // Prepare asks the area to store the plan that it confirmed, until the run is decided.
@@ -3272,7 +3393,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3284,7 +3405,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3297,7 +3418,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Prepare) GetKey() *PlanKey {
@@ -3353,7 +3474,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3486,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3499,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Token) GetHigh() uint64 {
@@ -3423,7 +3544,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3435,7 +3556,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3448,7 +3569,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -3600,7 +3721,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3612,7 +3733,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3625,7 +3746,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Decline) GetCause() Decline_Cause {
@@ -3672,7 +3793,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3684,7 +3805,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3697,7 +3818,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Receipt) GetOrdersInHand() []uint64 {
@@ -3787,7 +3908,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3799,7 +3920,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3812,7 +3933,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LocateRequest) GetCertificateExpiring() bool {
@@ -3866,7 +3987,7 @@ type LeaderDistance struct {
 
 func (x *LeaderDistance) Reset() {
 	*x = LeaderDistance{}
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3878,7 +3999,7 @@ func (x *LeaderDistance) String() string {
 func (*LeaderDistance) ProtoMessage() {}
 
 func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3891,7 +4012,7 @@ func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderDistance.ProtoReflect.Descriptor instead.
 func (*LeaderDistance) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LeaderDistance) GetLeads() bool {
@@ -3971,7 +4092,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3983,7 +4104,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3996,7 +4117,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Inquiry) GetInstalledVersion() uint64 {
@@ -4080,7 +4201,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4092,7 +4213,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4105,7 +4226,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Decisions) GetLatestVersion() uint64 {
@@ -4181,7 +4302,7 @@ type VersionQuery struct {
 
 func (x *VersionQuery) Reset() {
 	*x = VersionQuery{}
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4193,7 +4314,7 @@ func (x *VersionQuery) String() string {
 func (*VersionQuery) ProtoMessage() {}
 
 func (x *VersionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4206,7 +4327,7 @@ func (x *VersionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionQuery.ProtoReflect.Descriptor instead.
 func (*VersionQuery) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *VersionQuery) GetVersion() uint64 {
@@ -4240,7 +4361,7 @@ type Bulletin struct {
 
 func (x *Bulletin) Reset() {
 	*x = Bulletin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4252,7 +4373,7 @@ func (x *Bulletin) String() string {
 func (*Bulletin) ProtoMessage() {}
 
 func (x *Bulletin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4265,7 +4386,7 @@ func (x *Bulletin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
 func (*Bulletin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Bulletin) GetSuperseded() bool {
@@ -4334,7 +4455,7 @@ type ReachedLimits struct {
 
 func (x *ReachedLimits) Reset() {
 	*x = ReachedLimits{}
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4346,7 +4467,7 @@ func (x *ReachedLimits) String() string {
 func (*ReachedLimits) ProtoMessage() {}
 
 func (x *ReachedLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4359,7 +4480,7 @@ func (x *ReachedLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachedLimits.ProtoReflect.Descriptor instead.
 func (*ReachedLimits) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReachedLimits) GetPeriods() []*ReachedLimits_Period {
@@ -4402,7 +4523,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4414,7 +4535,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4427,7 +4548,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -4548,7 +4669,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4560,7 +4681,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4573,7 +4694,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Certificate) GetService() *Token {
@@ -4662,7 +4783,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4674,7 +4795,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4687,7 +4808,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Origin) GetKeyDigestHigh() uint64 {
@@ -4775,7 +4896,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[44]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4787,7 +4908,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[44]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4800,7 +4921,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -4858,7 +4979,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[45]
+	mi := &file_tieline_v1_border_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4870,7 +4991,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[45]
+	mi := &file_tieline_v1_border_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4883,7 +5004,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{45}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -4988,7 +5109,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[46]
+	mi := &file_tieline_v1_border_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5000,7 +5121,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[46]
+	mi := &file_tieline_v1_border_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5013,7 +5134,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{46}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -5042,7 +5163,7 @@ type Charge struct {
 
 func (x *Charge) Reset() {
 	*x = Charge{}
-	mi := &file_tieline_v1_border_proto_msgTypes[47]
+	mi := &file_tieline_v1_border_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5054,7 +5175,7 @@ func (x *Charge) String() string {
 func (*Charge) ProtoMessage() {}
 
 func (x *Charge) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[47]
+	mi := &file_tieline_v1_border_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5067,7 +5188,7 @@ func (x *Charge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charge.ProtoReflect.Descriptor instead.
 func (*Charge) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{47}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Charge) GetUnixMs() int64 {
@@ -5102,7 +5223,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[48]
+	mi := &file_tieline_v1_border_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5114,7 +5235,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[48]
+	mi := &file_tieline_v1_border_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5127,7 +5248,7 @@ func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda_OpenOrder.ProtoReflect.Descriptor instead.
 func (*Agenda_OpenOrder) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *Agenda_OpenOrder) GetRun() string {
@@ -5156,7 +5277,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[49]
+	mi := &file_tieline_v1_border_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5168,7 +5289,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[49]
+	mi := &file_tieline_v1_border_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5181,7 +5302,7 @@ func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
 func (*Decisions_Ending) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38, 0}
 }
 
 func (x *Decisions_Ending) GetRun() string {
@@ -5211,7 +5332,7 @@ type Decisions_WhatIf struct {
 
 func (x *Decisions_WhatIf) Reset() {
 	*x = Decisions_WhatIf{}
-	mi := &file_tieline_v1_border_proto_msgTypes[50]
+	mi := &file_tieline_v1_border_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5223,7 +5344,7 @@ func (x *Decisions_WhatIf) String() string {
 func (*Decisions_WhatIf) ProtoMessage() {}
 
 func (x *Decisions_WhatIf) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[50]
+	mi := &file_tieline_v1_border_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5236,7 +5357,7 @@ func (x *Decisions_WhatIf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_WhatIf.ProtoReflect.Descriptor instead.
 func (*Decisions_WhatIf) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38, 1}
 }
 
 func (x *Decisions_WhatIf) GetRun() string {
@@ -5275,7 +5396,7 @@ type Bulletin_RefusedRun struct {
 
 func (x *Bulletin_RefusedRun) Reset() {
 	*x = Bulletin_RefusedRun{}
-	mi := &file_tieline_v1_border_proto_msgTypes[51]
+	mi := &file_tieline_v1_border_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5287,7 +5408,7 @@ func (x *Bulletin_RefusedRun) String() string {
 func (*Bulletin_RefusedRun) ProtoMessage() {}
 
 func (x *Bulletin_RefusedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[51]
+	mi := &file_tieline_v1_border_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5300,7 +5421,7 @@ func (x *Bulletin_RefusedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin_RefusedRun.ProtoReflect.Descriptor instead.
 func (*Bulletin_RefusedRun) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *Bulletin_RefusedRun) GetRun() string {
@@ -5345,7 +5466,7 @@ type Bulletin_ChangedLimit struct {
 
 func (x *Bulletin_ChangedLimit) Reset() {
 	*x = Bulletin_ChangedLimit{}
-	mi := &file_tieline_v1_border_proto_msgTypes[52]
+	mi := &file_tieline_v1_border_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5357,7 +5478,7 @@ func (x *Bulletin_ChangedLimit) String() string {
 func (*Bulletin_ChangedLimit) ProtoMessage() {}
 
 func (x *Bulletin_ChangedLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[52]
+	mi := &file_tieline_v1_border_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5370,7 +5491,7 @@ func (x *Bulletin_ChangedLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin_ChangedLimit.ProtoReflect.Descriptor instead.
 func (*Bulletin_ChangedLimit) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 1}
 }
 
 func (x *Bulletin_ChangedLimit) GetLimit() string {
@@ -5406,7 +5527,7 @@ type ReachedLimits_Reached struct {
 
 func (x *ReachedLimits_Reached) Reset() {
 	*x = ReachedLimits_Reached{}
-	mi := &file_tieline_v1_border_proto_msgTypes[53]
+	mi := &file_tieline_v1_border_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5418,7 +5539,7 @@ func (x *ReachedLimits_Reached) String() string {
 func (*ReachedLimits_Reached) ProtoMessage() {}
 
 func (x *ReachedLimits_Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[53]
+	mi := &file_tieline_v1_border_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5431,7 +5552,7 @@ func (x *ReachedLimits_Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachedLimits_Reached.ProtoReflect.Descriptor instead.
 func (*ReachedLimits_Reached) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *ReachedLimits_Reached) GetLimit() string {
@@ -5467,7 +5588,7 @@ type ReachedLimits_Period struct {
 
 func (x *ReachedLimits_Period) Reset() {
 	*x = ReachedLimits_Period{}
-	mi := &file_tieline_v1_border_proto_msgTypes[54]
+	mi := &file_tieline_v1_border_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5479,7 +5600,7 @@ func (x *ReachedLimits_Period) String() string {
 func (*ReachedLimits_Period) ProtoMessage() {}
 
 func (x *ReachedLimits_Period) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[54]
+	mi := &file_tieline_v1_border_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5492,7 +5613,7 @@ func (x *ReachedLimits_Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachedLimits_Period.ProtoReflect.Descriptor instead.
 func (*ReachedLimits_Period) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41, 1}
 }
 
 func (x *ReachedLimits_Period) GetReached() []*ReachedLimits_Reached {
@@ -5514,7 +5635,7 @@ var File_tieline_v1_border_proto protoreflect.FileDescriptor
 const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"\x17tieline/v1/border.proto\x12\n" +
-	"tieline.v1\"\x95\x03\n" +
+	"tieline.v1\"\x83\x04\n" +
 	"\x03Tie\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tfrom_area\x18\x02 \x01(\tR\bfromArea\x12\x17\n" +
@@ -5528,14 +5649,20 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\treactance\x18\t \x01(\x01H\x01R\treactance\x88\x01\x01\x12\x1f\n" +
 	"\vloss_factor\x18\n" +
 	" \x01(\x01R\n" +
-	"lossFactor\"8\n" +
+	"lossFactor\x12,\n" +
+	"\x12emergency_limit_mw\x18\v \x03(\x01R\x10emergencyLimitMw\x12#\n" +
+	"\rshift_degrees\x18\f \x03(\x01R\fshiftDegrees\x12\x19\n" +
+	"\bbase_mva\x18\r \x01(\x01R\abaseMva\"8\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aKIND_AC\x10\x01\x12\r\n" +
 	"\tKIND_HVDC\x10\x02B\r\n" +
 	"\v_flow_t0_mwB\f\n" +
 	"\n" +
-	"_reactance\"p\n" +
+	"_reactance\"M\n" +
+	"\x11OutsideEquivalent\x12\"\n" +
+	"\fsusceptances\x18\x01 \x03(\x01R\fsusceptances\x12\x14\n" +
+	"\x05cases\x18\x02 \x03(\rR\x05cases\"p\n" +
 	"\x04Flow\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x0e\n" +
 	"\x02mw\x18\x02 \x03(\x01R\x02mw\x12-\n" +
@@ -5546,7 +5673,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"fromPerMwh\x12\x1c\n" +
 	"\n" +
 	"to_per_mwh\x18\x02 \x03(\x01R\btoPerMwh\x12\x16\n" +
-	"\x06agreed\x18\x03 \x03(\bR\x06agreed\"\xc4\x05\n" +
+	"\x06agreed\x18\x03 \x03(\bR\x06agreed\"\xfe\x05\n" +
 	"\x05Brief\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1a\n" +
 	"\bscenario\x18\x02 \x01(\tR\bscenario\x12\x18\n" +
@@ -5569,7 +5696,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\vneeds_patch\x18o \x01(\bR\n" +
 	"needsPatch\x126\n" +
 	"\x17unplanned_until_unix_ms\x18\x84\x01 \x01(\x03R\x14unplannedUntilUnixMs\x12+\n" +
-	"\x06charge\x18\xce\x04 \x01(\v2\x12.tieline.v1.ChargeR\x06charge\"\xfe\x06\n" +
+	"\x06charge\x18\xce\x04 \x01(\v2\x12.tieline.v1.ChargeR\x06charge\x128\n" +
+	"\aoutside\x18\x84\a \x01(\v2\x1d.tieline.v1.OutsideEquivalentR\aoutside\"\xfe\x06\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +
@@ -5672,7 +5800,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"exports_mw\x18\x01 \x03(\x01R\texportsMw\x12\x1d\n" +
 	"\n" +
-	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\x91\b\n" +
+	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\x93\t\n" +
 	"\x06Answer\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
@@ -5690,10 +5818,13 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\rtypical_price\x18\x15 \x01(\x01R\ftypicalPrice\x12\x1a\n" +
 	"\bunproven\x18\x16 \x01(\bR\bunproven\x12$\n" +
 	"\x0eno_solver_call\x18\x17 \x01(\bR\fnoSolverCall\x12\x1a\n" +
-	"\bthevenin\x18\x1e \x03(\x01R\bthevenin\x12\x1d\n" +
+	"\bthevenin\x18\x1e \x03(\x01R\bthevenin\x12$\n" +
+	"\rneeds_outside\x18\x84\a \x01(\bR\fneedsOutside\x12,\n" +
+	"\x11shares_equivalent\x18\x85\a \x01(\bR\x10sharesEquivalent\x12\x1f\n" +
+	"\bbase_mva\x18\x86\a \x01(\x01H\x00R\abaseMva\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"offered_mw\x182 \x03(\x01R\tofferedMw\x12,\n" +
-	"\x0fresidual_change\x184 \x01(\x01H\x00R\x0eresidualChange\x88\x01\x01\x12\x1d\n" +
+	"\x0fresidual_change\x184 \x01(\x01H\x01R\x0eresidualChange\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"end_prices\x18< \x03(\x01R\tendPrices\x12(\n" +
 	"\x10prices_kept_back\x18= \x01(\bR\x0epricesKeptBack\x121\n" +
@@ -5713,7 +5844,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x12SOURCE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vSOURCE_TWIN\x10\x01\x12\x15\n" +
 	"\x11SOURCE_REDISPATCH\x10\x02\x12\x11\n" +
-	"\rSOURCE_ENGINE\x10\x03B\x12\n" +
+	"\rSOURCE_ENGINE\x10\x03B\v\n" +
+	"\t_base_mvaB\x12\n" +
 	"\x10_residual_changeJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
 	"J\x04\b\x18\x10\x19\"\x81\x02\n" +
 	"\aPlanKey\x12\x10\n" +
@@ -6010,7 +6142,7 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                     // 0: tieline.v1.Vote
 	(Tie_Kind)(0),                 // 1: tieline.v1.Tie.Kind
@@ -6021,161 +6153,163 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(Receipt_Upgrade)(0),          // 6: tieline.v1.Receipt.Upgrade
 	(Inquiry_Archived)(0),         // 7: tieline.v1.Inquiry.Archived
 	(*Tie)(nil),                   // 8: tieline.v1.Tie
-	(*Flow)(nil),                  // 9: tieline.v1.Flow
-	(*EndPrices)(nil),             // 10: tieline.v1.EndPrices
-	(*Brief)(nil),                 // 11: tieline.v1.Brief
-	(*Task)(nil),                  // 12: tieline.v1.Task
-	(*Terms)(nil),                 // 13: tieline.v1.Terms
-	(*QuoteTask)(nil),             // 14: tieline.v1.QuoteTask
-	(*PriceTask)(nil),             // 15: tieline.v1.PriceTask
-	(*BoundTask)(nil),             // 16: tieline.v1.BoundTask
-	(*CertifyTask)(nil),           // 17: tieline.v1.CertifyTask
-	(*FixTask)(nil),               // 18: tieline.v1.FixTask
-	(*OfferTask)(nil),             // 19: tieline.v1.OfferTask
-	(*NetBids)(nil),               // 20: tieline.v1.NetBids
-	(*SettleTask)(nil),            // 21: tieline.v1.SettleTask
-	(*ConfirmTask)(nil),           // 22: tieline.v1.ConfirmTask
-	(*KeepTask)(nil),              // 23: tieline.v1.KeepTask
-	(*PlanTask)(nil),              // 24: tieline.v1.PlanTask
-	(*TransitTask)(nil),           // 25: tieline.v1.TransitTask
-	(*AppraiseTask)(nil),          // 26: tieline.v1.AppraiseTask
-	(*SurveyTask)(nil),            // 27: tieline.v1.SurveyTask
-	(*CheckTask)(nil),             // 28: tieline.v1.CheckTask
-	(*Answer)(nil),                // 29: tieline.v1.Answer
-	(*PlanKey)(nil),               // 30: tieline.v1.PlanKey
-	(*Instruction)(nil),           // 31: tieline.v1.Instruction
-	(*GridQuestion)(nil),          // 32: tieline.v1.GridQuestion
-	(*GridVerdict)(nil),           // 33: tieline.v1.GridVerdict
-	(*Agenda)(nil),                // 34: tieline.v1.Agenda
-	(*Order)(nil),                 // 35: tieline.v1.Order
-	(*HoldQuestion)(nil),          // 36: tieline.v1.HoldQuestion
-	(*Prepare)(nil),               // 37: tieline.v1.Prepare
-	(*Token)(nil),                 // 38: tieline.v1.Token
-	(*Report)(nil),                // 39: tieline.v1.Report
-	(*Decline)(nil),               // 40: tieline.v1.Decline
-	(*Receipt)(nil),               // 41: tieline.v1.Receipt
-	(*LocateRequest)(nil),         // 42: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),        // 43: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),               // 44: tieline.v1.Inquiry
-	(*Decisions)(nil),             // 45: tieline.v1.Decisions
-	(*VersionQuery)(nil),          // 46: tieline.v1.VersionQuery
-	(*Bulletin)(nil),              // 47: tieline.v1.Bulletin
-	(*ReachedLimits)(nil),         // 48: tieline.v1.ReachedLimits
-	(*Version)(nil),               // 49: tieline.v1.Version
-	(*Certificate)(nil),           // 50: tieline.v1.Certificate
-	(*Origin)(nil),                // 51: tieline.v1.Origin
-	(*Recall)(nil),                // 52: tieline.v1.Recall
-	(*Recollection)(nil),          // 53: tieline.v1.Recollection
-	(*Holding)(nil),               // 54: tieline.v1.Holding
-	(*Charge)(nil),                // 55: tieline.v1.Charge
-	(*Agenda_OpenOrder)(nil),      // 56: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil),      // 57: tieline.v1.Decisions.Ending
-	(*Decisions_WhatIf)(nil),      // 58: tieline.v1.Decisions.WhatIf
-	(*Bulletin_RefusedRun)(nil),   // 59: tieline.v1.Bulletin.RefusedRun
-	(*Bulletin_ChangedLimit)(nil), // 60: tieline.v1.Bulletin.ChangedLimit
-	(*ReachedLimits_Reached)(nil), // 61: tieline.v1.ReachedLimits.Reached
-	(*ReachedLimits_Period)(nil),  // 62: tieline.v1.ReachedLimits.Period
+	(*OutsideEquivalent)(nil),     // 9: tieline.v1.OutsideEquivalent
+	(*Flow)(nil),                  // 10: tieline.v1.Flow
+	(*EndPrices)(nil),             // 11: tieline.v1.EndPrices
+	(*Brief)(nil),                 // 12: tieline.v1.Brief
+	(*Task)(nil),                  // 13: tieline.v1.Task
+	(*Terms)(nil),                 // 14: tieline.v1.Terms
+	(*QuoteTask)(nil),             // 15: tieline.v1.QuoteTask
+	(*PriceTask)(nil),             // 16: tieline.v1.PriceTask
+	(*BoundTask)(nil),             // 17: tieline.v1.BoundTask
+	(*CertifyTask)(nil),           // 18: tieline.v1.CertifyTask
+	(*FixTask)(nil),               // 19: tieline.v1.FixTask
+	(*OfferTask)(nil),             // 20: tieline.v1.OfferTask
+	(*NetBids)(nil),               // 21: tieline.v1.NetBids
+	(*SettleTask)(nil),            // 22: tieline.v1.SettleTask
+	(*ConfirmTask)(nil),           // 23: tieline.v1.ConfirmTask
+	(*KeepTask)(nil),              // 24: tieline.v1.KeepTask
+	(*PlanTask)(nil),              // 25: tieline.v1.PlanTask
+	(*TransitTask)(nil),           // 26: tieline.v1.TransitTask
+	(*AppraiseTask)(nil),          // 27: tieline.v1.AppraiseTask
+	(*SurveyTask)(nil),            // 28: tieline.v1.SurveyTask
+	(*CheckTask)(nil),             // 29: tieline.v1.CheckTask
+	(*Answer)(nil),                // 30: tieline.v1.Answer
+	(*PlanKey)(nil),               // 31: tieline.v1.PlanKey
+	(*Instruction)(nil),           // 32: tieline.v1.Instruction
+	(*GridQuestion)(nil),          // 33: tieline.v1.GridQuestion
+	(*GridVerdict)(nil),           // 34: tieline.v1.GridVerdict
+	(*Agenda)(nil),                // 35: tieline.v1.Agenda
+	(*Order)(nil),                 // 36: tieline.v1.Order
+	(*HoldQuestion)(nil),          // 37: tieline.v1.HoldQuestion
+	(*Prepare)(nil),               // 38: tieline.v1.Prepare
+	(*Token)(nil),                 // 39: tieline.v1.Token
+	(*Report)(nil),                // 40: tieline.v1.Report
+	(*Decline)(nil),               // 41: tieline.v1.Decline
+	(*Receipt)(nil),               // 42: tieline.v1.Receipt
+	(*LocateRequest)(nil),         // 43: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),        // 44: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),               // 45: tieline.v1.Inquiry
+	(*Decisions)(nil),             // 46: tieline.v1.Decisions
+	(*VersionQuery)(nil),          // 47: tieline.v1.VersionQuery
+	(*Bulletin)(nil),              // 48: tieline.v1.Bulletin
+	(*ReachedLimits)(nil),         // 49: tieline.v1.ReachedLimits
+	(*Version)(nil),               // 50: tieline.v1.Version
+	(*Certificate)(nil),           // 51: tieline.v1.Certificate
+	(*Origin)(nil),                // 52: tieline.v1.Origin
+	(*Recall)(nil),                // 53: tieline.v1.Recall
+	(*Recollection)(nil),          // 54: tieline.v1.Recollection
+	(*Holding)(nil),               // 55: tieline.v1.Holding
+	(*Charge)(nil),                // 56: tieline.v1.Charge
+	(*Agenda_OpenOrder)(nil),      // 57: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil),      // 58: tieline.v1.Decisions.Ending
+	(*Decisions_WhatIf)(nil),      // 59: tieline.v1.Decisions.WhatIf
+	(*Bulletin_RefusedRun)(nil),   // 60: tieline.v1.Bulletin.RefusedRun
+	(*Bulletin_ChangedLimit)(nil), // 61: tieline.v1.Bulletin.ChangedLimit
+	(*ReachedLimits_Reached)(nil), // 62: tieline.v1.ReachedLimits.Reached
+	(*ReachedLimits_Period)(nil),  // 63: tieline.v1.ReachedLimits.Period
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
-	10, // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
+	11, // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
 	8,  // 2: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
-	9,  // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
-	55, // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
-	14, // 5: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
-	15, // 6: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
-	16, // 7: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
-	17, // 8: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
-	18, // 9: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
-	21, // 10: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
-	22, // 11: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
-	23, // 12: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
-	24, // 13: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
-	25, // 14: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
-	27, // 15: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
-	28, // 16: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
-	19, // 17: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
-	26, // 18: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
-	13, // 19: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	13, // 20: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
-	2,  // 21: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	20, // 22: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
-	13, // 23: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	13, // 24: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
-	13, // 25: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
-	3,  // 26: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	4,  // 27: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
-	34, // 28: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	35, // 29: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	45, // 30: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	52, // 31: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	32, // 32: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
-	8,  // 33: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
-	40, // 34: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
-	56, // 35: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	38, // 36: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
-	11, // 37: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	12, // 38: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	37, // 39: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	36, // 40: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	30, // 41: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	9,  // 42: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	38, // 43: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
-	41, // 44: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	29, // 45: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 46: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	53, // 47: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	40, // 48: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	33, // 49: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
-	5,  // 50: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	6,  // 51: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	7,  // 52: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	49, // 53: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	57, // 54: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	38, // 55: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
-	58, // 56: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
-	8,  // 57: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
-	59, // 58: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
-	32, // 59: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
-	60, // 60: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
-	62, // 61: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
-	30, // 62: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	9,  // 63: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	51, // 64: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	8,  // 65: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
-	38, // 66: tieline.v1.Version.salts:type_name -> tieline.v1.Token
-	50, // 67: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
-	38, // 68: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
-	38, // 69: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
-	38, // 70: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
-	38, // 71: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
-	54, // 72: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	54, // 73: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	49, // 74: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	38, // 75: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
-	49, // 76: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
-	55, // 77: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
-	49, // 78: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	8,  // 79: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	30, // 80: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	61, // 81: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
-	39, // 82: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	39, // 83: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	42, // 84: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	44, // 85: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	46, // 86: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
-	46, // 87: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
-	31, // 88: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	31, // 89: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	43, // 90: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	45, // 91: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	47, // 92: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
-	48, // 93: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
-	88, // [88:94] is the sub-list for method output_type
-	82, // [82:88] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	10, // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
+	56, // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
+	9,  // 5: tieline.v1.Brief.outside:type_name -> tieline.v1.OutsideEquivalent
+	15, // 6: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
+	16, // 7: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
+	17, // 8: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
+	18, // 9: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
+	19, // 10: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
+	22, // 11: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
+	23, // 12: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
+	24, // 13: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
+	25, // 14: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
+	26, // 15: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
+	28, // 16: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
+	29, // 17: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
+	20, // 18: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
+	27, // 19: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
+	14, // 20: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	14, // 21: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	2,  // 22: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
+	21, // 23: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
+	14, // 24: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	14, // 25: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	14, // 26: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	3,  // 27: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	4,  // 28: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
+	35, // 29: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	36, // 30: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	46, // 31: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	53, // 32: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	33, // 33: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
+	8,  // 34: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
+	41, // 35: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
+	57, // 36: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	39, // 37: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
+	12, // 38: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	13, // 39: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	38, // 40: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	37, // 41: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	31, // 42: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	10, // 43: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	39, // 44: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
+	42, // 45: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	30, // 46: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 47: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	54, // 48: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	41, // 49: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	34, // 50: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
+	5,  // 51: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	6,  // 52: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	7,  // 53: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	50, // 54: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	58, // 55: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	39, // 56: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
+	59, // 57: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
+	8,  // 58: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
+	60, // 59: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
+	33, // 60: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
+	61, // 61: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
+	63, // 62: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
+	31, // 63: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	10, // 64: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	52, // 65: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	8,  // 66: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
+	39, // 67: tieline.v1.Version.salts:type_name -> tieline.v1.Token
+	51, // 68: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
+	39, // 69: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
+	39, // 70: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
+	39, // 71: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
+	39, // 72: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
+	55, // 73: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	55, // 74: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	50, // 75: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	39, // 76: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
+	50, // 77: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
+	56, // 78: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
+	50, // 79: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	8,  // 80: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	31, // 81: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	62, // 82: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
+	40, // 83: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	40, // 84: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	43, // 85: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	45, // 86: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	47, // 87: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
+	47, // 88: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
+	32, // 89: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	32, // 90: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	44, // 91: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	46, // 92: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	48, // 93: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
+	49, // 94: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
+	89, // [89:95] is the sub-list for method output_type
+	83, // [83:89] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -6184,7 +6318,7 @@ func file_tieline_v1_border_proto_init() {
 		return
 	}
 	file_tieline_v1_border_proto_msgTypes[0].OneofWrappers = []any{}
-	file_tieline_v1_border_proto_msgTypes[4].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[5].OneofWrappers = []any{
 		(*Task_Quote)(nil),
 		(*Task_Price)(nil),
 		(*Task_Bound)(nil),
@@ -6200,20 +6334,20 @@ func file_tieline_v1_border_proto_init() {
 		(*Task_Offer)(nil),
 		(*Task_Appraise)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[21].OneofWrappers = []any{}
-	file_tieline_v1_border_proto_msgTypes[23].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[22].OneofWrappers = []any{}
+	file_tieline_v1_border_proto_msgTypes[24].OneofWrappers = []any{
 		(*Instruction_Agenda)(nil),
 		(*Instruction_Order)(nil),
 		(*Instruction_Decisions)(nil),
 		(*Instruction_Recall)(nil),
 		(*Instruction_GridQuestion)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[27].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[28].OneofWrappers = []any{
 		(*Order_Task)(nil),
 		(*Order_Prepare)(nil),
 		(*Order_Hold)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[31].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[32].OneofWrappers = []any{
 		(*Report_Receipt)(nil),
 		(*Report_Answer)(nil),
 		(*Report_Vote)(nil),
@@ -6227,7 +6361,7 @@ func file_tieline_v1_border_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

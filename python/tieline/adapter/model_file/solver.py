@@ -45,6 +45,7 @@ class ModelFile(Model):
     # Both consents are off as in study/area_file.py, which has the gains, reasons and journal
     # entries. Only the built-in solver makes offers, so `share_offers` gains nothing here.
     share_market_flows: bool = False
+    share_equivalent: bool = False
     share_offers: bool = False
     standing_vote: bool = False  # as in study/area_file.py
     # Lets an engine that states no network have several ties with a reactance. The gain was not

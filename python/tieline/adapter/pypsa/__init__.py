@@ -44,8 +44,7 @@ The built-in solver cannot take a network in which:
   missing start-up or shut-down limit counts as 1;
 - its minimum, ramp limits or start-up cost vary, or its running costs vary by more than one common
   factor;
-- lines do not join all the ties, lines and committable generators, or a transformer has a
-  `phase_shift`.
+- lines do not join all the ties, lines and committable generators.
 
 HiGHS then solves PyPSA's own model, to the file's `mip_gap` (0.0001) or `time_limit_s` (10).
 """

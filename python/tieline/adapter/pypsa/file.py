@@ -274,9 +274,10 @@ class NetworkFile(Model):
 
     solver: str
     start: Time | None = None
-    # Both consents are off as in study/area_file.py, which has the gains, reasons and journal
+    # The consents are off as in study/area_file.py, which has the gains, reasons and journal
     # entries. Only the built-in solver makes offers, so `share_offers` gains nothing here.
     share_market_flows: bool = False
+    share_equivalent: bool = False
     share_offers: bool = False
     standing_vote: bool = False  # as in study/area_file.py
     # As in adapter/model_file/solver.py, but a PyPSA area states its network and does not need it.

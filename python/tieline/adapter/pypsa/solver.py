@@ -81,10 +81,6 @@ class PypsaSolver(Solver):
 
     def network(self) -> Network:
         file, area = self._file, self._area
-        for name, transformer in file.transformers.items():
-            if transformer.phase_shift.any():
-                reason = "must be 0 in an area that has ties with a reactance"
-                raise FieldError(reason, "transformers", name, "phase_shift")
         buses = {tie: file.tie_bus[tie] for tie in area.ties}
         voltages = {file.buses[buses[tie]].v_nom for tie in buses.keys() - {*area.closed_ties}}
         if file.tie_v_nom is None and len(voltages) > 1:
@@ -92,7 +88,13 @@ class PypsaSolver(Solver):
             raise FieldError(reason, "tie_v_nom")
         ohms = (file.tie_v_nom or max(voltages, default=1)) ** 2
         lines = {
-            name: Line(line.bus0, line.bus1, ohms * per_unit, line.s_nom * line.s_max_pu)
+            name: Line(
+                line.bus0,
+                line.bus1,
+                ohms * per_unit,
+                line.s_nom * line.s_max_pu,
+                line.shift_radians() / per_unit,
+            )
             for name, (line, per_unit) in file.branches().items()
         }
         return Network(lines, buses)

@@ -13,7 +13,8 @@ from tieline.adapter.pypsa.file import PLANNED_SERIES, Generator, NetworkFile
 from tieline.adapter.pypsa.history import History
 from tieline.area.model.translation import UntranslatableError
 from tieline.common.arrays import Floats
-from tieline.common.power_flow import PowerFlow
+from tieline.common.power_flow import PowerFlow, SwitchedPowerFlow
+from tieline.solvers.network import in_service, shifts_mw
 from tieline.solvers.problem import AreaProblem, Component, Line, Renewable, TieEnd
 from tieline.solvers.relaxation import Solution
 
@@ -30,7 +31,13 @@ class PypsaTranslation:
         for load in file.loads.values():
             self._loads_mw[load.bus] += load.p_set
         self._lines = {
-            series: Line(bus[line.bus0], bus[line.bus1], reactance, line.s_nom * line.s_max_pu)
+            series: Line(
+                bus[line.bus0],
+                bus[line.bus1],
+                reactance,
+                line.s_nom * line.s_max_pu,
+                shift_mw=line.shift_radians() / reactance,
+            )
             for series, (line, reactance) in file.branches().items()
         }
         self.lines = list(self._lines)
@@ -98,9 +105,11 @@ class PypsaTranslation:
                 series[name] = row
         for tie, mw in zip(ties, solution.exports_mw, strict=False):
             injections_mw[tie.bus] -= mw + tie.loss_share * np.abs(mw)
-        if lines := self._lines.values():
+        if lines := list(self._lines.values()):
             ends = [(line.from_bus, line.to_bus) for line in lines]
-            power_flow = PowerFlow(len(self.buses), ends, [line.reactance for line in lines])
+            tables = in_service(lines, self._area.periods), shifts_mw(lines, self._area.periods)
+            reactances = [line.reactance for line in lines]
+            power_flow = SwitchedPowerFlow(len(self.buses), ends, reactances, *tables)
             series |= zip(self._lines, power_flow.flows_mw(injections_mw), strict=True)
         return series | self._history.counters(series)
 
@@ -141,8 +150,8 @@ def _grid_buses(area: Area, file: NetworkFile) -> dict[str, int]:
     needs |= {f"generators.{name}": g.bus for name, g in file.generators.items() if g.committable}
     for series, (line, _) in branches.items():
         needs[item := series.removesuffix("/s").replace("/", ".", 1)] = line.bus0
-        if line.shift_radians().any() or line.bus0 == line.bus1:
-            raise UntranslatableError(f"{item} has a phase_shift, or joins a bus to itself")
+        if line.bus0 == line.bus1:
+            raise UntranslatableError(f"{item} joins a bus to itself")
     first = next(iter([*needs.values(), *number]))
     for item, bus in needs.items():
         if island[number[bus]] != island[number[first]]:

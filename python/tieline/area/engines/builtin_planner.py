@@ -34,7 +34,7 @@ class DivingPlanner:
     def __init__(self, inputs: AreaInputs, settings: SearchSettings) -> None:
         self._inputs, self._settings, problem = inputs, settings, build_problem(inputs)
         self.ties: Sequence[TieEnd] = problem.ties
-        self.has_network = bool(problem.lines)
+        self.has_network = problem.has_branches
         self.terms = TermsReader.of(problem, settings)
         self._problem = replace(problem, ties=tuple(map(without_ramps, problem.ties)))
         self._solver = BackedRelaxation(self._problem)

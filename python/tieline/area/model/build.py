@@ -17,6 +17,8 @@ down in good order by then or, if its minimum time and ramps leave no way to, tr
 A must-run unit runs between two outages if its minimum times allow it to.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from tieline.area.model.build_store import build_store
@@ -36,6 +38,7 @@ from tieline.solvers.problem import (
     TieEnd,
 )
 from tieline.study import Study
+from tieline.study.meshed import shift_mw
 from tieline.study.network import Network
 from tieline.v1 import border_pb2
 
@@ -43,7 +46,7 @@ from tieline.v1 import border_pb2
 @overhead
 def build_problem(inputs: AreaInputs) -> AreaProblem:
     """Build the problem, or raise InfeasibleAreaError if some unit or tie has no schedule."""
-    file, start, network = inputs.file, inputs.brief.from_period, inputs.file.network
+    file, start, network = inputs.file, inputs.brief.from_period, inputs.network
     bus = {name: index for index, name in enumerate(network.load_share)} if network else {}
 
     def generator_bus(name: str) -> int:
@@ -81,6 +84,7 @@ def build_problem(inputs: AreaInputs) -> AreaProblem:
         reliefs=_reliefs(inputs),
         market_flows=MarketFlows(*factors) if factors else None,
         components=tuple(build_store(inputs, name, generator_bus(name)) for name in file.storage),
+        border=inputs.border and inputs.border.since(start),
     )
 
 
@@ -92,7 +96,8 @@ def study_problem(study: Study, area: str) -> AreaProblem:
 def _reliefs(inputs: AreaInputs) -> tuple[Relief, ...]:
     """The kinds of shortage that the file puts a price on."""
     file, start = inputs.file, inputs.brief.from_period
-    overload_price = file.network.overload_price if file.network and file.network.lines else None
+    has_limits = file.network and (file.network.lines or inputs.border)
+    overload_price = file.network.overload_price if file.network and has_limits else None
     return tuple(
         Relief(name, need, np.maximum(needed_mw[start:], 0), price)
         for name, need, needed_mw, price in (
@@ -105,6 +110,7 @@ def _reliefs(inputs: AreaInputs) -> tuple[Relief, ...]:
 
 
 def _lines(network: Network, bus: dict[str, int], start: int) -> tuple[Line, ...]:
+    tables = network.lines.values(), network.are_contingencies(network.lines), network.shifts_mw()
     return tuple(
         Line(
             bus[line.from_bus],
@@ -114,8 +120,9 @@ def _lines(network: Network, bus: dict[str, int], start: int) -> tuple[Line, ...
             None if line.in_service is None else line.in_service[start:] == 1,
             None if line.emergency_limit_mw is None else line.emergency_limit_mw[start:],
             bool(is_listed),
+            None if line.shift_degrees is None else shifted_mw[start:],
         )
-        for line, is_listed in zip(network.lines.values(), network.is_contingency(), strict=True)
+        for line, is_listed, shifted_mw in zip(*tables, strict=True)
     )
 
 
@@ -141,6 +148,8 @@ def tie_end(inputs: AreaInputs, tie: border_pb2.Tie, bus: int = 0) -> TieEnd:
     end = TieEnd(
         tie.name, bus, low[start:], high[start:], ramp, initial, tie.reactance, tie.loss_factor / 2
     )
+    if tie.shift_degrees:
+        end = replace(end, shift_mw=shift_mw(tie)[start:] * (1 if exporting else -1))
     _check_ramps(end, start)
     return end
 

@@ -5,11 +5,12 @@ from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
 from typing import Self
 
+from tieline.area.model.border import border_of
 from tieline.area.model.change_of_format import check_format_of_past
 from tieline.area.model.followed_tail import left_by_tail
 from tieline.area.model.gap import after_a_gap, is_gap_after
 from tieline.area.model.level_price import HasLevels
-from tieline.area.model.mesh import Mesh
+from tieline.area.model.mesh import Mesh, shifters_flows_mw
 from tieline.area.model.overhead import overhead
 from tieline.area.model.plan import Initial, Plan
 from tieline.area.model.ramp_start import RampStart, ramp_start
@@ -30,10 +31,12 @@ from tieline.area.model.store_levels import (
 )
 from tieline.area.model.unplanned import through_unplanned_periods
 from tieline.common.arrays import Floats
+from tieline.common.border import Border
 from tieline.common.solver_interface import Engine
 from tieline.external.program import ExternalProgram
 from tieline.study import AreaFile, InputError, OwnFile, Study, parse_area
 from tieline.study.documents import validated
+from tieline.study.meshed import base_of_ties, check_listed_ties
 from tieline.study.network import Network
 from tieline.study.own_file import ChecksPast
 from tieline.study.own_network import own_network
@@ -168,6 +171,7 @@ class AreaInputs:
         brief.day_ms, brief.unplanned_until_unix_ms = day_ms, unplanned_until_unix_ms
         brief.starting_flows.extend(starting_flows)
         brief.rolled = from_period == 0 and bool(brief.starting_flows)
+        study.add_outside(name, brief)
         inputs = cls.over_horizon(name, study.areas[name], brief, base, left=left)
         return replace(inputs, program=study.programs.get(name))
 
@@ -224,10 +228,26 @@ class AreaInputs:
         return Mesh.of(self.network, self.brief)
 
     @cached_property
+    def shifters_flows_mw(self) -> Floats:
+        """[tie that has one, open period]: the constant part of each market flow."""
+        return shifters_flows_mw(self.name, self.network, self.mesh, self.brief)
+
+    @cached_property
+    def border(self) -> Border | None:
+        """None unless its contingencies concern its ties. Raise InputError if they cannot."""
+        if self.own or not (network := self.network):
+            return None
+        if not self.stored:
+            validated(
+                lambda _: check_listed_ties(network, self.brief), {}, f"areas/{self.name}.json"
+            )
+        return border_of(self.name, network, self.brief)
+
+    @cached_property
     def network(self) -> Network | None:
-        """An own solver is asked for its network only if a tie has a reactance."""
+        """On the ties' base. An own solver is asked for it only if a tie has a reactance."""
         if not self.own:
-            return self.file.network
+            return self.file.network and self.file.network.on_base(base_of_ties(self.brief))
         has_reactance = any(tie.HasField("reactance") for tie in self.brief.ties)
         return own_network(self.own_solver(), self.brief) if has_reactance else None
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from tieline.common.arrays import Floats, Ints
 from tieline.common.power_flow import PowerFlow, SwitchedPowerFlow
-from tieline.study.meshed import meshed_ties
+from tieline.study.meshed import meshed_ties, shift_mw
 from tieline.study.network import Network
 from tieline.v1.border_pb2 import Brief
 
@@ -56,7 +56,8 @@ class Mesh:
         return self.thevenin[:1] if are_alike else self.thevenin
 
     def market_flows_mw(self, injections_mw: Floats, exports_mw: Floats) -> Floats:
-        """[tie, open period], from the buses' net injections and the exports on all ties."""
+        """[tie, open period], from the buses' net injections and the exports on all ties. They
+        leave out the phase shifters' part, as all of an area's solvers do."""
         angles = self.angles @ injections_mw.T[..., None]
         angles += self.thevenin @ exports_mw[self.ties].T[..., None]
         return np.asarray(self.admittance @ angles)[..., 0].T
@@ -69,6 +70,26 @@ class Mesh:
         by_tie = np.zeros((len(self.thevenin), len(self.ties), ties))
         by_tie[..., self.ties] = self.admittance @ self.thevenin
         return _periods_last(by_bus), _periods_last(by_tie)
+
+
+def shifters_flows_mw(
+    area: str, network: Network | None, mesh: Mesh | None, brief: Brief
+) -> Floats:
+    """[tie that has one, open period]: the part of each market flow that phase shifters drive.
+
+    It does not depend on the dispatch. Each end of a tie counts half of that tie's shift.
+    """
+    ties, start = [brief.ties[tie] for tie in meshed_ties(brief)], brief.from_period
+    reactances = np.array([tie.reactance for tie in ties])
+    shifts_mw = [shift_mw(tie)[start:] * (1 if tie.from_area == area else -1) for tie in ties]
+    angles = (np.transpose(shifts_mw) * -reactances / 2)[..., None]
+    if mesh is None or network is None:
+        admittance = _admittance(np.zeros(2 * reactances.shape), reactances)
+    else:
+        admittance = mesh.admittance
+        if network.shifts_mw().any():
+            angles += mesh.angles @ network.power_flow().pushed_mw().T[start:, :, None]
+    return np.asarray(admittance @ angles)[..., 0].T
 
 
 def _periods_last(table: Floats) -> Floats:
@@ -84,7 +105,11 @@ def _equivalent(
     np.add.at(injections, buses, centring)
     angles = power_flow.angles(injections).T  # by reciprocity
     thevenin = angles[:, buses] @ centring
+    return angles, thevenin, _admittance(thevenin, reactances)
+
+
+def _admittance(thevenin: Floats, reactances: Floats) -> Floats:
+    centring = np.eye(len(reactances)) - 1 / len(reactances)
     drive = centring @ (thevenin + np.diag(np.abs(reactances) / 2)) @ centring
     # The shift stands in for the zero eigenvalue of a common angle, which drives no flow.
-    admittance = centring @ np.linalg.inv(drive + np.abs(drive).max()) @ centring
-    return angles, thevenin, admittance
+    return np.asarray(centring @ np.linalg.inv(drive + np.abs(drive).max()) @ centring)

@@ -1,7 +1,8 @@
 """What an area answers besides, if loops of ties with reactances pass through it."""
 
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from typing import Any
 
 import numpy as np
 from google.protobuf.message import Message
@@ -9,43 +10,61 @@ from google.protobuf.message import Message
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.validator.physical import market_flows_mw, overloads
-from tieline.study import InputError
-from tieline.study.meshed import meshed_ties
+from tieline.common.arrays import Floats
+from tieline.common.engine_error import EngineError
+from tieline.study import AreaFile, InputError
+from tieline.study.joined import shares_equivalent
+from tieline.study.meshed import meshed_ties, needs_outside
 from tieline.v1.border_pb2 import Answer, CheckTask
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
 
 _LENGTH_BYTES = 8
 
 
+def survey(inputs: AreaInputs) -> FinishJobRequest:
+    """The gateway has the last word on the consent."""
+    mesh, content = inputs.mesh, inputs.content
+    answer = Answer(
+        thevenin=mesh.shared_thevenin().flat if mesh else [],
+        needs_outside=needs_outside(inputs.network, inputs.brief),
+        shares_equivalent=shares_equivalent(content),
+    )
+    if isinstance(content, AreaFile) and content.network and content.network.lines:
+        answer.base_mva = content.network.base_mva or 0
+    return _without_solver(answer)
+
+
 class MeshedTasks:
     """Stands between the coordinator and the tasks that any area answers.
 
-    If the ties meet at one bus, the market flows are zero, and the engine never hears of them.
-    Otherwise a state also holds the plan that was validated with it, for a later CheckTask.
+    The engine never hears of the phase shifters' part of the market flows, nor of the rest if the
+    ties meet at one bus, where that is zero. A state also holds the plan that was validated with
+    it, for a later CheckTask.
     """
 
     def __init__(self, inputs: AreaInputs, do: Callable[[Job], FinishJobRequest]) -> None:
+        brief = inputs.brief
+        if needs_outside(inputs.network, brief) and not brief.HasField("outside"):
+            raise EngineError("the coordinator sent no outside equivalent for the contingencies")
         self._inputs, self._do = inputs, do
-        self._periods = inputs.brief.periods - inputs.brief.from_period
-        self._on_ties = len(inputs.brief.ties) * self._periods
-        self._size = self._on_ties + len(meshed_ties(inputs.brief)) * self._periods
+        self._periods = brief.periods - brief.from_period
+        self._on_ties = len(brief.ties) * self._periods
+        self._shifted_mw = np.pad(inputs.shifters_flows_mw.ravel(), (self._on_ties, 0))
+        self._engines_size = len(self._shifted_mw) if inputs.mesh else self._on_ties
 
     def do(self, job: Job) -> FinishJobRequest:
-        mesh = self._inputs.mesh
-        if job.task.HasField("survey"):
-            return _without_solver(Answer(thevenin=mesh.shared_thevenin().flat if mesh else []))
-        if mesh is None:
-            _resize(job.task, self._size, self._on_ties)
-            reply = self._do(job)
-            _resize(reply.answer, self._on_ties, self._size)
-            return reply
         end = _LENGTH_BYTES + int.from_bytes(job.state[:_LENGTH_BYTES])
         if job.task.HasField("check"):
             return self._check(job.task.check, zlib.decompress(job.state[end:]))
-        reply = self._do(Job(task=job.task, state=job.state[_LENGTH_BYTES:end]))
-        if reply.plan_json:  # The physics rest on the plan as published, and not on the solver.
+        job, size = Job(task=job.task, state=job.state[_LENGTH_BYTES:end]), len(self._shifted_mw)
+        _shift(job.task, -self._shifted_mw)
+        _resize(job.task, size, self._engines_size)
+        reply = self._do(job)
+        _resize(reply.answer, self._engines_size, size)
+        if reply.plan_json and self._inputs.mesh:  # The physics rest on the plan as published.
             flows_mw = market_flows_mw(self._inputs, self._plan(reply.plan_json))
             reply.answer.exports_mw[self._on_ties :] = flows_mw.ravel().tolist()
+        _shift(reply.answer, self._shifted_mw)
         length = len(reply.state).to_bytes(_LENGTH_BYTES)
         reply.state = length + reply.state + zlib.compress(reply.plan_json, level=1)
         return reply
@@ -63,7 +82,7 @@ class MeshedTasks:
 
 def check_bids_suffice(inputs: AreaInputs) -> None:
     """Bids on ties cannot steer market flows, so an integer-only area must have none."""
-    if inputs.mesh is not None:
+    if meshed_ties(inputs.brief) and inputs.mesh is not None:
         reason = "has ties with a reactance at several buses, which an engine that only takes bids"
         raise InputError(f"areas/{inputs.name}.json", "network", f"{reason} cannot schedule")
 
@@ -75,8 +94,22 @@ def _without_solver(answer: Answer) -> FinishJobRequest:
 
 def _resize(message: Message, old: int, new: int) -> None:
     """Cut every table short, or fill it up with zeros."""
+    for _, table in _tables(message, old) if old != new else ():
+        table[:] = [*table[:new], *[0.0] * (new - old)]
+
+
+def _shift(message: Message, by_mw: Floats) -> None:
+    """Add to every table of exports."""
+    for name, table in _tables(message, len(by_mw)) if by_mw.any() else ():
+        if name.endswith("_mw"):
+            table[:] = (by_mw + table).tolist()
+
+
+def _tables(message: Message, size: int) -> Iterator[tuple[str, Any]]:
+    """Yield the lists of so many numbers at any depth, each after its field's name."""
     for field, value in message.ListFields():
         if field.message_type:
-            _resize(value, old, new)
-        elif field.is_repeated and field.type == field.TYPE_DOUBLE and len(value) == old:
-            value[:] = [*value[:new], *[0.0] * (new - old)]
+            for part in value if field.is_repeated else [value]:
+                yield from _tables(part, size)
+        elif field.is_repeated and field.type == field.TYPE_DOUBLE and len(value) == size:
+            yield field.name, value

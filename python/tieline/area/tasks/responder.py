@@ -17,7 +17,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.outage_note import OutageNote, note_of, with_note
 from tieline.area.tasks.answers import Tasks
 from tieline.area.tasks.frozen import FrozenJob
-from tieline.area.tasks.meshed import MeshedTasks, check_bids_suffice
+from tieline.area.tasks.meshed import MeshedTasks, check_bids_suffice, survey
 from tieline.area.tasks.numbers import check_task
 from tieline.area.tasks.plans_only import PlansOnlyTasks
 from tieline.area.tasks.twinned import TwinnedTasks
@@ -105,9 +105,11 @@ class Responder:
         if job.HasField("frozen"):
             solvers = self._solver_name, self._planner, self._engine
             return FrozenJob(self._message, job.frozen, *solvers).do()
+        if self._solver_name in _BUILT_IN_PLANNERS or self._inputs.program:
+            check_bids_suffice(self._inputs)
+        if job.task.HasField("survey"):
+            return survey(self._inputs)
         if meshed_ties(self._inputs.brief):
-            if self._solver_name in _BUILT_IN_PLANNERS or self._inputs.program:
-                check_bids_suffice(self._inputs)
             return MeshedTasks(self._inputs, lambda job: self._tasks.do(job)).do(job)
         return self._tasks.do(job)
 

@@ -9,7 +9,7 @@ import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import OVERLOAD, Plan
-from tieline.area.validator.lines import flows_after_losses, overloads_mw
+from tieline.area.validator.lines import Branches
 from tieline.area.validator.system import injections_mw
 from tieline.common.arrays import Floats
 
@@ -87,17 +87,18 @@ def _within_ties(inputs: AreaInputs, exports_mw: Floats, transit_mw: Floats) -> 
 
 def _within_lines(inputs: AreaInputs, plan: Plan, moved: Plan) -> Floats:
     """The share of the way to `moved`, in each open period, at which the first line is full."""
-    network, start = inputs.file.network, inputs.brief.from_period
-    if network is None or not network.lines:
+    network, start = inputs.file.network and inputs.network, inputs.brief.from_period
+    if network is None:
         return np.ones(inputs.brief.periods - start)
-    power_flow = network.power_flow()
+    branches = Branches(inputs, network)
     flows_mw = np.array(
-        [power_flow.flows_mw(injections_mw(inputs, network, p)) for p in (plan, moved)]
+        [branches.flows_mw(injections_mw(inputs, network, p), p.flows_mw) for p in (plan, moved)]
     )
-    shares = np.fmin.reduce(_until_full(flows_mw, network.limits_mw()), axis=0, initial=1)
-    emergency_mw = network.emergency_limits_mw()
-    for line, _, period, after_mw in flows_after_losses(network, flows_mw):
-        np.fmin.at(shares, period, _until_full(after_mw, emergency_mw[line, period]))
+    shares = np.fmin.reduce(_until_full(flows_mw, branches.limits_mw), axis=0, initial=1)
+    for line, _, period, after_mw in branches.contingencies.breaches(flows_mw):
+        low_mw, high_mw = branches.contingencies.emergency_mw[:, line, period]
+        limits_mw = np.where(after_mw[1] > after_mw[0], high_mw, -low_mw)
+        np.fmin.at(shares, period, _until_full(after_mw, limits_mw))
     return np.asarray(shares[start:])
 
 
@@ -105,10 +106,11 @@ def with_true_overloads(inputs: AreaInputs, plan: Plan) -> Plan:
     """A transit or a new rating may have relieved a priced overload."""
     start = inputs.brief.from_period
     # An own solver's plan has none, and no file with a network.
-    if not plan.total_shortage_mw(OVERLOAD, start) or (network := inputs.file.network) is None:
+    if not plan.total_shortage_mw(OVERLOAD, start) or (network := inputs.network) is None:
         return plan
-    flows_mw = network.power_flow().flows_mw(injections_mw(inputs, network, plan))
-    total_mw = overloads_mw(network, flows_mw).sum(axis=0)
+    branches = Branches(inputs, network)
+    flows_mw = branches.flows_mw(injections_mw(inputs, network, plan), plan.flows_mw)
+    total_mw = branches.overloads_mw(flows_mw).sum(axis=0)
     total_mw[:start] = plan.shortage_mw[OVERLOAD][:start]
     return replace(plan, shortage_mw={**plan.shortage_mw, OVERLOAD: total_mw})
 

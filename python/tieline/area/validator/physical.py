@@ -7,6 +7,8 @@ import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
+from tieline.area.validator.contingencies import Contingencies
+from tieline.area.validator.lines import Branches
 from tieline.area.validator.system import injections_mw
 from tieline.common.arrays import Bools, Floats
 from tieline.study.network import Network
@@ -20,12 +22,17 @@ def tolerated_mw(limit_mw: Floats) -> Floats:
     return np.asarray(limit_mw + np.maximum(OVERLOAD_MW, OVERLOAD_SHARE * np.abs(limit_mw)))
 
 
-def planned_limits_mw(network: Network, at_buses_mw: Floats) -> Floats:
-    """[line, period]: the limits, raised to a plan's flows where it pays for an overload."""
-    if network.overload_price is None:
-        return network.limits_mw()
-    flows_mw = network.power_flow().flows_mw(at_buses_mw)
-    return np.asarray(np.maximum(network.limits_mw(), np.abs(flows_mw)))
+def tolerating(
+    contingencies: Contingencies,
+    network: Network,
+    planned_mw: Floats,
+    margins_mw: Floats | float = 0,
+) -> Contingencies:
+    """The same for physical flows. Where a plan pays for an overload, that raises the limit."""
+    paid_mw = 0 if network.overload_price is None else contingencies.worst(planned_mw)[0]
+    outwards = np.reshape([-1, 1], (2, 1, 1))
+    limits_mw = tolerated_mw(outwards * contingencies.emergency_mw + paid_mw) - margins_mw
+    return replace(contingencies, emergency_mw=outwards * limits_mw)
 
 
 def market_flows_mw(inputs: AreaInputs, plan: Plan) -> Floats:
@@ -39,17 +46,23 @@ def market_flows_mw(inputs: AreaInputs, plan: Plan) -> Floats:
 
 
 def overloads(inputs: AreaInputs, plan: Plan, exports_mw: Floats, margins_mw: Floats) -> Bools:
-    """The open periods in which these exports take a line too near to what is tolerated."""
+    """The open periods in which these exports take a branch too near to what is tolerated."""
     network, start = inputs.network, inputs.brief.from_period
     assert network is not None
     flows_mw = {
         tie: np.append(plan.flows_mw[tie][:start], sign * mw)
         for (tie, sign), mw in zip(_signs(inputs).items(), exports_mw, strict=True)
     }
-    at_buses_mw = injections_at_mw(inputs, network, plan, flows_mw)
-    limits_mw = planned_limits_mw(network, injections_at_mw(inputs, network, plan, plan.flows_mw))
-    spare_mw = tolerated_mw(limits_mw) - np.abs(network.power_flow().flows_mw(at_buses_mw))
-    return np.asarray(~(spare_mw[:, start:] >= margins_mw).all(axis=0))
+    branches, margins_mw = Branches(inputs, network), np.pad(margins_mw, (start, 0))
+    planned_mw, physical_mw = (
+        branches.flows_mw(injections_at_mw(inputs, network, plan, mw), mw)
+        for mw in (plan.flows_mw, flows_mw)
+    )
+    paid_mw = 0 if network.overload_price is None else np.abs(planned_mw)
+    spare_mw = tolerated_mw(np.maximum(branches.limits_mw, paid_mw)) - np.abs(physical_mw)
+    contingencies = tolerating(branches.contingencies, network, planned_mw, margins_mw)
+    is_safe = (spare_mw >= margins_mw) & (contingencies.worst(physical_mw)[0] == 0)
+    return np.asarray(~is_safe.all(axis=0)[start:])
 
 
 def injections_at_mw(

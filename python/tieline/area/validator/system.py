@@ -30,8 +30,8 @@ def check_system(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
     missing = file.reserves - plan.shortage(RESERVE_SHORT) - held
     findings.limit("balance", [""], imbalance, "supply misses demand")
     findings.limit("reserve", [""], missing, "reserve is short")
-    if file.network is not None and file.network.lines:
-        check_lines(findings, file.network, plan, injections_mw(inputs, file.network, plan))
+    if (network := inputs.network) and (inputs.border or network.lines):
+        check_lines(findings, inputs, network, plan, injections_mw(inputs, network, plan))
 
 
 def _check_shortage(

@@ -6,7 +6,8 @@ any other piece joins the neighbour with which it shares the most lines.
 
 - A branch becomes a line or an AC tie, named `l` and its row's number. Its reactance is multiplied
   by its tap ratio, and 0 becomes 0.00001. Its limit is `RATE_A`, or the flow at `ANGMIN` or
-  `ANGMAX` if that is less. No limit is above the whole system's load. Phase shifts are ignored.
+  `ANGMAX` if that is less. No limit is above the whole system's load. It keeps its phase shift,
+  unless it becomes a tie without a reactance.
 - A `dcline` between two areas becomes a lossless HVDC tie.
 - A load, with its shunt conductance, becomes its bus's peak. A negative one is a fixed renewable.
 - A generator becomes a thermal unit, named `g` and its row's number. A negative minimum becomes 0,
@@ -14,9 +15,9 @@ any other piece joins the neighbour with which it shares the most lines.
   becomes 110% of the system's load.
 - Equipment out of service, islands, dispatchable loads and links inside an area are left out.
 
-A case is refused if it has a cost that is not convex, a cost on a link, a line whose limit differs
-by direction, or an extension such as interface limits, reserve zones or storage. Delete an
-extension's field to import the case without it.
+A case is refused if it has a cost that is not convex, a cost on a link, a line other than a phase
+shifter whose limit differs by direction, or an extension such as interface limits, reserve zones or
+storage. Delete an extension's field to import the case without it.
 
 Loads follow one day of pglib-uc's FERC data, and each area holds up to 3% in reserve. A unit takes
 its ramps, its minimum times of at most 24 hours and any missing start-up cost from the FERC unit

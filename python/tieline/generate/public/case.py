@@ -46,6 +46,7 @@ class Branch:
     reactance: float | None
     limit_mw: float
     reverse_limit_mw: float
+    shift_degrees: float = 0
 
 
 @dataclass(frozen=True)
@@ -57,6 +58,7 @@ class Case:
     load_mw: Floats
     branches: list[Branch]
     generators: list[Generator]
+    base_mva: float | None  # only if a branch has a phase shift
     simplified: Counter[str]  # how often each of the documented simplifications applied
 
 
@@ -128,6 +130,7 @@ class _Reader:
             load_mw=self._load_mw,
             branches=[branch for branch in branches if branch.start != branch.end],
             generators=generators,
+            base_mva=self._base_mva() if any(b.shift_degrees for b in branches) else None,
             simplified=+self._simplified,
         )
 
@@ -166,19 +169,25 @@ class _Reader:
         limits_mw = min(high_mw, rating_mw), min(-low_mw, rating_mw)
         if sum(limits_mw) < 0:
             raise row.error("has no flow within both RATE_A and its limits on the angle")
-        self._simplified["Phase shifters, taken as plain transformers"] += bool(row.finite("SHIFT"))
-        return Branch(f"l{row.number}", *self._ends(row), reactance, *limits_mw)
+        return Branch(
+            f"l{row.number}", *self._ends(row), reactance, *limits_mw, row.finite("SHIFT")
+        )
 
     def _flows_within_angles(self, row: Row, reactance: float) -> list[float]:
-        """In a DC power flow, the angle across a branch is its flow times its reactance."""
+        """In a DC power flow, the angle across a branch is its flow times its reactance, plus its
+        phase shift."""
         low, high = row.range("ANGMIN", "ANGMAX")
         if low == high == 0 or (low <= -FULL_TURN and high >= FULL_TURN):
             return [-math.inf, math.inf]
-        base_mva = self._tables.get("baseMVA", np.zeros(1)).flat[0]
+        angles = (a * math.inf if abs(a) >= FULL_TURN else a for a in (low, high))
+        shift, base_mva = row.finite("SHIFT"), self._base_mva()
+        return sorted(base_mva * math.radians(angle - shift) / reactance for angle in angles)
+
+    def _base_mva(self) -> float:
+        base_mva = float(self._tables.get("baseMVA", np.zeros(1)).flat[0])
         if not 0 < base_mva < math.inf:
             raise InputError(self._file, "mpc.baseMVA", "must be a positive number")
-        angles = (a * math.inf if abs(a) >= FULL_TURN else math.radians(a) for a in (low, high))
-        return sorted(float(base_mva * angle / reactance) for angle in angles)
+        return base_mva
 
     def _link(self, row: Row) -> Branch:
         low, high = row.range("PMIN", "PMAX")

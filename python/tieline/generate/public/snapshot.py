@@ -59,25 +59,35 @@ def matpower_study(
         key, mw = f"infeed-b{case.numbers[index]}", (-case.load_mw[index] * shape).round(3).tolist()
         renewable[key], bus[key] = {"power_output_minimum": mw, "power_output_maximum": mw}, index
     day = SystemDay(shape, np.full(periods, RESERVE_SHARE), thermal, renewable, bus)
-    return split(case, area, day, reactances=reactances), _remarks(case, labels, area)
+    remarks = _remarks(case, labels, area, reactances=bool(reactances))
+    return split(case, area, day, reactances=reactances), remarks
 
 
 def _check_lines(file: str, case: Case, area: Ints) -> None:
-    """A line has one limit for both directions, although a tie has two."""
+    """A line has one limit for both directions, although a tie has two. A phase shift makes even
+    like limits on the angle differ, and there the narrower serves for both."""
     for line in case.branches:
         is_inside = line.reactance and area[line.start] == area[line.end] != NO_AREA
-        if is_inside and line.limit_mw != line.reverse_limit_mw:
+        is_usable = line.shift_degrees and min(line.limit_mw, line.reverse_limit_mw) > 0
+        if is_inside and line.limit_mw != line.reverse_limit_mw and not is_usable:
             reason = "limits the angle more in one direction, which only a tie can do"
             raise InputError(file, "mpc.branch", f"row {line.name.removeprefix('l')} {reason}")
 
 
-def _remarks(case: Case, labels: Ints, area: Ints) -> list[str]:
+def _remarks(case: Case, labels: Ints, area: Ints, *, reactances: bool) -> list[str]:
+    shifters = [b for b in case.branches if b.shift_degrees and area[b.start] != NO_AREA]
     links = [b for b in case.branches if not b.reactance and area[b.start] == area[b.end]]
     strays = np.isin(labels, area) & (area != labels) & (area != NO_AREA)
     counts = {
         "Buses on islands, left out with their load and generators": (area == NO_AREA).sum(),
         "Buses that are cut off from the rest of their area, given to a neighbour": strays.sum(),
         **case.simplified,
+        "Phase shifters inside an area, held to their narrower limit on the angle both ways": sum(
+            area[b.start] == area[b.end] and b.limit_mw != b.reverse_limit_mw for b in shifters
+        ),
+        "Phase shifters on ties without a reactance, whose flows are scheduled instead": sum(
+            area[b.start] != area[b.end] and not reactances for b in shifters
+        ),
         "HVDC links inside an area, left out": len(links),
     }
     return [f"{text}: {count}." for text, count in counts.items() if count]
@@ -133,8 +143,9 @@ def _dispatch_mw(case: Case, load_share: float) -> Floats:
     references = set(np.unique(island, return_index=True)[1].tolist())
     bounds += [(0, 0) if bus in references else (-np.inf, np.inf) for bus in range(buses)]
     costs = np.concatenate([prices, dearest, np.zeros(len(branches) + buses)])
-    load_mw = np.pad(load_share * case.load_mw, (0, rows.shape[0] - buses))
-    found = linprog(costs, A_eq=rows.tocsr(), b_eq=load_mw, bounds=bounds, method="highs-ipm")
+    shifts = np.radians([branch.shift_degrees for branch in branches if branch.reactance])
+    levels = np.concatenate([load_share * case.load_mw, -(case.base_mva or 0) * shifts])
+    found = linprog(costs, A_eq=rows.tocsr(), b_eq=levels, bounds=bounds, method="highs-ipm")
     if found.x is None:
         raise InputError("", "CASE", f"has no DC power flow: {found.message}")
     return np.asarray(found.x[: len(units)])

@@ -51,6 +51,7 @@ def split(case: Case, area: Ints, day: SystemDay, *, reactances: bool | None) ->
         "period_minutes": day.period_minutes,
         "areas": [_name(label) for label in labels],
         "ties": {tie.name: _tie(tie, area, reactances=reactances) for tie in ties},
+        **(_base(case) if reactances else {}),
     }
     consent = {"share_market_flows": True} if reactances else {}
     areas = {_name(label): _area(case, area == label, ties, day) | consent for label in labels}
@@ -74,8 +75,17 @@ def _tie(tie: Branch, area: Ints, *, reactances: bool) -> Document:
     if tie.reverse_limit_mw != tie.limit_mw:
         document["reverse_limit_mw"] = tie.reverse_limit_mw
     if reactances and tie.reactance:
-        document["reactance"] = tie.reactance
+        document |= _electrical(tie)
     return document
+
+
+def _electrical(branch: Branch) -> Document:
+    shift = {"shift_degrees": branch.shift_degrees} if branch.shift_degrees else {}
+    return {"reactance": branch.reactance} | shift
+
+
+def _base(case: Case) -> Document:
+    return {"base_mva": case.base_mva} if case.base_mva else {}
 
 
 def _area(case: Case, is_own: Bools, ties: list[Branch], day: SystemDay) -> Document:
@@ -92,7 +102,8 @@ def _area(case: Case, is_own: Bools, ties: list[Branch], day: SystemDay) -> Docu
     range_mw = sum(u["power_output_maximum"] - u["power_output_minimum"] for u in thermal.values())
     lines = {
         b.name: {"from": label(b.start), "to": label(b.end)}
-        | {"reactance": b.reactance, "limit_mw": b.limit_mw}
+        | _electrical(b)
+        | {"limit_mw": min(b.limit_mw, b.reverse_limit_mw)}
         for b in case.branches
         if b.reactance and is_own[b.start] and is_own[b.end]
     }
@@ -108,6 +119,7 @@ def _area(case: Case, is_own: Bools, ties: list[Branch], day: SystemDay) -> Docu
         "network": {
             "load_share": dict(zip(map(label, buses.tolist()), shares.tolist(), strict=True)),
             "lines": lines,
+            **_base(case),
             "generator_bus": {name: label(day.bus[name]) for name in thermal | renewable | storage},
             "tie_bus": {t.name: label(b) for t in ties for b in (t.start, t.end) if is_own[b]},
         },

@@ -80,10 +80,13 @@ class _Exchange:
         self._weights = np.outer(weights, np.ones(periods))
         # For each period, what takes any exports to their weighted distance from allowed ones.
         root = np.sqrt(weights)
-        self._distances = [
-            np.linalg.pinv(equations / root, 1e-10) @ equations / root[:, None]
-            for equations in map(joining.equations, range(periods))
-        ]
+        distances = np.array(
+            [
+                np.linalg.pinv(equations[:, :-1] / root, 1e-10) @ equations / root[:, None]
+                for equations in map(joining.equations, range(periods))
+            ]
+        )
+        self._distances, self._shifted_mw = distances[..., :-1], distances[..., -1].T
         rows = {
             (area, tie.name): row
             for area, (problem, _, ends) in zip(problems, self._areas, strict=True)
@@ -106,7 +109,8 @@ class _Exchange:
 
         exports_mw = self._targets_mw + _OVER_RELAXATION * (exports_mw - self._targets_mw)
         wanted_mw = exports_mw + self._multipliers / self._weights
-        self._targets_mw = wanted_mw - np.einsum("tij,jt->it", self._distances, wanted_mw)
+        distances_mw = np.einsum("tij,jt->it", self._distances, wanted_mw) + self._shifted_mw
+        self._targets_mw = wanted_mw - distances_mw
         for period, targets_mw in enumerate(self._targets_mw.T):
             targets_mw += self._move_within_limits_mw(period, targets_mw)
         self._multipliers = self._weights * (wanted_mw - self._targets_mw)

@@ -1,6 +1,7 @@
 """A DC network as shift factors, so that a line needs a row only when it is found overloaded."""
 
 from dataclasses import dataclass, replace
+from functools import cached_property
 
 import numpy as np
 from scipy.sparse import csr_array
@@ -23,6 +24,8 @@ class WatchedLines:
 
     If overloads have a price, each row also brings a variable, which relieves all rows of its line
     and period. So a line pays once, for its worst case.
+
+    A row's level is what the injections add to its flow, and leaves out what phase shifts drive.
     """
 
     network: Network
@@ -38,10 +41,18 @@ class WatchedLines:
     def __len__(self) -> int:
         return len(self.factors)
 
+    @cached_property
+    def most_mw(self) -> Floats:
+        """The levels at which the limits are reached."""
+        return self.limits.limit_mw - self._looping_mw(self.limits)
+
     @property
     def free_mw(self) -> Floats:
-        """The flows that cost nothing."""
-        return self.limits.limit_mw - self._margins_mw(self.limits.limit_mw)
+        """The levels that cost nothing."""
+        return self.most_mw - self._margins_mw(self.limits.limit_mw)
+
+    def _looping_mw(self, rows: LineRows) -> Floats | float:
+        return rows.levels_mw(self.network.limits.loop_flows_mw) if self.network.limits else 0
 
     @property
     def overloads(self) -> int:
@@ -51,7 +62,7 @@ class WatchedLines:
     def _margins_mw(self, limits_mw: Floats) -> Floats | float:
         if not self.margin_mw or self.network.overload_price is not None:
             return 0
-        return np.minimum(self.margin_mw, _MOST_MARGIN * limits_mw)
+        return np.minimum(self.margin_mw, _MOST_MARGIN * np.abs(limits_mw))
 
     def rows(self) -> Block:
         """Return the watched flows in terms of a flat [site, period] of injections."""
@@ -72,7 +83,8 @@ class WatchedLines:
         """Group the rows whose factors differ only by a constant, which is due to the load shares.
         Return a row of each kind, and each row's kind."""
         limits = self.limits
-        keys = limits.line, limits.lost, limits.sign + 1, self.network.topology[limits.period]
+        cases = self.network.limits.cases if self.network.limits else self.network.topology
+        keys = limits.line, limits.lost, limits.sign + 1, cases[limits.period]
         names = np.ravel_multi_index(keys, [key.max(initial=0) + 1 for key in keys])
         return np.unique(names, return_index=True, return_inverse=True)[1:]
 
@@ -81,13 +93,14 @@ class WatchedLines:
 
     def curves(self, shortfall_price: float, ample_mw: float) -> Curves:
         """Return those of the levels, and then those of the priced overloads."""
-        kinks_mw, slopes = [self.limits.limit_mw], [_OVERLOAD_IN_SHORTFALLS * shortfall_price]
+        kinks_mw, slopes = [self.most_mw], [_OVERLOAD_IN_SHORTFALLS * shortfall_price]
         if self.margin_mw:
             kinks_mw.insert(0, self.free_mw)
             slopes.insert(0, min(self.margin_price, slopes[0]))
         # Round a loop with a negative reactance, a MW can drive a flow of many.
-        most_mw = ample_mw * np.abs(self.factors).max(axis=1, initial=1)
-        levels = Curves.table(np.column_stack(kinks_mw), [0, *slopes], -most_mw, most_mw, 0)
+        free_mw = kinks_mw[0].clip(max=0)
+        most_mw = ample_mw * np.abs(self.factors).max(axis=1, initial=1) - free_mw
+        levels = Curves.table(np.column_stack(kinks_mw), [0, *slopes], -most_mw, most_mw, free_mw)
         if (price := self.network.overload_price) is None:
             return levels
         return Curves.stack(levels, Curves.linear(0 * most_mw, most_mw, price + 0 * most_mw))
@@ -97,11 +110,11 @@ class WatchedLines:
 
     def shortfall_mw(self, levels_mw: Floats) -> Floats:
         """Return what the overloads without a price count as, [period]."""
-        excess_mw = np.maximum(levels_mw - self.limits.limit_mw, 0)
+        excess_mw = np.maximum(levels_mw - self.most_mw, 0)
         return _OVERLOAD_IN_SHORTFALLS * self.by_period(excess_mw)
 
     def with_overloads(self, injections_mw: Floats, at_once: int) -> tuple["WatchedLines", Floats]:
-        """Also watch the worst overloads of injections [site, period]. Return their flows."""
+        """Also watch the worst overloads of injections [site, period]. Return their levels."""
         if not (limits := self.network.limits):
             return self, np.zeros(0)
         flows_mw = self.network.flows_mw(injections_mw)
@@ -109,10 +122,11 @@ class WatchedLines:
         if len(new.line) == 0:
             return self, np.zeros(0)
         factors = np.vstack([self.factors, self.network.shift_factors(new)])
-        return replace(self, limits=self.limits.then(new), factors=factors), new.levels_mw(flows_mw)
+        levels_mw = new.levels_mw(flows_mw) - self._looping_mw(new)
+        return replace(self, limits=self.limits.then(new), factors=factors), levels_mw
 
     def are_loaded(self, levels_mw: Floats) -> Bools:
-        return levels_mw >= _WORTH_WATCHING * self.limits.limit_mw
+        return levels_mw >= self.most_mw - (1 - _WORTH_WATCHING) * np.abs(self.limits.limit_mw)
 
     def only(self, kept: Bools) -> "WatchedLines":
         return replace(self, limits=self.limits.take(kept), factors=self.factors[kept])

@@ -2,6 +2,7 @@
 
 In a real network most buses have only load, so the solver keeps prices and supplies for the sites
 alone. A MW that enters at a site is taken to serve all the loads, in proportion to their shares.
+Each tie of a border has a further site to itself, since a limit may weigh on its flow.
 """
 
 from dataclasses import replace
@@ -24,9 +25,13 @@ class Network:
     def __init__(self, problem: AreaProblem) -> None:
         buses = [unit.bus for unit in problem.units] + [farm.bus for farm in problem.renewables]
         buses += [each.bus for each in quantities(problem.components) if each.supply_mw]
-        self.sites = np.unique(buses + [tie.bus for tie in problem.ties] or [0])  # their buses
+        self._shared = np.unique(buses + [tie.bus for tie in problem.ties] or [0])
+        border, self._first_tie = problem.border, len(problem.lines)  # among the branches
+        self.sites = (
+            np.append(self._shared, border.buses) if border else self._shared
+        )  # their buses
         self.periods, self.overload_price = problem.periods, problem.overload_price
-        self.limits = LineLimits(problem) if problem.lines else None
+        self.limits = LineLimits(problem) if problem.has_branches else None
         self._load_shares = problem.load_shares
         self.topology = np.zeros(problem.periods, np.int64)  # of each period
         for index, each in enumerate(self.limits.topologies if self.limits else ()):
@@ -36,27 +41,35 @@ class Network:
 
     def on_sites(self, problem: AreaProblem) -> AreaProblem:
         """Return the problem with sites in place of buses. The lines and loads stay here."""
-        site = {bus: index for index, bus in enumerate(self.sites.tolist())}
+        site = {bus: index for index, bus in enumerate(self._shared.tolist())}
+        watched = problem.border.ties.tolist() if problem.border else []
+        own = {tie: len(site) + index for index, tie in enumerate(watched)}
+        ties = (replace(t, bus=own.get(n, site[t.bus])) for n, t in enumerate(problem.ties))
         flows = problem.market_flows
         units = (u if site[u.bus] == u.bus else replace(u, bus=site[u.bus]) for u in problem.units)
         return replace(
             problem,
-            load_share=np.full(len(site), 1 / len(site)),
+            load_share=np.full(len(self.sites), 1 / len(self.sites)),
             lines=(),
+            border=None,
             reliefs=tuple(each for each in problem.reliefs if each.need != Need.LINE_CAPACITY),
             units=tuple(units),
             renewables=tuple(replace(each, bus=site[each.bus]) for each in problem.renewables),
-            ties=tuple(replace(each, bus=site[each.bus]) for each in problem.ties),
+            ties=tuple(ties),
             components=tuple(_moved(each, site) for each in problem.components),
             market_flows=flows and replace(flows, by_bus=flows.by_bus[:, self.sites]),
         )
 
     def flows_mw(self, injections_mw: Floats) -> Floats:
-        """Return [line, period], from [site, period]."""
+        """Return [branch, period], from [site, period]."""
         assert self.limits
         net_mw = self._load_shares * -injections_mw.sum(axis=0)
-        net_mw[self.sites] += injections_mw
-        return self.limits.flows_mw(net_mw)
+        shared = len(self._shared)
+        net_mw[self._shared] += injections_mw[:shared]
+        np.add.at(net_mw, self.sites[shared:], injections_mw[shared:])
+        flows_mw = self.limits.flows_mw(net_mw)
+        flows_mw[self._first_tie :] = -injections_mw[shared:]
+        return flows_mw
 
     def shift_factors(self, rows: LineRows) -> Floats:
         """Return [row, site]: what a MW that enters there adds to the row."""
@@ -77,6 +90,8 @@ class Network:
         by_site, by_loads = np.hsplit(
             np.array([self._known[key] for key in keys]), [len(self.sites)]
         )
+        ties = np.flatnonzero(lines >= self._first_tie)
+        by_site[ties, len(self._shared) + lines[ties] - self._first_tie] = -1
         return np.asarray(
             by_site - by_loads[np.arange(len(keys)), periods % by_loads.shape[1], None]
         )

@@ -47,7 +47,7 @@ class Pockets:
         # Less a multiple of the balance, a pocket's rows are zero at all other sites.
         usual = np.median(lines.factors, axis=1)
         self._factors = np.column_stack([lines.factors, 0 * usual]) - usual[:, None]
-        self._limits_mw = lines.limits.limit_mw - usual * self._problem.demand_mw[self._period]
+        self._limits_mw = lines.most_mw - usual * self._problem.demand_mw[self._period]
 
     def gain(self, least_values: Floats, least_stake: float, search_s: float) -> float:
         """Return by how much the bound may be raised, to which the units added these values."""

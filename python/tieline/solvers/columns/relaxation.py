@@ -68,7 +68,7 @@ class ColumnRelaxation:
 
     def __init__(self, problem: AreaProblem, tolerance: float = 1e-7) -> None:
         self._tolerance = tolerance
-        self._network, self._has_lines = Network(problem), bool(problem.lines)
+        self._network, self._has_lines = Network(problem), problem.has_branches
         self._congested_from = np.inf  # watched lines in a period
         if len(problem.load_share) >= _LARGE_NETWORK_BUSES:
             by_fleet = _LINES_A_UNIT * len(problem.units)

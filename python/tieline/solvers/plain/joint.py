@@ -10,7 +10,7 @@ from tieline.common.arrays import Bools, Floats, Ints
 from tieline.common.power_flow import topologies
 from tieline.solvers.builder import Builder
 from tieline.solvers.money import money_unit, typical_price
-from tieline.solvers.network import in_service, spanning_tree
+from tieline.solvers.network import in_service, shifts_mw, spanning_tree
 from tieline.solvers.plain.fleet import Fleet
 from tieline.solvers.plain.search import Commitment, Effort, search
 from tieline.solvers.plain.switching import Switching
@@ -143,6 +143,8 @@ def _join_angles(builder: Builder, systems: list[System]) -> None:
         if not any(tie.reactance for tie in problem.ties):
             continue
         first_bus = builder.variables(problem.periods, lower=-np.inf)  # its angle
+        one = builder.variables(problem.periods, 1, 1)  # for the phase shifts
+        shifted_mw = shifts_mw(problem.lines, problem.periods)
         cases = topologies(in_service(problem.lines, problem.periods))
         trees = [(spanning_tree(problem.lines, closed), alike) for closed, alike in cases]
         for tie, exports in zip(problem.ties, system.exports, strict=True):
@@ -151,10 +153,14 @@ def _join_angles(builder: Builder, systems: list[System]) -> None:
             scale = (-1 if tie.name in rows else 1) / abs(tie.reactance)  # so that a row is in MW
             if tie.name not in rows:
                 rows[tie.name] = builder.rows(int(periods.sum()), 0, 0)
-            builder.add(rows[tie.name], first_bus[periods], scale)
-            builder.add(rows[tie.name], exports[periods], -scale * tie.reactance / 2)
+            row = rows[tie.name]
+            builder.add(row, first_bus[periods], scale)
+            builder.add(row, exports[periods], -scale * tie.reactance / 2)
+            if tie.shift_mw is not None:
+                builder.add(row, one[periods], -scale * tie.reactance / 2 * tie.shift_mw[periods])
             for path_to, alike in trees:
                 applies = np.isin(np.flatnonzero(periods), alike)
                 for line, sign in path_to[tie.bus].items():
                     drop = applies * sign * problem.lines[line].reactance
-                    builder.add(rows[tie.name], system.line_flows[line, periods], -scale * drop)
+                    builder.add(row, system.line_flows[line, periods], -scale * drop)
+                    builder.add(row, one[periods], -scale * drop * shifted_mw[line, periods])

@@ -6,6 +6,7 @@ import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
 from tieline.common.arrays import Floats
+from tieline.common.power_flow import incidence
 from tieline.common.solver_interface import WeightedSum
 from tieline.study.network import Network
 
@@ -18,7 +19,12 @@ def market_flow_sums(inputs: AreaInputs) -> dict[str, WeightedSum]:
     ties = [inputs.brief.ties[tie].name for tie in mesh.ties]
     (admittance,), (thevenin,) = mesh.admittance, mesh.thevenin  # its lines are always in service
     by_tie = admittance @ thevenin
-    by_line = admittance @ _angles_by_line(network, [network.tie_bus[tie] for tie in ties])
+    if network.shifts_mw().any():  # The drops along a path would count some of the loop flow.
+        bus = {name: index for index, name in enumerate(network.load_share)}
+        ends = [(bus[line.from_bus], bus[line.to_bus]) for line in network.lines.values()]
+        by_line = admittance @ (incidence(len(bus), ends) @ mesh.angles[0].T).T
+    else:
+        by_line = admittance @ _angles_by_line(network, [network.tie_bus[tie] for tie in ties])
     return {
         f"the market flow of {tie}": WeightedSum(
             _named(ties, exports), _named(network.lines, lines)
