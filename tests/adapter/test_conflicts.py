@@ -43,6 +43,7 @@ def test_in_a_pypsa_network_with_either_solver(gas, battery, period):
     tie = Tie(name="t", from_area="valley", to_area="b", limit_mw=[9] * 4, reverse_limit_mw=[9] * 4)
     file = {
         "solver": "pypsa",
+        "shedding": {},
         "buses": {"b": {}},
         "tie_bus": {"t": "b"},
         "generators": {"gas": gas},

@@ -41,7 +41,7 @@ def run(
     costs = " + ".join(f"{50 + t} gas_{t}" for t in HOURS)
     ties = {"link": {"from": "own", "to": "town", "limit_mw": 0}}
     write_json(folder / "grid.json", {"periods": 6, "areas": ["own", "town"], "ties": ties})
-    file = {"solver": "model-file", "model_file": "own.lp", "typical_price": 50}
+    file = {"solver": "model-file", "model_file": "own.lp", "typical_price": 50, "shedding": {}}
     write_json(folder / "areas/own.json", file | {"exports": {"link": "link_{t}"}} | fields)
     (folder / "areas/own.lp").write_text(f"Min\n {costs}\nst\n{balances}{rows}End")
     inputs = AreaInputs.from_study(load_study(folder, only=["own"]), "own", from_period, base)

@@ -31,6 +31,7 @@ def hourly(row):
 def packed(folder, costs, rows, bounds="", **fields):
     (folder / "a.lp").write_text("\n".join(["Min", costs, "st", *rows, "Bounds", bounds, "End"]))
     file = {"solver": "model-file", "model_file": "a.lp", "exports": {"t": "out_{t}"}}
+    file["shedding"] = {"shed_{t}": 1} if "shed_" in costs else {}
     (path := folder / "a.json").write_text(json.dumps(file | {"typical_price": 60} | fields))
     return read_area_source(path).decode()
 

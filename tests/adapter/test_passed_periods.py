@@ -20,6 +20,7 @@ def pglib(folder, demand, mwh):
 
 def network(demand, **store):
     file = {"solver": "pypsa", "start": START, "buses": {"b": {}}, "tie_bus": {"t": "b"}}
+    file["shedding"] = {}
     file["generators"] = {"g": {"bus": "b", "p_nom": 10, "marginal_cost": 999}}
     return file | {"loads": {"town": {"bus": "b", "p_set": demand}}} | store
 

@@ -42,6 +42,7 @@ def time(hour: int) -> str:
 def network(**changes: Any) -> Json:
     file = {
         "solver": "pypsa",
+        "shedding": {},
         "start": time(0),
         "tie_bus": {"link": "b"},
         "buses": {"b": {}},

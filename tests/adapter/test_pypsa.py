@@ -69,7 +69,8 @@ def study(folder: Path, n: Any) -> Path:
     tie = {"from": "here", "to": "there", "limit_mw": LIMIT_MW}
     grid = {"periods": 6, "period_minutes": 60 * HOURS, "areas": ["here", "there"]}
     write_json(folder / "grid.json", grid | {"ties": {"tie": tie}})
-    write_area(n, folder / "areas" / "here.json", {"tie": "d"})
+    shedding = n.generators.index.intersection(["shedding"])
+    write_area(n, folder / "areas" / "here.json", {"tie": "d"}, shedding=shedding)
     return folder
 
 

@@ -28,6 +28,7 @@ LAKE = {"bus": "x", "p_nom": 100, "max_hours": 4, "cyclic_state_of_charge": True
 def network(generators=None, **more):
     return {
         "solver": "pypsa",
+        "shedding": {},
         "tie_bus": {"t": "x"},
         "buses": {"x": {}, "cells": {}},
         "loads": {"town": {"bus": "x", "p_set": 200}},
@@ -122,13 +123,12 @@ def test_a_cycle_gives_way_while_its_charger_is_out_and_keeps_its_aim(solve):
 
 
 @ROUTES
-@pytest.mark.parametrize(
-    ("name", "price"), [("x load shedding", 300), ("x load", 300), ("VOLL_1", 300), ("slack", 3000)]
-)
+@pytest.mark.parametrize(("name", "price"), [("peak load", 300), ("slack", 3000)])
 def test_no_load_is_shed_to_close_a_cycle(solve, name, price):
     shedding = {"bus": "x", "p_nom": 1000, "marginal_cost": price}
     small = {"bus": "x", "p_nom": 250, "marginal_cost": 100}
     file = network({name: shedding, "small": small}, storage_units={"lake": LAKE})
+    file["shedding"] = {f"generators/{name}/p": 1}
     plan = solve(inputs(out(file, "gas", 4), solve(inputs(file)), 4))
     assert not any(mw(plan, name))
     assert plan.series["storage_units/lake/state_of_charge"][-1] == pytest.approx(4 * 50)
@@ -136,7 +136,7 @@ def test_no_load_is_shed_to_close_a_cycle(solve, name, price):
 
 @ROUTES
 @pytest.mark.parametrize("money", [1, 150])
-@pytest.mark.parametrize("name", ["peak load", "engine shed", "Voll-Last"])
+@pytest.mark.parametrize("name", ["peak load", "load shedding"])
 def test_a_level_does_not_give_way_to_save_the_fuel_of_a_peaking_unit(solve, name, money):
     units = {
         "gas": {"bus": "x", "p_nom": 100, "marginal_cost": 20 * money},

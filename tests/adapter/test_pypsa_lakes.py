@@ -15,6 +15,7 @@ def link(origin, to, efficiency=1, p_nom=100):
 def valley(links, gas_mw=500):
     return {
         "solver": "pypsa",
+        "shedding": {"generators/load shedding/p": 1},
         "tie_bus": {"t": "x"},
         "buses": {"x": {}} | {each[end]: {} for each in links for end in ("bus0", "bus1")},
         "loads": {"town": {"bus": "x", "p_set": 200}},

@@ -16,6 +16,7 @@ pytest.importorskip("pypsa", reason="`make test` installs it")
 
 NETWORK = {
     "solver": "pypsa",
+    "shedding": {},
     "tie_bus": {"t": "x"},
     "buses": {"x": {}},
     "loads": {"town": {"bus": "x", "p_set": 10}},

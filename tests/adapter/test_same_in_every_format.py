@@ -59,6 +59,7 @@ def files(units, demand, outages, end):
     battery["state_of_charge_set"] = [60 if t == end - 1 else None for t in range(HOURS)]
     network = {
         "solver": "pypsa",
+        "shedding": {},
         "mip_gap": 0,
         "tie_bus": {"t": "x"},
         "buses": {"x": {}},

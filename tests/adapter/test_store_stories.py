@@ -53,6 +53,7 @@ def pglib(story, folder):
 def network(story, **store):
     return {
         "solver": "pypsa",
+        "shedding": {},
         "start": START,
         "tie_bus": {"t": "x"},
         "buses": {"x": {}},

@@ -134,6 +134,7 @@ def test_a_forecast_that_leaves_out_the_past_still_has_its_limits_checked(row, p
 def test_a_pypsa_generator_that_is_derated_is_over_its_limit(page, tmp_path):
     network = {
         "solver": "pypsa",
+        "shedding": {},
         "snapshot_hours": 1,
         "tie_bus": {"one": "x", "two": "x"},
         "buses": {"x": {}},

@@ -10,6 +10,7 @@ pytestmark = IN_BROWSER
 
 NETWORK = {
     "solver": "pypsa",
+    "shedding": {},
     "snapshot_hours": 1,
     "tie_bus": {"one": "x", "two": "x"},
     "buses": {"x": {}},
@@ -78,7 +79,8 @@ def test_the_operator_is_told_that_pypsa_sheds_load(page, tmp_path):
         "gas": {"bus": "x", "p_nom": 60, "marginal_cost": 50},
         "x load shedding": {"bus": "x", "p_nom": 500, "marginal_cost": 3000},
     }
-    with running_pair(tmp_path, NETWORK | {"generators": generators}) as room:
+    own = {"generators": generators, "shedding": {"generators/{bus} load shedding/p": 1}}
+    with running_pair(tmp_path, NETWORK | own) as room:
         page.goto(room.link(*OWN))  # Its ties bring 100 MW, so it lacks 40.
         expect(alarm(page, "SHED")).to_contain_text("at most 40")
         report = room("report", "--area", "a", "--no-alone", "--json").json()

@@ -40,6 +40,7 @@ from tieline.study.patch_start import check_same_start
 from tieline.study.plannable import check_curve, check_zero_limits
 from tieline.study.recorded_measurements import RECORDED_MEASUREMENTS, with_recorded
 from tieline.study.series import all_series
+from tieline.study.statements import check_stated
 from tieline.study.store import Store
 from tieline.study.times import start_of
 from tieline.study.twin_file import RELAXATION, twins_document
@@ -313,6 +314,7 @@ def parse_area_sources(
                 check_single_bus(brief, document)
             if not stored:
                 _check_outages_honoured(document, brief)
+                check_stated(document, engine, has_times=bool(brief.start_unix_ms))
             if not stored and isinstance(engine, ChecksPlannable):
                 engine.check_plannable()
             if twin == RELAXATION and not own.has_relaxation(engine):

@@ -30,6 +30,7 @@ FILE = {
 STORE = {"discharge_mw": 5, "charge_mw": 5, "capacity_mwh": 100, "initial_mwh": 50}
 PYPSA = {
     "solver": "pypsa",
+    "shedding": {},
     "snapshot_hours": 8,
     "buses": {"bus": {}},
     "loads": {"town": {"bus": "bus", "p_set": DEMAND}},
@@ -108,6 +109,7 @@ def test_a_tail_starts_from_the_planned_level_and_ends_at_the_final_one(measured
 def test_an_operators_own_solver_plans_a_tail_and_plans_again(own, monkeypatch):
     monkeypatch.syspath_prepend(ENGINES)
     file, solver = own | {"start": FILE["start"], "standing_vote": True}, own["solver"]
+    file["shedding"] = {}
     first = tail(file, base := confirmed(file, solver), solver)
     assert plan_of(first)["flows"]["ab"] == [20, 20, 20, 10, 10, 10]
     assert plan_of(tail(file, base, solver, first.plan_json, mw=5))["flows"]["ab"][-1] == 5
@@ -216,18 +218,20 @@ STANDBY = {"bus": "bus", "p_nom": 300, "marginal_cost": 120, "p_min_pu": 0.1, "c
 def shedding_network(gas_mw, **others):
     gas = {"bus": "bus", "p_nom": gas_mw, "marginal_cost": 10}
     generators = {"gas": gas, "bus load shedding": SHEDS, **others}
-    return PYPSA | {"start": FILE["start"], "generators": generators}
+    stated = {"shedding": {"generators/{bus} load shedding/p": 1}}
+    return PYPSA | stated | {"start": FILE["start"], "generators": generators}
 
 
-def shedding_model(folder, gas_mw, name="shed", per_kw=3):
+def shedding_model(folder, gas_mw, name="shed"):
     """Its shedding is in kW."""
     hours = range(len(DEMAND))
     rows = [f"b{t}: gas_{t} + 0.001 {name}_{t} - ab_{t} = {DEMAND[t]}" for t in hours]
-    costs = (f"+ 10 gas_{t} + {per_kw} {name}_{t}" for t in hours)
+    costs = (f"+ 10 gas_{t} + 3 {name}_{t}" for t in hours)
     bounds = (f"ab_{t} free\ngas_{t} <= {gas_mw}" for t in hours)
     lines = "Minimize", "cost:", *costs, "Subject To", *rows, "Bounds", *bounds, "End"
     (folder / "a.lp").write_text("\n".join(lines))
     own = {"solver": "model-file", "model_file": "a.lp", "exports": {"ab": "ab_{t}"}}
+    own |= {"shedding": {name + "_{t}": 0.001}, "stores": []}
     (path := folder / "a.json").write_text(json.dumps(own | {"typical_price": 10}))
     return read_area_source(path).decode() | {"start": FILE["start"]}
 
@@ -247,13 +251,16 @@ def test_no_vote_rests_on_an_own_solver_shedding_more_load(tmp_path, solver):
         assert plan_of(frozen(file(165), each, today, solver))
 
 
-@pytest.mark.parametrize(
-    ("name", "per_kw", "sheds"),
-    [("gt_Vollenhove", 0.095, False), ("shed", 0.095, True), ("shednorth", 30, True)],
-)
-def test_a_real_unit_whose_name_begins_like_shedding_sheds_nothing(tmp_path, name, per_kw, sheds):
-    plan = confirmed(shedding_model(tmp_path, 160, name, per_kw), "model-file")
-    assert ("x-shed_mw" in json.loads(plan)) == sheds
+@pytest.mark.parametrize("name", ["shed", "wind_Ens", "slack"])
+@pytest.mark.parametrize("sheds", [True, False])
+def test_a_series_is_shed_load_if_the_file_says_so_whatever_its_name(tmp_path, name, sheds):
+    def file(gas_mw):
+        return shedding_model(tmp_path, gas_mw, name) | ({} if sheds else {"shedding": {}})
+
+    base = confirmed(file(160), "model-file")
+    assert ("x-shed_mw" in json.loads(base)) == sheds
+    reply = frozen(file(100), base, brief([20] * PERIODS), "model-file")
+    assert ("it would shed load" in reply.failure, bool(reply.plan_json)) == (sheds, not sheds)
 
 
 def test_a_pypsa_area_starts_a_unit_before_it_sheds_load():
@@ -263,19 +270,7 @@ def test_a_pypsa_area_starts_a_unit_before_it_sheds_load():
     assert plan["series"]["generators/oil/p"][-1] == pytest.approx(150 + 20 - 100)
 
 
-@pytest.mark.parametrize("name", ["ENS", "load shedding"])
-def test_pypsas_shedding_counts_beside_a_dearer_slack(name):
-    def file(gas_mw):
-        gas = {"bus": "bus", "p_nom": gas_mw, "marginal_cost": 10}
-        generators = {"gas": gas, name: SHEDS, "slack": SHEDS | {"marginal_cost": 10_000}}
-        return shedding_network(gas_mw) | {"generators": generators}
-
-    base = confirmed(file(160), "pypsa")
-    assert "it would shed load" in frozen(file(100), base, brief([20] * PERIODS), "pypsa").failure
-    assert json.loads(base)["x-shed_mw"][-1] == pytest.approx(150 + 20 - 160)
-
-
-def test_load_that_a_model_sheds_behind_a_line_is_not_known_and_ends_a_vote(tmp_path):
+def test_load_that_a_model_sheds_behind_a_line_is_known_and_ends_a_vote(tmp_path):
     def file(gas_mw):
         hours = range(len(DEMAND))
         rows = (
@@ -290,6 +285,7 @@ def test_load_that_a_model_sheds_behind_a_line_is_not_known_and_ends_a_vote(tmp_
         lines = "Minimize", "cost:", *costs, "Subject To", *rows, "Bounds", *bounds, "End"
         (tmp_path / "a.lp").write_text("\n".join(lines))
         own = {"solver": "model-file", "model_file": "a.lp", "exports": {"ab": "ab_{t}"}}
+        own |= {"shedding": {"shed_{bus}_{t}": 1}, "stores": []}
         (path := tmp_path / "a.json").write_text(json.dumps(own | {"typical_price": 10}))
         return read_area_source(path).decode() | {"start": FILE["start"]}
 
@@ -298,51 +294,31 @@ def test_load_that_a_model_sheds_behind_a_line_is_not_known_and_ends_a_vote(tmp_
     today = brief([20] * PERIODS)
     assert "it would shed load" in frozen(file(90), ample, today, "model-file").failure
     assert plan_of(frozen(file(95), short, today, "model-file"))
-    assert [Plan.from_json("a", PERIODS, p).tells_shedding for p in (ample, short)] == [True, False]
+    assert json.loads(short)["x-shed_mw"][-1] == pytest.approx(10)
+    # Earlier builds stored 0 for a series whose unit they could not find.
+    stored = json.dumps(json.loads(short) | {"x-shedding": {"shed_south_{t}": 0}}).encode()
+    assert not Plan.from_json("a", PERIODS, stored).tells_shedding
+    assert plan_of(frozen(file(95), stored, today, "model-file"))
 
 
-ONLY_A_NAME = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue H655: its cost may be that of a kWh"
-)
-
-
-@pytest.mark.parametrize(
-    ("name", "cost", "sheds"),
-    [
-        ("start_Vollenhove", 20000, False),
-        ("unserved_reserve", 2000, False),
-        pytest.param("wind_Ens", 1, False, marks=ONLY_A_NAME),
-        ("shed_kw", 3, True),
-        ("VoLLSouth", 30000, True),
-        ("shed_Reserve", 30000, True),
-        ("unserved", 200, True),
-        ("shedsouth", 30000, True),
-    ],
-)
-def test_a_series_that_is_no_power_needs_more_than_a_like_name_to_shed(tmp_path, name, cost, sheds):
-    hours = range(len(DEMAND))
-    rows = (f"b{t}: gas_{t} - ab_{t} = {DEMAND[t]}\nr{t}: {name}_{t} >= 1" for t in hours)
-    costs = (f"+ 10 gas_{t} + {cost} {name}_{t}" for t in hours)
-    bounds = [f"ab_{t} free\ngas_{t} <= 300" for t in hours]
-    if name.startswith("start"):
-        bounds += ["Binary", *(f"{name}_{t}" for t in hours)]
-    lines = "Minimize", "cost:", *costs, "Subject To", *rows, "Bounds", *bounds, "End"
-    (tmp_path / "a.lp").write_text("\n".join(lines))
-    own = {"solver": "model-file", "model_file": "a.lp", "exports": {"ab": "ab_{t}"}}
-    (path := tmp_path / "a.json").write_text(json.dumps(own | {"typical_price": 10}))
-    plan = confirmed(read_area_source(path).decode() | {"start": FILE["start"]}, "model-file")
-    assert bool(Plan.from_json("a", PERIODS, plan).unmeasured_shedding) == sheds
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue W625: shedding under another name is taken for generation",
-)
-def test_no_vote_rests_on_shedding_under_another_name():
+@pytest.mark.parametrize("sheds", [True, False])
+def test_no_vote_rests_on_shedding_under_another_name(sheds):
     def file(gas_mw):
         gas = {"bus": "bus", "p_nom": gas_mw, "marginal_cost": 10}
-        return shedding_network(gas_mw) | {"generators": {"gas": gas, "slack": SHEDS}}
+        own = {"generators": {"gas": gas, "slack": SHEDS}}
+        return (
+            shedding_network(gas_mw)
+            | own
+            | {"shedding": {"generators/slack/p": 1} if sheds else {}}
+        )
 
-    base = confirmed(file(200), "pypsa")
-    assert "it would shed load" in frozen(file(100), base, brief([20] * PERIODS), "pypsa").failure
+    reply = frozen(file(100), confirmed(file(200), "pypsa"), brief([20] * PERIODS), "pypsa")
+    assert ("it would shed load" in reply.failure, bool(reply.plan_json)) == (sheds, not sheds)
+
+
+def test_no_vote_rests_on_what_a_class_states_to_be_shed_load(monkeypatch):
+    monkeypatch.syspath_prepend(ENGINES)
+    file, solver = HARBOUR | {"start": FILE["start"], "shedding": {"mw": 1}}, HARBOUR["solver"]
+    more = file | {"demand_mw": [mw + 5 for mw in DEMAND]}
+    reply = frozen(more, confirmed(file, solver), brief([20] * PERIODS), solver)
+    assert "it would shed load" in reply.failure

@@ -30,8 +30,7 @@ a while, bound its flows and keep its variables.
 
 Final levels. In a run that continues a version, a limit of one of the `stores` gives way as
 docs/formats.md says, if it is tighter than those of the periods on either side. That needs one row
-from each level to the next, and equations that convert its flows to MW. A variable with "shed",
-"unserved", "voll" or "ens" in its name counts as load shedding if it is the dearest source.
+from each level to the next, and equations that convert its flows to MW.
 
 New days. A model without a `start` begins again at midnight. Each variable before its first period,
 such as `lake_0` before periods 1 to 24, then takes the published value of its series at that time.

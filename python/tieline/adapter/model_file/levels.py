@@ -4,7 +4,6 @@ Each limit that may give way is taken out of the matrix, and becomes an aim with
 """
 
 import math
-import re
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import replace
@@ -24,12 +23,7 @@ from tieline.area.model.level_price import (
     stored_price,
     without_peaks,
 )
-from tieline.area.model.shedding import SURELY_PER_MWH
 from tieline.common.arrays import Floats, Ints
-
-_SHEDDING = re.compile(r"(?<![a-z])(shed|voll|ens(?![a-z]))|unserved|load_?shed|lost_?load", re.I)
-# A real unit's name may begin in the same way, as in Vollenhove.
-_SHEDDING_WORD = re.compile(r"(shed(ding)?|voll|ens)(?![a-z])|unserved|lost_?load", re.I)
 
 
 class _Aim(NamedTuple):
@@ -60,43 +54,16 @@ class Costs(NamedTuple):
     shedding: float
 
 
-def costs_of(shape: Shape, costs: Floats, typical_per_mwh: float, hours: float) -> Costs:
+def costs_of(
+    shape: Shape, costs: Floats, shedding: dict[str, float], typical_per_mwh: float, hours: float
+) -> Costs:
     per_mwh = _source_costs(shape, costs, hours)
-    shedding = min((per_mwh[name] for name in _shedding_among(per_mwh)), default=math.inf)
-    return Costs([*per_mwh.values()], typical_per_mwh, shedding)
-
-
-def shedding_mw(shape: Shape, costs: Floats, hours: float) -> dict[str, float]:
-    """The MW that one unit supplies, for each series that counts as load shedding.
-
-    That is 0 for one whose rows do not tell, as behind a line with angles or losses.
-    """
-    named = {
-        name: float(abs(costs[[*variables.values()]]).max()) / hours
-        for name, variables in shape.named.numbered.items()
-        if _SHEDDING.search(name)
-    }
-    if not named:
-        return {}
-    per_mwh = _source_costs(shape, costs, hours)
-    dearest = _shedding_among(per_mwh)
-    integers = {*shape.matrix.integers.tolist()}
-
-    def counts(name: str, cost: float) -> bool:
-        is_power, words = name in shape.powers, name.lower()
-        is_status = not integers.isdisjoint(shape.named.numbered[name].values())
-        if not is_power and (is_status or ("reserve" in words and "shed" not in words)):
-            return False
-        # The cost of an unknown unit rules nothing out: it may be that of a kWh.
-        may_be_dearest = name in dearest or not is_power
-        is_word = bool(_SHEDDING_WORD.search(name))
-        return cost >= SURELY_PER_MWH or (cost > 0 and may_be_dearest and is_word)
-
-    return {
-        name: float(shape.powers.get(name, 0))
-        for name, cost in named.items()
-        if shape.powers.get(name, 1) > 0 and counts(name, per_mwh.get(name, cost))
-    }
+    sources = [cost for name, cost in per_mwh.items() if name not in shedding]
+    prices = (
+        abs(costs[[*shape.named.numbered[name].values()]]).max() / (mw * hours)
+        for name, mw in shedding.items()
+    )
+    return Costs(sources, typical_per_mwh, min(prices, default=math.inf))
 
 
 def _source_costs(shape: Shape, costs: Floats, hours: float) -> dict[str, float]:
@@ -105,12 +72,6 @@ def _source_costs(shape: Shape, costs: Floats, hours: float) -> dict[str, float]
         for name, mw in shape.powers.items()
         if mw > 0
     }
-
-
-def _shedding_among(per_mwh: dict[str, float]) -> list[str]:
-    named = [name for name in per_mwh if _SHEDDING.search(name)]
-    dearest = max((per_mwh[name] for name in per_mwh.keys() - named), default=0)
-    return [name for name in named if per_mwh[name] > dearest]
 
 
 class Levels:

@@ -8,8 +8,9 @@ from collections.abc import Collection
 from dataclasses import replace
 from functools import cache
 
-from tieline.adapter.model_file.reading import PERIOD, NamedMatrix
+from tieline.adapter.model_file.reading import NamedMatrix
 from tieline.adapter.model_file.shape import Shape
+from tieline.common.name_pattern import PERIOD
 
 
 def with_signs(shape: Shape, declared: Collection[str], levels: Collection[str]) -> NamedMatrix:

@@ -11,10 +11,9 @@ from tieline.adapter.matrix import Matrix
 from tieline.adapter.model_file.draft import Draft, LineError
 from tieline.adapter.model_file.lp import read_lp
 from tieline.adapter.model_file.mps import read_mps
+from tieline.common.name_pattern import PERIOD
 from tieline.study.errors import FieldError
 from tieline.study.model_file import unpack
-
-PERIOD = "{t}"  # takes the place of the period's number in the name of a series
 
 
 @dataclass(frozen=True)

@@ -11,13 +11,13 @@ from pydantic import Field
 from tieline.adapter import Area, Dispatch, Request, Solution, Solver
 from tieline.adapter.big_m import BigMs
 from tieline.adapter.matrix import ABSENT, Matrix, MatrixArea, MatrixModel
-from tieline.adapter.model_file.levels import Levels, costs_of, shedding_mw
+from tieline.adapter.model_file.levels import Levels, costs_of
 from tieline.adapter.model_file.lost_level import Past
 from tieline.adapter.model_file.misnumbered import by_longer_periods, misnumbered
 from tieline.adapter.model_file.negative_numbers import with_signs
 from tieline.adapter.model_file.objective import direct_costs
 from tieline.adapter.model_file.openings import Carried, Openings
-from tieline.adapter.model_file.reading import PERIOD, NamedMatrix, read_model
+from tieline.adapter.model_file.reading import NamedMatrix, read_model
 from tieline.adapter.model_file.row_prices import row_duals
 from tieline.adapter.model_file.shape import Shape
 from tieline.adapter.model_file.stores import LACKED, Unfollowed, vanished
@@ -29,9 +29,11 @@ from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.common.engine_error import EngineError
 from tieline.common.known_fields import suggestion
+from tieline.common.name_pattern import PERIOD
 from tieline.common.solver_interface import CLOSING, HISTORY
 from tieline.study.errors import FieldError
 from tieline.study.fields import Amount, Model, Number, Positive, Time
+from tieline.study.statements import shedding_among
 from tieline.study.times import time_text
 
 log = logging.getLogger(__name__)
@@ -53,6 +55,7 @@ class ModelFile(Model):
     # wrong physical flows. Turn it on if all the ties meet at one bus. journal/loop-law.md gives
     # the reason under "What is left", and docs/solvers.md describes the field.
     single_bus: bool = False
+    shedding: dict[str, Positive] | None = None  # see study/statements.py
     model_file: str
     packed_model: str
     exports: dict[str, str]  # by tie, the name of its series
@@ -92,6 +95,7 @@ class ModelFileSolver(Solver):
         self._shape = Shape(self._named, numbers, [*file.exports.values()])
         self._openings, self._carried = Openings(self._shape), Carried()
         self._check_stores()
+        self._shedding = shedding_among(area.file, self._named.numbered) or {}
         if any(len(row) > area.from_period for row in area.past.values()):
             self._carried = self._carried_over()
         self._typical_per_mwh: float | None = None  # set if final levels give way
@@ -181,14 +185,6 @@ class ModelFileSolver(Solver):
             )
             for row in np.flatnonzero(duals).tolist()
         ]
-
-    def shedding_series(self) -> dict[str, float] | None:
-        """A model without such a series may yet shed load under another name."""
-        return self._shedding_mw or None
-
-    @cached_property
-    def _shedding_mw(self) -> dict[str, float]:
-        return shedding_mw(self._shape, direct_costs(self._named), self._area.period_hours)
 
     def final_number(self, store: str, plan: Mapping[str, Floats]) -> float | None:
         return None if self._later_numbers else self._openings.final_number(store, plan)
@@ -345,7 +341,8 @@ class ModelFileSolver(Solver):
             return None
         hours, past = area.period_hours, np.flatnonzero(self._periods < area.from_period).tolist()
         levels = Levels(shape, self._matrix, {*past, *self._carried.values})
-        costs = costs_of(shape, direct_costs(self._named), typical, hours) if typical else None
+        direct = direct_costs(self._named)
+        costs = costs_of(shape, direct, self._shedding, typical, hours) if typical else None
         lost = write_off_price(self.typical_price / hours)
         passed = shape.numbers[area.from_period :][: area.passed_periods]
         for store in self.stores:

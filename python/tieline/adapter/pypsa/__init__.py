@@ -26,9 +26,8 @@ loss in their first period, because otherwise every run would create a little en
 lacks a component that it once had, a generator is off and a store keeps its level.
 
 In those later runs, closing levels and set levels give way as a final level does in
-docs/formats.md, which also says what counts as load shedding. So does an `e_min_pu` or `e_max_pu`
-that is tighter in one period than on either side. A store comes as near to its other limits as its
-own powers or its links allow.
+docs/formats.md. So does an `e_min_pu` or `e_max_pu` that is tighter in one period than on either
+side. A store comes as near to its other limits as its own powers or its links allow.
 
 Outages. `tieline outage` takes a generator, a storage unit, a store or a link, if only one of them
 has that name. Do not just lower `p_max_pu`, since ramp limits and minimum times would still apply.

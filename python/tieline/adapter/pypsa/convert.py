@@ -14,6 +14,7 @@ from tieline.adapter import Area
 from tieline.adapter.pypsa import attributes
 from tieline.adapter.pypsa.equivalents import simplify, without_transformer_types
 from tieline.adapter.pypsa.file import COMPONENTS, NetworkFile
+from tieline.adapter.pypsa.shedding import stated_shedding
 from tieline.study import InputError
 from tieline.study.documents import Source, parse, write_whole
 from tieline.study.times import time_text
@@ -29,11 +30,17 @@ _ON_EXPANSION = (
 
 
 def write_area(
-    network: "pypsa.Network", path: Path | str, tie_bus: Mapping[str, str], **keys: Any
+    network: "pypsa.Network",
+    path: Path | str,
+    tie_bus: Mapping[str, str],
+    *,
+    shedding: Iterable[str] | None = None,
+    **keys: Any,
 ) -> None:
     """Write a network, whose snapshots are the grid's periods, with the bus of each tie.
 
-    `keys` are further keys of the file, such as `share_market_flows`.
+    `shedding` names the generators that stand for shed load, by default those of the carrier
+    `load`. `keys` are further keys of the file, such as `share_market_flows`.
     It raises InputError, and writes nothing, if the network uses what the adapter cannot check.
     """
     for item in _unoptimised(network):
@@ -83,6 +90,7 @@ def write_area(
         document["carriers"] = network.carriers[named].fillna(0).to_dict("index")
     if start := _start(network.snapshots, timedelta(hours=float(hours[0])), str(path)):
         document["start"] = time_text(start)
+    document |= stated_shedding(network, shedding, document | keys, str(path))
     source = Source(str(path), json.dumps(document | keys).encode())
     periods = len(network.snapshots)
     parse(lambda file: NetworkFile.read(Area(file, [*tie_bus], periods, 0, hours[0], {})), source)

@@ -22,6 +22,7 @@ from tieline.common.arrays import Floats
 from tieline.study.area_file import Outages
 from tieline.study.errors import FieldError
 from tieline.study.fields import Amount, Count, Flag, Model, Name, Number, Positive, Series, Time
+from tieline.study.statements import shedding_among
 
 _SERIES: TypeAdapter[Floats] = TypeAdapter(Series)
 
@@ -280,6 +281,7 @@ class NetworkFile(Model):
     share_equivalent: bool = False
     share_offers: bool = False
     standing_vote: bool = False  # as in study/area_file.py
+    shedding: dict[str, Positive] | None = None  # see study/statements.py
     # As in adapter/model_file/solver.py, but a PyPSA area states its network and does not need it.
     single_bus: bool = False
     # The ties' reactances are in ohms at this voltage. By default it is that of their buses.
@@ -319,7 +321,13 @@ class NetworkFile(Model):
         landings = {file.tie_bus[tie] for tie in area.ties if tie not in area.closed_ties}
         if file.single_bus and len(landings) > 1:
             raise FieldError("is true, but tie_bus puts the ties on several buses", "single_bus")
+        file.shedding_mw()
         return file
+
+    def shedding_mw(self) -> dict[str, float]:
+        """By the series of each generator that is load shedding, the MW in one unit."""
+        series = {f"generators/{name}/p" for name in self.generators}
+        return shedding_among({"shedding": self.shedding}, series) or {}
 
     def components(self) -> Iterator[tuple[str, str, Component]]:
         """Each one, after its list and its name."""

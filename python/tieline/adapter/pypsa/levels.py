@@ -5,7 +5,6 @@ one period than on either side. area/model/level_price.py says when they give wa
 """
 
 import math
-import re
 from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
@@ -15,13 +14,7 @@ from tieline.adapter import Area
 from tieline.adapter.pypsa.allowances import Aim, PoorOutlet
 from tieline.adapter.pypsa.file import Generator, Link, NetworkFile, StorageUnit
 from tieline.area.model.level_price import level_price, outlet_price, stored_price, without_peaks
-from tieline.area.model.shedding import SURELY_PER_MWH
 from tieline.common.arrays import Floats
-
-# How PyPSA, PyPSA-Eur and their users name a generator that stands for load shedding.
-_SHEDDING = re.compile(r"shedding|unserved|load[\W_]*shed", re.I)
-# Real units have these words too, as in "peak load", so they count only where they stand alone.
-_SHEDDING_ALONE = {"load", "lost", "shed", "voll"}
 
 
 def set_levels(file: NetworkFile) -> Iterator[tuple[str, Floats]]:
@@ -64,41 +57,15 @@ def giving_way(
 
 
 def _costs(file: NetworkFile) -> tuple[list[float], float]:
-    """Those of all generators, and the lowest of any that is named as load shedding."""
-    shedding = min(_shedding_costs(file).values(), default=math.inf)
-    return [*map(_cost, file.generators.values())], shedding
-
-
-def shedding_generators(file: NetworkFile) -> list[str]:
-    """Those whose output is load that is shed."""
-    dearest = _shedding_costs(file)
-    return [
-        name
-        for name, g in file.generators.items()
-        if name in dearest
-        or (_cost(g) >= SURELY_PER_MWH and (_named_as_shedding(name, g) or "ens" in _words(name)))
-    ]
-
-
-def _shedding_costs(file: NetworkFile) -> dict[str, float]:
-    """Of the generators that are named as load shedding, and are dearer than all the others."""
-    named = {name: _cost(g) for name, g in file.generators.items() if _named_as_shedding(name, g)}
-    dearest = max((_cost(g) for name, g in file.generators.items() if name not in named), default=0)
-    return {name: cost for name, cost in named.items() if cost > dearest}
+    """Those of all generators but load shedding, and the lowest of that."""
+    shedding = file.shedding_mw()
+    costs = {f"generators/{name}/p": _cost(g) for name, g in file.generators.items()}
+    lowest = min((costs[name] / mw for name, mw in shedding.items()), default=math.inf)
+    return [cost for name, cost in costs.items() if name not in shedding], lowest
 
 
 def _cost(generator: Generator) -> float:
     return float(np.abs(generator.marginal_cost).max())
-
-
-def _named_as_shedding(name: str, generator: Generator) -> bool:
-    own = _words(name) - _words(generator.bus)
-    is_alone = bool(own) and own <= _SHEDDING_ALONE
-    return is_alone or generator.carrier == "load" or bool(_SHEDDING.search(name))
-
-
-def _words(name: str) -> set[str]:
-    return set(re.findall(r"[^\W\d_]+", name.lower()))
 
 
 def _shares(file: NetworkFile, series: str) -> list[float]:

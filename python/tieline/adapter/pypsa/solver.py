@@ -12,7 +12,7 @@ from tieline.adapter import Area, Dispatch, Line, Network, Request, Solution, So
 from tieline.adapter.pypsa.allowances import Allowances
 from tieline.adapter.pypsa.file import NetworkFile
 from tieline.adapter.pypsa.history import History
-from tieline.adapter.pypsa.levels import giving_way, shedding_generators
+from tieline.adapter.pypsa.levels import giving_way
 from tieline.adapter.pypsa.outages import taken_out
 from tieline.adapter.pypsa.reach import level_limits, with_reachable_set_points
 from tieline.adapter.pypsa.rules import Rules
@@ -119,9 +119,6 @@ class PypsaSolver(Solver):
 
     def missed_levels(self, dispatch: Dispatch) -> dict[str, Miss]:
         return self._rules(dispatch).missed_levels()
-
-    def shedding_series(self) -> dict[str, float]:
-        return {f"generators/{name}/p": 1.0 for name in shedding_generators(self._stated)}
 
     def is_miscounted(self, plan: Mapping[str, Floats]) -> bool:
         return self._history.is_miscounted(plan)

@@ -81,4 +81,4 @@ class TranslatedEngine(BuiltinEngine):
     def _plan(self, solution: Solution) -> Plan:
         ties = self._problem.ties
         series = self._translation.series(ties, solution)
-        return plan_of_series(self._inputs, self._own, solution.exports_mw[: len(ties)], series)
+        return plan_of_series(self._inputs, solution.exports_mw[: len(ties)], series)

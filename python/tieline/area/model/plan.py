@@ -155,7 +155,7 @@ class Plan:
     typical_per_mwh: float | None = None
     # A plan is read as the area follows it. This is as its version has it, if the two pasts differ.
     published: "Plan | None" = None
-    # The MW of shed load in one unit of some of `series`: see shedding.py.
+    # The MW of shed load in one unit of some of `series`: see study/statements.py.
     shedding: Mapping[str, float] | None = None
 
     def shortage(self, name: str) -> Floats | float:
@@ -176,14 +176,9 @@ class Plan:
     def tells_shedding(self) -> bool:
         if self.shedding is None:
             return not self.series
-        return all(self.series[name].max() <= IDLE_MW for name in self.unmeasured_shedding)
-
-    @property
-    def unmeasured_shedding(self) -> list[str]:
-        """The series that shed load in a unit which is not known."""
-        return [
-            name for name, mw in (self.shedding or {}).items() if not mw and name in self.series
-        ]
+        # A stored plan may have 0 for a series whose unit was not known.
+        unmeasured = (name for name, mw in self.shedding.items() if not mw and name in self.series)
+        return all(self.series[name].max() <= IDLE_MW for name in unmeasured)
 
     def total_shortage_mw(self, name: str, from_period: int) -> float:
         """Its sum over the periods from `from_period` on."""

@@ -35,6 +35,7 @@ from tieline.solvers.relaxation import FREE
 from tieline.study import AreaFile, InputError, OwnFile, parse_area
 from tieline.study.documents import Source
 from tieline.study.meshed import meshed_ties
+from tieline.study.statements import shedding_among
 from tieline.study.times import DAY_MS, read_time, start_of, unix_ms
 from tieline.v1.border_pb2 import Answer, Brief, ConfirmTask, FixTask, Flow, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, FrozenTask, GetInputsResponse
@@ -218,17 +219,17 @@ class FrozenJob:
     ) -> list[Violation]:
         """Neighbours might have served that load, so no vote may rest on shedding more of it."""
         earlier = [each for each in (judged.base, hint) if each]
-        known = [  # A stored plan of an own solver may not say which of its series shed load.
-            replace(each, shedding=each.shedding or plan.shedding).shortage(SHED)
-            for each in earlier
-        ]
-        excess_mw = plan.shortage(SHED) - np.maximum(known[0], known[-1])
-        for name in plan.unmeasured_shedding:  # Its unit is not known, so any rise counts.
-            before = [each.series.get(name, 0.0) for each in earlier]
-            rise = plan.series[name] - np.maximum(before[0], before[-1])
-            excess_mw = np.maximum(excess_mw, rise)
+        *known, shed_mw = (self._with_shedding(each).shortage(SHED) for each in (*earlier, plan))
+        excess_mw = shed_mw - np.maximum(known[0], known[-1])
         periods = np.flatnonzero(excess_mw > TOLERANCE_MW).tolist()
         return [Violation("shortage", self._name, t, "it would shed load") for t in periods]
+
+    def _with_shedding(self, plan: Plan) -> Plan:
+        """An older plan may not say which of its series shed load, or may have had others."""
+        if not isinstance(self._file, OwnFile):
+            return plan
+        stated = shedding_among(self._file.document, plan.series, must_fit=False)
+        return replace(plan, shedding={**(plan.shedding or {}), **(stated or {})})
 
     def _inputs(
         self,

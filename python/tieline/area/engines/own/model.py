@@ -15,12 +15,14 @@ from tieline.area.model.assemble import join_flows, join_series
 from tieline.area.model.build import tie_end
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
-from tieline.area.model.shedding import shedding_of
 from tieline.common.arrays import Floats
 from tieline.common.engine_error import EngineError
-from tieline.common.solver_interface import Charge, Engine, Request, Solver
+from tieline.common.solver_interface import Charge, Request, Solver
 from tieline.common.time_limit import interrupted_if_hung
 from tieline.solvers.relaxation import FREE, Fixings, Terms
+from tieline.study import OwnFile
+from tieline.study.errors import FieldError
+from tieline.study.statements import shedding_among
 from tieline.study.times import start_of
 
 # How dear an area's last MW is taken to be. It bounds what the area pays to meet a target.
@@ -139,7 +141,7 @@ class OwnModel:
 
     def plan(self, answer: OwnAnswer) -> Plan:
         series = answer.plan | dict(zip(self.solver.decisions, answer.on.round(), strict=True))
-        return plan_of_series(self.inputs, self.solver, answer.exports_mw[: len(self.ties)], series)
+        return plan_of_series(self.inputs, answer.exports_mw[: len(self.ties)], series)
 
     def _check_decisions(self, on: Floats, fixings: Fixings, *, integral: bool) -> None:
         for rule, allowed in {
@@ -152,9 +154,7 @@ class OwnModel:
                 raise FaultySolutionError(f"{name} is {value:.4g} in open period {period}, {rule}")
 
 
-def plan_of_series(
-    inputs: AreaInputs, solver: Engine, exports_mw: Floats, series: Mapping[str, Floats]
-) -> Plan:
+def plan_of_series(inputs: AreaInputs, exports_mw: Floats, series: Mapping[str, Floats]) -> Plan:
     """Join the base plan's past, bit for bit, to exports and series over the open periods."""
     return Plan(
         area=inputs.name,
@@ -165,8 +165,18 @@ def plan_of_series(
         start=start_of(inputs.brief),
         initial=inputs.initial,
         typical_per_mwh=inputs.past.typical_per_mwh,
-        shedding=shedding_of(solver),
+        shedding=_shedding(inputs, series),
     )
+
+
+def _shedding(inputs: AreaInputs, series: Mapping[str, Floats]) -> dict[str, float] | None:
+    assert isinstance(inputs.content, OwnFile)
+    try:
+        return shedding_among(inputs.content.document, series)
+    except FieldError as error:
+        raise FaultySolutionError(
+            f"plan lacks {error.path[-1]!r}, which is in `shedding`"
+        ) from None
 
 
 def table_of(field: str, series: Mapping[str, ArrayLike], names: list[str], periods: int) -> Floats:

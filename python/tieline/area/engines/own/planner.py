@@ -44,7 +44,7 @@ class OwnPlanner:
         self._to_plan: Callable[[Floats, Mapping[str, Floats]], Plan]
         if inputs.own:
             self._engine = inputs.own_solver()
-            self._to_plan = partial(plan_of_series, inputs, self._engine)
+            self._to_plan = partial(plan_of_series, inputs)
             self._overcharge = 0.0
         else:
             view = PglibView(inputs)
