@@ -50,6 +50,7 @@ nav:
       - docs/api.md
   - Run it:
       - docs/runbook.md
+      - docs/upgrading.md
       - docs/limits.md
   - Evaluate it:
       - docs/guarantees.md
