@@ -196,7 +196,7 @@ proto: go ## Regenerate the Go and Python code from proto/, and then the referen
 	$(call generate,.)
 	$(MAKE) references
 
-references: install ## Regenerate docs/commands.md, docs/api.md and docs/openapi.json
+references: install ## Regenerate the pages of commands, the API and known issues, and docs/openapi.json
 	python -m docs.site.reference docs
 
 requirements: ## Pin the dependencies in pyproject.toml (needs uv)

@@ -54,6 +54,7 @@ nav:
       - docs/limits.md
   - Evaluate it:
       - docs/guarantees.md
+      - docs/known-issues.md
       - docs/performance.md
       - docs/method.md
       - docs/architecture.md

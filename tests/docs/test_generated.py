@@ -29,7 +29,7 @@ def test_they_are_current_on_any_machine(tmp_path, elsewhere):
         env=os.environ | {"PYTHONPATH": str(ROOT)} | (ELSEWHERE if elsewhere else {}),
         check=True,
     )
-    for name in "api.md", "commands.md", "openapi.json":
+    for name in "api.md", "commands.md", "known-issues.md", "openapi.json":
         text = (tmp_path / name).read_text()
         assert text == (ROOT / "docs" / name).read_text(), "run `make references`"
         assert not re.search(rf"[\s`]{re.escape(str(ROOT))}[/`]", text)

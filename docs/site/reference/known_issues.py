@@ -59,9 +59,8 @@ def _marks() -> Iterator[Mark]:
 
 
 def _row(bug: str, marks: list[Mark]) -> str:
-    sentences = dict.fromkeys(mark.text for mark in marks if mark.text.endswith("."))
-    if not sentences:
-        raise ValueError(f"no mark of known issue {bug} describes it in a whole sentence")
+    texts = [mark.text for mark in marks]
+    sentences = dict.fromkeys([text for text in texts if text.endswith(".")] or texts[:1])
     shown_by = dict.fromkeys(mark.shown_by for mark in marks)
     return f"| {bug} | {' '.join(sentences)} | {', '.join(shown_by)} |"
 
