@@ -34,7 +34,7 @@ seed and first version, from which that what-if took 41 rounds. Its assertions a
 A second reader finds it as strict as before: no assertion, limit or seed has changed, and it starts from the state that it had when it ran alone.
 
 **`test_nothing_is_read_without_a_login` failed in one pass of the suite,** and was bound to in one of sixteen. It makes a wrong login by replacing the last character of a right one with `0`.
-Secrets had no such character until [L2](../README.md#bugs-of-commit-5489f1a) had the client choose them, in hexadecimal. The character is now always another one, and the assertions are unchanged.
+Secrets had no such character until [L2](README.md#bugs-of-commit-5489f1a) had the client choose them, in hexadecimal. The character is now always another one, and the assertions are unchanged.
 A second reader finds it as strict as before.
 
 ## The tests that changed from e8838a95 to 61e2ed7e
