@@ -142,7 +142,7 @@ class ProvesLittle(Misreporting):
     """As a heuristic would, it reports a wide gap for every solution."""
 
     def misreport(self, solution: Solution) -> Solution:
-        return replace(solution, gap=1e9)
+        return replace(solution, gap=1e9, timed_out=False)
 
 
 class NeverRelaxes(ProvesLittle):

@@ -4,7 +4,6 @@ import json
 import time
 from dataclasses import replace
 from pathlib import Path
-from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -13,7 +12,9 @@ from harbour import Harbour
 from tieline.adapter import Call, OutOfTimeError, Request, Result, Solution
 from tieline.adapter.search import Search
 from tieline.area.engines import patience
+from tieline.area.engines.own.conformance import examine
 from tieline.area.engines.patience import Attempt
+from tieline.area.model.inputs import AreaInputs
 from tieline.area.tasks.responder import Responder
 from tieline.study import load_study
 from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask, PlanTask, Task, Terms
@@ -36,11 +37,6 @@ class NeverCloses(Valley):
         return replace(found, gap=9e3, timed_out=True) if found and request.whole else found
 
 
-@pytest.fixture
-def no_search_is_quick(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(patience, "_SHORTEST_OWN_LIMIT_S", 0)
-
-
 def task_of(kind: str, size: int) -> Task:
     targets: Any = {"targets_mw": [0] * size, "multipliers": [-60] * size}
     terms = Terms(**targets, tie_weights=[1] * size, net_weights=[0] * 8)
@@ -60,32 +56,23 @@ def answer(folder: Path, area: str, solver: str, kind: str, **fields: Any) -> Fi
 
 
 @pytest.mark.parametrize(
-    ("timed_out", "gap", "took_s", "gave_up"),
+    ("timed_out", "gap", "gave_up"),
     [
-        (True, 0.021, 0.1, True),
-        (True, 0.019, 10, False),
-        (True, None, 0.1, True),
-        (False, 9, 10, False),
-        (None, None, 10, False),
-        (None, 0.05, 5, False),
-        (None, 0.05, 10, True),
-        (None, 0.01, 10, False),
-        (None, 0.9, 2, True),
-        (None, 5, 2, True),
-        (None, 0.9, 0.1, False),
-        (None, 1e5, 0.1, False),
-        (None, 1e5, 10, True),
+        (True, 0.021, True),
+        (True, 0.019, False),
+        (True, None, True),
+        (True, np.nan, True),
+        (False, 9, False),
+        (False, None, False),
+        (None, 0.019, False),
     ],
 )
-def test_who_has_given_up(
-    timed_out: bool | None, gap: float | None, took_s: float, gave_up: bool
-) -> None:
-    assert Attempt(None, timed_out, gap).gave_up(took_s, 10) == gave_up
+def test_who_has_given_up(timed_out: bool | None, gap: float | None, gave_up: bool) -> None:
+    assert Attempt(None, timed_out, gap).gave_up() == gave_up
 
 
-@pytest.mark.usefixtures("no_search_is_quick")
 @pytest.mark.parametrize("kind", ["plan", "confirm"])
-@pytest.mark.parametrize("says", ["limit and gap", "limit", "gap", "share", "no plan"])
+@pytest.mark.parametrize("says", ["limit and gap", "limit", "share", "no plan"])
 def test_an_engine_gets_more_time_and_its_last_plan(
     kind: str, says: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -100,7 +87,7 @@ def test_an_engine_gets_more_time_and_its_last_plan(
         if says == "no plan":
             raise OutOfTimeError
         found = replace(found, relative_gap=0.5 if says == "share" else None)
-        bound, timed_out = (0 if "gap" in says else None), "limit" in says or None
+        bound, timed_out = (0 if "gap" in says else None), True
         return replace(
             found, plan={**found.plan, "poor": [1] * 8}, bound=bound, timed_out=timed_out
         )
@@ -113,10 +100,9 @@ def test_an_engine_gets_more_time_and_its_last_plan(
     assert starts == [False, says != "no plan", says != "no plan"]
 
 
-@pytest.mark.usefixtures("no_search_is_quick")
 @pytest.mark.parametrize("can_relax", [True, False])
 @pytest.mark.parametrize("kind", ["plan", "confirm", "fix"])
-@pytest.mark.parametrize(("timed_out", "gap"), [(True, 3e3), (True, np.inf), (None, 8e3)])
+@pytest.mark.parametrize(("timed_out", "gap"), [(True, 3e3), (True, np.inf)])
 def test_a_solver_that_always_gives_up_has_no_plan(
     can_relax: bool, kind: str, timed_out: bool | None, gap: float, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -135,28 +121,71 @@ def test_a_solver_that_always_gives_up_has_no_plan(
         assert "however long it is given" in reply.failure
 
 
-def test_an_engine_that_finishes_with_a_weak_bound_is_believed_after_one_more_call(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
+def silent_harbour(monkeypatch, tmp_path, bound, timed_out=None, **keys):
+    """An engine that stopped early and one whose bound is weak can give this same answer."""
     plan, calls = Harbour.plan, list[Call]()
 
-    def weak(self: Harbour, call: Call) -> Result | None:
+    def silent(self: Harbour, call: Call) -> Result | None:
         calls.append(call)
         found = plan(self, call)
-        return found and replace(found, bound=0, timed_out=None)
+        return found and replace(
+            found, bound=found.bound if bound == "tight" else bound, timed_out=timed_out
+        )
 
-    monkeypatch.setattr(Harbour, "plan", weak)
-    monkeypatch.setattr(patience, "time", SimpleNamespace(monotonic=lambda: 0.0))
-    assert answer(ENGINES, "harbour", "harbour:Harbour", "plan").plan_json
-    assert len(calls) == 2
+    monkeypatch.setattr(Harbour, "plan", silent)
+    return engines_study(tmp_path, "harbour", **keys), calls
 
 
-def test_a_quick_engine_with_a_wide_gap_goes_on_while_it_does_better(monkeypatch):
-    def search(limit_s, start):
-        return Attempt((start or 0) + 1, None, 8 / limit_s)
+@pytest.mark.parametrize("bound", [0, None])
+@pytest.mark.parametrize("keys", [{}, {"always_finishes": False}])
+def test_an_engine_that_does_not_say_how_it_ended_is_not_believed(
+    bound, keys, monkeypatch, tmp_path
+):
+    study, calls = silent_harbour(monkeypatch, tmp_path, bound, **keys)
+    reply = answer(study, "harbour", "harbour:Harbour", "plan")
+    assert (reply.plan_json, len(calls)) == (b"", 1)
+    assert '"always_finishes": true' in reply.failure
+    assert "always_finishes" in ending_of(study).fault
 
-    monkeypatch.setattr(patience, "time", SimpleNamespace(monotonic=lambda: 0.0))
-    assert patience.until_good(search, 10) == len([0.8, 0.4, 0.2, 0.1])
+
+@pytest.mark.parametrize(
+    ("bound", "timed_out", "keys"),
+    [
+        (0, False, {}),
+        (0, None, {"always_finishes": True}),
+        (None, None, {"always_finishes": True}),
+        ("tight", None, {}),
+    ],
+)
+def test_one_that_has_finished_is_believed_at_once(bound, timed_out, keys, monkeypatch, tmp_path):
+    study, calls = silent_harbour(monkeypatch, tmp_path, bound, timed_out, **keys)
+    assert answer(study, "harbour", "harbour:Harbour", "plan").plan_json
+    assert len(calls) == 1
+    assert ending_of(study).passed
+
+
+def test_the_file_does_not_overrule_an_engine_that_says_it_ran_out_of_time(monkeypatch, tmp_path):
+    study, _ = silent_harbour(monkeypatch, tmp_path, None, timed_out=True, always_finishes=True)
+    assert not answer(study, "harbour", "harbour:Harbour", "plan").plan_json
+
+
+def test_a_solver_with_a_wide_gap_must_say_how_it_ended_too(monkeypatch, tmp_path):
+    solve = Valley.solve
+
+    def wide(self: Valley, request: Request) -> Solution | None:
+        found = solve(self, request)
+        return replace(found, gap=8e3) if found and request.whole else found
+
+    monkeypatch.setattr(Valley, "solve", wide)
+    assert "always_finishes" in answer(EXAMPLE, "valley", "valley:Valley", "fix").failure
+    assert not ending_of(EXAMPLE, "valley").passed
+    study = example_study(tmp_path / "stated", always_finishes=True)
+    assert answer(study, "valley", "valley:Valley", "plan").plan_json
+
+
+def ending_of(study, area="harbour"):
+    inputs = AreaInputs.from_study(load_study(study, only=[area]), area)
+    return next(each for each in examine(inputs).findings() if each.check == "ending")
 
 
 @pytest.mark.parametrize("first", [{"timed_out": True}, IDLE | {"timed_out": True}])
@@ -170,7 +199,8 @@ def test_a_program_is_run_again(first: dict[str, Any], tmp_path: Path) -> None:
     assert list(json.loads(reply.plan_json)["series"]) == ["good"]
     again = json.loads((tmp_path / "again").read_text())
     assert again["time_limit_s"] == 120
-    assert again.get("warm_start") == (IDLE if "plan" in first else None)
+    start = {key: IDLE[key] for key in ("exports_mw", "plan")}
+    assert again.get("warm_start") == (start if "plan" in first else None)
 
 
 def test_a_model_file_is_searched_beyond_its_time_limit(
@@ -204,8 +234,8 @@ def test_a_built_in_search_goes_on_while_it_is_cut_short_and_far_from_its_bound(
 ) -> None:
     gave_up, verdicts = Attempt.gave_up, list[bool]()
 
-    def noted(self: Attempt[Any], took_s: float, limit_s: float) -> bool:
-        verdicts.append(gave_up(self, took_s, limit_s))
+    def noted(self: Attempt[Any]) -> bool:
+        verdicts.append(gave_up(self))
         return verdicts[-1]
 
     monkeypatch.setattr(patience, "WIDEST_GAP", -np.inf)

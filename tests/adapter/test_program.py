@@ -32,7 +32,7 @@ from tests.waiting import eventually
 # It leaves the caller's session, as a licence daemon does, and notes where the request is.
 DAEMON = 'setsid sleep 600 & echo "$! $2" > noted.tmp; mv noted.tmp noted; '
 ZEROS = [0] * 8
-IDLE = {"exports_mw": {"road": ZEROS, "ridge": ZEROS}, "plan": {"mw": ZEROS}}
+IDLE = {"exports_mw": {"road": ZEROS, "ridge": ZEROS}, "plan": {"mw": ZEROS}, "timed_out": False}
 
 
 def shell(script: str, folder: Path, time_limit_s: float = 60) -> ExternalProgram:

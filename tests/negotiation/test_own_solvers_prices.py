@@ -130,14 +130,7 @@ def test_a_slow_engine_without_prices_shows_them_in_the_call_that_makes_its_plan
     assert "appraise" not in {line.task for line in run.history}
 
 
-_COARSE = pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="known issue KW9: with few ties and many periods, a slow engine's price is 2 to 4% off",
-)
-
-
-@pytest.mark.parametrize("ties", [pytest.param(1, marks=_COARSE), 4])
+@pytest.mark.parametrize("ties", [1, 4])
 def test_a_slow_engine_without_duals_shows_its_price_over_a_long_horizon(
     ties, negotiator, tmp_path
 ):

@@ -121,6 +121,7 @@ class Result:
     prices: Mapping[str, ArrayLike] | None = None
     bound: float | None = None  # proven: no plan gives less of what the call minimises
     # Whether the time limit ended the search. Such a plan is used only within 2% of its `bound`.
+    # One with a wider or unknown gap needs this, unless the area's file has `always_finishes`.
     timed_out: bool | None = None
     relative_gap: float | None = None  # the search's own, such as 0.01, if there is no `bound`
     redispatched: bool = False  # it kept the unit commitment, as the call allowed

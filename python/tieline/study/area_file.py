@@ -170,6 +170,8 @@ class AreaFile(Model):
     # areas. It is off because the area can then no longer name the latest version while it is cut
     # off. Turn it on if the operator accepts that. See journal/standing-plans.md.
     standing_vote: bool = False
+    # For a program that does not report `timed_out`: whether each of its searches runs to its end.
+    always_finishes: bool | None = None
     # For each MW and period. Without its price, neither kind of shortage is allowed.
     # With a price, an area that is short no longer has the run refused for all: none of 20
     # rehearsals of a full-size day with priced shortages was refused (with an earlier form of the

@@ -78,6 +78,10 @@ class OwnFile:
     def solver(self) -> str:
         return str(self.document["solver"])
 
+    @property
+    def always_finishes(self) -> bool | None:
+        return self.document.get("always_finishes")
+
     def check_solver(self, configured: str) -> None:
         """To import a module is to run it, so no loaded file may choose one for a worker."""
         if ExternalProgram.from_solver(configured):
@@ -93,8 +97,9 @@ class OwnFile:
 
     def check(self, brief: border_pb2.Brief) -> Engine:
         """Have the solver read the file, as for a run that begins where the file does."""
-        if not isinstance(self.document.get("standing_vote", False), bool):
-            raise FieldError("must be true or false", "standing_vote")
+        for key in "standing_vote", "always_finishes":
+            if not isinstance(self.document.get(key, False), bool):
+                raise FieldError("must be true or false", key)
         if "outages" in self.document:
             raise FieldError("is for pglib-uc files: revise this file in its own terms", "outages")
         periods = brief.periods - brief.from_period if self.start else brief.periods
@@ -182,6 +187,7 @@ class OwnFile:
         """
         period, start, first = brief.period_ms * MS, start_of(brief), self.first_period(brief)
         document = deepcopy(self.document)  # The next engine must read the same file.
+        document.pop("always_finishes", None)  # It is for engines that cannot be changed.
         timeline = None
         if not self.start and since_midnight_ms(brief):
             timeline = Timeline.of(None, brief.periods, brief)

@@ -49,7 +49,10 @@ class LooseMilp(Engine):
             return None
         plan = {name: lp.vals(row).round(0 if "on" in name else 9) for name, row in series.items()}
         bound = lp.getInfo().mip_dual_bound if file.get("bound") else None
-        return Result({tie: lp.vals(x) for tie, x in exports.items()}, plan, bound=bound)
+        timed_out = lp.getModelStatus() == HighsModelStatus.kTimeLimit
+        return Result(
+            {tie: lp.vals(x) for tie, x in exports.items()}, plan, bound=bound, timed_out=timed_out
+        )
 
     def violations(self, dispatch: Dispatch) -> Iterator[str]:
         yield from self._check(dispatch)["violations"]

@@ -60,7 +60,7 @@ def plan(request: Json) -> Json:
     series: Json = {f"on/{i}": [row[i] for row in on] for i in order}
     series |= {f"mw/{i}": [hour.mw[i] for hour in hours] for i in order}
     exports_mw = {tie: [hour.exports_mw[tie] for hour in hours] for tie in request["bids"]}
-    return {"exports_mw": exports_mw, "plan": series}
+    return {"exports_mw": exports_mw, "plan": series, "timed_out": False}
 
 
 def check(request: Json) -> Json:

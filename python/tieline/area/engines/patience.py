@@ -6,11 +6,11 @@ It does not know the deadline: when that passes, the run is refused for the area
 
 import logging
 import math
-import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 
+from tieline.area.engines.planner import Bids, WholePlan
 from tieline.common.engine_error import EngineError
 from tieline.common.solver_interface import OutOfTimeError
 
@@ -18,13 +18,10 @@ log = logging.getLogger(__name__)
 Found = TypeVar("Found")
 
 WIDEST_GAP = 0.02  # at which a plan from a search that ran out of time is used
-# An engine that does not say why it stopped ran out of time if it took this share of its limit.
-_ALL_THE_TIME = 0.9
-# Before that it may have met a limit of its own, if its gap is wider than anybody's tolerance.
-# Nobody's is under a second, so a quicker search has finished, with a weak bound, if it does no
-# better with more time and its own plan to start from.
-_WIDEST_TOLERANCE, _SHORTEST_OWN_LIMIT_S = 0.1, 1.0
-_SAME_GAP = 1e-4
+MUST_SAY = (
+    "It must report with timed_out whether its time limit ended the search. If that cannot "
+    'happen, add "always_finishes": true to the area\'s file'
+)
 # Only an engine that does not use its time gets this far before the deadline.
 _LONGEST_LIMIT_S = 86_400.0
 
@@ -37,17 +34,17 @@ class Attempt(Generic[Found]):
     timed_out: bool | None  # None if the engine does not say
     gap: float | None  # from `relative_gap`, or None if it is unknown
 
-    def gave_up(self, took_s: float, limit_s: float) -> bool:
-        if self.gap is None or math.isnan(self.gap):
-            return bool(self.timed_out)
-        if self.timed_out is None and took_s < _ALL_THE_TIME * limit_s:
-            return self.gap > _WIDEST_TOLERANCE and took_s >= _SHORTEST_OWN_LIMIT_S
-        return self.timed_out is not False and self.gap > WIDEST_GAP
+    def gave_up(self) -> bool:
+        """A weak bound and a search that was cut short look alike, so the engine must say which."""
+        if self.gap is not None and self.gap <= WIDEST_GAP:
+            return False
+        if self.timed_out is None:
+            raise EngineError(f"the solver stops with {self.outcome()}. {MUST_SAY}")
+        return self.timed_out
 
-    def may_do_better(self, gap_before: float) -> bool:
-        """Whether a silent engine's wide gap has yet to show that more time does not narrow it."""
-        is_wide = self.timed_out is None and self.gap is not None and self.gap > _WIDEST_TOLERANCE
-        return is_wide and (self.gap or 0) < gap_before - _SAME_GAP
+    def outcome(self) -> str:
+        is_known = self.gap is not None and not math.isnan(self.gap)
+        return f"a gap of {self.gap:.1%}" if is_known else "an unknown gap"
 
 
 def relative_gap(gap: float, cost: float, objective: float, typical_price: float) -> float:
@@ -55,27 +52,26 @@ def relative_gap(gap: float, cost: float, objective: float, typical_price: float
     return gap / max(abs(cost), abs(objective), typical_price)
 
 
+def gap_of(found: WholePlan, bids: Bids, cost: float | None, typical_price: float) -> float | None:
+    """By the engine's bound and the `cost` that the check gives, or else as the engine says."""
+    if cost is None or found.own_bound is None:
+        return found.relative_gap
+    objective = cost - bids.earnings(found.exports_mw)
+    return relative_gap(objective - found.own_bound, cost, objective, typical_price)
+
+
 def until_good(search: Callable[[float, Found | None], Attempt[Found]], limit_s: float) -> Found:
     """Search with a time limit and a start. While it gives up, go on with twice the time."""
     start: Found | None = None
-    gap: float | None = None
     while True:
-        began_s = time.monotonic()
         try:
             attempt = search(limit_s, start)
         except OutOfTimeError:
             outcome = "no plan"
         else:
-            tries_again = attempt.may_do_better(gap or math.inf) and limit_s < _LONGEST_LIMIT_S
-            start, gap = attempt.found, attempt.gap
-            if not attempt.gave_up(time.monotonic() - began_s, limit_s):
-                if not tries_again:
-                    return attempt.found
-                limit_s *= 2
-                continue
-            outcome = "an unknown gap" if gap is None else f"a gap of {gap:.1%}"
-            if attempt.timed_out is None:
-                outcome += " (if its bound is merely weak, it must report timed_out as false)"
+            if not attempt.gave_up():
+                return attempt.found
+            start, outcome = attempt.found, attempt.outcome()
         if limit_s >= _LONGEST_LIMIT_S:
             raise EngineError(
                 f"the solver stops with {outcome} however long it is given. It must use the call's "

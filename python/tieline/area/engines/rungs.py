@@ -4,6 +4,8 @@ An engine that reports prices gets one rung, at the proposed price, so that it r
 it can. Any other gets a ladder of them, and the rung at which its export stops shows its price.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
 from tieline.area.engines.appraisal import REACH_MW
@@ -25,7 +27,15 @@ _FINEST, _MOST_FINE_RUNGS = 4, 50_000
 # More lie around the proposal, and around the price that it last showed, as shares of those.
 _NEAR_PROPOSAL, _NEAR_EARLIER = np.linspace(-0.0175, 0.0175, 8), np.linspace(-0.045, 0.045, 10)
 _PROHIBITIVE = 3000  # in typical prices
-_WIDEST_SHARE = 0.09  # a price is unknown if the rungs leave a wider range of it
+# The widest range that the rungs may leave of a price which is stated, and of one which is rough
+_EXACT_SHARE, _ROUGH_SHARE = 0.02, 0.09
+
+
+class Shown(NamedTuple):
+    """Prices, with NaN where they are not known so well."""
+
+    exact: Floats
+    rough: Floats  # They serve only to place the next call's rungs.
 
 
 def _size(prices: Floats, typical: float) -> Floats:
@@ -77,23 +87,22 @@ def with_rungs(bids: Bids, proposed: Floats, typical: float, earlier: Floats | N
 
 def shown_prices(
     bids: Bids, found: WholePlan, proposed: Floats, typical: float, *, has_network: bool
-) -> Floats:
-    """What a plan for bids with a ladder shows, with NaN where it shows nothing."""
+) -> Shown:
+    """What a plan for bids with a ladder shows."""
     in_units = found.exports_mw / _ROUNDED_MW
     if np.allclose(in_units, in_units.round(), rtol=0, atol=1e-4):
-        return np.full_like(proposed, np.nan)
+        return Shown(*np.full((2, *proposed.shape), np.nan))
     least, most = bids.price_range(found.exports_mw, _LADDER_RUNG_MW / 4)
     if not has_network:  # A tie that is closed has no rungs, but the price of the others.
         least, most = np.broadcast_arrays(least.max(axis=0), most.min(axis=0), proposed)[:2]
     with np.errstate(invalid="ignore"):
         middle = (least + most) / 2
-        known = np.isfinite(middle) & (
-            np.abs(most - least) <= _WIDEST_SHARE * _size(middle, typical)
-        )
+        width = np.abs(most - least) / _size(middle, typical)
         is_proposal = (
             np.abs(most - proposed) + np.abs(least - proposed) <= _size(proposed, typical) / 100
         )
-    return np.where(known, np.where(is_proposal, proposed, middle), np.nan)
+    prices = np.where(is_proposal, proposed, middle)
+    return Shown(*(np.where(width <= w, prices, np.nan) for w in (_EXACT_SHARE, _ROUGH_SHARE)))
 
 
 def same_commitment(plan: Plan, other: Plan) -> bool:

@@ -11,7 +11,7 @@ import numpy as np
 from tieline.area.engines.appraisal import REACH_MW, Appraiser, unless_it_fails
 from tieline.area.engines.bidding import limits_mw
 from tieline.area.engines.planner import Bids, Planner, WholePlan
-from tieline.area.engines.rungs import bids_near, same_commitment, shown_prices, with_rungs
+from tieline.area.engines.rungs import Shown, bids_near, same_commitment, shown_prices, with_rungs
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
@@ -38,13 +38,14 @@ class EnginePrices:
             return bids
         return with_rungs(bids, *self._proposal(task), earlier)
 
-    def of_new_plan(self, task: Task, bids: Bids, found: WholePlan) -> Floats | None:
+    def of_new_plan(self, task: Task, bids: Bids, found: WholePlan) -> Shown | None:
         if not task.proposed_prices or task.plan.exploring:
             return None
         if self._by_file:
-            return self.of_kept_plan(task, found.plan, found.exports_mw)
+            prices = self.of_kept_plan(task, found.plan, found.exports_mw)
+            return None if prices is None else Shown(prices, prices)
         if found.prices is not None:
-            return found.prices
+            return Shown(found.prices, found.prices)
         has_network = self._planner.has_network
         return shown_prices(bids, found, *self._proposal(task), has_network=has_network)
 
@@ -61,6 +62,16 @@ class EnginePrices:
     ) -> Floats | None:
         if self._by_file:
             return self.of_kept_plan(task, plan, exports_mw)
+        if not (shown := self._probe(task, plan, exports_mw, limit_s, earlier)):
+            return None
+        if earlier is not None and (np.isnan(shown.exact) > np.isnan(shown.rough)).any():
+            closer = self._probe(task, plan, exports_mw, limit_s, shown.rough)
+            return (closer or shown).exact
+        return shown.exact
+
+    def _probe(
+        self, task: Task, plan: Plan, exports_mw: Floats, limit_s: float, earlier: Floats | None
+    ) -> Shown | None:
         limits = limits_mw(self._planner.ties, exports_mw.shape[1])
         if (
             earlier is not None

@@ -14,7 +14,7 @@ import numpy as np
 
 from tieline.area.engines.engine import NOISE_MW, Engine
 from tieline.area.engines.own.model import NoSolutionError
-from tieline.area.engines.patience import Attempt, until_good
+from tieline.area.engines.patience import Attempt, gap_of, until_good
 from tieline.area.engines.planner import Bids, Planner, WholePlan
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSettings
 from tieline.area.model.inputs import AreaInputs
@@ -372,6 +372,9 @@ def _by_bids(inputs: AreaInputs, planner: Planner) -> Plan:
 
     def search(limit_s: float, start: WholePlan | None) -> Attempt[WholePlan]:
         found = planner.plan(bids, limit_s, start)
-        return Attempt(found, found.timed_out, found.relative_gap)
+        cost = validate(inputs, found.plan).cost if found.timed_out is not False else None
+        return Attempt(
+            found, found.timed_out, gap_of(found, bids, cost, planner.terms.own_price or 1)
+        )
 
     return until_good(search, planner.first_limit_s).plan

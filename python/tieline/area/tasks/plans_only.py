@@ -1,14 +1,14 @@
 """The answers of an integer-only area, whose engine takes bids and returns whole plans."""
 
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
 from tieline.area.engines.bidding import Bidding, limits_mw, without_ramps
 from tieline.area.engines.builtin_engine import BuiltinEngine
 from tieline.area.engines.own.model import NoSolutionError
-from tieline.area.engines.patience import Attempt, relative_gap, until_good
+from tieline.area.engines.patience import Attempt, gap_of, until_good
 from tieline.area.engines.planner import Bids, Planner, WholePlan
 from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.model.inputs import AreaInputs
@@ -23,7 +23,7 @@ from tieline.area.tasks.answers import (
 )
 from tieline.area.tasks.engine_prices import EnginePrices
 from tieline.area.tasks.standing import standing_plan
-from tieline.area.tasks.state import State
+from tieline.area.tasks.state import NO_PRICES, State
 from tieline.area.validator import Verdict, validate
 from tieline.common.arrays import Floats
 from tieline.common.engine_error import EngineError
@@ -40,6 +40,8 @@ class PlanState(State):
 
     proves: bool = False  # the engine's latest plan came with a bound
     lacks_prices: bool = False  # it came without prices
+    # What its latest valid plan showed of them, even where that was too little to state one
+    rough_prices: Floats = field(default_factory=lambda: NO_PRICES)
     unproven: bool = False  # an earlier plan's value has taken the place of the bound
 
     def guesses_bound(self) -> bool:
@@ -49,7 +51,8 @@ class PlanState(State):
         """What its exports last showed of its prices, unless it reports them."""
         if not self.lacks_prices:
             return None
-        return self.end_prices if self.end_prices.size else np.full_like(self.planned_mw, np.nan)
+        rough = self.rough_prices if self.rough_prices.size else self.end_prices
+        return rough if rough.size else np.full_like(self.planned_mw, np.nan)
 
 
 class PlansOnlyTasks:
@@ -131,8 +134,10 @@ class PlansOnlyTasks:
         if verdict.cost is not None:
             state = replace(state, cost=verdict.cost)
         if verdict.valid:
-            state = with_end_prices(state, self._prices.of_new_plan(task, bids, found))
-            state = replace(state, planned_mw=found.exports_mw)
+            shown = self._prices.of_new_plan(task, bids, found)
+            state = with_end_prices(state, shown.exact if shown else None)
+            rough = shown.rough if shown and found.prices is None else NO_PRICES
+            state = replace(state, planned_mw=found.exports_mw, rough_prices=rough)
             plan = with_typical_price(self._inputs, found.plan, verdict, task)
             return confirmed(state, answer, plan, remember=not task.plan.exploring)
         if task.HasField("confirm"):  # Its unit commitment may yet be redispatched.
@@ -158,11 +163,8 @@ class PlansOnlyTasks:
                 with suppress(NoSolutionError):
                     found = self._planner.redispatch(bids, limit_s, kept)
             found = found or _call(self._planner, bids, limit_s, state, start[0] if start else None)
-            verdict, gap = validate(self._inputs, found.plan), found.relative_gap
-            if verdict.cost is not None and found.own_bound is not None:
-                objective = verdict.cost - bids.earnings(found.exports_mw)
-                price = self._reader.own_price or 1
-                gap = relative_gap(objective - found.own_bound, verdict.cost, objective, price)
+            verdict = validate(self._inputs, found.plan)
+            gap = gap_of(found, bids, verdict.cost, self._reader.own_price or 1)
             return Attempt((found, verdict), found.timed_out, gap)
 
         return until_good(search, _limit_s(self._planner, task))

@@ -15,6 +15,7 @@ from tieline.area.engines.bidding import Bidding
 from tieline.area.engines.own.examination import BUYING, NEAR_MW, SELLING, Checks, Examination
 from tieline.area.engines.own.model import NoSolutionError
 from tieline.area.engines.own.planner import OwnPlanner
+from tieline.area.engines.patience import gap_of
 from tieline.area.engines.planner import Bids, WholePlan
 from tieline.area.engines.rungs import bids_near, same_commitment, shown_prices, with_rungs
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS
@@ -97,6 +98,11 @@ class BidConformance(Examination):
             if (bound := call.answer.bound) is not None and call.objective_of(call) < np.inf
         ]
         return max(shares, default=None)
+
+    def _silent_gaps(self) -> Iterator[float]:
+        for call in (call for call in self._calls if call.answer.timed_out is None):
+            gap = gap_of(call.answer, call.bids, call.verdict.cost, self._price)
+            yield np.inf if gap is None or np.isnan(gap) else gap
 
     def _checks(self) -> tuple[Checks, Checks]:
         basics: Checks = {
@@ -207,7 +213,7 @@ class BidConformance(Examination):
         cost, prices = self._calls[-1].verdict.cost, found.prices
         if prices is None:
             has_network = self._planner.has_network
-            prices = shown_prices(bids, found, proposed, typical, has_network=has_network)
+            prices = shown_prices(bids, found, proposed, typical, has_network=has_network).rough
         self._shows_prices = not prices.size or not np.isnan(prices).all()
         known, prices = ~np.isnan(prices), np.nan_to_num(prices)
         for side in (1, -1) if known.any() else ():

@@ -13,6 +13,7 @@ from tieline.area.engines.own.bid_curves import amount_due, bid_curves_for
 from tieline.area.engines.own.examination import BUYING, NEAR_MW, SELLING, Checks, Examination
 from tieline.area.engines.own.model import OwnAnswer, OwnModel
 from tieline.area.engines.own.planner import planner_for
+from tieline.area.engines.patience import relative_gap
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.validator import validate
@@ -82,6 +83,10 @@ class Conformance(Examination):
     def _widest_gap(self) -> float:
         answers = (call.answer for call in self._calls)
         return max((a.gap / max(_stake(a), self._price) for a in answers), default=0)
+
+    def _silent_gaps(self) -> Iterator[float]:
+        for a in (call.answer for call in self._calls if call.answer.timed_out is None):
+            yield relative_gap(a.gap, a.cost, a.objective, self._price)
 
     def _exports_at(self, price: float) -> Floats:
         return self._at(price).exports_mw

@@ -14,7 +14,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from tieline.area.engines.own.model import FaultySolutionError, NoSolutionError
-from tieline.area.engines.patience import WIDEST_GAP
+from tieline.area.engines.patience import MUST_SAY, WIDEST_GAP
 from tieline.area.model.build import tie_end
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
@@ -65,6 +65,7 @@ class Examination(ABC):
         }
         if self._inputs.own:  # Tieline itself checks the plans for a pglib-uc file
             others |= {"check": ("has a check that rejects a wrong plan", self._check)}
+        others |= {"ending": ("says whether its time ran out", self._ending)}
         others |= {"past": ("continues from the past in an intraday run", self._past)}
         sound = True
         for name, (promise, check) in (basics | others).items():
@@ -94,6 +95,10 @@ class Examination(ABC):
     @abstractmethod
     def _widest_gap(self) -> float | None:
         """As a share of the money at stake, or None if the engine never says."""
+
+    @abstractmethod
+    def _silent_gaps(self) -> Iterator[float]:
+        """That of each answer which does not say how it ended. An unknown one is infinite."""
 
     @abstractmethod
     def seconds(self) -> dict[str, float | None]:
@@ -147,6 +152,10 @@ class Examination(ABC):
                 f"{where}. Either the prices are not in its objective, or typical_price is a "
                 "hundred times too low."
             )
+
+    def _ending(self) -> Iterator[str]:
+        if (gap := max(self._silent_gaps(), default=0)) > WIDEST_GAP:
+            yield f"Its gap is {f'up to {gap:.1%}' if gap < np.inf else 'unknown'}. {MUST_SAY}."
 
     def _check(self) -> Iterator[str]:
         plan, last = self._plan_at(1.0), self._shape[1] - 1

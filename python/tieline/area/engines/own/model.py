@@ -136,7 +136,7 @@ class OwnModel:
             cost=float(solution.cost),
             charges=partial(amount_due, curves, by_tie),
             gap=float(solution.gap),
-            timed_out=solution.timed_out,
+            timed_out=stated_ending(self.inputs, timed_out=solution.timed_out),
         )
 
     def plan(self, answer: OwnAnswer) -> Plan:
@@ -152,6 +152,11 @@ class OwnModel:
             for row, period in np.argwhere(np.abs(on - allowed) > INTEGER_TOLERANCE):
                 name, value = self.solver.decisions[row], on[row, period] + 0.0
                 raise FaultySolutionError(f"{name} is {value:.4g} in open period {period}, {rule}")
+
+
+def stated_ending(inputs: AreaInputs, *, timed_out: bool | None) -> bool | None:
+    """The area's file may speak for an engine that does not say how its search ended."""
+    return False if timed_out is None and inputs.content.always_finishes else timed_out
 
 
 def plan_of_series(inputs: AreaInputs, exports_mw: Floats, series: Mapping[str, Floats]) -> Plan:

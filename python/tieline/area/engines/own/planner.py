@@ -13,6 +13,7 @@ from tieline.area.engines.own.model import (
     FaultySolutionError,
     NoSolutionError,
     plan_of_series,
+    stated_ending,
     table_of,
 )
 from tieline.area.engines.own.pglib_view import PglibView
@@ -41,6 +42,7 @@ class OwnPlanner:
     """One run's link to the engine that an area's file names, or to the worker's program."""
 
     def __init__(self, inputs: AreaInputs) -> None:
+        self._inputs = inputs
         self._to_plan: Callable[[Floats, Mapping[str, Floats]], Plan]
         if inputs.own:
             self._engine = inputs.own_solver()
@@ -98,7 +100,7 @@ class OwnPlanner:
             exports_mw,
             prices,
             bound,
-            timed_out=result.timed_out,
+            timed_out=stated_ending(self._inputs, timed_out=result.timed_out),
             own_bound=result.bound,
             relative_gap=result.relative_gap,
             dispatch=Dispatch(dict(zip(ties, exports_mw, strict=True)), series),
