@@ -468,7 +468,7 @@ No price was wrong or unknown. Another 101 were not judged, because one end was 
 
 - **Run 129** failed [as this kind always has](#one-worker-that-is-mostly-down), and was not repeated. The what-if was in round 17 after its 150 s. All three workers ran at once for about 31 s of those, in spells of at most 8 s,
   and most spells began with a solver to load. 22 of the 26 slots, of 8 s each, were refused too, which no promise forbids.
-- **Run 130.** The recorder cancelled five booked outages with a bare `--over`, and each command exited 2, as [the manual](../docs/daily-use.md#record-an-outage) says. The reader had not yet made the recorder follow L6. It now gives `--from`.
+- **Run 130.** The recorder cancelled five booked outages with a bare `--over`, and each command exited 2, as [the manual](../docs/real-state.md#record-an-outage) says. The reader had not yet made the recorder follow L6. It now gives `--from`.
   Its rule for W3 stayed as it was, which is stricter than the manual, and no result broke it.
 - **Backups.** During run 131, a script began 102 backups from random replicas, and killed 39 of them. The other 63 succeeded. After each command, every earlier backup was there byte for byte, or the last four with `--keep 3`. None was restored.
 - **Two tests that 51e1adf9 changed** now give `--refounded` for an old backup with neither a secret nor a version. Both are as strict, since they keep every assertion, and both fail before and after if the rule for old backups is removed.

@@ -3,7 +3,7 @@
 **State:** fixed.
 
 **How it showed.** A tester suspected it from the code, and a developer tried it on a local cluster. An outage was recorded by period, and the study was then given a start time. Recording another outage of that unit
-tied the first to the hours of the latest horizon, although [an outage without a date](../../docs/daily-use.md#record-an-outage) is repeated in every horizon.
+tied the first to the hours of the latest horizon, although [an outage without a date](../../docs/real-state.md#record-an-outage) is repeated in every horizon.
 
 **Cause.** The command converts the unit's outages to times in order to compare them, and it stored the converted ones.
 

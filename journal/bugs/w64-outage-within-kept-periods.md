@@ -7,4 +7,4 @@
 **Why it stays.** What was committed is the one record of the past, and every limit must hold across every boundary of that record. It has the tie at 500 MW in the hour before. To start from zero would commit a step of 450 MW against a ramp limit of 50,
 in an hour that no outage touches. The service takes no measurements, so it cannot tell such an outage from one that is entered afterwards, for the books. `TestATieThatCarriedPowerThroughItsOutageIsNotReturning` holds it to that.
 
-**What an operator can do.** An outage that reaches into the first open period trips the unit or the tie, which then returns within its limits. [The outages' page](../../docs/daily-use.md#record-an-outage) now says so.
+**What an operator can do.** An outage that reaches into the first open period trips the unit or the tie, which then returns within its limits. [The outages' page](../../docs/real-state.md#record-an-outage) now says so.

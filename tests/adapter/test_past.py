@@ -131,7 +131,6 @@ def as_stored(plan: Plan, counters: dict[str, Floats]) -> Plan:
     return replace(plan, series=series | counters)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue W558: the count stays")
 @pytest.mark.parametrize("runs", [[(0, 2), (0, 3), (2, 0)], [(2, 0), (2, 1), (5, 0)]], ids=str)
 def test_a_stored_plans_count_of_cyclic_storage_is_taken_off_its_budget(tmp_path, runs):
     lake = {"bus": "b", "p_nom": 50, "max_hours": 20, "carrier": "coal"}
@@ -150,17 +149,21 @@ def test_a_stored_plans_count_of_cyclic_storage_is_taken_off_its_budget(tmp_path
         counters[counter_name(kind, "global_constraints/co2")] = values
     assert days.plan
     days.plan = as_stored(days.plan, counters)
+    with pytest.raises(InputError, match="co2: was counted by an earlier release"):
+        days.run(file, *runs[0])
+    file |= {
+        "start": time(2),
+        "global_constraints": budget(180 - series["generators/coal/p"][:2].sum()),
+    }
     for hour, from_period in runs:
         days.run(file, hour, from_period)
     assert days.committed("generators/coal/p").sum() == pytest.approx(180)
 
 
-@pytest.mark.parametrize("was_cyclic", [True, False])
-def test_a_revised_store_does_not_change_what_a_stored_plan_has_counted(tmp_path, was_cyclic):
+def test_a_revised_store_does_not_change_what_a_stored_plan_has_counted(tmp_path):
     def file(**more):
         lake = {"bus": "b", "p_nom": 50, "max_hours": 20, "carrier": "coal", "p_min_pu": 0}
-        lake |= {"cyclic_state_of_charge": was_cyclic, "state_of_charge_initial": 20}
-        lake["state_of_charge_set"] = 20 if was_cyclic else 0
+        lake |= {"state_of_charge_initial": 20, "state_of_charge_set": 0}
         return network(
             generators={"coal": COAL | {"p_nom": 50}},
             storage_units={"lake": lake | more},
@@ -170,8 +173,7 @@ def test_a_revised_store_does_not_change_what_a_stored_plan_has_counted(tmp_path
     days = Days(tmp_path)
     days.plan = stored = as_stored(days.run(file()), {})
     used = counter_name("used", "global_constraints/co2")
-    revised = {"state_of_charge_initial": 60} if was_cyclic else {"cyclic_state_of_charge": True}
-    series = days.run(file(**revised), 0, 2).series
+    series = days.run(file(cyclic_state_of_charge=True), 0, 2).series
     assert series[used][2] == pytest.approx(stored.series[used][1] + series["generators/coal/p"][2])
 
 

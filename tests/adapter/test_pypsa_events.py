@@ -208,18 +208,19 @@ def test_an_outage_of_a_shared_name_is_refused():
 def test_a_network_is_refused_while_one_of_its_lines_is_out():
     file = network(lines={"l": {"bus0": "x", "bus1": "cells", "x": 1, "s_nom": 9}})
     with pytest.raises(BadRequestError, match=r"recorded_outages\.l: is a line"):
-        unit_outages.carried_over(out({}, "l", 0), file)
+        unit_outages.warn_of_replacing(out({}, "l", 0), file)
     with pytest.raises(InputError, match=r"recorded_outages\.l: is a line"):
         inputs(out(file, "l", 0))
     over = out(file, "l", "2020-01-01T00:00Z", "2020-01-02T00:00Z")
     assert mw(by_built_in_solver(inputs(over)), "gas") == [200] * 8
 
 
-def test_an_outage_by_period_does_not_begin_anew_with_each_start():
-    file = out(network({"g": COAL}), "g", 4)
-    for start, running in (START, 4), ("2090-01-02T00:00Z", 0):
-        file = unit_outages.carried_over(file, network({"g": COAL}, start=start))
-        assert mw(by_built_in_solver(inputs(file))) == [200] * running + [0] * (8 - running)
+def test_an_outage_that_was_recorded_without_times_counts_from_the_first_start():
+    file = out(network({"g": COAL}), "g", 28) | {"x-events": {"first_start": START}}
+    for hour, running in (0, 8), (24, 4), (48, 0):
+        assert mw(by_built_in_solver(inputs(file, hour=hour))) == [200] * running + [0] * (
+            8 - running
+        )
 
 
 def test_an_outage_by_time_goes_by_the_files_start_in_a_run_without_times():

@@ -11,8 +11,8 @@ import pytest
 from tieline.client import BadRequestError
 from tieline.client.outages import Change, Periods, _change_in_file
 from tieline.client.revising import patch_file
+from tieline.client.unit_outages import ACTUAL_FROM, in_force, warn_of_replacing, without_marks
 from tieline.client.unit_outages import BOOKED as MARK
-from tieline.client.unit_outages import carried_over, in_force
 from tieline.study.area_file import AreaFile, parse_area
 from tieline.study.documents import Source
 from tieline.study.errors import InputError
@@ -82,63 +82,16 @@ def test_a_change_that_makes_no_sense_is_refused(change: Change) -> None:
         change.applied("g", [FORCED], UNTIMED)
 
 
-def test_a_new_file_keeps_the_outages_and_their_hours(caplog: pytest.LogCaptureFixture) -> None:
-    today, tomorrow, later = (f"2030-01-0{day}T00:00Z" for day in (1, 2, 3))
-    plain: dict[str, Any] = {"thermal_generators": {"g": {}}}
-    old = plain | {"start": today, "outages": {"g": BOOKED}, "recorded_outages": {"g": [FORCED]}}
-    dated = [outage | {"counted_from": today} for outage in (BOOKED, FORCED)]
-    kept = carried_over(carried_over(old, plain | {"start": tomorrow}), plain | {"start": later})
-    assert (in_force(kept), caplog.text) == ({"g": dated}, "")
-
-    stating_its_own = carried_over(old, plain | {"start": today, "outages": {"g": LATER}})
-    assert in_force(stating_its_own) == {"g": [LATER, FORCED]}
-    assert "ends the outage of g from period 20 until period 22" in caplog.text
-
-
-def _with_a_first_start(
-    outages: dict[str, Any], first_hour: int, run_hour: int, periods: int = 24
-) -> list[int]:
-    """The periods in which `g` is out, once its file has got a start and then that of a run."""
-    first, start = (
-        datetime(2030, 1, 1, tzinfo=UTC) + timedelta(hours=hour) for hour in (first_hour, run_hour)
-    )
-    units = {"g": unit_document(0, 100, 10)}
-    plain = {"time_periods": periods, "demand": 0, "reserves": 0, "thermal_generators": units}
-    file = plain | outages
-    for begins in (first, start):
-        file = carried_over(file, plain | {"start": time_text(begins)})
-    brief = Brief(
-        periods=periods, period_ms=3_600_000, start_unix_ms=unix_ms(start), day_ms=86_400_000
-    )
-    area = parse_area("north", brief, json.dumps(file).encode())
-    assert isinstance(area, AreaFile)
-    return [*place("north", area, brief, rolled=run_hour >= 24).out("g").nonzero()[0]]
-
-
-@pytest.mark.parametrize("key", ["outages", "recorded_outages"])
-@pytest.mark.parametrize(
-    ("outage", "run_hour", "out"),
-    [
-        ({"from": 10, "until": 14}, 6, range(10, 14)),
-        ({"from": 10, "until": 14}, 30, range(0)),
-        ({"from": 10}, 6, range(10, 24)),
-    ],
-)
-def test_a_studys_first_start_leaves_an_outage_in_its_periods(
-    key: str, outage: dict[str, int], run_hour: int, out: range
+def test_a_new_file_warns_only_of_the_outages_that_it_ends(
+    caplog: pytest.LogCaptureFixture,
 ) -> None:
-    assert _with_a_first_start({key: {"g": [outage]}}, 6, run_hour) == [*out]
-
-
-def test_a_files_first_start_brings_no_outage_of_tomorrow_forward() -> None:
-    assert _with_a_first_start({"outages": {"g": [{"from": 30}]}}, 0, 24, 48) == [*range(6, 48)]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue W631: it counts from the new start"
-)
-def test_an_outage_that_has_begun_outlasts_its_files_first_start() -> None:
-    assert _with_a_first_start({"outages": {"g": [{"from": 10}]}}, 24, 24) == [*range(24)]
+    plain: dict[str, Any] = {"thermal_generators": {"g": {}}}
+    old = plain | {"outages": {"g": BOOKED}, "recorded_outages": {"g": [FORCED]}}
+    for new in plain, {"solver": "pypsa"}:
+        warn_of_replacing(old, new)
+    assert caplog.text == ""
+    warn_of_replacing(old, plain | {"outages": {"g": LATER}})
+    assert caplog.messages == ["this revision ends the outage of g from period 20 until period 22"]
 
 
 @pytest.mark.parametrize("stated", [BOOKED, [BOOKED]])
@@ -276,7 +229,7 @@ def test_a_file_forgets_only_the_oldest_of_its_past_outages() -> None:
     past = [{"from": time_text(end - hour), "until": time_text(end)} for end in ends]
     file: dict[str, Any] = {"recorded_outages": {"g": past[::2], "h": past[1::2]}}
     _change_in_file(file, "i", Change(), Periods(now, 60, 24))
-    assert in_force(file) == {
+    assert without_marks(in_force(file)) == {
         "g": past[:1000:2],
         "h": past[1:1000:2],
         "i": [{"from": time_text(now)}],
@@ -326,7 +279,7 @@ def test_a_run_that_goes_back_to_a_forgotten_outage_is_refused(
         _change_in_file(file, "h", change, Periods(now, 60, 24))
     start_ms = int((starts[0] + begins * hour).timestamp()) * 1000
     brief = Brief(periods=24, period_ms=3_600_000, start_unix_ms=start_ms, from_period=from_period)
-    revised = json.dumps(carried_over(file, plain)).encode()
+    revised = json.dumps(file).encode()
     area = parse_area("north", brief, revised, b'{"recorded_outages": null}')
     assert isinstance(area, AreaFile)
     reason = f"from {time_text(starts[0])} to {time_text(starts[2])} are no longer kept"
@@ -367,16 +320,18 @@ def test_over_leaves_a_recorded_outage_recorded_though_the_file_states_it_too(
     file: dict[str, Any] = {"outages": {"g": [{"from": 20, "until": 24}]}}
     for change in Change(20, 24), Change(1), Change(over=True):
         _change_in_file(file, "g", change, periods)
-    later = carried_over(file, {"outages": {}})
+    later: dict[str, Any] = file | {"outages": {}}
     booked = {"from": periods.moment(20), "until": periods.moment(24)}
-    assert in_force(later) == {"g": [booked]}
+    assert without_marks(in_force(later)) == {"g": [booked]}
 
 
 def test_a_trip_stays_recorded_when_it_is_given_the_end_of_a_stated_outage() -> None:
     file: dict[str, Any] = {"outages": {"g": [{"from": 20, "until": 30}]}}
     for change in Change(20), Change(until=30, over=True):
         _change_in_file(file, "g", change, UNTIMED)
-    assert file["recorded_outages"] == {"g": [{"from": 20, "until": 30, MARK: False}]}
+    assert file["recorded_outages"] == {
+        "g": [{"from": 20, "until": 30, MARK: False, ACTUAL_FROM: 20}]
+    }
 
 
 def _tomorrow_at(hour: int) -> Periods:
@@ -396,7 +351,9 @@ def test_a_change_leaves_the_other_undated_outages_to_repeat(key: str) -> None:
 def test_an_undated_outage_gets_its_date_when_it_is_recorded_again() -> None:
     file: dict[str, Any] = {"recorded_outages": {"g": [{"from": 2, "until": 4}]}}
     _change_in_file(file, "g", Change(2, 4), periods := _tomorrow_at(0))
-    assert in_force(file) == {"g": [{"from": periods.moment(2), "until": periods.moment(4)}]}
+    assert without_marks(in_force(file)) == {
+        "g": [{"from": periods.moment(2), "until": periods.moment(4)}]
+    }
 
 
 def test_a_trip_after_a_mistaken_roll_is_out_now_and_not_only_on_that_horizon() -> None:

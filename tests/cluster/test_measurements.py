@@ -29,6 +29,8 @@ def test_a_measurement_outlasts_a_file_that_lacks_it_and_going_back(tmp_path):
     write_json(stated := tmp_path / "measured.json", AREA | {"storage": {"lake": measured}})
     mistyped = LAKE | {"measured": {"at": 6, "level_mwh": 900}}
     write_json(ahead := tmp_path / "ahead.json", AREA | {"storage": {"lake": mistyped}})
+    null = LAKE | {"measured": None}
+    write_json(withdrawn := tmp_path / "withdrawn.json", AREA | {"storage": {"lake": null}})
 
     def final_mwh(*options):
         rig.run(*options, "--out", out := rig.new_result()).json()
@@ -39,7 +41,7 @@ def test_a_measurement_outlasts_a_file_that_lacks_it_and_going_back(tmp_path):
         for file in stated, plain:
             rig("revise", file, "--area", NORTH, "--json").json()
         levels += [final_mwh("--from-period", 2), final_mwh("--back-to", 1, "--from-period", 3)]
-        for file, options in (ahead, [3]), (plain, [7, "--back-to", 1]):  # It is taken back.
+        for file, options in (ahead, [3]), (withdrawn, [7, "--back-to", 1]):
             rig("revise", file, "--area", NORTH, "--json").json()
             levels += [final_mwh("--from-period", *options)]
     assert levels == pytest.approx([500] + [100] * 4)

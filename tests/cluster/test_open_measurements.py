@@ -29,15 +29,9 @@ class Lake:
     def assert_run_ends_at(self, level_mwh, *options):
         self.rig.run(*options, "--out", out := self.rig.new_result()).json()
         lake = json.loads(read_result(out).plan_json[NORTH])["storage"]["lake"]
-        if lake["level_mwh"][-1] != pytest.approx(level_mwh):  # A command that fails is not W217.
-            pytest.fail(f"the lake ends at {lake['level_mwh'][-1]} MWh, not {level_mwh}")
+        assert lake["level_mwh"][-1] == pytest.approx(level_mwh)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="known issue W217: a measurement without a date is not recorded",
-)
 def test_without_times_a_measurement_outlasts_a_file_that_lacks_it(tmp_path):
     lake = Lake(tmp_path)
     with lake.rig.running():
@@ -69,5 +63,5 @@ def test_without_times_a_measurement_that_is_taken_back_is_not_counted(tmp_path)
         lake.rig.commit()
         for at, first in (0, 3), (6, 6):  # Tomorrow's file, and a mistyped period.
             lake.revise(measured={"at": at, "level_mwh": 900})
-            lake.revise()
+            lake.revise(measured=None)
             lake.assert_run_ends_at(LAKE["initial_mwh"], "--from-period", first)

@@ -7,8 +7,9 @@ from pathlib import Path
 import pytest
 from pydantic import BaseModel
 from tieline.study import load_study
-from tieline.study.area_file import AreaFile, Outage, RenewableGenerator, ThermalGenerator
+from tieline.study.area_file import AreaFile, RenewableGenerator, ThermalGenerator
 from tieline.study.grid_file import GridFile, Tie
+from tieline.study.outages import Outage
 
 from tests.cluster.rig import write_json
 from tests.docs.markdown import ROOT, blocks
@@ -21,7 +22,7 @@ PAGES = [page for folder in FOLDERS for page in ROOT.glob(f"{folder}/*.md")]
     "model", [GridFile, Tie, AreaFile, ThermalGenerator, RenewableGenerator, Outage]
 )
 def test_the_formats_name_every_field(model: type[BaseModel]) -> None:
-    page = (ROOT / "docs/formats.md").read_text()
+    page = (ROOT / "docs/formats.md").read_text() + (ROOT / "docs/real-state.md").read_text()
     fields = (
         field.alias or name for name, field in model.model_fields.items() if not field.exclude
     )

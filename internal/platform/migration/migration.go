@@ -135,6 +135,11 @@ func toFormat8(ctx context.Context, a publish.Archive) error {
 	if err := adoptWhatWasFollowed(ctx, a.Store); err != nil {
 		return err
 	}
+	if a.Area != "" {
+		if err := dateEvents(ctx, a.Store); err != nil {
+			return err
+		}
+	}
 	return write(ctx, a.Store, store.Change{Put: []store.Entry{store.Counter(formatKey, 8)}})
 }
 

@@ -138,15 +138,22 @@ func horizonOf(schedule *pb.Schedule, brief *pb.Brief) publish.Horizon {
 // will refuse it.
 func unitOutages(file []byte, h publish.Horizon) (listed []*pb.GetChangesResponse_UnitOutage) {
 	var d document
-	var start any
+	var known events
 	_ = json.Unmarshal(file, &d)
-	_ = json.Unmarshal(d["start"], &start)
+	_ = json.Unmarshal(d[eventsField], &known)
+	start := timeOf(d.text("start"))
 	for _, key := range []string{stated, recorded} {
 		all, _ := d.outages(key)
 		delete(all, forgotten)
 		for _, unit := range slices.Sorted(maps.Keys(all)) {
 			for _, o := range all[unit] {
-				for _, span := range o.spans(h, timeOf(start)) {
+				origin := start
+				if o[daily] == true {
+					origin = time.Time{}
+				} else if start.IsZero() && o.awaitsDate(key) && known.FirstStart != "" {
+					origin = timeOf(midnight(timeOf(known.FirstStart)))
+				}
+				for _, span := range o.spans(h, origin) {
 					listed = append(listed, &pb.GetChangesResponse_UnitOutage{Unit: unit, FromPeriod: uint32(span[0]), UntilPeriod: uint32(span[1])})
 				}
 			}

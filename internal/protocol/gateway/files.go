@@ -47,17 +47,17 @@ func pack(file string, document []byte) ([]byte, error) {
 
 // heldFile is the area's file in force.
 type heldFile struct {
-	revision     uint64
-	file, aside  []byte
-	mixed        []byte
-	measurements []byte
-	hasMoved     bool
+	revision    uint64
+	file, aside []byte
+	mixed       []byte
+	events      []byte
+	hasMoved    bool
 }
 
 func readHeld(ctx context.Context, s store.Store, also ...store.Query) (held heldFile, err error) {
 	err = store.Read(ctx, s, append(also, store.Count(revisionKey, &held.revision), store.Bytes(areaKey, &held.file),
 		store.Bytes(setAsideKey, &held.aside), store.Bytes(mixedKey, &held.mixed), store.Has(movedKey, &held.hasMoved),
-		store.Bytes(measurementsKey, &held.measurements))...)
+		store.Bytes(eventsKey, &held.events))...)
 	if err == nil {
 		held.file, err = decompress(held.file)
 	}
@@ -73,7 +73,11 @@ type nextFile struct {
 
 // next returns the revision that a request makes, with the outages that stay.
 func (h heldFile) next(ctx context.Context, s store.Store, path string, request *pb.LoadAreaRequest) (nextFile, error) {
-	file, aside, outageChanges, err := keepOutages(h.file, h.aside, request)
+	now, err := readPresent(ctx, s)
+	if err != nil {
+		return nextFile{}, err
+	}
+	file, aside, outageChanges, err := keepOutages(h.file, h.aside, request, now)
 	if err != nil {
 		return nextFile{}, machine.InputErrorf("%s: %w", path, err)
 	}
@@ -88,13 +92,14 @@ func (h heldFile) next(ctx context.Context, s store.Store, path string, request 
 	if reclaimed := h.reclaim(file); reclaimed != nil {
 		file, marks = reclaimed, append(marks, store.Entry{Key: mixedKey})
 	}
-	measurements, err := h.measurementsAfter(ctx, s, file)
+	events, measured, err := h.eventsAfter(ctx, s, now, path, file)
 	if err != nil {
 		return nextFile{}, err
 	}
-	if !bytes.Equal(measurements, h.measurements) {
-		marks = append(marks, store.Entry{Key: measurementsKey, Value: measurements})
+	if !bytes.Equal(events, h.events) {
+		marks = append(marks, store.Entry{Key: eventsKey, Value: events})
 	}
+	note.Text = strings.Join(append([]string{note.Text}, measured...), "; ")
 	compressed, err := pack(path, file)
 	entries := []store.Entry{{Key: areaKey, Value: compressed}, store.Counter(revisionKey, h.revision+1), {Key: setAsideKey, Value: aside}}
 	return nextFile{file, append(entries, marks...), note}, err

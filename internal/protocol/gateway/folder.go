@@ -168,13 +168,14 @@ func (f *folderChange) otherStart(ctx context.Context, s store.Store, fileGzip [
 	return nil, err
 }
 
-// withoutRecorded drops the recorded outages from a folder's file. They are a copy of the gateway's, and may have ended since.
+// withoutRecorded drops the recorded events from a folder's file. They are a copy of the gateway's, and may have ended since.
 func withoutRecorded(file []byte) []byte {
 	var fields document
-	if json.Unmarshal(file, &fields) != nil || fields[recorded] == nil || !fields.takesOutages() {
+	if json.Unmarshal(file, &fields) != nil || fields[recorded] == nil && fields[eventsField] == nil || !fields.takesOutages() {
 		return file
 	}
 	delete(fields, recorded)
+	delete(fields, eventsField)
 	file, _ = json.Marshal(fields) // It was JSON a moment ago.
 	return file
 }

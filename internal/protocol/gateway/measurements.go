@@ -2,255 +2,295 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
+	"maps"
+	"math"
+	"reflect"
 	"slices"
-	"time"
+	"strings"
 
-	"tieline/internal/host/audit"
+	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/publish"
 )
 
-// A store's measured level is a fact about the plant, and not about one file or version. So the gateway records each
-// store's latest when it is loaded, and gives it to every run whose file no longer states it.
-const (
-	measurementsKey      = "measurements"
-	recordedMeasurements = "x-recorded_measurements"
+// measurementsKept is for each unit and store. A run takes the latest that is not ahead of it, and plans remember those
+// that they have counted.
+const measurementsKept = 4
 
-	// measuredTimesKept covers a day's measurements at five minutes.
-	measuredTimesKept = 288
-)
+// A meter may be wrong by this share of a unit's maximum, and a gauge by that share of a store's capacity.
+const meterError, gaugeError = 0.02, 0.05
 
+// A measurement is as a file had it, with the time that it was given.
 type measurement struct {
-	At       any     `json:"at"`
-	LevelMWh float64 `json:"level_mwh"`
-	// CountedFrom is the start of the file that stated it, if that had one.
+	Measured map[string]any `json:"measured"`
+	// CountedFrom dates one that was given by period.
 	CountedFrom string `json:"counted_from,omitempty"`
+	// AfterVersion takes its place in a study without times, whose day ends with the next run from period 0.
+	AfterVersion uint64 `json:"after_version,omitempty"`
+	Stated       bool   `json:"stated,omitempty"` // by the file in force
+	Withdrawn    bool   `json:"withdrawn,omitempty"`
 }
 
-// moment is the same for two measurements of one time.
-func (m measurement) moment() string {
-	if period, byPeriod := m.At.(float64); byPeriod {
-		return fmt.Sprint(timeOf(m.CountedFrom).Unix(), "+", period)
+// place returns its period in a horizon, which may lie outside it.
+func (m measurement) place(h present) float64 {
+	period, byPeriod := m.Measured["at"].(float64)
+	origin := timeOf(m.Measured["at"])
+	if byPeriod {
+		origin = timeOf(m.CountedFrom)
 	}
-	return fmt.Sprint(timeOf(m.At).Unix(), "+", 0)
+	if origin.IsZero() || !h.Timed() {
+		return period
+	}
+	return period + float64(origin.Sub(h.Start))/float64(h.Period)
 }
 
-func (m measurement) time(period time.Duration) time.Time {
-	if count, byPeriod := m.At.(float64); byPeriod {
-		return timeOf(m.CountedFrom).Add(time.Duration(count) * period)
+func (m measurement) String() string {
+	if at := timeOf(m.Measured["at"]); !at.IsZero() {
+		return timeText(at)
+	} else if m.CountedFrom != "" {
+		return fmt.Sprintf("period %v, counted from %s", m.Measured["at"], m.CountedFrom)
 	}
-	return timeOf(m.At)
+	return fmt.Sprintf("period %v", m.Measured["at"])
 }
 
-// gauge is what is known of one store's measurements.
-type gauge struct {
-	Latest measurement `json:"latest"`
-	// Earlier has the moments of those before it, which a file that is loaded again does not bring back.
-	Earlier []string `json:"earlier,omitempty"`
-	// Before is the one that Latest replaced, in case that is withdrawn.
-	Before *measurement `json:"before,omitempty"`
-	// InitialMWh is as in the last file that stated Latest.
-	InitialMWh float64 `json:"initial_mwh"`
-	// Stated says that the file in force has Latest.
-	Stated bool `json:"stated,omitempty"`
-}
+// gauges has the measurements of each unit, or of each store, in the order in which they were stated.
+type gauges map[string][]measurement
 
-type gauges map[string]*gauge
-
-func readGauges(record []byte) (gauges, error) {
-	all := gauges{}
-	text, err := decompress(record)
-	if err == nil && len(text) > 0 {
-		err = json.Unmarshal(text, &all)
-	}
-	return all, err
-}
-
-// statedLevels is what a file says of its stores' levels.
-type statedLevels struct {
-	Solver, Start string
-	Storage       map[string]struct {
-		InitialMWh float64 `json:"initial_mwh"`
-		Measured   *measurement
-	}
-}
-
-// note takes in a file that comes into force.
-func (all gauges) note(file []byte) {
-	if len(all) == 0 && !bytes.Contains(file, []byte(`"measured"`)) {
-		return
-	}
-	var fields statedLevels
-	for _, g := range all {
-		g.Stated = false
-	}
-	err := json.Unmarshal(file, &fields)
-	if fields.Solver != "" { // An own solver uses the stores without any account, which outdates all that was measured.
-		clear(all)
-	}
-	if err != nil || fields.Solver != "" {
-		return
-	}
-	for name, store := range fields.Storage {
-		g := all[name]
-		if g != nil && g.isRestated(fields.Start, store.InitialMWh) {
-			g = nil
-			delete(all, name)
+func (all gauges) hasUndated() bool {
+	for _, own := range all {
+		if slices.ContainsFunc(own, func(m measurement) bool { return m.CountedFrom == "" && timeOf(m.Measured["at"]).IsZero() }) {
+			return true
 		}
-		if store.Measured == nil {
+	}
+	return false
+}
+
+// add replaces any for the same time.
+func (all gauges) add(name string, m measurement) {
+	own := slices.DeleteFunc(all[name], func(other measurement) bool { return other.String() == m.String() })
+	all[name] = append(own[max(len(own)+1-measurementsKept, 0):], m)
+}
+
+// addFirst is for the horizon's beginning, unless that has been measured.
+func (all gauges) addFirst(name string, m measurement, now present) {
+	if !slices.ContainsFunc(all[name], func(other measurement) bool { return !other.Withdrawn && math.Abs(other.place(now)) < 0.5 }) {
+		all[name] = slices.Insert(all[name], 0, m)
+	}
+}
+
+// withdraw takes back the one that was stated last, and all whose time has yet to come. It returns their times.
+func (all gauges) withdraw(name string, isAhead func(measurement) bool) (times []string) {
+	for i, m := range all[name] {
+		if !m.Withdrawn && (i == len(all[name])-1 || isAhead(m)) {
+			all[name][i].Withdrawn, times = true, append(times, m.String())
+		}
+	}
+	return times
+}
+
+// A statement is what a file says of one unit's or store's state. A nil `measured` is a withdrawal.
+type statement struct {
+	name     string
+	field    string // that has it, unless it is in the file's initial conditions
+	isStore  bool
+	measured map[string]any
+	start    string  // of the file, if `at` is a period
+	most     float64 // its maximum, or its capacity
+}
+
+// statementsOf lists a file's, with those that its `initial_state` makes. What cannot be read is left for a run to refuse.
+func statementsOf(file document) (all []statement) {
+	if !file.takesOutages() {
+		return nil
+	}
+	start := file.text("start")
+	if file.text(initialStateField) == "measured" {
+		var at any = start
+		if start == "" {
+			at = 0.0
+		}
+		units := initialStates(file)
+		for _, name := range slices.Sorted(maps.Keys(units)) {
+			all = append(all, statement{name: name, measured: units[name].measuredAt(at)})
+		}
+	}
+	taken := map[string]bool{}
+	for _, list := range []string{"thermal_generators", "generators", "storage", "storage_units", "stores"} {
+		var items map[string]document
+		if list != "storage_units" && !bytes.Contains(file[list], []byte(`"measured"`)) { // Most need not be decoded.
 			continue
 		}
-		if store.Measured.CountedFrom = fields.Start; !store.Measured.isValid() {
-			continue
-		}
-		next := &gauge{Latest: *store.Measured, InitialMWh: store.InitialMWh, Stated: true}
-		if g != nil {
-			if slices.Contains(g.Earlier, next.Latest.moment()) {
+		_ = json.Unmarshal(file[list], &items)
+		for _, name := range slices.Sorted(maps.Keys(items)) {
+			said := statement{name: name, field: list + "." + name + ".measured", isStore: !strings.HasSuffix(list, "generators")}
+			if list == "stores" && taken[name] { // PyPSA lets a store have a storage unit's name.
+				said.name = "stores/" + name
+			}
+			taken[name] = taken[name] || said.isStore
+			if json.Unmarshal(items[name]["measured"], &said.measured) != nil {
 				continue
 			}
-			if next.Earlier, next.Before = g.Earlier, g.Before; g.Latest.moment() != next.Latest.moment() {
-				next.Before = &g.Latest
-				next.Earlier = append(g.Earlier[max(len(g.Earlier)+1-measuredTimesKept, 0):], g.Latest.moment())
+			if _, byPeriod := said.measured["at"].(float64); byPeriod {
+				said.start = start
+			} else if said.measured != nil && timeOf(said.measured["at"]).IsZero() {
+				continue
+			}
+			said.most = mostOf(items[name], said.isStore)
+			all = append(all, said)
+		}
+	}
+	return all
+}
+
+// checkPossible keeps what no run may use out of the record, whichever program loads it. It has to be judged now, since a
+// later file may lower the limits. tieline/study/measurements.py has the full rules.
+func (said statement) checkPossible() error {
+	field, margin := "mw", meterError
+	if said.isStore {
+		field, margin = "level_mwh", gaugeError
+	}
+	if value, _ := said.measured[field].(float64); said.field != "" && value > (1+margin+1e-9)*said.most {
+		return fmt.Errorf("%s.%s: is %v, which is over %v%% above %v", said.field, field, value, 100*margin, said.most)
+	}
+	return nil
+}
+
+// mostOf returns a unit's maximum or a store's capacity, in either format.
+func mostOf(item document, isStore bool) float64 {
+	highest := func(field string, least float64) float64 {
+		series := make([]float64, 1)
+		if json.Unmarshal(item[field], &series[0]) != nil {
+			_ = json.Unmarshal(item[field], &series)
+		}
+		return slices.Max(append(series, least))
+	}
+	if isStore {
+		return max(highest("capacity_mwh", 0), highest("p_nom", 0)*highest("max_hours", 1), highest("e_nom", 0)*highest("e_max_pu", 1))
+	}
+	return max(highest("power_output_maximum", 0), highest("p_nom", 0)*highest("p_max_pu", 1))
+}
+
+// measure takes in the statements that the next file has and the one in force lacks, and says what has changed.
+func (all *events) measure(ctx context.Context, s store.Store, now present, path string, old, next document) (changes []string, err error) {
+	known := map[string][]statement{}
+	for _, said := range statementsOf(old) {
+		known[said.name] = append(known[said.name], said)
+	}
+	var reached *float64
+	measured := map[string]int{}
+	for _, said := range statementsOf(next) {
+		own := all.Units
+		if said.isStore {
+			own = all.Stores
+		}
+		switch {
+		case slices.ContainsFunc(known[said.name], func(was statement) bool {
+			return was.start == said.start && was.field == said.field && reflect.DeepEqual(was.measured, said.measured)
+		}):
+			for i, m := range own[said.name] {
+				own[said.name][i].Stated = m.Stated || reflect.DeepEqual(m.Measured, said.measured)
+			}
+		case said.measured != nil:
+			m := said.dated(now)
+			if err := cmp.Or(said.checkPossible(), all.Unstated.check(said, m, now)); err != nil {
+				return nil, machine.InputErrorf("%s: %w", path, err)
+			}
+			own.add(said.name, m)
+			measured[m.String()]++
+		case len(own[said.name]) > 0:
+			if reached == nil {
+				if reached, err = now.reached(ctx, s); err != nil {
+					return nil, err
+				}
+			}
+			for _, at := range own.withdraw(said.name, func(m measurement) bool { return m.place(now) > *reached }) {
+				changes = append(changes, fmt.Sprintf("withdrew the measurement of %s at %s", said.name, at))
 			}
 		}
-		all[name] = next
 	}
+	return append(changes, describeMeasured(measured)...), nil
 }
 
-// isValid keeps a faulty file from spoiling the runs of the one that corrects it. A measurement without a date
-// is not recorded either, since nothing would tell it from the same period of the next day.
-func (m measurement) isValid() bool {
-	_, byPeriod := m.At.(float64)
-	return m.LevelMWh >= 0 && (byPeriod && m.CountedFrom != "" || !timeOf(m.At).IsZero())
+func (all gauges) unmarked() gauges {
+	for _, own := range all {
+		for i := range own {
+			own[i].Stated = false
+		}
+	}
+	if all == nil {
+		return gauges{}
+	}
+	return all
 }
 
-// isRestated reports whether a new initial level overrules the measurement, by being for the same time.
-func (g *gauge) isRestated(start string, initialMWh float64) bool {
-	isFirst := g.Latest.moment() == measurement{At: start}.moment()
-	return initialMWh != g.InitialMWh && start == g.Latest.CountedFrom && isFirst
-}
-
-// measurementsAfter returns the record once the next file has replaced the one in force, which may be older than any record.
-func (h heldFile) measurementsAfter(ctx context.Context, s store.Store, next []byte) ([]byte, error) {
-	all, err := readGauges(h.measurements)
-	if err != nil {
-		return nil, err
+func (said statement) dated(now present) measurement {
+	m := measurement{Measured: said.measured, CountedFrom: said.start, Stated: true}
+	if _, byPeriod := said.measured["at"].(float64); !byPeriod || said.start != "" {
+		return m
 	}
-	all.note(h.file)
-	stated := gauges{}
-	for name, g := range all {
-		if g.Stated {
-			stated[name] = g
-		}
-	}
-	all.note(next)
-	var latest *lastRun
-	for name, was := range stated { // A file that states another measurement leaves this one out too.
-		if g := all[name]; g == nil || g.Stated && g.Latest.moment() == was.Latest.moment() {
-			continue
-		}
-		if latest == nil {
-			if latest, err = readLastRun(ctx, publish.Area{Store: s}); err != nil {
-				return nil, err
-			}
-		}
-		for g := was; g != nil && latest.isYetToCome(name, g.Latest, audit.CallerOf(ctx).At); g = all[name] {
-			all.withdraw(name, g)
-		}
-	}
-	if latest != nil { // The file may state a new one in place of one that is withdrawn, or what that had replaced.
-		all.note(next)
-	}
-	if len(all) == 0 {
-		return nil, nil
-	}
-	text, err := json.Marshal(all)
-	return compress(text), err
-}
-
-// withdraw puts a store's record back to what it was before g.Latest.
-func (all gauges) withdraw(name string, g *gauge) {
-	if g.Before == nil {
-		delete(all, name)
+	if now.Timed() {
+		m.CountedFrom = midnight(now.Start)
 	} else {
-		g.Latest, g.Before, g.Earlier = *g.Before, nil, g.Earlier[:len(g.Earlier)-1]
-		all[name] = g
+		m.AfterVersion = now.version
 	}
+	return m
 }
 
-// lastRun is what the latest version says of the study's present. It is zero if that is not known.
-type lastRun struct {
-	start, opened, end time.Time
-	period             time.Duration
-	stated             gauges
+// reached returns the period up to which a measurement can have been taken: by the clock, or else by the latest run.
+func (p present) reached(ctx context.Context, s store.Store) (*float64, error) {
+	brief, err := p.brief(ctx, s)
+	period := float64(brief.GetFromPeriod()) + 0.5
+	if p.isLive() {
+		period = max(period, float64(p.clock.Sub(p.Start))/float64(p.Period)+1)
+	}
+	return &period, err
 }
 
-func readLastRun(ctx context.Context, area publish.Area) (*lastRun, error) {
-	installed, err := area.Installed(ctx)
-	if err != nil || installed == 0 {
-		return &lastRun{}, err
+// describeMeasured takes the number of new measurements at each time.
+func describeMeasured(counts map[string]int) []string {
+	times, total := slices.Sorted(maps.Keys(counts)), 0
+	for _, count := range counts {
+		total += count
 	}
-	sources, err := area.Sources(ctx, installed, "")
-	if errors.Is(err, publish.ErrNotFound) {
-		return &lastRun{}, nil
-	} else if err != nil {
-		return nil, err
+	switch {
+	case total == 0:
+		return nil
+	case total == 1:
+		return []string{"recorded a measurement at " + times[0]}
+	case len(times) == 1:
+		return []string{fmt.Sprintf("recorded %d measurements at %s", total, times[0])}
 	}
-	brief := sources.GetBrief()
-	r := &lastRun{start: time.UnixMilli(brief.GetStartUnixMs()), period: time.Duration(brief.GetPeriodMs()) * time.Millisecond, stated: gauges{}}
-	r.opened, r.end = r.start.Add(time.Duration(brief.GetFromPeriod())*r.period), r.start.Add(time.Duration(brief.GetPeriods())*r.period)
-	file, err := decompress(sources.AreaGzip)
-	r.stated.note(file)
-	return r, err
+	return []string{fmt.Sprintf("recorded %d measurements between %s and %s", total, times[0], times[len(times)-1])}
 }
 
-// isYetToCome reports whether a measurement is dated ahead of the present, and so is a mistake that a file may take back. In a
-// study of other days than the clock's, that shows only once a run has had it, and has opened before its time.
-func (r *lastRun) isYetToCome(name string, m measurement, now time.Time) bool {
-	at := m.time(r.period)
-	if !at.After(r.opened.Add(r.period / 2)) {
-		return false
-	}
-	if !now.Before(r.start) && now.Before(r.end) {
-		return at.After(now.Add(r.period))
-	}
-	return r.stated[name] != nil && r.stated[name].Latest.moment() == m.moment()
+// UnstatedLevels says what the plan in force at an upgrade does not tell of its stores, because it has no accounts.
+// It lacks the changes of level before its horizon.
+type UnstatedLevels struct {
+	// Stores may have had a measurement counted in any period up to FromPeriod, and so must be measured again.
+	Stores     []string `json:"stores,omitempty"`
+	FromPeriod uint32   `json:"from_period,omitempty"`
+	Version    uint64   `json:"version"`
 }
 
-// unstated is what a run is told of one store, beyond its file.
-type unstated struct {
-	*measurement // the latest, unless the file has it
-	// Before is for a run that opens before the latest.
-	Before *measurement `json:"before,omitempty"`
-}
-
-// withMeasurements adds to a run's copy of the area's file the recorded measurements that it does not state.
-func withMeasurements(fileGzip, record []byte) ([]byte, error) {
-	all, err := readGauges(record)
-	lacking := map[string]unstated{}
-	for name, g := range all {
-		if !g.Stated {
-			lacking[name] = unstated{&g.Latest, g.Before}
-		} else if g.Before != nil {
-			lacking[name] = unstated{nil, g.Before}
-		}
+// check rejects a measurement that no run could follow forward.
+func (u *UnstatedLevels) check(said statement, m measurement, now present) error {
+	if u == nil || !said.isStore || now.version != u.Version {
+		return nil
 	}
-	if err != nil || len(lacking) == 0 {
-		return fileGzip, err
+	first := 0
+	if slices.Contains(u.Stores, said.name) {
+		first = int(u.FromPeriod)
 	}
-	file, err := decompress(fileGzip)
-	var fields document
-	if err != nil || json.Unmarshal(file, &fields) != nil || fields["solver"] != nil {
-		return fileGzip, err
+	when := fmt.Sprint("period ", first)
+	if now.Timed() {
+		when = timeText(now.startOf(first))
 	}
-	fields[recordedMeasurements], _ = json.Marshal(lacking) // Both were JSON a moment ago.
-	file, _ = json.Marshal(fields)
-	if compressed := compress(file); len(compressed) <= maxFileGzipBytes {
-		return compressed, nil
+	if m.place(now) < float64(first)-0.5 {
+		return fmt.Errorf("storage.%s.measured.at: must be %s or later, since the plan in force is from an earlier release, "+
+			"which kept no account of the level before that", said.name, when)
 	}
-	return compressTightly(file), nil
+	return nil
 }

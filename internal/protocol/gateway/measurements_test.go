@@ -3,6 +3,7 @@ package gateway
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,50 +14,95 @@ import (
 	"tieline/internal/host/store/storetest"
 )
 
-func TestARunIsGivenTheLatestMeasurementThatItsFileLacks(t *testing.T) {
-	const today, eight, nine = "2030-01-01T00:00Z", `"2030-01-01T08:00Z"`, `"2030-01-01T09:00Z"`
-	file := func(start string, initialMWh int, at string, levelMWh int) string {
-		measured := ""
-		if at != "" {
-			measured = fmt.Sprintf(`,"measured":{"at":%s,"level_mwh":%d}`, at, levelMWh)
-		}
-		return fmt.Sprintf(`{"start":%q,"storage":{"lake":{"initial_mwh":%d%s}}}`, start, initialMWh, measured)
+const today = "2030-01-01T00:00Z"
+
+func hourOfToday(n int) time.Time { return timeOf(today).Add(time.Duration(n) * time.Hour) }
+
+// install makes a version of 24 hours the latest. It has no times if its start is zero.
+func install(t *testing.T, s store.Store, number uint64, start time.Time, plan string) {
+	t.Helper()
+	key := &pb.PlanKey{PeriodMs: 3_600_000}
+	if !start.IsZero() {
+		key.StartUnixMs = start.UnixMilli()
 	}
-	measured := func(at string, levelMWh int) string { return file(today, 500, at, levelMWh) }
-	plain := measured("", 0)
-	for name, c := range map[string]struct {
-		files   []string
-		wantMWh float64
+	brief := &pb.Brief{StartUnixMs: key.StartUnixMs, PeriodMs: key.PeriodMs, Periods: 24}
+	if err := noteFirstStart(t.Context(), s, brief); err != nil {
+		t.Fatal(err)
+	}
+	numbered := func(prefix string) string { return fmt.Sprintf("%s/%012d", prefix, number) }
+	_, err := s.Write(t.Context(), store.Change{Put: []store.Entry{
+		store.Counter("installed", number), store.Record(numbered("sources"), &records.Inputs{Brief: brief}),
+		store.Record(numbered("version"), &pb.Version{Number: number, Key: key}),
+		store.Record(numbered("plan"), &records.Prepared{PlanGzip: compress([]byte(plan))}),
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// givenToRun returns a run's copy of the file, and its events.
+func givenToRun(t *testing.T, s store.Store) (file []byte, all events) {
+	t.Helper()
+	var inputs records.Inputs
+	if err := readFiles(t.Context(), s, "", &inputs); err != nil {
+		t.Fatal(err)
+	}
+	var fields document
+	file, _ = decompress(inputs.AreaGzip)
+	if err := json.Unmarshal(file, &fields); err != nil {
+		t.Fatal(err)
+	}
+	_ = json.Unmarshal(fields[eventsField], &all)
+	return file, all
+}
+
+func notWithdrawn(own []measurement) string {
+	var texts []string
+	for _, m := range own {
+		if !m.Withdrawn {
+			texts = append(texts, fmt.Sprint(m.place(present{Horizon: horizonAt(0)}), "=", m.Measured["level_mwh"]))
+		}
+	}
+	return strings.Join(texts, " ")
+}
+
+func TestAMeasurementStaysOnRecordUntilItIsWithdrawn(t *testing.T) {
+	file := func(start, measured string) string {
+		return fmt.Sprintf(`{"start":%q,"storage":{"lake":{"capacity_mwh":[900,950]%s}}}`, start, measured)
+	}
+	at := func(hour, levelMWh int) string {
+		return file(today, fmt.Sprintf(`,"measured":{"at":%d,"level_mwh":%d}`, hour, levelMWh))
+	}
+	plain, null, tomorrow := file(today, ""), file(today, `,"measured":null`), "2030-01-02T00:00Z"
+	for name, c := range map[string]struct { // It is 09:00.
+		files []string
+		want  string
 	}{
-		"none while the file has it":    {[]string{measured(nine, 9)}, 0},
-		"a file without it":             {[]string{measured(eight, 8), measured(nine, 9), plain}, 9},
-		"tomorrow's file":               {[]string{measured(nine, 9), file("2030-01-02T00:00Z", 700, "", 0)}, 9},
-		"an old file again":             {[]string{measured(eight, 8), measured(nine, 9), measured(`"2030-01-01T09:00+01:00"`, 8)}, 9},
-		"a corrected level":             {[]string{measured(nine, 9), measured(nine, 90), measured(nine, 9), plain}, 9},
-		"a corrected time":              {[]string{measured(nine, 9), measured(eight, 8), plain}, 8},
-		"one by period":                 {[]string{measured("9", 9), plain}, 9},
-		"a faulty one":                  {[]string{measured(nine, 9), measured(`"noon"`, 12), plain}, 9},
-		"the store's absence":           {[]string{measured(nine, 9), `{}`, plain}, 9},
-		"none after an own solver":      {[]string{measured(nine, 9), `{"solver":"pypsa"}`, plain}, 0},
-		"a new level for the same time": {[]string{measured("0", 9), file(today, 700, "", 0)}, 0},
-		"none without a date":           {[]string{file("", 500, "3", 9), file("", 500, "", 0)}, 0},
+		"a file without it":           {[]string{at(8, 8), at(9, 9), plain}, "8=8 9=9"},
+		"tomorrow's file":             {[]string{at(9, 9), file(tomorrow, "")}, "9=9"},
+		"tomorrow's at the same hour": {[]string{at(9, 9), strings.Replace(at(9, 9), today, tomorrow, 1)}, "9=9 33=9"},
+		"an old file again":           {[]string{at(8, 8), at(9, 9), at(8, 8)}, "9=9 8=8"},
+		"a corrected level":           {[]string{at(9, 9), at(9, 90), plain}, "9=90"},
+		"one ahead of the clock":      {[]string{at(29, 9), plain}, "29=9"},
+		"a faulty one":                {[]string{at(9, 9), file(today, `,"measured":{"at":"noon"}`), plain}, "9=9"},
+		"the store's absence":         {[]string{at(9, 9), `{}`, plain}, "9=9"},
+		"other formats":               {[]string{at(9, 9), `{"solver":"a:B"}`, `{"solver":"pypsa"}`}, "9=9"},
+		"null":                        {[]string{at(8, 8), at(9, 9), null}, "8=8"},
+		"null again":                  {[]string{at(8, 8), at(9, 9), null, null + " ", plain, null}, "8=8"},
+		"null after two mistakes":     {[]string{at(8, 8), at(29, 9), at(30, 9), null}, "8=8"},
+		"stated again after null":     {[]string{at(9, 9), null, at(9, 9)}, "9=9"},
+		"many":                        {[]string{at(3, 3), at(4, 4), at(5, 5), at(6, 6), at(7, 7)}, "4=4 5=5 6=6 7=7"},
 	} {
-		s, ctx := storetest.Memory{}, t.Context()
+		s := storetest.Memory{}
+		ctx := audit.WithCaller(t.Context(), audit.Caller{At: hourOfToday(9)})
+		install(t, s, 1, hourOfToday(0), `{}`)
 		for _, each := range c.files {
 			if _, err := LoadArea(ctx, s, "north", &pb.LoadAreaRequest{Json: []byte(each)}); err != nil {
 				t.Fatalf("%s: %v", name, err)
 			}
 		}
-		var inputs records.Inputs
-		if err := readFiles(ctx, s, "", &inputs); err != nil {
-			t.Fatalf("%s: %v", name, err)
-		}
-		var given struct {
-			Recorded map[string]measurement `json:"x-recorded_measurements"`
-		}
-		text, _ := decompress(inputs.AreaGzip)
-		if err := json.Unmarshal(text, &given); err != nil || given.Recorded["lake"].LevelMWh != c.wantMWh {
-			t.Errorf("%s: the run is given %s, and should have a record of %v MWh", name, text, c.wantMWh)
+		if file, all := givenToRun(t, s); notWithdrawn(all.Stores["lake"]) != c.want {
+			t.Errorf("%s: the run is given %s, and should have %s", name, file, c.want)
 		}
 		if held, _ := ReadArea(ctx, s); string(held.Json) != c.files[len(c.files)-1] {
 			t.Errorf("%s: the operator's own file has become %s", name, held.Json)
@@ -64,64 +110,50 @@ func TestARunIsGivenTheLatestMeasurementThatItsFileLacks(t *testing.T) {
 	}
 }
 
-func TestOnlyAMeasurementAheadOfTheClockCanBeWithdrawnInALiveService(t *testing.T) {
-	const today = "2030-01-01T00:00Z"
-	hour := func(n int) time.Time { return timeOf(today).Add(time.Duration(n) * time.Hour) }
-	latest := lastRun{start: hour(0), opened: hour(6), end: hour(24), period: time.Hour}
-	for at, want := range map[float64]bool{5: false, 9: false, 10: false, 21: true, 33: true} {
-		if got := latest.isYetToCome("lake", measurement{At: at, CountedFrom: today}, hour(9)); got != want {
-			t.Errorf("at 09:00, one of hour %v is yet to come: %v, want %v", at, got, want)
+func TestAnImpossibleMeasurementIsNotRecordedWhoeverLoadsIt(t *testing.T) {
+	for file, isPossible := range map[string]bool{
+		`{"thermal_generators":{"g":{"power_output_maximum":400,"measured":{"at":1,"mw":408}}}}`:     true,
+		`{"thermal_generators":{"g":{"power_output_maximum":400,"measured":{"at":1,"mw":409}}}}`:     false,
+		`{"solver":"pypsa","generators":{"g":{"p_nom":400,"measured":{"at":1,"mw":500}}}}`:           false,
+		`{"solver":"pypsa","storage_units":{"g":{"p_nom":9,"measured":{"at":1,"level_mwh":10}}}}`:    false,
+		`{"storage":{"g":{"capacity_mwh":[500,100],"measured":{"at":1,"level_mwh":525}}}}`:           true,
+		`{"solver":"pypsa","stores":{"g":{"e_nom":10,"measured":{"at":1,"level_mwh":10}}}, "x-a":1}`: true,
+	} {
+		_, err := LoadArea(t.Context(), storetest.Memory{}, "north", &pb.LoadAreaRequest{Json: []byte(file)})
+		if (err == nil) != isPossible || err != nil && !strings.Contains(err.Error(), ".g.measured.") {
+			t.Errorf("%s: %v", file, err)
 		}
 	}
 }
 
-func TestEveryMeasurementAheadOfTheClockIsWithdrawnByLeavingItOut(t *testing.T) {
-	const today, none, run = "2030-01-01T00:00Z", -1, -2
-	brief := &pb.Brief{StartUnixMs: timeOf(today).UnixMilli(), PeriodMs: 3_600_000, Periods: 24}
-	version := store.Change{Put: []store.Entry{
-		store.Counter("installed", 1), store.Record("sources/000000000001", &records.Inputs{Brief: brief}),
-	}}
-	// A step commits a run, or loads a file that has the measurement of that hour. It is 09:00.
+func TestAFileThatContradictsThePlanSaysWhatItsInitialStateIs(t *testing.T) {
+	plan := fmt.Sprintf(`{"initial":{"carried":true,"thermal":{"g":{"on":true,"periods":9,"mw":300}}},"thermal":{"g":{"on":[%s0,0],"mw":[%s0,0]}}}`,
+		strings.Repeat("1,", 22), strings.Repeat("200,", 22))
+	file := func(hour, on, mw, periods int, more string) []byte {
+		return fmt.Appendf(nil, `{"start":%q,%s"thermal_generators":{"g":{"power_output_maximum":400,"time_down_minimum":4,`+
+			`"unit_on_t0":%d,"power_output_t0":%d,"time_up_t0":%d,"time_down_t0":%[5]d}}}`, timeText(hourOfToday(hour)), more, on, mw, periods)
+	}
 	for name, c := range map[string]struct {
-		steps    []int
-		wantHour any
+		file     []byte
+		isAsked  bool
+		measured int
 	}{
-		"two":                       {[]int{run, 29, 30, none}, nil},
-		"three after a true one":    {[]int{run, 8, 29, 30, 31, none}, 8.0},
-		"two before the first run":  {[]int{29, 30, run, none}, nil},
-		"the true one again":        {[]int{run, 8, 29, 30, 8, none}, 8.0},
-		"a true one between them":   {[]int{run, 29, 8, 30, none}, 8.0},
-		"true ones are not undone":  {[]int{run, 7, 8, 7, none}, 8.0},
-		"one that was loaded twice": {[]int{run, 8, 29, 29, none}, 8.0},
+		"the same fields":            {file(24, 1, 300, 9, ""), false, 0},
+		"as planned":                 {file(24, 0, 0, 2, ""), false, 0},
+		"within a meter's error":     {file(5, 1, 207, 30, ""), false, 0},
+		"after the plan":             {file(25, 1, 100, 9, ""), false, 0},
+		"another status":             {file(5, 0, 0, 1, ""), true, 0},
+		"another output":             {file(5, 1, 210, 9, ""), true, 0},
+		"a longer rest":              {file(24, 0, 0, 9, ""), true, 0},
+		"said to be planned":         {file(5, 0, 0, 1, `"initial_state":"planned",`), false, 0},
+		"said to have been measured": {file(5, 0, 0, 1, `"initial_state":"measured",`), false, 1},
 	} {
 		s := storetest.Memory{}
-		ctx := audit.WithCaller(t.Context(), audit.Caller{At: timeOf(today).Add(9 * time.Hour)})
-		for _, step := range c.steps {
-			var err error
-			if step == run {
-				_, err = s.Write(ctx, version)
-			} else {
-				lake := "{}"
-				if step != none {
-					lake = fmt.Sprintf(`{"measured":{"at":%d,"level_mwh":900}}`, step)
-				}
-				file := fmt.Appendf(nil, `{"start":%q,"storage":{"lake":%s}}`, today, lake)
-				_, err = LoadArea(ctx, s, "north", &pb.LoadAreaRequest{Json: file})
-			}
-			if err != nil {
-				t.Fatalf("%s: %v", name, err)
-			}
-		}
-		var inputs records.Inputs
-		if err := readFiles(ctx, s, "", &inputs); err != nil {
-			t.Fatalf("%s: %v", name, err)
-		}
-		var given struct {
-			Recorded map[string]measurement `json:"x-recorded_measurements"`
-		}
-		text, _ := decompress(inputs.AreaGzip)
-		if err := json.Unmarshal(text, &given); err != nil || given.Recorded["lake"].At != c.wantHour {
-			t.Errorf("%s: the run is given %s, and should have the record of hour %v", name, text, c.wantHour)
+		_, _ = LoadArea(t.Context(), s, "north", &pb.LoadAreaRequest{Json: file(0, 1, 300, 9, "")})
+		install(t, s, 1, hourOfToday(0), plan)
+		_, err := LoadArea(t.Context(), s, "north", &pb.LoadAreaRequest{Json: c.file})
+		if _, all := givenToRun(t, s); (err != nil) != c.isAsked || len(all.Units["g"]) != c.measured {
+			t.Errorf("%s: has recorded %v: %v", name, all.Units, err)
 		}
 	}
 }

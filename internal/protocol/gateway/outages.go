@@ -23,6 +23,11 @@ const forgotten = "x-forgotten"
 // document is an area's file, of which only a few fields are decoded.
 type document map[string]json.RawMessage
 
+func (d document) text(field string) (value string) {
+	_ = json.Unmarshal(d[field], &value) // Anything else counts as empty.
+	return value
+}
+
 // outage has `from`, and perhaps `until` and `counted_from`.
 type outage map[string]any
 
@@ -75,12 +80,12 @@ func (o outage) String() string {
 	return text
 }
 
-// setAsideKey has the recorded outages of the area's last pglib-uc or PyPSA file. An own solver's file has no place for
-// them, so they wait here for the next file that has.
+// setAsideKey has the recorded outages of the area's last pglib-uc or PyPSA file, all of which were over when it was
+// replaced. An own solver's file has no place for them, and a run that goes back may need them.
 const setAsideKey = "outages-set-aside"
 
 // keepOutages returns the file to store for a request, what to set aside, and how the outages differ from those in force.
-func keepOutages(current, aside []byte, request *pb.LoadAreaRequest) (file, setAside []byte, changes string, err error) {
+func keepOutages(current, aside []byte, request *pb.LoadAreaRequest, now present) (file, setAside []byte, changes string, err error) {
 	var old, next document
 	_ = json.Unmarshal(current, &old) // There may be none.
 	if err := json.Unmarshal(request.Json, &next); err != nil || next == nil {
@@ -92,19 +97,34 @@ func keepOutages(current, aside []byte, request *pb.LoadAreaRequest) (file, setA
 		_ = json.Unmarshal(aside, &from)
 	}
 	if !next.takesOutages() {
-		setAside, _ = json.Marshal(document{"start": from["start"], recorded: from[recorded]})
-	}
-	file = request.Json
-	for _, key := range []string{stated, recorded} {
-		own, err := next.outages(key)
-		if err != nil {
+		if err := old.checkOutagesOver(now); err != nil {
 			return nil, nil, "", err
 		}
-		if carryOver(from, next, key, own, asked) {
-			next[key], _ = json.Marshal(own) // Both were JSON a moment ago.
-			file, _ = json.Marshal(next)
+		setAside, _ = json.Marshal(document{"start": from["start"], recorded: from[recorded]})
+	}
+	kept, given := map[string]outagesByUnit{}, map[string][]byte{}
+	for _, key := range []string{stated, recorded} {
+		if kept[key], err = next.outages(key); err != nil {
+			return nil, nil, "", err
+		}
+		given[key], _ = json.Marshal(kept[key]) // They were JSON a moment ago.
+		dateNew(from, next, key, kept[key], now)
+	}
+	carryOver(from, next, kept, asked, now)
+	isEdited := next[eventsField] != nil && next.takesOutages() // That is a copy of the gateway's.
+	delete(next, eventsField)
+	for key, own := range kept {
+		if text, _ := json.Marshal(own); !bytes.Equal(text, given[key]) {
+			next[key], isEdited = text, true
 		}
 	}
+	if file = request.Json; isEdited {
+		file, _ = json.Marshal(next)
+	}
+	return file, setAside, describeOutageChanges(old, next), nil
+}
+
+func describeOutageChanges(old, next document) string {
 	before, after := old.describeOutages(), next.describeOutages()
 	var lines []string
 	for _, text := range before {
@@ -117,13 +137,30 @@ func keepOutages(current, aside []byte, request *pb.LoadAreaRequest) (file, setA
 			lines = append(lines, "added the outage of "+text)
 		}
 	}
-	return file, setAside, strings.Join(lines, "; "), nil
+	return strings.Join(lines, "; ")
+}
+
+// checkOutagesOver is for a change to a format in which only the operator can say that a unit is out.
+func (d document) checkOutagesOver(now present) error {
+	for _, key := range []string{stated, recorded} {
+		all, _ := d.outages(key) // No run has used what cannot be read.
+		delete(all, forgotten)
+		for _, unit := range slices.Sorted(maps.Keys(all)) {
+			for _, o := range all[unit] {
+				if !o.isOver(key, d.text("start"), now) {
+					return fmt.Errorf("solver: cannot be told that %s is out %s. Take the unit out in the file's own terms, and then "+
+						"end the record with `tieline outage %s --over`, adding `--from` if it has not begun", unit, o, unit)
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // keepsStated reports whether a file states no outages, and to load it would keep all that the file in force states.
 func (h heldFile) keepsStated(source []byte) bool {
 	var fields document
-	next, _, _, err := keepOutages(h.file, h.aside, &pb.LoadAreaRequest{Json: source})
+	next, _, _, err := keepOutages(h.file, h.aside, &pb.LoadAreaRequest{Json: source}, present{})
 	if err != nil || json.Unmarshal(source, &fields) != nil || fields[stated] != nil {
 		return false
 	}
@@ -136,34 +173,30 @@ func (h heldFile) keepsStated(source []byte) bool {
 	return true
 }
 
-// carryOver adds the old file's outages of one kind to the next file's own, and reports whether there were any to add.
-// Only a caller who has read the file in force, and says that it changes the outages, can end a recorded one.
-func carryOver(old, next document, key string, own outagesByUnit, request *pb.LoadAreaRequest) (added bool) {
-	_, states := next[key]
-	hasRead := request.Replaces != 0
-	if !next.takesOutages() || hasRead && request.OutageChanges != "" || states && (hasRead || key == stated) {
-		return false
-	}
-	units := next.equipment()
-	var oldStart, nextStart string
-	_, _ = json.Unmarshal(old["start"], &oldStart), json.Unmarshal(next["start"], &nextStart)
-	earlier, _ := old.outages(key) // No run has used what cannot be read.
-	for unit, outages := range earlier {
-		if key == stated && units[unit] == nil { // A file can state outages of its own units only.
+// carryOver adds the old file's outages to those that the next is to have, by kind. Only a caller who has read the file in
+// force, and says that it changes the outages, can end a recorded one.
+func carryOver(old, next document, kept map[string]outagesByUnit, request *pb.LoadAreaRequest, now present) {
+	units, hasRead := next.equipment(), request.Replaces != 0
+	for _, key := range []string{stated, recorded} {
+		_, states := next[key]
+		if !next.takesOutages() || hasRead && request.OutageChanges != "" || states && (hasRead || key == stated) {
 			continue
 		}
-		for _, o := range outages {
-			// An outage by period must go on meaning the same hours in a file with another start.
-			if _, byPeriod := o["from"].(float64); byPeriod && oldStart != "" && oldStart != nextStart && o["counted_from"] == nil {
-				own[unit] = slices.DeleteFunc(own[unit], func(copied outage) bool { return copied.String() == o.String() })
-				o["counted_from"] = oldStart
+		earlier, _ := old.outages(key) // No run has used what cannot be read.
+		for unit, outages := range earlier {
+			into := key
+			if units[unit] == nil { // A file can state outages of its own units only, and a PyPSA network none.
+				into = recorded
 			}
-			if !slices.ContainsFunc(own[unit], func(other outage) bool { return other.String() == o.String() }) {
-				own[unit], added = append(own[unit], o), true
+			own := kept[into]
+			for _, o := range outages {
+				own[unit] = slices.DeleteFunc(own[unit], func(copied outage) bool { return copied.String() == o.String() })
+				if o.keepHours(key, into, old.text("start"), next.text("start"), now); !own.has(unit, o) {
+					own[unit] = append(own[unit], o)
+				}
 			}
 		}
 	}
-	return added
 }
 
 // equipment returns all in the file that can have an outage, by name.

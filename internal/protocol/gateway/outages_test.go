@@ -2,12 +2,16 @@ package gateway
 
 import (
 	"encoding/json"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
 	"tieline/internal/host/store/storetest"
+	"tieline/internal/protocol/publish"
 )
 
 func TestANewFileEndsAnOutageOnlyIfItIsMeantToAndTheLogSaysSo(t *testing.T) {
@@ -27,9 +31,9 @@ func TestANewFileEndsAnOutageOnlyIfItIsMeantToAndTheLogSaysSo(t *testing.T) {
 		"one that names its base":  {`{` + today + `}`, "", 1, booked + "; " + trip, second},
 		"one with a stale copy":    {`{` + today + `,"recorded_outages":{}}`, "", 0, booked + "; " + trip, second},
 		"one that states its own":  {`{` + today + `,"outages":{}}`, "", 0, trip, "removed the outage of " + booked},
-		"one that lacks the units": {`{"start":"2030-01-01T00:00Z"}`, "", 0, trip, "removed the outage of " + booked},
+		"one that lacks the units": {`{"start":"2030-01-01T00:00Z"}`, "", 0, trip + "; " + booked, second},
 		"one where it is a store":  {`{"start":"2030-01-01T00:00Z","storage":{"gas":{}}}`, "", 0, booked + "; " + trip, second},
-		"a PyPSA network":          {`{"start":"2030-01-01T00:00Z","solver":"pypsa"}`, "", 0, trip, "removed the outage of " + booked},
+		"a PyPSA network":          {`{"start":"2030-01-01T00:00Z","solver":"pypsa"}`, "", 0, trip + "; " + booked, second},
 		"tomorrow's":               {`{"start":"2030-01-02T00:00Z",` + units + `}`, "", 0, booked + dated + "; " + trip + dated, second},
 		"an edit":                  {`{` + today + `,"recorded_outages":{}}`, "", 1, booked, "removed the outage of " + trip},
 		"an edit that lies":        {`{` + today + `}`, "added an outage", 1, "", "removed the outage of " + trip},
@@ -52,42 +56,79 @@ func TestANewFileEndsAnOutageOnlyIfItIsMeantToAndTheLogSaysSo(t *testing.T) {
 	}
 }
 
-func TestAnUndatedOutageCountsFromItsFilesFirstStart(t *testing.T) {
-	const units = `"thermal_generators":{"coal":{}}`
-	file := []byte(`{` + units + `,"recorded_outages":{"coal":[{"from":10,"until":14}]}}`)
-	for _, day := range []string{"02", "03"} {
-		var err error
-		request := &pb.LoadAreaRequest{Json: []byte(`{"start":"2030-01-` + day + `T06:00Z",` + units + `}`)}
-		if file, _, _, err = keepOutages(file, nil, request); err != nil {
-			t.Fatal(err)
+func horizonAt(hour int) publish.Horizon {
+	return publish.Horizon{Start: hourOfToday(hour), Period: time.Hour, Periods: 24}
+}
+
+func TestAnOutageGetsItsTimeOnce(t *testing.T) {
+	const untimed = -1
+	file := func(hour int, outages string) string {
+		start := fmt.Sprintf(`"start":%q,`, timeText(hourOfToday(hour)))
+		if hour == untimed {
+			start = ""
 		}
+		return `{` + start + outages + `"thermal_generators":{"g":{}}}`
 	}
-	if !strings.Contains(string(file), `"counted_from":"2030-01-02T06:00Z"`) {
-		t.Fatalf("the file in force is %s", file)
+	stating := func(key, outage string) string { return file(untimed, `"`+key+`":{"g":[`+outage+`]},`) }
+	open, closed := `{"from":10}`, `{"from":10,"until":14}`
+	// A step loads a file, or commits a version that begins at that hour.
+	for name, c := range map[string]struct {
+		steps []any
+		hour  int
+		want  [][2]int
+	}{
+		"one that has begun":         {[]any{stating(stated, open), 0, 24, file(24, "")}, 24, [][2]int{{0, 24}}},
+		"in a file without a start":  {[]any{stating(stated, open), 0, 24, stating(stated, open) + " "}, 24, [][2]int{{0, 24}}},
+		"one of tomorrow":            {[]any{stating(stated, `{"from":30}`), 0, file(0, ""), 24}, 24, [][2]int{{6, 24}}},
+		"one that comes after rolls": {[]any{file(untimed, ""), 0, 24, stating(stated, open), file(30, "")}, 24, [][2]int{{10, 24}}},
+		"and is repeated later":      {[]any{file(untimed, ""), 0, stating(stated, open), 24, stating(stated, open)}, 24, [][2]int{{0, 24}}},
+		"a study's first start":      {[]any{stating(stated, open), untimed, file(6, "")}, 6, [][2]int{{10, 24}}},
+		"a recorded one's":           {[]any{stating(recorded, closed), untimed, file(6, "")}, 6, [][2]int{{10, 14}}},
+		"and the day after":          {[]any{stating(recorded, closed), untimed, file(6, ""), 6, file(30, "")}, 30, nil},
+		"a daily one":                {[]any{stating(stated, closed), 0, file(6, ""), file(54, "")}, 54, [][2]int{{4, 8}}},
+		"a change to PyPSA":          {[]any{stating(stated, open), 0, `{"solver":"pypsa"}`, 24}, 24, [][2]int{{0, 24}}},
+	} {
+		s, version := storetest.Memory{}, uint64(0)
+		for _, step := range c.steps {
+			if hour, isRun := step.(int); isRun {
+				start := hourOfToday(hour)
+				if version++; hour == untimed {
+					start = time.Time{}
+				}
+				install(t, s, version, start, `{}`)
+			} else if _, err := LoadArea(t.Context(), s, "north", &pb.LoadAreaRequest{Json: []byte(step.(string))}); err != nil {
+				t.Fatalf("%s: %v", name, err)
+			}
+		}
+		given, _ := givenToRun(t, s)
+		var got [][2]int
+		for _, o := range unitOutages(given, horizonAt(c.hour)) {
+			got = append(got, [2]int{int(o.FromPeriod), int(o.UntilPeriod)})
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: it is out in %v, by %s", name, got, given)
+		}
 	}
 }
 
-func TestARecordedOutageOutlastsASpellWithAnOwnSolver(t *testing.T) {
+func TestAnOwnSolverIsTakenUpOnlyOnceEveryOutageIsOver(t *testing.T) {
 	const own, plain = `{"solver":"a:B"}`, `{"start":"2030-01-02T00:00Z"}`
-	s, ctx := storetest.Memory{}, t.Context()
-	load := func(request *pb.LoadAreaRequest) string {
-		if _, err := LoadArea(ctx, s, "north", request); err != nil {
-			t.Fatal(err)
-		}
-		held, _ := ReadArea(ctx, s)
-		return string(held.Json)
+	s := storetest.Memory{}
+	load := func(hour int, request *pb.LoadAreaRequest) (string, error) {
+		_, err := LoadArea(audit.WithCaller(t.Context(), audit.Caller{At: hourOfToday(hour)}), s, "north", request)
+		held, _ := ReadArea(t.Context(), s)
+		return string(held.Json), err
 	}
-	load(&pb.LoadAreaRequest{Json: []byte(`{"start":"2030-01-01T00:00Z","recorded_outages":{"coal":[{"from":1}]}}`)})
-	if got := load(&pb.LoadAreaRequest{Json: []byte(own)}); got != own {
-		t.Fatalf("the solver gets %s", got)
+	install(t, s, 1, hourOfToday(0), `{}`)
+	_, _ = load(0, &pb.LoadAreaRequest{Json: []byte(`{"start":"2030-01-01T00:00Z","recorded_outages":{"coal":[{"from":1,"until":5}]}}`)})
+	if _, err := load(4, &pb.LoadAreaRequest{Json: []byte(own)}); err == nil || !strings.Contains(err.Error(), "coal is out from period 1") {
+		t.Fatalf("during the outage: %v", err)
 	}
-	load(&pb.LoadAreaRequest{Json: []byte(own + " ")})
-	if got := load(&pb.LoadAreaRequest{Json: []byte(plain), Replaces: 3}); !strings.Contains(got, `"coal":[{"counted_from":"2030-01-01T00:00Z","from":1}]`) {
-		t.Fatalf("the file in force is %s", got)
+	if got, err := load(5, &pb.LoadAreaRequest{Json: []byte(own)}); got != own {
+		t.Fatalf("the solver gets %s: %v", got, err)
 	}
-	load(&pb.LoadAreaRequest{Json: []byte(plain), Replaces: 4, OutageChanges: "repaired"})
-	load(&pb.LoadAreaRequest{Json: []byte(own)})
-	if got := load(&pb.LoadAreaRequest{Json: []byte(plain)}); got != plain {
-		t.Fatalf("after the repair, the file in force is %s", got)
+	_, _ = load(5, &pb.LoadAreaRequest{Json: []byte(own + " ")})
+	if got, _ := load(5, &pb.LoadAreaRequest{Json: []byte(plain), Replaces: 3}); !strings.Contains(got, `"coal":[{"counted_from":"2030-01-01T00:00Z","from":1,"until":5}]`) {
+		t.Fatalf("a run that goes back would get %s", got)
 	}
 }

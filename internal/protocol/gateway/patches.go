@@ -35,11 +35,11 @@ func isStaged(value []byte) bool { return bytes.HasPrefix(value, []byte(stagedPr
 
 // readFiles reads the area's file and its patch for a scenario, all as of one instant with some other things.
 func readFiles(ctx context.Context, s store.Store, scenario string, into *records.Inputs, also ...store.Query) error {
-	var mark, measurements []byte
-	err := store.Read(ctx, s, append(also, store.Bytes(measurementsKey, &measurements),
+	var mark, events, firstStart []byte
+	err := store.Read(ctx, s, append(also, store.Bytes(eventsKey, &events), store.Bytes(firstStartKey, &firstStart),
 		store.Bytes(areaKey, &into.AreaGzip), store.Bytes(patchPrefix+scenario, &into.PatchGzip), store.Bytes(formerstart.Key(scenario), &mark))...)
 	if err == nil {
-		into.AreaGzip, err = withMeasurements(into.AreaGzip, measurements)
+		into.AreaGzip, err = withEvents(into.AreaGzip, events, firstStart)
 	}
 	if err == nil {
 		into.PatchGzip, err = resolve(ctx, s, into.PatchGzip)

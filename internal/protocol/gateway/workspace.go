@@ -45,6 +45,9 @@ func allResults(run string) []store.Span {
 // results so far. The run keeps these copies, whatever the operator loads later, until it is overtaken.
 func joinRun(ctx context.Context, area publish.Area, order *pb.Order) ([]*records.Result, error) {
 	s, brief := area.Store, order.Brief
+	if err := noteFirstStart(ctx, s, brief); err != nil {
+		return nil, err
+	}
 	var inputs records.Inputs
 	var joined, copied, hasVoted bool
 	var results []*records.Result

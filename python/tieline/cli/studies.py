@@ -241,7 +241,7 @@ def check(
     as_json: options.Json = False,
 ) -> None:
     """Check a result and calculate its cost. The exit status is 1 if it is invalid."""
-    from tieline.reference.audit import audit
+    from tieline.reference.audit import audit, last_corrected_period
     from tieline.reference.outages import noted_outages
     from tieline.reference.prices import wrong_prices
     from tieline.study import load_study, read_result
@@ -255,6 +255,13 @@ def check(
         raise BadRequestError(f"--prices: {result / 'schedule.json'} has no end_prices")
     also = wrong_prices if prices else None
     verdict = audit(loaded, found, from_period, earlier, also=also, outages=noted_outages(found))
+    if verdict.violations and (first := last_corrected_period(loaded, found)) > from_period:
+        raise BadRequestError(
+            f"{result}: begins period {first} from a measurement or a late outage, and cannot be "
+            f"judged from before that: give --from-period {first} or the run's own, with --base"
+        )
+    if verdict.corrected and not as_json:
+        print(f"The plans began from the real state of {', '.join(verdict.corrected)}.")
     if verdict.outages and not as_json:
         print(f"The plans were made under recorded outages of {', '.join(verdict.outages)}.")
     violations = [str(violation) for violation in verdict.violations]
@@ -266,12 +273,14 @@ def check(
             "physical_error_mw": verdict.physical_error_mw,
         }
         lists = {"violations": violations, "unchecked": verdict.unchecked}
-        lists |= {"outages": verdict.outages}
+        lists |= {"outages": verdict.outages, "corrected": verdict.corrected}
         print(json.dumps({"valid": verdict.valid, **figures, **lists}))
     elif violations:
         print(*violations[:_SHOWN_VIOLATIONS], f"Violations: {len(violations)}.", sep="\n")
         for area in sorted({*found.absent} & {v.where.split("/")[0] for v in verdict.violations}):
             print(f"{area} was absent, so its plan is for the files and the scenario of its vote.")
+        if found.start and not base:
+            print("If its run kept periods of an earlier version, give --from-period and --base.")
     elif verdict.unchecked:
         print(
             f"The result lacks the plans of absent areas: {', '.join(verdict.unchecked)}. "

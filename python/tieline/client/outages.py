@@ -12,7 +12,15 @@ from tieline.client.endpoint import Endpoint
 from tieline.client.errors import BadRequestError, UnavailableError
 from tieline.client.gateway import Gateway
 from tieline.client.results import start_of
-from tieline.client.unit_outages import BOOKED, RECORDED, STATED, Document, Outage, unmarked
+from tieline.client.unit_outages import (
+    ACTUAL_FROM,
+    BOOKED,
+    RECORDED,
+    STATED,
+    Document,
+    Outage,
+    unmarked,
+)
 from tieline.common.forgotten_outages import FORGOTTEN
 from tieline.common.known_fields import suggestion
 from tieline.study.documents import Source
@@ -223,7 +231,7 @@ def change_unit(gateway: Gateway, unit: str, change: Change, coordinator: Endpoi
     """
     latest = _latest(gateway, change)
     is_open = not change.over and change.until is None
-    count = _count_periods(gateway, latest) if change.over or is_open else 0
+    count = _count_periods(gateway, latest) if change.over or is_open or change.since is None else 0
     periods = Periods(start_of(latest), latest.period_minutes, count)
     if not latest.version and change.needs_periods():
         periods = _first_periods(coordinator, change)
@@ -295,11 +303,22 @@ def _change_in_file(file: Document, unit: str, change: Change, periods: Periods)
     else:  # One that is recorded again keeps the date that it is given.
         new = unmarked(change.applied(unit, [], periods)[0])
         others = [o for o in others if unmarked(_by_time(o, file, periods)) != new]
+        after = [_with_actual_from(o, change, periods) if unmarked(o) == new else o for o in after]
     recorded[unit] = _undated_again(after, others, file, periods)
     _forget_oldest(recorded, periods)
     if len(stated.get(unit, [])) < len(were_stated):  # To reword them would count as a revision.
         unit_outages.store(file, STATED, stated)
     unit_outages.store(file, RECORDED, recorded)
+
+
+def _with_actual_from(outage: Outage, change: Change, periods: Periods) -> Outage:
+    """One that is given no beginning is under way by now, and says nothing of earlier hours."""
+    now = datetime.now(UTC).replace(microsecond=0)
+    if change.since is not None:
+        return outage | {ACTUAL_FROM: outage["from"]}
+    if periods.start and not periods.ends_by(now) and periods.start <= now:
+        return {ACTUAL_FROM: time_text(now)} | outage
+    return outage
 
 
 def _undated_again(
@@ -407,7 +426,7 @@ def _by_time(outage: Outage, file: Document, latest: Periods) -> Outage:
     periods = replace(latest, start=read_time(counted_from) if counted_from else midnight)
     return {
         key: periods.moment(read_time(moment) if isinstance(moment, str) else moment)
-        for key in ("from", "until")
+        for key in ("from", "until", ACTUAL_FROM)
         if (moment := outage.get(key)) is not None
     } | ({BOOKED: outage[BOOKED]} if BOOKED in outage else {})
 

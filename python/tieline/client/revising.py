@@ -18,7 +18,7 @@ from tieline.client.endpoint import Endpoint
 from tieline.client.errors import BadRequestError, UnavailableError
 from tieline.client.gateway import Gateway
 from tieline.common.engine_error import EngineError
-from tieline.study import usual_values
+from tieline.study import measurements, usual_values
 from tieline.study.area_file import AreaFile, parse_area_sources
 from tieline.study.documents import Source, merge_patch
 from tieline.study.errors import InputError
@@ -27,6 +27,7 @@ from tieline.study.forecast.patch import forecast_patch
 from tieline.study.forecast.sheet import Notation
 from tieline.study.patch_start import check_start_is_stated
 from tieline.study.times import MS
+from tieline.study.unit_table import is_unit_table, unit_patch
 from tieline.v1.border_pb2 import Brief, Tie
 from tieline.v1.gateway_pb2 import GetAreaResponse
 
@@ -66,7 +67,10 @@ def load_forecast(
     held, file = _held(gateway)
     if not (brief := _accepted(gateway, scenario)):
         raise BadRequestError("the length of a period is not known: run `tieline load` first")
-    patch = forecast_patch(forecast, file, brief, notation, horizon_start)
+    if is_unit_table(forecast):
+        patch = unit_patch(forecast, file.decode(), notation, brief.period_ms * MS, horizon_start)
+    else:
+        patch = forecast_patch(forecast, file, brief, notation, horizon_start)
     if scenario:
         return load_patch(gateway, scenario, patch, coordinator, before)
     return _patch_held(gateway, held, file, patch, coordinator)
@@ -87,7 +91,7 @@ def _patch_held(
     if brief and usual_values.follow_patch(old, changes, brief.period_ms * MS):
         patch = Source(patch.name, json.dumps(changes).encode())
     _check_revision(gateway, coordinator, file, patch, for_program=held.for_program)
-    patched = merge_patch(old, changes)
+    patched = measurements.after_patch(merge_patch(old, changes), old, changes)
     if "start" not in patched:
         patched = unit_outages.with_dates(patched, old, changes)
     unit_outages.warn_of_dropped(old, patched)
@@ -137,9 +141,10 @@ def load_keeping_outages(
     # Most files have none, and need not be decoded.
     if b'outages"' in held.json or unit_outages.RECORDED.encode() in checked:
         unit_outages.warn_of_copied("the file", new := json.loads(checked))
-        kept = unit_outages.carried_over(json.loads(held.json or b"{}"), new)
-        checked = checked if kept == new else json.dumps(kept).encode()
-    return _load(gateway, checked, held)
+        unit_outages.warn_of_replacing(json.loads(held.json or b"{}"), new)
+        if unit_outages.takes_outages(new) and new.pop(unit_outages.RECORDED, None) is not None:
+            checked = json.dumps(new).encode()
+    return gateway.load_area(checked, replaces=held.revision, mark=held.mark)
 
 
 def _unrecorded(held: GetAreaResponse) -> dict[str, Any]:

@@ -18,9 +18,11 @@ STATED, RECORDED = "outages", "recorded_outages"
 LEFT_OUT = f"%s: {RECORDED}: is left out, since only `tieline outage` changes them"
 # Whether an outage was booked ahead.
 BOOKED = "x-booked"
+# Since when the unit is known to have been out. Without that, an outage corrects no kept period.
+ACTUAL_FROM = "x-actual_from"
 
 Document = dict[str, Any]
-# As a file has it: `from`, and perhaps `until`, `counted_from` and the mark BOOKED.
+# As a file has it: `from`, and perhaps `until`, `counted_from` and the marks above.
 Outage = dict[str, Any]
 
 
@@ -60,30 +62,21 @@ def in_force(file: Document) -> dict[str, list[Outage]]:
 
 
 def unmarked(outage: Outage) -> Outage:
-    return {key: value for key, value in outage.items() if key != BOOKED}
+    return {key: value for key, value in outage.items() if key not in (BOOKED, ACTUAL_FROM)}
 
 
 def without_marks(by_name: dict[str, list[Outage]]) -> dict[str, list[Outage]]:
     return {name: [*map(unmarked, own)] for name, own in by_name.items()}
 
 
-def carried_over(old: Document, new: Document) -> Document:
-    """Returns a new file with the old one's outages. Stated ones give way if it states its own."""
-    kept = dict(new)
+def warn_of_replacing(old: Document, new: Document) -> None:
+    """For a whole file. The gateway keeps the recorded outages, and the stated ones unless it
+    states its own. It rejects a file that has no place for one that is not over."""
     if takes_outages(new):
-        earlier = old.get("start") if old.get("start") != new.get("start") else None
-
-        def carried(key: str) -> dict[str, list[Outage]]:
-            return {u: [_dated(o, earlier) for o in own] for u, own in listed(old, key).items()}
-
-        store(kept, RECORDED, carried(RECORDED))
-        if STATED not in new and "solver" not in new:
-            units = equipment(new)
-            store(
-                kept, STATED, {unit: own for unit, own in carried(STATED).items() if unit in units}
-            )
-    warn_of_dropped(old, kept)
-    return kept
+        kept = listed(old, RECORDED)
+        for unit, own in listed(old, STATED).items() if STATED not in new else ():
+            kept.setdefault(unit, []).extend(own)
+        warn_of_dropped(old, new | {RECORDED: kept})
 
 
 def with_dates(patched: Document, old: Document, patch: Document) -> Document:
@@ -118,13 +111,11 @@ def warn_of_dropped(old: Document, new: Document) -> None:
     for name in sorted(without_outages(new) & remaining.keys()):
         if not all(map(is_over, remaining[name])):
             raise BadRequestError(f"{RECORDED}.{name}: {CANNOT_HONOUR}")
-    waiting = {} if takes_outages(new) else listed(old, RECORDED)  # The gateway sets these aside.
     for unit, outages in in_force(old).items():
         ends = [(outage["from"], outage.get("until")) for outage in remaining.get(unit, [])]
         for outage in outages:
             if (outage["from"], outage.get("until")) not in ends and not is_over(outage):
-                effect = "suspends" if outage in waiting.get(unit, []) else "ends"
-                log.warning("this revision %s the outage of %s %s", effect, unit, describe(outage))
+                log.warning("this revision ends the outage of %s %s", unit, describe(outage))
 
 
 def is_over(outage: Outage, by: datetime | None = None) -> bool:
@@ -139,6 +130,7 @@ def describe(outage: Outage) -> str:
 
     until = "further notice" if outage.get("until") is None else when(outage["until"])
     counted = f", counted from {outage['counted_from']}" if outage.get("counted_from") else ""
+    counted += ", every day" if outage.get("x-daily") else ""
     return f"from {when(outage['from'])} until {until}{counted}"
 
 
@@ -155,6 +147,6 @@ def describe_changes(old: Document, new: Document) -> str:
 def _dated(outage: Outage, start: str | None) -> Outage:
     """An outage by period must go on meaning the same hours in a file with another start."""
     by_period = not isinstance(outage["from"], str)
-    if start and by_period and not outage.get("counted_from"):
+    if start and by_period and not (outage.get("counted_from") or outage.get("x-daily")):
         return outage | {"counted_from": start}
     return outage

@@ -9,6 +9,8 @@ from tieline.common.arrays import Floats
 PLANNED = "history/periods/planned"
 # Begins the names of those that count for how long a unit has been on, or off if they are negative.
 PERIODS_ON = "history/periods_on/"
+# In a run's working copy of the file: where units and stores really stand, if not as planned.
+REAL_STATE = "x-real_state"
 
 
 @runtime_checkable

@@ -1,7 +1,8 @@
 """Checks a whole result against a study, for tests and benchmarks: no operator holds both."""
 
 import json
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from itertools import combinations
 from typing import Any
@@ -47,6 +48,7 @@ class Audit:
     physical_error_mw: float | None = None
     unchecked: tuple[str, ...] = ()  # the absent areas whose plans the result lacks
     outages: tuple[str, ...] = ()  # what was taken to be out, beyond what the study says
+    corrected: tuple[str, ...] = ()  # what began in another state than the plans before led to
 
     @property
     def valid(self) -> bool:
@@ -70,7 +72,8 @@ def audit(
 ) -> Audit:
     """Validate every plan, and compare them with each other and with the schedule.
 
-    An intraday or rolled result needs `base`, the version that it continues. Each valid plan
+    An intraday result needs `base`, the version that it continues. Without one, a rolled plan is
+    judged from the state that it records, as a measured unit or store always is. Each valid plan
     is `also` given to a check that needs a solver, such as that of its end prices.
     A result does not record a rehearsal's shortened day, so that needs `day_ms`.
     """
@@ -112,7 +115,8 @@ def audit(
             if has_reactances:
                 loaded[area] = _loaded(inputs, plan)
 
-    schedule = _check_schedule(findings, study, result, base)
+    is_rolled = any(plan.initial and plan.initial.carried for plan in plans.values())
+    schedule = _check_schedule(findings, study, result, base, is_rolled=is_rolled)
     _check_limits(findings, study, schedule)
     if base:
         _check_frozen(findings, study, schedule, {*result.held, *result.absent}, base)
@@ -129,8 +133,14 @@ def audit(
         hours * sum(plan.total_shortage_mw(name, from_period) for plan in plans.values())
         for name in (SHED, RESERVE_SHORT, OVERLOAD)
     )
+    corrected = tuple(
+        f"{area}/{name}"
+        for area, plan in plans.items()
+        for name, periods in _openings(plan).items()
+        if from_period in periods
+    )
     figures = mismatch_mw, phantom_mwh, shed_mwh, reserve_short_mwh, overload_mwh, error_mw
-    return Audit(tuple(findings.violations), costs, *figures, unchecked, tuple(out))
+    return Audit(tuple(findings.violations), costs, *figures, unchecked, tuple(out), corrected)
 
 
 def _inputs(
@@ -139,6 +149,8 @@ def _inputs(
     """Only the plan itself says which of its periods had passed when it was made."""
     passed_ms = plan.initial.unplanned_until_unix_ms if plan.initial else 0
     before = _base_plan(base, area, study.grid.periods, from_period) if base else None
+    if not base and plan.initial and plan.initial.carried:
+        before = plan  # Its record has the state that it began with.
     starting = starting_flows(study, area, from_period, base) if base else []
     return AreaInputs.from_study(
         study,
@@ -149,7 +161,27 @@ def _inputs(
         day_ms=day_ms,
         unplanned_until_unix_ms=passed_ms,
         left=plan.initial.left_by_tail if plan.initial else None,
+        made=plan,
     )
+
+
+def _openings(plan: Plan) -> dict[str, Collection[int]]:
+    units, stores = (plan.initial.units, plan.initial.accounts) if plan.initial else ({}, {})
+    of_units: dict[str, Collection[int]] = {name: each.openings for name, each in units.items()}
+    return of_units | {name: each.openings_mwh for name, each in stores.items()}
+
+
+def last_corrected_period(study: Study, result: Result) -> int:
+    """The last in which a plan begins from a measurement, or from an outage that was recorded late.
+
+    It does not follow from the period before, so nothing earlier can be judged together with it.
+    """
+    periods = [0]
+    for area, text in result.plan_json.items():
+        with suppress(InputError):  # The audit reports that plan.
+            openings = _openings(Plan.from_json(area, study.grid.periods, text))
+            periods += [period for own in openings.values() for period in own]
+    return max(periods)
 
 
 def _after_an_absence(
@@ -175,7 +207,7 @@ def _after_an_absence(
     if base and _longest(json.loads(result.plan_json[area])[FOLLOWED]) > start:
         own.add("format", FOLLOWED, "goes beyond the periods that the run keeps")
     return AreaInputs.from_study(
-        study, area, start, plan, brief.starting_flows, day_ms=brief.day_ms
+        study, area, start, plan, brief.starting_flows, day_ms=brief.day_ms, made=plan
     )
 
 
@@ -249,7 +281,7 @@ def _base_plan(base: Result, area: str, periods: int, from_period: int) -> Plan 
 
 
 def _check_schedule(
-    findings: Findings, study: Study, result: Result, base: Result | None
+    findings: Findings, study: Study, result: Result, base: Result | None, *, is_rolled: bool
 ) -> dict[str, Floats]:
     """Check the public flows, and return those that are well formed."""
     start, periods = findings.from_period, study.grid.periods
@@ -266,7 +298,7 @@ def _check_schedule(
             findings.add("past", item, "differs from the base version")
         elif tie:
             # What a rolled horizon ramps from is checked in the areas' plans, which carry it.
-            carried = {"flow_t0_mw": None} if base and result.start else {}
+            carried = {"flow_t0_mw": None} if is_rolled or (base and result.start) else {}
             check_flow(findings, tie.model_copy(update=carried).message(name), flow)
             schedule[name] = flow
         elif name not in before or flow[start:].any():

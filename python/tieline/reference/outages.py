@@ -11,12 +11,13 @@ import numpy as np
 from pydantic import Field
 
 from tieline.area.model.outage_note import NOTE, ClosedTie, OutageNote
+from tieline.client.unit_outages import STATED, listed
 from tieline.common.forgotten_outages import FORGOTTEN
 from tieline.study import Result, Study, parse_area
-from tieline.study.area_file import Outage, Outages
 from tieline.study.documents import Source, parse, validated
 from tieline.study.fields import Model
 from tieline.study.grid_file import Tie
+from tieline.study.outages import Outage, Outages
 from tieline.study.times import MS, start_of
 from tieline.v1.border_pb2 import Brief
 
@@ -46,6 +47,8 @@ def under_outages(
     for area in sorted(notes.keys() & areas.keys()):
         if recorded := notes[area].recorded_outages:
             document = Source(f"areas/{area}.json", study.area_json[area]).decode()
+            if isinstance(stated := document.get(STATED), dict):
+                document[STATED] = {unit: _undated(stated, unit, recorded) for unit in stated}
             content = json.dumps(document | {"recorded_outages": recorded}).encode()
             brief, patch = study.brief(area, from_period), study.patch_json.get(area, b"")
             areas[area] = parse_area(area, brief, content, patch, stored=True)
@@ -58,6 +61,13 @@ def under_outages(
                 ties[name] = closed
                 named.append(name)
     return replace(study, areas=areas, grid=study.grid.model_copy(update={"ties": ties})), named
+
+
+def _undated(stated: dict[str, Any], unit: str, recorded: dict[str, Any]) -> list[Any]:
+    """A unit's stated outages, but for those that the note has with their dates."""
+    own, noted = (listed({STATED: each}, STATED).get(unit, []) for each in (stated, recorded))
+    dated = [(each["from"], each.get("until")) for each in noted if each.get("counted_from")]
+    return [each for each in own if each.get("until") or (each["from"], None) not in dated]
 
 
 def _readable(recorded: dict[str, Any]) -> dict[str, list[Outage]]:

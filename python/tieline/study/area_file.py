@@ -1,11 +1,11 @@
 """An area's private file: a pglib-uc instance, with an optional network."""
 
+from dataclasses import replace
 from datetime import UTC, datetime
-from typing import Annotated, Any, Self
+from typing import Any, Self
 
 import numpy as np
 from pydantic import (
-    BeforeValidator,
     Field,
     PrivateAttr,
     ValidationInfo,
@@ -17,6 +17,13 @@ from tieline.common.arrays import Bools
 from tieline.common.pypsa_outages import CANNOT_HONOUR, without_outages
 from tieline.study.documents import Source, check_removals, parse, validated
 from tieline.study.errors import FieldError, InputError
+from tieline.study.events import (
+    Events,
+    may_have_events,
+    read_events,
+    without_events,
+    without_statements,
+)
 from tieline.study.fields import (
     MOST_PERIODS,
     Amount,
@@ -24,7 +31,6 @@ from tieline.study.fields import (
     Count,
     Flag,
     Model,
-    Moment,
     Name,
     Number,
     Series,
@@ -32,13 +38,14 @@ from tieline.study.fields import (
     forbid,
     with_default,
 )
+from tieline.study.measurements import InitialState
 from tieline.study.meshed import check_consent, check_single_bus, meshed_ties
 from tieline.study.network import Network
+from tieline.study.outages import AllOutages, Outage, Outages
 from tieline.study.own_file import ChecksPlannable, OwnFile, Start, closed_ties
 from tieline.study.own_network import own_network
 from tieline.study.patch_start import check_same_start
 from tieline.study.plannable import check_curve, check_zero_limits
-from tieline.study.recorded_measurements import RECORDED_MEASUREMENTS, with_recorded
 from tieline.study.series import all_series
 from tieline.study.statements import check_stated
 from tieline.study.store import Store
@@ -110,35 +117,6 @@ class RenewableGenerator(Model):
         return self
 
 
-class Outage(Model):
-    """When something is out of service: by the numbers of the file's periods, or by time.
-
-    `"x-booked": true` marks it as booked ahead, so that `tieline outage --over` spares it until it
-    begins. Without a mark it is booked too, unless it has begun or, in a study without times,
-    includes period 0.
-    """
-
-    since: Moment = Field(alias="from")
-    until: Moment | None = None  # when it is back
-    # When period 0 began, if the periods are those of an earlier revision with another `start`.
-    counted_from: Time | None = None
-
-    @model_validator(mode="after")
-    def _check(self) -> Self:
-        if self.until is not None and type(self.until) is not type(self.since):
-            raise FieldError("must be a period if `from` is, and a time if that is", "until")
-        if self.until is not None and self.until <= self.since:  # type: ignore[operator]
-            raise FieldError("must be after `from`", "until")
-        return self
-
-
-def _as_list(outages: object) -> object:
-    return [outages] if isinstance(outages, dict) else outages
-
-
-Outages = Annotated[list[Outage], BeforeValidator(_as_list)]
-
-
 class AreaFile(Model):
     """Everything that one operator keeps to itself."""
 
@@ -180,12 +158,14 @@ class AreaFile(Model):
     # price, than have no new schedule. See journal/shortages.md.
     shedding_price: Amount | None = None
     reserve_shortfall_price: Amount | None = None
+    initial_state: InitialState | None = None
     outages: dict[Name, Outages] = Field(default_factory=dict)
     # Those of `tieline outage`. They are kept apart so that no later `outages` can replace
     # them, and may name a unit that this revision or scenario lacks.
     recorded_outages: dict[Name, Outages] = Field(default_factory=dict)
     _removed_start: datetime | None = PrivateAttr(default=None)
     _twin: "AreaFile | str | None" = PrivateAttr(default=None)
+    _events: Events = PrivateAttr(default=Events())
 
     @model_validator(mode="after")
     def _check(self) -> Self:
@@ -201,6 +181,16 @@ class AreaFile(Model):
     def twin(self) -> "AreaFile | str | None":
         """RELAXATION, or the twin's own file. That is placed in time by itself."""
         return self._twin
+
+    @property
+    def events(self) -> Events:
+        """Its measurements, and what its outages say of the past."""
+        return self._events
+
+    def with_events(self, events: Events) -> Self:
+        area = self.model_copy()
+        area._events = events
+        return area
 
     def equipment(self) -> dict[str, Model]:
         """All that can have an outage. A shared name means a unit, and a line last of all."""
@@ -265,10 +255,6 @@ class _Recorded(Model):
     recorded_outages: dict[Name, Outages] = Field(default_factory=dict)
 
 
-class _Outages(_Recorded):
-    outages: dict[Name, Outages] = Field(default_factory=dict)
-
-
 class _Length(Model):
     time_periods: Count = Field(ge=1, le=MOST_PERIODS)
 
@@ -303,10 +289,12 @@ def parse_area_sources(
     With `unpatched`, which this same source gave, only the units that the patch names are read.
     """
     tie_names, closed = [tie.name for tie in brief.ties], closed_ties(brief)
+    has_events = may_have_events(source, patch)
 
     def validate(document: dict[str, Any]) -> AreaFile | OwnFile:
         check_consent(brief, document)
-        document = dict(document)
+        changes = patch.decode() if patch and has_events else {}
+        document = dict(without_events(document, changes) if has_events else document)
         twin = document.pop("twin", None)
         if "solver" in document:
             own = OwnFile(document)
@@ -334,19 +322,17 @@ def parse_area_sources(
             return None if twin is None else RELAXATION
         try:
             fields = AreaFile.model_fields
-            return validated(lambda own: built_in(twins_document(own, twin, fields)), document, "")
+            return validated(
+                lambda own: built_in(without_events(twins_document(own, twin, fields), {})),
+                document,
+                "",
+            )
         except InputError as error:
             raise FieldError(error.reason, "twin", *filter(None, [error.field])) from None
 
     def built_in(document: dict[str, Any]) -> AreaFile:
         AreaFile.check_known(document)
         area = AreaFile.over(document, brief.periods)
-        if isinstance(records := document.get(RECORDED_MEASUREMENTS), dict):
-            stores = {
-                name: with_recorded(store, records.get(name), area.own_start(), brief)
-                for name, store in area.storage.items()
-            }
-            area = area.model_copy(update={"storage": stores})
         if not stored:
             area.check_plannable(brief)
         if area.network is not None:
@@ -358,15 +344,19 @@ def parse_area_sources(
             area = area.model_copy(update={"network": network})
         return area
 
-    if patch is None:
-        return parse(validate, source)
-    check_same_start(source, patch)
+    if patch:
+        check_same_start(source, patch)
     area = parse(validate, source, patch)
-    check_removals(AreaFile if isinstance(area, AreaFile) else None, source, patch)
+    if has_events:
+        area = area.with_events(read_events(source, patch, stored=stored))
+    if patch is None:
+        return area
+    removals = without_statements(patch, area.solver if isinstance(area, OwnFile) else None)
+    check_removals(AreaFile if isinstance(area, AreaFile) else None, source, removals)
     if not isinstance(area, AreaFile):  # Here too, no scenario puts a unit back in service.
         recorded = "recorded_outages" in patch.decode() and source.decode().get("recorded_outages")
         document = area.document | {"recorded_outages": recorded}
-        return OwnFile(document, area.twin) if recorded else area
+        return replace(area, document=document) if recorded else area
     return _with_dates(_with_recorded_outages(area, source, patch), source, patch)
 
 
@@ -397,7 +387,7 @@ def _with_dates(area: AreaFile, source: Source, patch: Source) -> AreaFile:
     if area.start or not (area.outages or area.recorded_outages) or "start" not in patch.decode():
         return area
     start, dated = parse(Start.model_validate, source).start, {}
-    own = parse(_Outages.model_validate, source)
+    own = parse(AllOutages.model_validate, source)
     for field in ("outages", "recorded_outages"):
         before = getattr(own, field)
         dated[field] = {

@@ -5,10 +5,10 @@ import time
 from collections.abc import Mapping
 from contextlib import suppress
 from copy import deepcopy
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import datetime, timedelta
 from pkgutil import resolve_name
-from typing import Any, Protocol, runtime_checkable
+from typing import Any, Protocol, Self, runtime_checkable
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -23,6 +23,7 @@ from tieline.external.engine import ProgramEngine
 from tieline.external.program import SOLVER, ExternalProgram
 from tieline.study.documents import list_lengths
 from tieline.study.errors import FieldError
+from tieline.study.events import Events
 from tieline.study.fields import Model, Time
 from tieline.study.timeline import Timeline, since_midnight_ms
 from tieline.study.times import MS, passed_periods, start_of, time_text
@@ -73,6 +74,10 @@ class OwnFile:
 
     document: dict[str, Any]
     twin: Model | str | None = None  # as in an AreaFile
+    events: Events = field(default_factory=Events)
+
+    def with_events(self, events: Events) -> Self:
+        return replace(self, events=events)
 
     @property
     def solver(self) -> str:

@@ -8,10 +8,11 @@ import numpy as np
 
 from tieline.common.arrays import Bools, Ints
 from tieline.common.forgotten_outages import FORGOTTEN
-from tieline.study.area_file import AreaFile, Outage, RenewableGenerator
+from tieline.study.area_file import AreaFile, RenewableGenerator
 from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import Model
 from tieline.study.network import Line, Network
+from tieline.study.outages import Outage, midnights
 from tieline.study.series import at_periods
 from tieline.study.store import Store
 from tieline.study.timeline import Timeline, since_midnight_ms
@@ -114,17 +115,22 @@ def _span(begins: datetime, ends: datetime) -> str:
 def _dated(
     outages: list[Outage], file: AreaFile, brief: border_pb2.Brief, *, began_earlier: bool
 ) -> Iterator[Outage]:
-    """Periods that have no date count from midnight, and recur with the file's series."""
+    """Periods that have no date count from midnight, and recur with the file's series.
+
+    A gateway dates each outage without an end. A scenario's has no date, nor has an old version's.
+    """
     for outage in outages:
-        if isinstance(outage.since, datetime) or (
+        if outage.daily:
+            for midnight in midnights(brief):
+                yield outage.model_copy(update={"counted_from": midnight})
+        elif isinstance(outage.since, datetime) or (
             (outage.counted_from or file.start) and (start_of(brief) or file.own_start())
         ):
             yield outage
         elif outage.until is None and began_earlier:  # It must not begin anew in each horizon.
             yield outage.model_copy(update={"since": 0})
         elif since_midnight_ms(brief):
-            timeline = Timeline.of(None, file.time_periods, brief)
-            for midnight in (timeline.start, timeline.start + timeline.repeats_ms * MS):
+            for midnight in midnights(brief):
                 yield outage.model_copy(update={"counted_from": midnight})
         else:
             yield outage
@@ -189,19 +195,3 @@ def _opened(
 
 def _zeroed(item: Item, out: Bools, *fields: str) -> Item:
     return item.model_copy(update={field: getattr(item, field) * ~out for field in fields})
-
-
-def measured_period(source: str, store: str, file: AreaFile, brief: border_pb2.Brief) -> int:
-    """The period of the horizon that began nearest to a store's measurement. It may be outside."""
-    measured, start = file.storage[store].measured, start_of(brief) or file.own_start()
-    assert measured
-    at, length, field = measured.at, brief.period_ms * MS, f"storage.{store}.measured.at"
-    if start is None:
-        if isinstance(at, datetime):
-            raise InputError(source, field, "is a time, but the run has none")
-        return at
-    if isinstance(at, int):
-        if not (counted_from := file.own_start()):
-            raise InputError(source, field, "must be a time, since the run has a start")
-        return at + round((counted_from - start) / length)
-    return round((at - start) / length)

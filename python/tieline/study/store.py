@@ -5,21 +5,11 @@ from typing import Annotated, Any, Self
 from pydantic import Field, model_validator
 
 from tieline.study.errors import FieldError
-from tieline.study.fields import Amount, AmountSeries, Flag, Model, Moment, Number, forbid
+from tieline.study.fields import Amount, AmountSeries, Flag, Model, Number, forbid
+from tieline.study.measurements import GAUGE_ERROR
 
 Efficiency = Annotated[float, Field(gt=0, le=1)]
 _ZEROS: Any = Field(default=0, validate_default=True)
-_OVERFULL = 1.05  # a gauge may read a little above the stated capacity
-
-
-class Measurement(Model):
-    """A store's level as a period began.
-
-    area/model/store_account.py says how it counts.
-    """
-
-    at: Moment
-    level_mwh: Amount
 
 
 class Store(Model):
@@ -36,23 +26,16 @@ class Store(Model):
     inflow_mw: AmountSeries = _ZEROS
     cost_per_mwh: Number = 0.0
     holds_reserve: Flag = False
-    measured: Measurement | None = None
 
     @model_validator(mode="after")
     def _check(self) -> Self:
         forbid(self.minimum_mwh > self.capacity_mwh, "is above capacity_mwh", "minimum_mwh")
         if self.final_mwh is not None and self.final_mwh > self.capacity_mwh.max():
             raise FieldError("is above capacity_mwh", "final_mwh")
-        if self.measured and not self.could_hold(self.measured.level_mwh):
-            reason = (
-                "is over 5% above the highest capacity_mwh. If that has been cut, and the level is "
-                "right, give it as a series whose first period has room for the level"
-            )
-            raise FieldError(reason, "measured", "level_mwh")
         return self
 
     def could_hold(self, level_mwh: float) -> bool:
-        return bool(level_mwh <= _OVERFULL * self.capacity_mwh.max())
+        return bool(level_mwh <= (1 + GAUGE_ERROR) * self.capacity_mwh.max())
 
     @property
     def least_final_mwh(self) -> float:

@@ -144,11 +144,12 @@ SLOW = RUNNING | {"must_run": 1, "ramp_down_limit": 10, "time_down_minimum": 2}
     ("outage", "on"),
     [
         ({"from": 1}, [1, 0, 0, 0, 0, 0]),
-        ({"from": 0, "until": 2}, [1, 0, 0, 1, 1, 1]),  # it rests for longer than the outage
+        ({"from": 0, "until": 2}, [1, 0, 1, 1, 1, 1]),  # it has rested since period 0
+        ({"from": 1, "until": 2}, [1, 0, 0, 1, 1, 1]),  # it rests for longer than the outage
         ({"from": 3, "until": 4}, [1, 1, 1, 0, 0, 1]),
         ({"from": 2, "until": 5}, [1, 1, 0, 0, 0, 1]),  # too soon to ramp down for
         ({"from": "2030-01-01T03:59Z", "until": "2030-01-01T05:01Z"}, [1, 1, 1, 0, 0, 0]),
-        ({"from": 0, "until": 1}, [1, 1, 1, 1, 1, 1]),
+        ({"from": 0, "until": 1}, [1, 0, 1, 1, 1, 1]),
         ([{"from": 1}, {"from": 3, "until": 4}], [1, 0, 0, 0, 0, 0]),
         ([{"from": 1, "until": 2}, {"from": 5}], [1, 0, 0, 1, 1, 0]),
         ({"from": 27, "until": 28, "counted_from": "2029-12-31T00:00Z"}, [1, 1, 1, 0, 0, 1]),
@@ -161,7 +162,7 @@ def test_a_unit_is_off_during_its_outage(outage: Any, on: list[int]) -> None:
     (made,), _ = solve(area)
     assert made.thermal["g"].on.astype(int).tolist() == on
     stays_on = replace(made, thermal={**made.thermal, "g": base.thermal["g"]})
-    assert ("outage" in rules(area, stays_on)) == (0 in on)
+    assert ("min_down" if outage == {"from": 0, "until": 1} else "outage") in rules(area, stays_on)
 
 
 def test_the_builder_and_the_validator_agree_on_a_must_run_unit_with_any_outages() -> None:

@@ -7,7 +7,7 @@ from random import Random
 import numpy as np
 import pytest
 from tieline.area.model.inputs import AreaInputs
-from tieline.study import parse_area
+from tieline.study import InputError, parse_area
 from tieline.v1.worker_pb2 import GetInputsResponse
 
 from tests.area.model.test_stores import AREA, PERIODS, PRICES, STORE, inputs, planned, time
@@ -70,30 +70,45 @@ def test_measuring_the_planned_level_changes_nothing_whatever_the_file_says_of_p
     assert opening_mwh(LAKE | measured(1, 480) | {"inflow_mw": 150}, plan, 4) == 420
 
 
-@pytest.mark.parametrize(("first", "hour"), [(2, 0), (4, 0), (1, 3)])
-def test_a_plan_that_was_stored_without_accounts_has_counted_its_measurement(first, hour):
-    plan = version(store := LAKE | measured(1, 300), version(LAKE), first=2)
-    stored = replace(plan, initial=plan.initial.model_copy(update={"accounts": {}}))
-    assert opening_mwh(store, stored, first, hour) == 300 - (hour + first - 1) * 20
+def test_a_withdrawn_measurement_is_undone_although_kept_periods_follow_from_it():
+    plan = version(LAKE | measured(1, 300), version(LAKE), first=2)
+    rolled = version(LAKE, plan, hour=3)
+    events = {"x-events": {"stores": {"s": [measured(1, 300) | {"withdrawn": True}]}}}
+    for base, first, hour in (plan, 2, 0), (plan, 4, 0), (plan, 1, 3), (rolled, 1, 3):
+        given = inputs(LAKE, base, first, hour, **events)
+        assert given.file.storage["s"].initial_mwh == 500 - 20 * (hour + first)
+    undone = version(LAKE, plan, 4, **events)
+    assert inputs(LAKE, undone, 3, 0, **events).file.storage["s"].initial_mwh == 500 - 3 * 20
 
 
-@pytest.mark.parametrize("first", [2, 3, 5])
-def test_a_stored_plans_step_is_not_taken_for_spill(first):
-    river = LAKE | {"inflow_mw": 100, "capacity_mwh": 5000, "final_mwh": 980}
-    plan = version(
-        store := river | measured(1, 580 - 90) | {"final_mwh": 890}, version(river), first=2
-    )
-    stored = replace(plan, initial=plan.initial.model_copy(update={"accounts": {}}))
-    assert opening_mwh(store, stored, first) == pytest.approx(490 + (first - 1) * 80)
+@pytest.mark.parametrize(("first", "hour"), [(3, 0), (1, 3)])
+def test_a_store_has_not_given_what_was_planned_in_its_outage(first, hour):
+    river, out = LAKE | {"inflow_mw": 5}, {"outages": {"s": {"from": time(1), "until": time(3)}}}
+    plan = version(river | {"final_mwh": 410})
+    right_mwh = 500 - 15 * (hour + first) + 2 * 20
+    for base in plan, version(river | {"final_mwh": 410 - 15 * hour}, plan, hour=hour):
+        given = inputs(river, base, first, hour, **out)
+        assert given.file.storage["s"].initial_mwh == pytest.approx(right_mwh)
+    counted = version(river | {"final_mwh": right_mwh - 15 * (6 - first)}, plan, first, hour, **out)
+    for outages in out, {}:  # It counts once, and stays counted once it is repaired.
+        given = inputs(river, counted, first + 1, hour, **outages)
+        assert given.file.storage["s"].initial_mwh == pytest.approx(right_mwh - 15)
 
 
 def without_accounts(plan):
     return replace(plan, initial=plan.initial.model_copy(update={"accounts": {}}))
 
 
-def upgraded_mwh(store, base, first, hour=0, checked=None):
-    """The opening level, after plans that were stored without accounts."""
+def upgraded_mwh(store, base, first, hour=0, checked=None, unstated=None):
+    """The opening level, after plans that were stored without accounts. The migration has found
+    that a measurement may have been counted up to period `unstated`."""
     file = AREA | {"storage": {"s": STORE | store}, "start": time(0), "time_periods": 24}
+    if unstated is not None:
+        recorded = {"s": [{"measured": store["measured"]}] if "measured" in store else []}
+        file["x-events"] = {
+            "stores": recorded,
+            "unstated": {"stores": ["s"], "from_period": unstated},
+        }
     message = GetInputsResponse(
         area="a",
         brief=inputs(store, base, first, hour).brief,
@@ -104,53 +119,43 @@ def upgraded_mwh(store, base, first, hour=0, checked=None):
     return given.file.storage["s"].initial_mwh
 
 
-def test_a_derated_store_does_not_count_a_stored_plans_measurement_again():
-    earlier = version(store := LAKE | measured(1, 300), version(LAKE), first=2)
-    rolled = version(store, earlier, hour=3)
-    assert upgraded_mwh(store | {"discharge_mw": 5}, rolled, 1, 3) == 300 - 3 * 20
-
-
-def test_a_raised_efficiency_makes_no_step_in_a_stored_plan():
+def test_a_stored_plan_whose_store_was_never_measured_is_continued_as_it_is():
     plan = version(LAKE | {"discharge_efficiency": 0.8})
     assert upgraded_mwh(LAKE | {"discharge_efficiency": 1}, plan, 2) == 500 - 2 * 20 / 0.8
-
-
-def test_a_measurement_that_an_earlier_stored_plan_has_counted_counts_once():
-    earlier = version(store := LAKE | measured(1, 300), version(LAKE), first=2)
-    assert upgraded_mwh(store, version(store, earlier, hour=3), 1, 3) == 300 - 3 * 20
-
-
-def test_an_older_measurement_does_not_undo_a_stored_plans_step():
-    rolled = version(LAKE, version(LAKE), hour=3)
-    plan = version(LAKE | measured(4, 200), rolled, first=1, hour=3)
-    assert upgraded_mwh(LAKE | measured(2, 400), plan, 2, 3) == 200 - 20
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue W557: no step is on record"
-)
-@pytest.mark.parametrize(("first", "hour"), [(2, 0), (0, 2)])
-def test_a_stored_plans_step_outlasts_a_file_that_lacks_its_measurement(first, hour):
-    plan = version(LAKE | measured(1, 300), version(LAKE), first=2)
-    assert upgraded_mwh(LAKE, plan, first, hour) == 300 - 20
-
-
-def test_a_stored_version_that_lost_a_step_is_checked_as_it_was_made():
-    plan = version(LAKE | measured(1, 300), version(LAKE), first=2)
-    assert upgraded_mwh(LAKE, plan, 2, checked=without_accounts(plan)) == 500 - 2 * 20
-
-
-def test_a_lower_forecast_of_inflow_makes_no_step_in_a_stored_plan():
     plan = version(LAKE | {"inflow_mw": 100, "final_mwh": 980})
     assert upgraded_mwh(LAKE | {"inflow_mw": 10}, plan, 2) == 500 + 2 * 80
+    assert upgraded_mwh(LAKE | measured(1, 300), plan, 2) == 300 + 80
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue W557: the changes since are unknown"
-)
-def test_a_measurement_from_before_a_stored_roll_is_followed_by_the_published_changes():
+@pytest.mark.parametrize(("first", "hour"), [(2, 0), (4, 0), (0, 2), (1, 3)])
+def test_a_stored_plan_that_may_have_counted_a_measurement_needs_the_level_once(first, hour):
+    plan = version(LAKE | measured(1, 300), version(LAKE), first=2)
+    for stated in LAKE, LAKE | measured(1, 300):
+        with pytest.raises(InputError, match=r"storage\.s\.measured: must give a recent level"):
+            upgraded_mwh(stated, plan, first, hour, unstated=2)
+    now = hour + first
+    for at in {now, min(now, 3)}:
+        level_mwh = upgraded_mwh(
+            LAKE | measured(at, 300 - 20 * (at - 1)), plan, first, hour, unstated=2
+        )
+        assert level_mwh == 300 - 20 * (now - 1)
+
+
+def test_a_measurement_from_before_a_stored_roll_cannot_be_followed_and_says_so():
     rolled = version(LAKE, version(LAKE), hour=3)
-    assert upgraded_mwh(LAKE | measured(2, 300), rolled, 1, 3) == 300 - 2 * 20
+    with pytest.raises(InputError, match="must give a recent level"):
+        upgraded_mwh(LAKE | measured(2, 300), rolled, 1, 3)
+    assert upgraded_mwh(LAKE | measured(3, 280), rolled, 1, 3) == 300 - 2 * 20
+
+
+@pytest.mark.parametrize("first", [2, 4])
+def test_a_stored_version_is_read_back_as_it_was_made(first):
+    earlier = version(LAKE)
+    plan = version(store := LAKE | measured(1, 300), earlier, first=2)
+    base, made = (earlier, plan) if first == 2 else (plan, version(store, plan, first))
+    assert upgraded_mwh(store, base, first, checked=without_accounts(made)) == 300 - 20 * (
+        first - 1
+    )
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -199,19 +204,18 @@ def test_the_level_that_a_restored_area_has_stated_stays_counted():
 
 
 @pytest.mark.parametrize(
-    ("recorded", "stated", "right_mwh"),
+    ("recorded", "right_mwh"),
     [
-        (measured(2, 100), {}, 100),
-        (measured(2, 100), measured(1, 300), 100),
-        (measured(2, 100), measured(2, 300), 300),
-        (measured(5, 100), measured(1, 300), 300),
-        (measured(2, 9000), {}, 500),
-        ({"measured": {"at": 2, "level_mwh": 100}}, {}, 500),
-        ({"measured": {"at": 1, "counted_from": time(1), "level_mwh": 100}}, measured(1, 3), 100),
+        ([measured(2, 100), measured(1, 300)], 100),
+        ([measured(2, 100), measured(2, 300)], 300),
+        ([measured(1, 300), measured(5, 100)], 300),
+        ([measured(1, 300), measured(2, 100) | {"withdrawn": True}], 300),
+        ([{"measured": {"at": 2, "level_mwh": 100}, "after_version": 1}], 500),
+        ([{"measured": {"at": 1, "level_mwh": 100}, "counted_from": time(1)}, measured(1, 3)], 100),
     ],
-    ids=["alone", "later", "corrected", "not yet", "overfull", "undated", "by period"],
+    ids=["later", "corrected", "not yet", "withdrawn", "of a day without times", "by period"],
 )
-def test_the_gateways_record_counts_if_it_is_the_latest_that_fits(recorded, stated, right_mwh):
-    record = {"x-recorded_measurements": {"s": recorded["measured"]}}
-    given = inputs(IDLE | stated, version(IDLE), 3, 0, **record)
+def test_the_latest_of_the_gateways_record_counts_in_place_of_the_files_own(recorded, right_mwh):
+    record = {"x-events": {"stores": {"s": recorded}}}
+    given = inputs(IDLE | measured(3, 7), version(IDLE), 3, 0, **record)
     assert given.file.storage["s"].initial_mwh == right_mwh

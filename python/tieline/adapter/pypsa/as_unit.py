@@ -71,7 +71,7 @@ def as_unit(
         startups=(Startup(float(generator.start_up_cost[0]), 1, 1, always, ~always),),
         initially_on=held > 0,
         initial_mw=low if initial_mw is None else initial_mw,
-        must_be_on=is_kept & (held > 0) if outage.trips_at is None else outage.must_be_on,
+        must_be_on=outage.must_be_on | (is_kept & (held > 0) & (outage.trips_at is None)),
         must_be_off=(is_kept & (held < 0)) | is_unavailable,
         trips_at=outage.trips_at or None,
         cost_factor=factor,

@@ -19,9 +19,10 @@ from pydantic import (
 from tieline.adapter import Area
 from tieline.adapter.big_m import LARGEST_M
 from tieline.common.arrays import Floats
-from tieline.study.area_file import Outages
 from tieline.study.errors import FieldError
 from tieline.study.fields import Amount, Count, Flag, Model, Name, Number, Positive, Series, Time
+from tieline.study.measurements import InitialState
+from tieline.study.outages import Outages
 from tieline.study.statements import shedding_among
 
 _SERIES: TypeAdapter[Floats] = TypeAdapter(Series)
@@ -275,6 +276,7 @@ class NetworkFile(Model):
 
     solver: str
     start: Time | None = None
+    initial_state: InitialState | None = None
     # The consents are off as in study/area_file.py, which has the gains, reasons and journal
     # entries. Only the built-in solver makes offers, so `share_offers` gains nothing here.
     share_market_flows: bool = False

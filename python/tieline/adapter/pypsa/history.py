@@ -6,6 +6,7 @@ and minimum times reach further back, so a plan has counters beside PyPSA's own 
 
 from collections.abc import Iterator, Mapping
 from hashlib import sha256
+from typing import Any
 from zlib import crc32
 
 import numpy as np
@@ -18,14 +19,16 @@ from tieline.adapter.pypsa.file import (
     GlobalConstraint,
     Link,
     NetworkFile,
+    StorageUnit,
     Store,
 )
 from tieline.adapter.pypsa.gap import limits_of, unavailable
 from tieline.adapter.pypsa.outage_periods import outages_before
 from tieline.area.model.assemble import DECIMALS
 from tieline.area.model.gap_rules import SKIPPED_DAY, Standing, across_gap, periods_in_service
+from tieline.area.model.unit_account import State
 from tieline.common.arrays import Bools, Floats
-from tieline.common.pypsa_plans import PLANNED
+from tieline.common.pypsa_plans import PLANNED, REAL_STATE
 from tieline.common.solver_interface import GAP
 from tieline.study.errors import FieldError
 
@@ -64,10 +67,18 @@ class History:
         # After a gap, `latest` has the least output that each can have reached. Its first step up
         # may be longer by so much, since it can also have reached more.
         self.leeway_mw: dict[str, float] = {}
+        real = area.file.get(REAL_STATE, {})
+        self._real: dict[str, dict[str, Any] | None] = real.get("units", {})
         self._counted_on = {name: self._count_on(name) for name in file.generators}
         self.after_gap: dict[str, Standing] = {}  # by committable generator
         if gap := int(self._last(GAP)):
             self._cross_gap(gap)
+        self.latest |= real.get("levels", {})
+        for name, state in self._real.items():
+            if state and name in file.generators:
+                self.latest[f"generators/{name}/p"] = state["mw"]
+                self.leeway_mw.pop(f"generators/{name}/p", None)
+                self.after_gap.pop(name, None)
         self._planned = self._last(PLANNED) or self._length
         # How much of each budget the file's periods before the open ones have used.
         self.spent = {name: self._spent(name) for name in file.global_constraints}
@@ -83,7 +94,8 @@ class History:
         """Earlier releases counted a trip from the period before, in which the unit still ran."""
         counts = self._past(counter_name("periods_on", f"generators/{name}"))
         counted = int(counts[-1]) if self._length else 0
-        if self._recounts and counted < 0 and (ran := np.flatnonzero(counts > 0)).size:
+        recounts = self._recounts and name not in self._real
+        if recounts and counted < 0 and (ran := np.flatnonzero(counts > 0)).size:
             rested = self._length - 1 - int(ran[-1])
             if counted == -rested - 1 and not self._past(GAP)[ran[-1] :].any():
                 self._has_recounted = True
@@ -155,6 +167,8 @@ class History:
         counted = self._counted_on[name]
         if not generator.committable:
             return max(counted, 1)
+        if state := self._real.get(name):
+            return int(max(state["periods"], 1) * (1 if state["on"] else -1))
         if unit := self.after_gap.get(name):
             return unit.periods if unit.on else -unit.periods
         stated = _stated_periods_on(generator)
@@ -166,13 +180,43 @@ class History:
             return stated
         return int(_counted_on(stated, self._area.past.get(f"{item}/status", [1]))[-1])
 
+    def has_just_switched(self, name: str) -> bool:
+        """As the first open period begins. `periods_on` cannot say so, and has one period more."""
+        state = self._real.get(name)
+        return bool(state and not state["periods"] and self._file.generators[name].committable)
+
+    def states(self, name: str, generator: Generator) -> list[State]:
+        """As planned, at the ends of the last periods before the open ones."""
+        item, held = f"generators/{name}", self.periods_on(name, generator)
+        stated = _stated_periods_on(generator) if generator.committable else 1
+        counts, mw = self._past(counter_name("periods_on", item)), self._past(f"{item}/p")
+        known = int(np.logical_and.accumulate(counts[::-1] != 0).sum())
+        rows = [*zip(counts[::-1][:known].tolist(), mw[::-1].tolist(), strict=False)][::-1]
+        if known == self._length and self._planned == known:  # They began as the file says.
+            rows.insert(0, (stated, generator.p_init))
+        rows = rows or [(held, self.latest.get(f"{item}/p", generator.p_init))]
+        least_mw = float(generator.p_nom * generator.p_min_pu[0])
+        return [
+            State(count > 0, int(abs(count)), (least_mw if mw is None else mw) * (count > 0))
+            for count, mw in rows
+        ]
+
+    def levels_mwh(self, series: str, store: StorageUnit | Store) -> Floats:
+        """Likewise, since the file last lacked the store."""
+        values = self._values(series)
+        is_there = self._existed(series) & (np.abs(values - self._past(series)) < 1e-6)
+        known = values[self._length - int(np.logical_and.accumulate(is_there[::-1]).sum()) :]
+        if len(known) == self._length == self._planned and not (store.is_cyclic and len(known)):
+            return np.append(_stated_level(store), known)
+        return known if len(known) else np.array([self.level_before(series, store)])
+
     def counters(self, plan: Mapping[str, ArrayLike]) -> dict[str, Floats]:
         """Those of a plan, calculated from its numbers as they will be published."""
         area, file, steps = self._area, self._file, np.arange(1.0, self._area.periods + 1)
         ones, counters = np.ones(area.periods), {PLANNED: self._planned + steps}
         for name, generator in file.generators.items():
             status = plan[f"generators/{name}/status"] if generator.committable else ones
-            before = self.periods_on(name, generator)
+            before = self.periods_on(name, generator) * (not self.has_just_switched(name))
             counters[counter_name("periods_on", f"generators/{name}")] = _counted_on(before, status)
         for kind, attribute in _LEVELS.items():
             for name, store in getattr(file, kind).items():
@@ -236,6 +280,23 @@ class History:
                 name,
             )
         return float(use[in_file > 0].sum())
+
+    def check_budgets_stated(self) -> None:
+        """Plans without the SUBJECT counter may have counted cyclic storage, by unknown weights."""
+        if not any(series.startswith("history/cycle/") for series in self._area.past):
+            return
+        in_file = np.arange(-self._length, 0) + self._area.from_period >= 0
+        for name in self._file.global_constraints:
+            counted, subject = (
+                self._past(counter_name(kind, f"global_constraints/{name}"))
+                for kind in ("counted", SUBJECT)
+            )
+            if (in_file & (counted > 0) & (subject == 0)).any():
+                reason = (
+                    "was counted by an earlier release, which included cyclic storage. Begin the "
+                    "file at the run's first open period, with what is then left as the `constant`"
+                )
+                raise FieldError(reason, "global_constraints", name)
 
     def _use(self, constraint: GlobalConstraint) -> Floats:
         """In each past period, by today's components, for periods whose plan did not count it."""

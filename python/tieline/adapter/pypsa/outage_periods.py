@@ -7,7 +7,7 @@ import numpy as np
 from tieline.adapter import Area
 from tieline.adapter.pypsa.file import NetworkFile
 from tieline.common.arrays import Bools
-from tieline.study.area_file import Outage
+from tieline.study.outages import Outage
 
 
 def out_periods(file: NetworkFile, area: Area, name: str) -> Bools:

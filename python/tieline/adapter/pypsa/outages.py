@@ -1,6 +1,7 @@
 """Recorded outages in PyPSA's terms. area/model/outage_rules.py has the rules."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 from functools import partial
 from typing import Any
 
@@ -76,13 +77,20 @@ def _course(name: str, generator: Generator, history: History, out: Bools) -> Co
     is_lost = not np.any(_range_mw(generator)[1] > 0)
     if is_lost and history.latest.get(f"generators/{name}/p", 0) > NOISE_MW:
         out = np.ones_like(out)  # A unit whose maximum has become 0 has tripped.
-    return course(
+    is_fresh = history.has_just_switched(name)
+    outage = course(
         out,
         running=held > 0,
         can_shut_down=partial(_can_shut_down, generator, before_mw, leeway_mw),
-        periods_to_run=generator.min_up_time - held,
+        periods_to_run=generator.min_up_time - held + is_fresh,
         min_down_periods=generator.min_down_time,
     )
+    if not is_fresh or outage.trips_at is not None:
+        return outage
+    period = np.arange(len(out))
+    if held > 0:
+        return replace(outage, must_be_on=period < generator.min_up_time)
+    return replace(outage, must_be_off=out | (period < generator.min_down_time))
 
 
 def _can_shut_down(generator: Generator, before_mw: float, leeway_mw: float, stops: range) -> bool:

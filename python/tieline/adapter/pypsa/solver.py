@@ -14,10 +14,12 @@ from tieline.adapter.pypsa.file import NetworkFile
 from tieline.adapter.pypsa.history import History
 from tieline.adapter.pypsa.levels import giving_way
 from tieline.adapter.pypsa.outages import taken_out
+from tieline.adapter.pypsa.plant import own_store, own_unit
 from tieline.adapter.pypsa.reach import level_limits, with_reachable_set_points
 from tieline.adapter.pypsa.rules import Rules
 from tieline.adapter.pypsa.translation import PypsaTranslation
 from tieline.area.model.level_price import Miss, write_off_price
+from tieline.area.model.real_state import OwnStore, OwnUnit
 from tieline.common.arrays import Floats
 from tieline.study.errors import FieldError
 
@@ -37,7 +39,8 @@ class PypsaSolver(Solver):
     def __init__(self, area: Area) -> None:
         if not find_spec("pypsa"):
             raise FieldError("needs PyPSA: install tieline[pypsa]", "solver")
-        self._history = History(NetworkFile.read(area), area)
+        self._read = NetworkFile.read(area)
+        self._history = History(self._read, area)
         self._stated, courses = taken_out(self._history.with_cycles_closed(), area, self._history)
         self._area = area
         self._file = with_reachable_set_points(self._stated, area, self._history)
@@ -104,6 +107,15 @@ class PypsaSolver(Solver):
             for name, item in getattr(self._stated, kind).items():
                 taken_mw = np.maximum(-item.p_nom * item.p_min_pu, 0)
                 yield f"{kind}/{name}", taken_mw, np.maximum(item.p_nom * item.p_max_pu, 0)
+
+    def check_follows_past(self) -> None:
+        self._history.check_budgets_stated()
+
+    def unit(self, name: str) -> OwnUnit | None:
+        return own_unit(self._read, self._history, name)
+
+    def store(self, name: str) -> OwnStore | None:
+        return own_store(self._read, self._area, self._history, name)
 
     def violations(self, dispatch: Dispatch) -> Iterable[str]:
         return self._rules(dispatch).violations()

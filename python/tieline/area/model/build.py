@@ -54,7 +54,7 @@ def build_problem(inputs: AreaInputs) -> AreaProblem:
 
     off, past = UnitPlan.off(inputs.brief.periods), inputs.past.thermal
     units = (
-        build_unit(inputs, name, generator_bus(name), past.get(name, off))
+        build_unit(inputs, name, generator_bus(name), inputs.as_it_was(name, past.get(name, off)))
         for name in file.thermal_generators
     )
     renewables = (

@@ -68,7 +68,7 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
         must_be_on = _between_outages(generator, state, out)
     elif generator.must_run:
         # (11). In mid-horizon a unit that has only just become must-run first rests out its time.
-        must_be_on |= ~must_be_off if inputs.follows_on else True
+        must_be_on |= ~must_be_off if inputs.follows_on or name in inputs.real_states else True
     if generator.available_mw is not None:
         must_be_off = must_be_off | (generator.available_mw[from_period:] < low)
     for clash in np.flatnonzero(must_be_on & (must_be_off | (high < low))):
@@ -96,7 +96,13 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
         min_down_periods=_rest_periods(generator),
         curve_mw=curve_mw,
         curve_cost=curve_cost,
-        startups=_startups(generator, past_on, from_period + np.arange(periods), inputs.rolled),
+        startups=_startups(
+            generator,
+            past_on,
+            inputs.real_stops(name),
+            from_period + np.arange(periods),
+            inputs.rolled,
+        ),
         initially_on=state.on,
         initial_mw=state.output_mw,
         must_be_on=must_be_on,
@@ -263,7 +269,7 @@ def _obligations(generator: ThermalGenerator, state: _State, periods: int) -> tu
 
 
 def _startups(
-    generator: ThermalGenerator, past_on: Bools, period: Ints, rolled: bool
+    generator: ThermalGenerator, past_on: Bools, stops: list[int], period: Ints, rolled: bool
 ) -> tuple[Startup, ...]:
     """(7) and (15) count time from the start of the horizon, whichever period a run starts at.
 
@@ -274,7 +280,8 @@ def _startups(
     if len(generator.startup) == 1:
         return (cold,)
     was_on = np.append(generator.unit_on_t0, past_on)
-    lags = period[:, None] - np.flatnonzero(was_on[:-1] & ~was_on[1:])  # since each past stop
+    stops = [*stops, *np.flatnonzero(was_on[:-1] & ~was_on[1:])]
+    lags = period[:, None] - np.array(stops, int)  # since each past stop
     startups = []
     for category, colder in pairwise(generator.startup):
         early = period + 1 < colder.lag

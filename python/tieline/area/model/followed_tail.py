@@ -3,7 +3,8 @@
 from copy import deepcopy
 
 from tieline.area.model.plan import Plan
-from tieline.area.model.store_account import Ledger, with_readings
+from tieline.area.model.real_state import with_readings
+from tieline.area.model.store_account import Ledger
 from tieline.study import AreaFile, OwnFile
 from tieline.study.times import unix_ms
 from tieline.v1.border_pb2 import Brief
@@ -19,7 +20,7 @@ def left_by_tail(file: AreaFile | OwnFile, brief: Brief, tail: Plan) -> dict[str
         return {}
     if isinstance(file, OwnFile):
         return {name: float(row[passed - 1]) for name, row in tail.series.items()}
-    record = with_readings(tail.area, file, own, tail.initial, tail)
+    record = with_readings(file, own, tail.initial, tail)
     return {
         name: max(float(Ledger(name, record, tail, brief.periods).openings_mwh[passed]), 0)
         for name in tail.storage

@@ -7,10 +7,14 @@ measurement.
 
 from copy import deepcopy
 
-from tieline.area.model.gap_rules import SKIPPED_DAY, Limits, Standing, across_gap, in_gap
+from tieline.area.model.gap_rules import SKIPPED_DAY, Standing, across_gap, in_gap
 from tieline.area.model.plan import Initial, Plan, UnitState
+from tieline.area.model.real_state import (
+    accounts_after_a_gap,
+    limits_of,
+    with_accounts_across_a_gap,
+)
 from tieline.area.model.rolling import roll
-from tieline.area.model.store_account import accounts_after_a_gap
 from tieline.common.pypsa_plans import PERIODS_ON
 from tieline.common.solver_interface import GAP
 from tieline.study import AreaFile, OwnFile
@@ -60,8 +64,8 @@ def after_a_gap(plan: Plan, file: AreaFile | OwnFile, brief: Brief) -> Initial:
             outages = outages_before(plan.area, name, file, brief, gap)
             outages += _unavailable(unit, file, brief, gap)
             stated = _stated(unit) if restates else None
-            units[name] = across_gap(units[name], _limits(unit), gap, outages, stated)
-    return Initial(
+            units[name] = across_gap(units[name], limits_of(unit), gap, outages, stated)
+    after = Initial(
         carried=True,
         flows={},
         thermal={
@@ -73,13 +77,7 @@ def after_a_gap(plan: Plan, file: AreaFile | OwnFile, brief: Brief) -> Initial:
         accounts=accounts if left.initial.storage else {},
         series=series,
     )
-
-
-def _limits(unit: ThermalGenerator) -> Limits:
-    low, up, down = unit.power_output_minimum, unit.ramp_up_limit, unit.ramp_down_limit
-    start, stop = min(unit.ramp_startup_limit, low + up), min(unit.ramp_shutdown_limit, low + down)
-    times = unit.time_up_minimum, unit.time_down_minimum
-    return Limits(low, unit.power_output_maximum, up, down, start, stop, *times)
+    return with_accounts_across_a_gap(after, left.initial, gap, brief.periods)
 
 
 def _stated(unit: ThermalGenerator) -> Standing:

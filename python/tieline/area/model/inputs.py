@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
 from typing import Self
 
+from tieline.area.model import real_state
 from tieline.area.model.border import border_of
 from tieline.area.model.change_of_format import check_format_of_past
 from tieline.area.model.followed_tail import left_by_tail
@@ -12,7 +13,7 @@ from tieline.area.model.gap import after_a_gap, is_gap_after
 from tieline.area.model.level_price import HasLevels
 from tieline.area.model.mesh import Mesh, shifters_flows_mw
 from tieline.area.model.overhead import overhead
-from tieline.area.model.plan import Initial, Plan
+from tieline.area.model.plan import Initial, Plan, UnitPlan
 from tieline.area.model.ramp_start import RampStart, ramp_start
 from tieline.area.model.rolling import (
     carry_ties,
@@ -22,13 +23,13 @@ from tieline.area.model.rolling import (
     roll,
     series_before,
 )
-from tieline.area.model.store_account import with_accounts, with_readings
 from tieline.area.model.store_levels import (
     carry_stores,
     check_levels_known,
     check_own_levels_known,
     final_level_prices,
 )
+from tieline.area.model.unit_account import State
 from tieline.area.model.unplanned import through_unplanned_periods
 from tieline.common.arrays import Floats
 from tieline.common.border import Border
@@ -36,6 +37,7 @@ from tieline.common.solver_interface import Engine
 from tieline.external.program import ExternalProgram
 from tieline.study import AreaFile, InputError, OwnFile, Study, parse_area
 from tieline.study.documents import validated
+from tieline.study.events import Events
 from tieline.study.meshed import base_of_ties, check_listed_ties
 from tieline.study.network import Network
 from tieline.study.own_file import ChecksPast
@@ -82,10 +84,18 @@ class AreaInputs:
         *,
         stored: bool = False,
         left: Mapping[str, float] | None = None,
+        made: Plan | None = None,
     ) -> Self:
-        """Bring a file and a base plan to the run's horizon, or raise InputError."""
-        if isinstance(file, AreaFile) and base and bool(base.start) == bool(brief.start_unix_ms):
-            base = with_accounts(base, file, brief)
+        """Bring a file and a base plan to the run's horizon, or raise InputError.
+
+        A plan that was `made` in that run says from which measured states it began. If it is
+        `stored`, nothing else counts.
+        """
+        if stored and made:
+            file = file.with_events(Events())
+        if base:
+            real_state.check_levels_stated(name, file.events, brief, base)
+            base = real_state.with_open_accounts(base, file.events)
         stated, earlier = file, base if base and is_gap_after(base, file, brief) else None
         base = roll(base, brief) if base else None
         initial = base.initial if base else None
@@ -101,10 +111,13 @@ class AreaInputs:
         record = initial_of(file, brief, initial)
         if left or not initial or initial.unplanned_until_unix_ms != record.unplanned_until_unix_ms:
             record = record.model_copy(update={"left_by_tail": dict(left or {})})
+        record = cls(name, file, brief, base, record, stored=True)._real_record(stated, initial)
+        if made:
+            record = real_state.as_it_began(record, made, file, brief, stored=stored)
         if isinstance(file, AreaFile) and (rolled or brief.from_period > 0):
             file = carry_units(file, record, brief.from_period)
+        file = real_state.in_real_state(file, record, base, brief)
         if isinstance(file, AreaFile) and isinstance(stated, AreaFile) and record.storage:
-            record = with_readings(name, stated, brief, record, base)
             file, record = through_unplanned_periods(name, stated, file, brief, record, base)
             if brief.rolled and not base:
                 check_levels_known(name, stated, brief, record)
@@ -114,6 +127,19 @@ class AreaInputs:
         if isinstance(file, OwnFile) and not (base or stored) and (brief.rolled or earlier):
             check_own_levels_known(name, file, brief, has_past=bool(earlier))
         return cls(name, file, carry_ties(brief, record), base, record, stored=stored)
+
+    def _real_record(self, stated: AreaFile | OwnFile, earlier: Initial | None) -> Initial:
+        """Corrects a record that follows from the plans alone. `earlier` is the base plan's."""
+        assert self.initial
+        brief, base, events = self.brief, self.base, stated.events
+        record = real_state.with_day(self.initial, events, brief)
+        if isinstance(stated, AreaFile):
+            planned = earlier.thermal if earlier and (earlier.carried or brief.from_period) else {}
+            record = real_state.with_units(self.file, brief, record, base, planned)
+            return real_state.with_readings(stated, brief, record, base)
+        if stated.solver == "pypsa" and (events.tell_the_past or record.units or record.accounts):
+            return real_state.with_own_plant(events, self.own_solver(), brief, record, base)
+        return record.model_copy(update={"units": {}})
 
     @classmethod
     @overhead
@@ -148,7 +174,7 @@ class AreaInputs:
         left = plan.initial.left_by_tail if plan and plan.initial else None
         if held := inputs.followed_tail_json:
             left = left_by_tail(file, brief, Plan.from_json(name, brief.periods, held))
-        read = cls.over_horizon(name, file, brief, base, stored=stored, left=left)
+        read = cls.over_horizon(name, file, brief, base, stored=stored, left=left, made=plan)
         if base and read.initial and (read.base or read.rolled) and not stored:
             past = read.base or replace(base, initial=read.initial)
             check_format_of_past(file, brief, past, read.initial)
@@ -166,13 +192,14 @@ class AreaInputs:
         day_ms: int = DAY_MS,
         unplanned_until_unix_ms: int = 0,
         left: Mapping[str, float] | None = None,
+        made: Plan | None = None,
     ) -> Self:
         brief = study.brief(name, from_period)
         brief.day_ms, brief.unplanned_until_unix_ms = day_ms, unplanned_until_unix_ms
         brief.starting_flows.extend(starting_flows)
         brief.rolled = from_period == 0 and bool(brief.starting_flows)
         study.add_outside(name, brief)
-        inputs = cls.over_horizon(name, study.areas[name], brief, base, left=left)
+        inputs = cls.over_horizon(name, study.areas[name], brief, base, left=left, made=made)
         return replace(inputs, program=study.programs.get(name))
 
     @property
@@ -260,6 +287,25 @@ class AreaInputs:
     def follows_on(self) -> bool:
         """Whether the run continues an earlier version, which the files may now contradict."""
         return self.brief.from_period > 0 or self.rolled or self.brief.rolled
+
+    @cached_property
+    def real_states(self) -> dict[str, State]:
+        """As the first open period begins, for the units whose kept plans do not lead there."""
+        return real_state.real_states(self.initial, self.base, self.brief) if self.initial else {}
+
+    def as_it_was(self, name: str, unit: UnitPlan) -> UnitPlan:
+        """A unit's plan, whose kept periods lead from the file's conditions to its real state."""
+        if (state := self.real_states.get(name)) is None:
+            return unit
+        rows = unit.on.copy(), unit.output_mw.copy(), unit.reserve_mw.copy()
+        for row, value in zip(rows, (state.on, state.mw, state.reserve_mw), strict=True):
+            row[: self.brief.from_period] = value
+        return UnitPlan(*rows)
+
+    def real_stops(self, name: str) -> list[int]:
+        """The first period off of a unit that is really off, since that plan does not show it."""
+        state = self.real_states.get(name)
+        return [self.brief.from_period - state.periods] if state and not state.on else []
 
     def reach_mw(self, unit: str) -> tuple[float, float] | None:
         """After a gap, the least and the most that a unit may give before the first open period."""

@@ -5,8 +5,11 @@ from typing import Any
 from pydantic import Field
 from pydantic_core import from_json, to_json
 
+from tieline.client.unit_outages import RECORDED, STATED, listed
 from tieline.study.documents import Source
+from tieline.study.events import without_events
 from tieline.study.fields import Count, Model, Number
+from tieline.study.measurements import takes_measurements
 from tieline.v1.border_pb2 import Brief
 
 NOTE = "x-outages"
@@ -23,16 +26,27 @@ class OutageNote(Model):
 
 
 def note_of(area_json: bytes, brief: Brief) -> OutageNote:
-    recorded, ties = None, {}
-    if b"recorded_outages" in area_json:  # A file has megabytes.
-        recorded = Source("", area_json).decode().get("recorded_outages")
+    recorded, ties = {}, {}
+    if b'outages"' in area_json:  # A file has megabytes.
+        file = Source("", area_json).decode()
+        recorded = _dated_by_gateway(file) if takes_measurements(file) else {}
     for tie in brief.ties:
         if {tie.from_area, tie.to_area} & {*brief.held}:  # Its limits are just its flows.
             continue
         limits_mw = zip(tie.limit_mw, tie.reverse_limit_mw, strict=True)
         if periods := [t for t, both in enumerate(limits_mw) if not any(both)]:
             ties[tie.name] = ClosedTie.model_construct(periods=periods, ramp_mw=[*tie.ramp_mw])
-    return OutageNote.model_construct(recorded_outages=recorded or {}, ties=ties)
+    return OutageNote.model_construct(recorded_outages=recorded, ties=ties)
+
+
+def _dated_by_gateway(file: dict[str, Any]) -> dict[str, Any]:
+    """The recorded outages, and each stated one that the study's own file may have no date for."""
+    file = without_events(file, {})
+    noted = listed(file, RECORDED)
+    for unit, own in listed(file, STATED).items():
+        if with_dates := [each for each in own if each.get("counted_from") or each.get("x-daily")]:
+            noted.setdefault(unit, []).extend(with_dates)
+    return noted
 
 
 def with_note(plan_json: bytes, note: OutageNote) -> bytes:

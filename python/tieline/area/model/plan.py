@@ -91,14 +91,48 @@ class Reading(Model):
     counted_from: int | None = None  # the first period whose plan follows from it, if any does
 
 
+class Idled(Model):
+    """The true change of level in a kept period, in which an outage kept a store from its plan."""
+
+    change_mwh: Number
+    counted_from: int
+
+
+_Period = Annotated[int, Strict(False)]  # as a key
+
+
 class StoreAccount(Model):
     """What a store's published levels do not say. store_account.py keeps it."""
 
     readings: list[Reading] = Field(default_factory=list)  # oldest first
     # Each period whose plan began at another level than the period before had ended at.
-    openings_mwh: dict[Annotated[int, Strict(False)], Number] = Field(default_factory=dict)
+    openings_mwh: dict[_Period, Number] = Field(default_factory=dict)
     # The planned change of level in each period before the horizon, for up to a horizon's length.
     earlier_changes_mwh: list[float] = Field(default_factory=list)
+    earlier_busy: list[int] = Field(default_factory=list)  # those in which it had any power
+    idled: dict[_Period, Idled] = Field(default_factory=dict)
+    # Once there is a step: the level as the first of those periods began.
+    planned: Reading | None = None
+
+
+class UnitReading(Model):
+    """A unit's measured state as a period began. That period may lie before the horizon."""
+
+    period: int
+    state: UnitState
+    counted_from: int  # the first period whose plan follows from it
+
+
+class UnitAccount(Model):
+    """What a unit's published plan does not say. unit_account.py keeps it."""
+
+    reading: UnitReading | None = None  # the latest that has been counted
+    # Each later kept period of an outage, with the first period whose plan follows from that.
+    out: dict[_Period, int] = Field(default_factory=dict)
+    # Each period whose plan began in another state than the period before had ended in.
+    openings: dict[_Period, UnitState] = Field(default_factory=dict)
+    # The planned states at the ends of the last periods before the horizon, while they are needed.
+    earlier: list[UnitState] = Field(default_factory=list)
 
 
 # A plan has these fields of `Initial` only if they are set, and as notes that readers may skip.
@@ -107,6 +141,8 @@ _NOTES = {
     for name in (
         "aligned_to_day",
         "accounts",
+        "units",
+        "day_began_after",
         "unplanned_until_unix_ms",
         "left_by_tail",
         "reach_mw",
@@ -128,6 +164,9 @@ class Initial(Model):
     )
     storage: dict[str, Number] = Field(default_factory=dict)  # levels, in MWh
     accounts: dict[str, StoreAccount] = Field(default_factory=dict)  # by store
+    units: dict[str, UnitAccount] = Field(default_factory=dict)
+    # Without times, the version before the last run from period 0, if anything has been measured.
+    day_began_after: Count = 0
     # From an area's own solver: up to a horizon's length of each series, oldest first.
     series: dict[str, list[float]] = Field(default_factory=dict)
     # The horizon begins after midnight, and files without a start did not begin with it. A stored

@@ -14,6 +14,7 @@ import numpy as np
 
 from tieline.area.model.plan import IDLE_MW, Initial, Plan, StorePlan, UnitPlan, UnitState
 from tieline.area.model.ramp_start import TOLERATED_MW
+from tieline.area.model.real_state import with_rolled_accounts
 from tieline.area.model.store_account import ledgers
 from tieline.common.arrays import Bools, Floats
 from tieline.study import AreaFile, OwnFile
@@ -63,7 +64,7 @@ def roll(base: Plan, brief: border_pb2.Brief) -> Plan | None:
     return replace(
         base,
         start=start,
-        initial=initial,
+        initial=with_rolled_accounts(initial, base, shift, brief.periods),
         thermal=thermal,
         flows_mw={name: later(mw) for name, mw in base.flows_mw.items()},
         renewable_mw={name: later(mw) for name, mw in base.renewable_mw.items()},

@@ -75,7 +75,7 @@ def carry_stores(
         levels = {"initial_mwh": level_mwh, "final_mwh": store.least_final_mwh}
         stores[name] = store.model_copy(update=levels)
         is_credible = name in known or store.could_hold(level_mwh)
-        has_events = follows_on or passed_periods(brief) or store.measured or file.out(name).any()
+        has_events = follows_on or passed_periods(brief) or file.out(name).any()
         if ledger.account.readings or (is_credible and has_events):
             stores[name] = _within_reach(stores[name], brief)
     return file.model_copy(update={"storage": stores})

@@ -13,7 +13,8 @@ _SETTLED_PERIODS = 10_000  # longer than any minimum time
 
 def twin_inputs(inputs: AreaInputs, file: AreaFile) -> AreaInputs:
     """Bring the twin's file to the area's run. Its units have the past of their namesakes."""
-    twin = AreaInputs.over_horizon(inputs.name, file, inputs.brief, inputs.base)
+    made = replace(inputs.past, initial=inputs.initial)
+    twin = AreaInputs.over_horizon(inputs.name, file, inputs.brief, inputs.base, made=made)
     return _with_guessed_past(twin) if inputs.follows_on else twin
 
 

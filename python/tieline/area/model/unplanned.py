@@ -10,7 +10,7 @@ import numpy as np
 from tieline.area.model.plan import Initial, Plan, Reading
 from tieline.area.model.store_account import Ledger
 from tieline.study import AreaFile
-from tieline.study.placing import measured_period
+from tieline.study.measurements import LevelMeasurement
 from tieline.study.store import Store
 from tieline.study.times import hours, passed_periods
 from tieline.v1.border_pb2 import Brief
@@ -31,9 +31,10 @@ def through_unplanned_periods(
     for name in file.storage:
         store, ledger = file.storage[name], Ledger(name, record, base, brief.periods)
         known = Reading(period=first, level_mwh=ledger.openings_mwh[first], counted_from=first)
-        measured = stated.storage[name].measured
-        at = measured_period(f"areas/{area}.json", name, stated, brief) if measured else first
-        if measured and first < at <= passed:
+        placed = stated.events.placed(stated.events.stores.get(name), brief, 0)
+        due = [each for each in placed if first < each.period <= passed and not each.withdrawn]
+        if due and isinstance(measured := due[-1].measured, LevelMeasurement):
+            at = due[-1].period
             reading = Reading(period=at, level_mwh=measured.level_mwh, counted_from=first)
             store, known = _led_to(reading, store, known.level_mwh, brief), reading
             entries = {

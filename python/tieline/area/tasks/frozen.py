@@ -34,6 +34,7 @@ from tieline.solvers.problem import InfeasibleAreaError
 from tieline.solvers.relaxation import FREE
 from tieline.study import AreaFile, InputError, OwnFile, parse_area
 from tieline.study.documents import Source
+from tieline.study.events import Events
 from tieline.study.meshed import meshed_ties
 from tieline.study.statements import shedding_among
 from tieline.study.times import DAY_MS, read_time, start_of, unix_ms
@@ -327,11 +328,8 @@ def _first_broken(inputs: AreaInputs, old: Plan) -> int:
 
 
 def _unmeasured(file: AreaFile | OwnFile) -> AreaFile | OwnFile:
-    """A tail starts from the stores' planned levels, which already follow from any measurement."""
-    if isinstance(file, OwnFile):
-        return file
-    stores = {n: store.model_copy(update={"measured": None}) for n, store in file.storage.items()}
-    return file.model_copy(update={"storage": stores})
+    """A tail starts from the plan, which already follows from any measurement."""
+    return file.with_events(Events())
 
 
 def _exports_mw(inputs: AreaInputs) -> Floats:

@@ -32,7 +32,8 @@ def shortage_cost(inputs: AreaInputs, plan: Plan) -> float:
 
 def _thermal_cost(inputs: AreaInputs, plan: Plan) -> float:
     start, generators = inputs.brief.from_period, list(inputs.file.thermal_generators.values())
-    plans = [plan.thermal[name] for name in inputs.file.thermal_generators]
+    names = [*inputs.file.thermal_generators]
+    plans = [inputs.as_it_was(name, plan.thermal[name]) for name in names]
     on = np.array([unit.on for unit in plans], bool).reshape(-1, inputs.brief.periods)
     was_on = np.column_stack([[g.unit_on_t0 for g in generators], on[:, :-1]]).astype(bool)
     running = np.flatnonzero(on[:, start:].any(axis=1)).tolist()
@@ -42,7 +43,12 @@ def _thermal_cost(inputs: AreaInputs, plan: Plan) -> float:
     output_mw = np.array([plans[row].output_mw for row in running])
     costs = _production([generators[row] for row in running], output_mw)
     return float(costs[:, start:][on[running, start:]].sum()) + math.fsum(
-        sum(_starts(generators[row], plans[row], start, inputs.rolled)) for row in starting
+        sum(
+            _starts(
+                generators[row], plans[row], inputs.real_stops(names[row]), start, inputs.rolled
+            )
+        )
+        for row in starting
     )
 
 
@@ -85,9 +91,8 @@ def _envelope(points: tuple[tuple[float, float], ...]) -> _Curve:
 
 
 def _starts(
-    generator: ThermalGenerator, plan: UnitPlan, start: int, rolled: bool
+    generator: ThermalGenerator, plan: UnitPlan, stops: list[int], start: int, rolled: bool
 ) -> Iterator[float]:
-    stops: list[int] = []
     states = [generator.unit_on_t0, *plan.on.tolist()]
     for period, (was_on, on) in enumerate(pairwise(states)):
         if was_on and not on:

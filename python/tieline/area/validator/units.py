@@ -47,7 +47,8 @@ def check_units(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
         if reach_mw and fleet.was_on[row, 0]:
             fleet.was_output_mw[row, 0] = reach_mw[0]
     tripped = _tripped_by_outage(fleet, start)
-    _check_commitment(findings, fleet, start, tripped, follows_on=inputs.follows_on)
+    follows_on = inputs.follows_on or bool(inputs.real_states)
+    _check_commitment(findings, fleet, start, tripped, follows_on=follows_on)
     fleet.was_on[tripped], fleet.was_output_mw[tripped] = False, 0
     for row, reach_mw in enumerate(reaches):  # Or it has started, and gone where suits period 0.
         if reach_mw and fleet.on[row, 0]:
@@ -60,7 +61,7 @@ def check_units(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
 
 def _tabulate(inputs: AreaInputs, plan: Plan) -> _Fleet:
     generators = inputs.file.thermal_generators
-    plans = [plan.thermal[name] for name in generators]
+    plans = [inputs.as_it_was(name, plan.thermal[name]) for name in generators]
     on = np.array([unit.on for unit in plans], dtype=bool)
     output = np.array([unit.output_mw for unit in plans], dtype=float)
     reserve = np.array([unit.reserve_mw for unit in plans], dtype=float)

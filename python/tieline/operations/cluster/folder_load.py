@@ -235,7 +235,7 @@ class GroupLoad:
             with Gateway(self._endpoint) as gateway:
                 held = gateway.area().json
             if b'outages"' in held:
-                unit_outages.carried_over(json.loads(held), json.loads(new))
+                unit_outages.warn_of_replacing(json.loads(held), json.loads(new))
 
     def kept(self) -> list[str]:
         """The parts in which the group goes on differing from the folder."""

@@ -115,7 +115,7 @@ class PglibView:
         """For how long the file says that the unit has been on, or off."""
         brief, generator = self._inputs.brief, self._inputs.file.thermal_generators[unit.name]
         past = self._inputs.past.thermal.get(unit.name, UnitPlan.off(brief.periods))
-        state = state_at(generator, past, brief.from_period)
+        state = state_at(generator, self._inputs.as_it_was(unit.name, past), brief.from_period)
         has_just_tripped = state.on != unit.initially_on
         return 1 if has_just_tripped else max(state.held_periods, 1)
 

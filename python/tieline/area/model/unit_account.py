@@ -1,0 +1,233 @@
+"""Where a thermal unit really stands, in whatever format its data are written.
+
+Published periods are never rewritten. From a measurement, or an outage in kept periods, the unit is
+taken to move towards its kept plan as fast as it may. The first open period continues from where
+that leaves it. The plan records this as an opening, with the facts behind it, so that each counts
+once. journal/the-real-state.md has the reasons.
+"""
+
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple, Self
+
+from tieline.area.model.gap_rules import Limits
+from tieline.area.model.plan import IDLE_MW, UnitAccount, UnitPlan, UnitReading, UnitState
+from tieline.study.events import Placed
+from tieline.study.fields import LARGEST_COUNT
+from tieline.study.measurements import METER_ERROR, LevelMeasurement
+
+_LONG_PERIODS = 1_000_000
+
+
+class State(NamedTuple):
+    """A UnitState that is quick to make."""
+
+    on: bool
+    periods: int
+    mw: float = 0.0
+    reserve_mw: float = 0.0
+
+    @classmethod
+    def of(cls, state: UnitState) -> Self:
+        return cls(state.on, state.periods, state.mw, state.reserve_mw)
+
+    def recorded(self) -> UnitState:
+        return UnitState.model_construct(**self._asdict())
+
+    def then(self, on: bool, mw: float = 0.0, reserve_mw: float = 0.0) -> "State":
+        """One period later."""
+        periods = min(self.periods + 1, LARGEST_COUNT) if on == self.on else 1
+        return State(on, periods, mw * on, reserve_mw * on)
+
+    def gives_as(self, other: "State") -> bool:
+        return self.on == other.on and abs(self.mw - other.mw) <= IDLE_MW
+
+
+@dataclass(frozen=True)
+class Planned:
+    """A unit's states as its plans have them, at the ends of consecutive periods."""
+
+    first: int  # the period of the first, which is negative
+    ends: list[State]
+
+    @classmethod
+    def of(cls, origin: UnitState, account: UnitAccount, unit: UnitPlan, until: int) -> Self:
+        """For the built-in format. `origin` is the state before period 0."""
+        ends = [*map(State.of, account.earlier or [origin])]
+        first = -len(ends)
+        rows = (row[:until].tolist() for row in (unit.on, unit.output_mw, unit.reserve_mw))
+        for period, planned in enumerate(zip(*rows, strict=True)):
+            opening = account.openings.get(period)
+            ends.append((State.of(opening) if opening else ends[-1]).then(*planned))
+        return cls(first, ends)
+
+    @property
+    def known_from(self) -> int:
+        """The first period whose status is known."""
+        return self.first + 1 - self.ends[0].periods
+
+    def after(self, period: int, least_mw: float) -> State:
+        """Before the first, only how long the unit had then been on or off is known."""
+        if period >= self.first:
+            return self.ends[period - self.first]
+        state = self.ends[0]
+        if period >= self.known_from:
+            return state._replace(periods=state.periods + period - self.first)
+        return State(not state.on, _LONG_PERIODS, least_mw * (not state.on))
+
+
+@dataclass(frozen=True)
+class Unit:
+    """All that is known of one, as a run begins."""
+
+    limits: Limits
+    planned: Planned
+    measured: Sequence[Placed]
+    out: Collection[int]  # the periods before the open ones in which it was on outage
+    unscheduled: Collection[int] = ()  # those in which it had no plan to move towards
+
+
+def opened(unit: Unit, *, is_first_run: bool) -> UnitAccount:
+    """For a unit that starts from its file, which is for a later time than any measurement from
+    before the horizon. Only in a first run may that be a mere assumption."""
+    earlier = [each for each in unit.measured if each.period < 0 and not each.withdrawn]
+    if not earlier or (is_first_run and earlier[-1].period >= unit.planned.known_from):
+        return UnitAccount()
+    state = _as_measured(earlier[-1], unit)
+    return UnitAccount(reading=UnitReading(period=earlier[-1].period, state=state, counted_from=-1))
+
+
+def continued(account: UnitAccount, unit: Unit, first: int) -> UnitAccount | None:
+    """The account of a run that plans from period `first`, or None if there is nothing to say."""
+    openings = {period: state for period, state in account.openings.items() if period < first}
+    reading = _due(account.reading, unit, first)
+    out = dict.fromkeys(unit.out, first) | {t: at for t, at in account.out.items() if at < first}
+    since = reading.period if reading else unit.planned.known_from
+    out = {period: at for period, at in sorted(out.items()) if period >= since}
+    counted_from = {*out.values(), *([reading.counted_from] if reading else [])}
+    # What was counted before the horizon is in its initial state.
+    begins = min((t for t, at in out.items() if at >= 0), default=first)
+    state = None
+    if reading and reading.counted_from >= 0:
+        begins, state = reading.period, _metered(State.of(reading.state), unit.limits)
+    if first in counted_from:
+        state = _followed(unit, openings, out, state, range(begins, first))
+        planned = unit.planned.after(first - 1, unit.limits.minimum_mw)
+        if not (state.gives_as(planned) and state.periods == planned.periods):
+            openings[first] = state.recorded()
+    if not (reading or openings):
+        return None
+    # A later run may have to count these again.
+    known = (
+        range(max(min(begins, 0) - 1, unit.planned.first), 0) if begins < 0 or 0 in openings else ()
+    )
+    earlier = [unit.planned.after(period, 0).recorded() for period in known]
+    return UnitAccount(reading=reading, out=out, openings=openings, earlier=earlier)
+
+
+def _due(reading: UnitReading | None, unit: Unit, first: int) -> UnitReading | None:
+    """The latest measurement makes all earlier ones moot, in whatever order they came."""
+    if reading and reading.period > first:
+        reading = None
+    elif reading and reading.counted_from > first:
+        reading = reading.model_copy(update={"counted_from": first})
+    latest = None
+    for placed in (placed for placed in unit.measured if placed.period <= first):
+        state = _as_measured(placed, unit)
+        is_known = reading and (reading.period, reading.state) == (placed.period, state)
+        if not placed.withdrawn:
+            new = UnitReading(period=placed.period, state=state, counted_from=first)
+            latest = reading if is_known else new
+        elif reading and is_known:
+            reading = _undone(reading, unit, first)
+    return latest if latest and not (reading and reading.period > latest.period) else reading
+
+
+def _undone(reading: UnitReading, unit: Unit, first: int) -> UnitReading | None:
+    """Kept periods may have been planned from it, and the unit then moved towards those."""
+    if reading.counted_from == first:
+        return None
+    if reading.counted_from <= unit.planned.first:
+        return reading
+    state = unit.planned.after(reading.counted_from - 1, 0).recorded()
+    return UnitReading(period=reading.counted_from, state=state, counted_from=first)
+
+
+def _as_measured(placed: Placed, unit: Unit) -> UnitState:
+    measured, least_mw = placed.measured, unit.limits.minimum_mw
+    assert not isinstance(measured, LevelMeasurement)
+    mw = measured.mw
+    if mw is None:
+        mw = max(unit.planned.after(placed.period - 1, least_mw).mw, least_mw)
+    return State(measured.on, placed.held_periods, mw * measured.on + 0.0).recorded()
+
+
+def _metered(state: State, limits: Limits) -> State:
+    """An output that a meter's error explains lies within the unit's range."""
+    low, high = limits.minimum_mw, max(limits.maximum_mw, limits.minimum_mw)
+    within_mw = min(max(state.mw, low), high)
+    is_error = state.on and abs(state.mw - within_mw) <= (METER_ERROR + 1e-9) * high
+    return state._replace(mw=within_mw) if is_error else state
+
+
+def _followed(
+    unit: Unit,
+    openings: Mapping[int, UnitState],
+    out: Collection[int],
+    state: State | None,
+    periods: range,
+) -> State:
+    """Where it is after these periods. Without a `state`, it began them as planned."""
+    limits = unit.limits
+
+    def planned_before(period: int) -> State:
+        opening = openings.get(period)
+        return State.of(opening) if opening else unit.planned.after(period - 1, limits.minimum_mw)
+
+    state = state or planned_before(periods.start)
+    for period in periods:
+        before, aim = planned_before(period), unit.planned.after(period, limits.minimum_mw)
+        least_periods = limits.min_up_periods if state.on else limits.min_down_periods
+        if period in out:
+            state = state.then(on=False)
+        elif period in unit.unscheduled:
+            state = state.then(state.on, state.mw)
+        elif state.gives_as(before) and state.periods >= min(before.periods, least_periods):
+            state = state.then(aim.on, aim.mw, aim.reserve_mw)  # even through a trip
+        else:
+            state = _towards(aim, state, limits)
+    return state
+
+
+def _towards(aim: State, state: State, limits: Limits) -> State:
+    low, high = limits.minimum_mw, limits.maximum_mw
+    if not state.on:
+        most_mw = min(limits.start_mw, high)
+        if aim.on and state.periods >= limits.min_down_periods and most_mw >= low - IDLE_MW:
+            return state.then(on=True, mw=max(min(aim.mw, most_mw), low))
+        return state.then(on=False)
+    if (
+        not aim.on
+        and state.periods >= limits.min_up_periods
+        and state.mw <= limits.stop_mw + IDLE_MW
+    ):
+        return state.then(on=False)
+    mw = min(max(aim.mw if aim.on else low, state.mw - limits.down_mw), state.mw + limits.up_mw)
+    return state.then(on=True, mw=max(min(mw, high), low))
+
+
+def later(account: UnitAccount, shift: int, earlier: list[State], periods: int) -> UnitAccount:
+    """The account as seen from a horizon that begins so many periods later. It reaches a horizon
+    back, and `earlier` has the planned states at the ends of the periods that drop out."""
+    reading = (
+        account.reading if account.reading and account.reading.period >= shift - periods else None
+    )
+    if reading:
+        moved = {"period": reading.period - shift, "counted_from": reading.counted_from - shift}
+        reading = reading.model_copy(update=moved)
+    return UnitAccount.model_construct(
+        reading=reading,
+        out={t - shift: at - shift for t, at in account.out.items() if t >= shift - periods},
+        openings={t - shift: x for t, x in account.openings.items() if t >= shift - periods},
+        earlier=[state.recorded() for state in earlier[-periods - 1 :]],
+    )

@@ -1,0 +1,264 @@
+"""The measurements and outages that tell a run what has really happened.
+
+A gateway records each measurement as it is loaded, and adds its record to a run's copy of the file.
+That takes the place of what the file itself states. A scenario's patch comes on top.
+"""
+
+import json
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field, replace
+from datetime import datetime
+from typing import Any, NamedTuple
+
+from pydantic import Field, ValidationError
+
+from tieline.study import measurements
+from tieline.study.documents import Source, merge_patch, validated
+from tieline.study.errors import FieldError, InputError
+from tieline.study.fields import LARGEST_COUNT, Count, Flag, Model, Moment, Number, Time
+from tieline.study.measurements import (
+    MEASURED,
+    Document,
+    LevelMeasurement,
+    Place,
+    UnitMeasurement,
+)
+from tieline.study.outages import STATED, AllOutages, Outage, dated
+from tieline.study.times import MS, start_of
+from tieline.v1.border_pb2 import Brief
+
+RECORD = "x-events"
+
+
+class InitialConditions(Model):
+    """A unit's, from a file whose `initial_state` is "measured"."""
+
+    at: Moment
+    on: Flag
+    mw: Number | None  # A PyPSA network need not say.
+    periods: Count
+
+
+Measurement = UnitMeasurement | InitialConditions | LevelMeasurement
+
+
+class _Entry(Model):
+    """The gateway's measurements.go describes these fields."""
+
+    measured: dict[str, Any]
+    counted_from: Time | None = None
+    after_version: Count = 0
+    stated: bool = False
+    withdrawn: bool = False
+
+
+class UnstatedLevels(Model):
+    """The stores that a plan without accounts may have had a measurement for, up to a period."""
+
+    stores: list[str] = Field(default_factory=list)
+    from_period: Count = 0
+
+
+class _Record(Model):
+    units: dict[str, list[_Entry]] = Field(default_factory=dict)
+    stores: dict[str, list[_Entry]] = Field(default_factory=dict)
+    first_start: Time | None = None
+    unstated: UnstatedLevels = Field(default_factory=UnstatedLevels)
+
+
+class Placed(NamedTuple):
+    """A measurement at the nearest beginning of a period, which may lie outside the horizon."""
+
+    period: int
+    measured: Measurement
+    withdrawn: bool
+    held_periods: int  # of a unit: for how many whole periods it had then been on, or off
+
+
+@dataclass(frozen=True)
+class Gauge:
+    """One unit's or store's measurements, in the order in which they were stated."""
+
+    field: str
+    entries: Sequence[tuple[_Entry, Measurement]]
+
+
+@dataclass(frozen=True)
+class Events:
+    """Those of one area."""
+
+    units: Mapping[str, Gauge] = field(default_factory=dict)
+    stores: Mapping[str, Gauge] = field(default_factory=dict)
+    outages: Mapping[str, Sequence[Outage]] = field(default_factory=dict)  # none of a scenario's
+    midnight: datetime | None = None  # before the study's first start
+    unstated: UnstatedLevels = field(default_factory=UnstatedLevels)
+    file_start: datetime | None = None
+    source: str = ""
+
+    @property
+    def tell_the_past(self) -> bool:
+        return bool(self.units or self.stores or self.outages)
+
+    def placed(self, gauge: Gauge | None, brief: Brief, day_began_after: int) -> list[Placed]:
+        """Oldest first, and one for each period. Without times, a day begins with a run from
+        period 0, which followed that version, and a measurement is for the day of its load."""
+        start, length = start_of(brief) or self.file_start, brief.period_ms * MS
+        found = []
+        for order, (entry, measured) in enumerate(gauge.entries if gauge else ()):
+            assert gauge
+            at, origin = measured.at, entry.counted_from
+            if isinstance(at, datetime) and start is None:
+                if entry.stated:
+                    raise InputError(
+                        self.source, f"{gauge.field}.at", "is a time, but the run has none"
+                    )
+                continue
+            if isinstance(at, int) and not origin:
+                if not (entry.stated or _is_of_the_day(entry, brief, day_began_after)):
+                    continue
+                if brief.start_unix_ms and not (origin := self.midnight):
+                    reason = "must be a time, since the run has a start"
+                    raise InputError(self.source, f"{gauge.field}.at", reason)
+
+            def place(moment: int | datetime, origin: datetime | None = origin) -> float:
+                if isinstance(moment, datetime):
+                    assert start
+                    return (moment - start) / length
+                return moment + ((origin - start) / length if origin and start else 0)
+
+            period, held = round(place(at)), 0
+            if isinstance(measured, UnitMeasurement):
+                held = min(max(int(period - place(measured.since) + 1e-9), 0), LARGEST_COUNT)
+            elif isinstance(measured, InitialConditions):
+                held = measured.periods
+            found.append((place(at), order, Placed(period, measured, entry.withdrawn, held)))
+        # The last word on one time counts. Of several times in one period, the latest does.
+        by_time = {at: placed for at, _, placed in sorted(found, key=lambda each: each[:2])}
+        ranked = sorted(by_time.values(), key=lambda placed: (placed.period, not placed.withdrawn))
+        return [*{placed.period: placed for placed in ranked}.values()]
+
+
+def _is_of_the_day(entry: _Entry, brief: Brief, day_began_after: int) -> bool:
+    if brief.start_unix_ms:
+        return entry.after_version == 0
+    if brief.from_period == 0:
+        return entry.after_version == brief.base_version
+    return entry.after_version > day_began_after or day_began_after == 0
+
+
+def without_events(document: Document, patch: Document) -> Document:
+    """A file as its model reads it: with no measurements, and a date for each outage that awaited
+    one. The patch has been applied."""
+    if not measurements.takes_measurements(document):
+        return document
+    said = measurements.statements(document, document.get("solver"))
+    record = document.get(RECORD)
+    document = measurements.restated(document, said, {})
+    document.pop(RECORD, None)
+    if isinstance(record, dict) and "first_start" in record and not document.get("start"):
+        first = _Record.model_validate({"first_start": record["first_start"]})
+        document |= dated(document, _midnight(first), patch.get(STATED))
+    return document
+
+
+def without_statements(patch: Source, solver: str | None) -> Source:
+    """A patch's nulls may withdraw what its file no longer states."""
+    if solver not in (None, "pypsa") or not may_have_events(patch):
+        return patch
+    changes = patch.decode()
+    changes = measurements.restated(changes, measurements.statements(changes, solver), {})
+    return Source(patch.name, json.dumps(changes).encode())
+
+
+def may_have_events(*sources: Source | None) -> bool:
+    """Spares most files a second decoding."""
+    words = (b'"measured"', b'outages"', RECORD.encode())
+    return any(source and word in source.content for source in sources for word in words)
+
+
+def read_events(source: Source, patch: Source | None, *, stored: bool) -> Events:
+    """For a file and a patch that are otherwise valid. What was `stored` was possible then."""
+    file, changes = source.decode(), patch.decode() if patch else {}
+    whole = merge_patch(file, changes)
+    if not measurements.takes_measurements(whole):
+        return Events()
+    if file.get("solver") != whole.get("solver"):
+        file, source, changes = whole, patch or source, {}
+    record = validated(_Record.model_validate, file.get(RECORD) or {}, source.name)
+    start = validated(_Start.model_validate, file, source.name).start
+    gauges = {
+        is_store: {name: _recorded(name, own, is_store=is_store) for name, own in table.items()}
+        for is_store, table in ((False, record.units), (True, record.stores))
+    }
+    own = measurements.statements(file, file.get("solver"))
+    patched = measurements.patched_statements(file, changes)
+    for by_place, origin in ((own, source), (patched, patch or source)):
+        is_patch = by_place is patched
+        for place, said in by_place.items():
+            name, table = _name(place, whole), gauges[place.is_store]
+            field = f"{place.table}.{place.name}.{MEASURED}"
+            entries = [*table[name].entries] if name in table else []
+            if said is None and is_patch and entries:
+                entry, measured = entries[-1]
+                entries[-1] = entry.model_copy(update={"withdrawn": True}), measured
+            elif said is not None:
+                is_new = is_patch or not (RECORD in file or changes)
+                item = (whole if is_patch else file)[place.table][place.name]
+                limits = item if is_new and not stored else None
+                measured = _read(place, said, limits, origin.name, field)
+                if is_patch or RECORD not in file:
+                    entry = _Entry.model_construct(measured=said, counted_from=start, stated=True)
+                    entries.append((entry, measured))
+            table[name] = Gauge(field, entries)
+    outages = validated(AllOutages.model_validate, without_events(file, {}), source.name)
+    replaced = changes.get(STATED, {})  # What a scenario changes in the past is ignored.
+    stated = {
+        u: own for u, own in outages.outages.items() if replaced is not None and u not in replaced
+    }
+    actual = outages.model_copy(update={STATED: stated}).actual()
+    events = Events(gauges[False], gauges[True], actual)
+    midnight = _midnight(record) if record.first_start else None
+    return replace(
+        events, midnight=midnight, unstated=record.unstated, file_start=start, source=source.name
+    )
+
+
+class _Start(Model):
+    start: Time | None = None
+
+
+def _midnight(record: _Record) -> datetime:
+    assert record.first_start
+    return record.first_start.replace(hour=0, minute=0, second=0, microsecond=0)
+
+
+def _name(place: Place, file: Document) -> str:
+    """PyPSA lets a store have a storage unit's name."""
+    is_shared = place.table == "stores" and place.name in (file.get("storage_units") or ())
+    return f"stores/{place.name}" if is_shared else place.name
+
+
+def _read(place: Place, said: Any, item: Document | None, file: str, field: str) -> Measurement:
+    def read(_: object) -> Measurement:
+        measured = measurements.read_measurement(place, said)
+        if item is not None:
+            measurements.check_possible(measured, item)
+        return measured
+
+    try:
+        return validated(read, {}, file)
+    except InputError as error:
+        raise InputError(file, ".".join(filter(None, [field, error.field])), error.reason) from None
+
+
+def _recorded(name: str, entries: list[_Entry], *, is_store: bool) -> Gauge:
+    """One that cannot be read had its runs refused while the file stated it."""
+    read: list[tuple[_Entry, Measurement]] = []
+    for entry in entries:
+        of_unit = InitialConditions if "periods" in entry.measured else UnitMeasurement
+        with suppress(FieldError, ValidationError):
+            read.append(
+                (entry, (LevelMeasurement if is_store else of_unit).model_validate(entry.measured))
+            )
+    return Gauge(f"{name}.{MEASURED}", read)
