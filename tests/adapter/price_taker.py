@@ -7,6 +7,7 @@ import numpy as np
 from tieline.area.engines.builtin_engine import BuiltinEngine
 from tieline.area.engines.own.model import OwnModel
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS
+from tieline.area.engines.shedding_first import with_least_shedding
 from tieline.area.engines.translated_engine import engine_for_own_file
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
@@ -57,6 +58,6 @@ def _terms(given, prices):
 
 
 def _published(given, plan):
-    plan = Plan.from_json("a", PERIODS, plan.to_json())
+    plan = Plan.from_json("a", PERIODS, with_least_shedding(given, plan).to_json())
     assert validate(given, plan).violations == ()
     return plan

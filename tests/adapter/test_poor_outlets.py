@@ -20,15 +20,15 @@ def network(folder, poor, gas_mw, least_mw=0, inflow_mw=0):
     return file
 
 
-def model_file(folder, poor, gas_mw, least_mw=0, inflow_mw=0):
-    rows, bounds = ["final: lake_8 >= 3000"], ["lake_0 = 3000"]
+def model_file(folder, poor, gas_mw, least_mw=0, inflow_mw=0, *, more_rows=(), more_sections=""):
+    rows, bounds = ["final: lake_8 >= 3000", *more_rows], ["lake_0 = 3000"]
     for t, gas, inflow in zip(range(1, 9), np.full(8, gas_mw), np.full(8, inflow_mw), strict=True):
         rows += [f"b{t}: gas_{t} + shed_{t} + 0.92 good_{t} + {poor} poor_{t} - out_{t} = 200"]
         rows += [f"w{t}: lake_{t} - lake_{t - 1} + good_{t} + poor_{t} = {inflow}"]
         bounds += [f"gas_{t} <= {gas}", f"good_{t} <= 100", f"{least_mw} <= poor_{t} <= 100"]
-        bounds += [f"lake_{t} <= 3000"]
+        bounds += [f"lake_{t} <= 3000", f"out_{t} free"]
     costs = " + ".join(f"80 gas_{t} + 1000 shed_{t}" for t in range(1, 9))
-    return packed(folder, costs, rows, "\n".join(bounds), stores=["lake_{t}"])
+    return packed(folder, costs, rows, "\n".join([*bounds, more_sections]), stores=["lake_{t}"])
 
 
 ROUTES = pytest.mark.parametrize(
@@ -72,5 +72,5 @@ def test_the_solver_and_the_check_put_the_same_price_on_the_miss(tmp_path, write
     model = OwnModel(given := replanning(tmp_path, write, 0.2, 88))
     best = model.solve(prices_only(np.zeros((1, 4)), 1e6), model.nothing_fixed(), integral=True)
     checked = validate(given, model.plan(best))
-    expected = 4 * (80 * 88 + 900 * (92 + 20))
+    expected = 4 * (80 * 88 + 900 * 92 + 1000 * 20)  # as negotiated, before shedding is put first
     assert (best.cost, checked.cost) == pytest.approx((expected, expected))

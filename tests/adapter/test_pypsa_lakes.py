@@ -203,14 +203,9 @@ def test_a_leaking_cyclic_store_may_be_out_all_day(solve):
     assert solve(inputs(file)).series["generators/gas/p"] == pytest.approx([200] * 8)
 
 
-NO_PRICE_OF_ITS_OWN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue W478: such an outlet stays idle"
-)
-
-
 @pytest.mark.parametrize(
     ("poor", "least_pu", "brook_mw"),
-    [(0.8, -1, 0), pytest.param(0.2, -1, 0, marks=NO_PRICE_OF_ITS_OWN), (0.8, 0, 10), (0.2, 0, 10)],
+    [(0.8, -1, 0), (0.2, -1, 0), (0.8, 0, 10), (0.2, 0, 10)],
 )
 def test_a_turbine_that_pumps_or_shares_its_forebay_runs_before_load_is_shed(
     solve, poor, least_pu, brook_mw
@@ -223,6 +218,25 @@ def test_a_turbine_that_pumps_or_shares_its_forebay_runs_before_load_is_shed(
     file["generators"]["gas"]["p_nom"] = 200 - 92 - 100 * poor
     series = solve(inputs(file, base, 4, limit_mw=0)).series
     assert series["generators/load shedding/p"].sum() == pytest.approx(0, abs=1e-3)
+
+
+@pytest.mark.parametrize("is_short", [True, False])
+@pytest.mark.parametrize(
+    ("outlets", "mw"),
+    [
+        ([link("forebay", "x", 0.2, 50), link("forebay", "x", 0.1, 50)], 15),
+        ([link("forebay", "x", 0.05) | {"p_min_pu": 0.05}], 5),
+    ],
+    ids=["two ways out", "a minimum flow"],
+)
+def test_so_does_one_whose_forebay_has_a_brook_and_more(solve, outlets, mw, is_short):
+    file = valley([link("water", "x", 0.92), link("water", "forebay"), *outlets])
+    file["generators"]["brook"] = {"bus": "forebay", "p_nom": 10}
+    base = solve(inputs(file, limit_mw=0))
+    file["generators"]["gas"]["p_nom"] = 200 - 92 - mw if is_short else 500
+    series = solve(inputs(file, base, 4, limit_mw=0)).series
+    assert series["generators/load shedding/p"].sum() == pytest.approx(0, abs=1e-3)
+    assert 3000 - series["stores/lake/e"][-1] == pytest.approx(4 * 190 * is_short, abs=1e-2)
 
 
 @pytest.mark.parametrize(("gas_mw", "missed_mwh"), [(500, 0), (88, 4 * (100 + 60))])

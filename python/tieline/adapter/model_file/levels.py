@@ -5,25 +5,21 @@ Each limit that may give way is taken out of the matrix, and becomes an aim with
 
 import math
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable
 from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 from scipy import sparse
 
-from tieline.adapter.matrix import ABSENT, Matrix
+from tieline.adapter.matrix import Matrix
 from tieline.adapter.model_file.shape import Shape, Terms
-from tieline.adapter.poor_outlets import Outlet, with_relief
 from tieline.area.model.level_price import (
     Miss,
-    drawn_mwh,
-    outlet_price,
-    relief,
     stored_price,
     without_peaks,
 )
-from tieline.common.arrays import Floats, Ints
+from tieline.common.arrays import Floats
 
 
 class _Aim(NamedTuple):
@@ -35,15 +31,6 @@ class _Aim(NamedTuple):
     high: float
     price: float
     is_level: bool  # Otherwise a miss is energy that is written off.
-
-
-class _Drawn(NamedTuple):
-    """A store that has poor outlets, over the periods whose flows are open."""
-
-    levels: Ints
-    most: Floats
-    aims: Ints  # each level's place among the aims, or ABSENT
-    outlets: list[Outlet]
 
 
 class Costs(NamedTuple):
@@ -84,7 +71,6 @@ class Levels:
         self._matrix = replace(matrix, **{name: getattr(matrix, name).copy() for name in limits})
         self._stated = shape.matrix.with_fewer_rows()
         self._caps: dict[str, tuple[Terms, float]] = {}
-        self._drawn: dict[str, _Drawn] = {}
 
     def hard(self) -> Matrix:
         """All that a plan must keep. Its last rows are those of `capped`."""
@@ -96,13 +82,10 @@ class Levels:
     def capped(self) -> list[str]:
         return list(self._caps)
 
-    def priced(self) -> Matrix:
+    def priced(self, *, is_free: bool = False) -> Matrix:
         low, high, prices = np.reshape([aim[2:5] for aim in self._aims], (-1, 3)).T
-        matrix = self.hard().with_aims(self._table(a.terms for a in self._aims), low, high, prices)
-        for levels, most, aims, outlets in self._drawn.values():
-            misses = np.where(aims == ABSENT, ABSENT, len(self._matrix.costs) + aims)
-            matrix = with_relief(matrix, levels, most, misses, outlets)
-        return matrix
+        prices = prices * [not (is_free and aim.is_level) for aim in self._aims]
+        return self.hard().with_aims(self._table(a.terms for a in self._aims), low, high, prices)
 
     def missed(self, values: Floats, hours: float) -> dict[str, Miss]:
         missed: dict[str, Miss] = {}
@@ -114,16 +97,6 @@ class Levels:
             )
             off_mwh = off * self._shape.worth_mw(aim.store) * hours if aim.is_level else 0
             missed[aim.store] = Miss(max(before.mwh, off_mwh), before.penalty + off * aim.price)
-        for store, (levels, most, aims, outlets) in self._drawn.items():
-            least = [-np.inf if aim == ABSENT else self._aims[aim].low for aim in aims]
-            padded, room = np.append(values, 0), most - values[levels]
-            draws = [
-                (o.price, drawn_mwh(o.weight * (padded[o.flows] - o.least), room)) for o in outlets
-            ]
-            saved = relief(
-                (least - values[levels]).clip(min=0), self._aims[aims.max()].price, draws
-            )
-            missed[store] = Miss(missed[store].mwh, missed[store].penalty - saved)
         return missed
 
     def let_give_way(self, store: str, costs: Costs, hours: float) -> None:
@@ -131,11 +104,10 @@ class Levels:
         matrix, numbered = self._matrix, self._shape.named.numbered[store]
         variables = [numbered[number] for number in sorted(numbered)]
         price = stored_price([mw * hours for _, _, mw in self._shape.outlets(store)], *costs)
-        is_cycle, aims = self._open_cycle(variables), {}
+        is_cycle = self._open_cycle(variables)
         limits = [self._limits(variable) for variable in variables]
         if is_cycle:  # It is to end where it opened.
             limits[-1] = limits[-1][0], matrix.lower[variables[-1]], matrix.upper[variables[-1]]
-        most = {variable: high for variable, (_, _, high) in zip(variables, limits, strict=True)}
         for place, variable in enumerate(variables[1:], 1):
             if variable in self._settled and not (is_cycle and variable == variables[-1]):
                 continue
@@ -145,30 +117,7 @@ class Levels:
             if floor < lows[1] or ceiling > highs[1]:
                 matrix.row_lower[rows], matrix.row_upper[rows] = -np.inf, np.inf
                 matrix.lower[variable], matrix.upper[variable] = floor, ceiling
-                aims[variable], most[variable] = len(self._aims), ceiling
                 self._aims.append(_Aim(store, {variable: 1}, lows[1], highs[1], price, True))
-        closing = self._shape.closing(store)
-        numbers = [n for n in self._shape.numbers if n in closing]
-        numbers = [n for n in numbers if closing[n] in aims or closing[n] not in self._settled]
-        outlets = [o for o in self._turbines(store, numbers, costs, hours) if o.price < price]
-        if aims and outlets:
-            levels = [closing[number] for number in numbers]
-            places = np.array([aims.get(level, ABSENT) for level in levels])
-            ceilings = np.array([most[level] for level in levels])
-            self._drawn[store] = _Drawn(np.array(levels), ceilings, places, outlets)
-
-    def _turbines(
-        self, store: str, numbers: list[int], costs: Costs, hours: float
-    ) -> Iterator[Outlet]:
-        """The flows out of a store that supply power themselves, and nothing further down."""
-        shape, matrix = self._shape, self._matrix
-        least = np.where(matrix.lower < matrix.upper, self._stated.lower, matrix.lower)
-        for flow, share, mw in dict.fromkeys(shape.outlets(store)):
-            series = shape.named.numbered.get(shape.names[flow], {})
-            flows = np.array([series.get(number, ABSENT) for number in numbers], np.int64)
-            lowest = np.append(least, 0)[flows]
-            if mw == share * shape.supply_mw(flow) and (lowest >= 0).all():
-                yield Outlet(flows, lowest, 1 / share, outlet_price(mw * hours, *costs))
 
     def _open_cycle(self, variables: list[int]) -> bool:
         """On a new day a cycle's last level stands for its opening too. That becomes a constant."""

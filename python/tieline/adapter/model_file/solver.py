@@ -99,6 +99,8 @@ class ModelFileSolver(Solver):
         if any(len(row) > area.from_period for row in area.past.values()):
             self._carried = self._carried_over()
         self._typical_per_mwh: float | None = None  # set if final levels give way
+        self._ignores_levels = False
+        self._most: Mapping[str, Floats] = {}
 
         matrix = self._named.matrix
         integers = {*matrix.integers.tolist()}
@@ -158,6 +160,12 @@ class ModelFileSolver(Solver):
 
     def let_levels_give_way(self, typical_per_mwh: float | None) -> None:
         self._typical_per_mwh = typical_per_mwh or self.typical_price / self._area.period_hours
+
+    def ignore_levels(self) -> None:
+        self._ignores_levels = True
+
+    def cap_series(self, most: Mapping[str, Floats]) -> None:
+        self._most = most
 
     def missed_levels(self, dispatch: Dispatch) -> dict[str, Miss]:
         if not self._levels:
@@ -502,7 +510,11 @@ class ModelFileSolver(Solver):
         now = slice(self._area.from_period, self._area.from_period + self._area.periods)
         carried |= {name: np.array(row[now]) for name, row in self._openings.closings().items()}
         series = self._open | carried
-        matrix = self._levels.priced() if self._levels else self._matrix
+        matrix = self._levels.priced(is_free=self._ignores_levels) if self._levels else self._matrix
+        upper = np.append(matrix.upper, 0)
+        for name, most in self._most.items():
+            upper[self._open[name]] = np.minimum(upper[self._open[name]], most)
+        matrix = replace(matrix, upper=upper[:-1])
         area = MatrixArea(matrix, self._exports, series, self.typical_price, self._file.mip_gap)
         return MatrixModel(replace(area, has_past=self._area.from_period > 0))
 

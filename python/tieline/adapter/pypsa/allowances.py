@@ -15,22 +15,12 @@ class Range(NamedTuple):
     high_mwh: Floats
 
 
-class PoorOutlet(NamedTuple):
-    """A link that would stay idle beside shed load, if its water had the store's own price."""
-
-    series: str
-    least_mw: Floats
-    mwh_per_mw: float  # that it takes from the store
-    price: float
-
-
 class Aim(NamedTuple):
     """A range that takes the place of a level's set points, and may be missed at a price a MWh."""
 
     low_mwh: Floats
     high_mwh: Floats
     price: float
-    outlets: tuple[PoorOutlet, ...] = ()
 
 
 @dataclass(frozen=True)

@@ -134,20 +134,10 @@ class ComponentDraft:
             self._set(level, set_mwh)
             return
         limits, under, over = self._quantities[level], f"{level} under", f"{level} over"
-        low, high, price, outlets = aim
+        low, high, price = aim
         for name, most_mwh in ((under, low - limits.minimum), (over, limits.maximum - high)):
             self._add(name, 0, np.fmax(most_mwh, 0), price / self._hours)
-        misses: Weights = {under: 1, over: -1}
-        for series, least_mw, mwh_per_mw, own_price in outlets:
-            drawn, missed = f"{level} drawn by {series}", f"{level} under by {series}"
-            self._add(drawn, 0, limits.maximum - limits.minimum)
-            self._add(missed, 0, self._quantities[under].maximum, own_price / self._hours)
-            most_mwh = -mwh_per_mw * least_mw
-            self._add_rule({drawn: 1, series: -mwh_per_mw}, {drawn: -1}, np.nan, most_mwh)
-            self._add_rule({drawn: 1, level: 1}, {}, np.nan, limits.maximum)
-            self._add_rule({missed: 1, drawn: -1}, {}, np.nan, 0)
-            misses[missed] = 1
-        self._add_rule({level: 1} | misses, {}, low, high)
+        self._add_rule({level: 1, under: 1, over: -1}, {}, low, high)
 
     def _most(self, name: str, weight: Floats | float) -> Floats:
         quantity = self._quantities[name]

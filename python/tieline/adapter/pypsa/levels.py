@@ -5,15 +5,15 @@ one period than on either side. area/model/level_price.py says when they give wa
 """
 
 import math
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 
 from tieline.adapter import Area
-from tieline.adapter.pypsa.allowances import Aim, PoorOutlet
-from tieline.adapter.pypsa.file import Generator, Link, NetworkFile, StorageUnit
-from tieline.area.model.level_price import level_price, outlet_price, stored_price, without_peaks
+from tieline.adapter.pypsa.allowances import Aim
+from tieline.adapter.pypsa.file import Generator, NetworkFile, StorageUnit
+from tieline.area.model.level_price import level_price, stored_price, without_peaks
 from tieline.common.arrays import Floats
 
 
@@ -46,13 +46,7 @@ def giving_way(
         low, high = (np.where(np.isnan(store.set_mwh), mwh, store.set_mwh) for mwh in (low, high))
         if not np.isnan([low, high]).all():
             price = stored_price(_shares(file, series), costs, typical_per_mwh, shedding)
-            outlets = (
-                PoorOutlet(
-                    link, least_mw, mwh, outlet_price(share, costs, typical_per_mwh, shedding)
-                )
-                for link, least_mw, mwh, share in _outlets(file, series)
-            )
-            aims[series] = Aim(low, high, price, tuple(o for o in outlets if o.price < price))
+            aims[series] = Aim(low, high, price)
     return eased, aims
 
 
@@ -81,53 +75,6 @@ def _shares(file: NetworkFile, series: str) -> list[float]:
         for origin, to, share in steps
         if origin in above and to in below and above[origin].buses.isdisjoint(below[to].buses)
     ] or [1]
-
-
-def _outlets(file: NetworkFile, series: str) -> Iterator[tuple[str, Floats, float, float]]:
-    """For each way from a store to the grid, a link that carries nothing else: its series and its
-    least flow, what a MW of that takes from the store, and the share that arrives."""
-    store, grid = file.levels()[series], file.grid_buses()
-    if isinstance(store, StorageUnit) or store.bus in grid:
-        return
-    above = _best_ways({store.bus}, _steps(file))
-    fed = {each.bus for each in (*file.generators.values(), *file.levels().values())}
-    fed |= {link.bus1 for link in file.links.values() if link.bus0 not in above}
-    for name, link in file.links.items():
-        way, share = above.get(link.bus0), float(link.efficiency.max())
-        feeds_grid = link.bus0 not in grid and link.bus1 in grid
-        if not (way and feeds_grid and share > 0 and _least_mw(link).min() >= 0):
-            continue
-        if fed.isdisjoint(below := way.buses - {store.bus}):
-            mwh_per_mw = file.snapshot_hours / way.share
-            yield f"links/{name}/p", _least_mw(link), mwh_per_mw, way.share * share
-        elif tunnel := _only_tunnel(file, store.bus, below, above.keys()):
-            least_mw = _least_mw(file.links[tunnel])
-            yield f"links/{tunnel}/p", least_mw, file.snapshot_hours, way.share * share
-
-
-def _only_tunnel(file: NetworkFile, lake: str, buses: set[str], reached: Collection[str]) -> str:
-    """The one link by which a lake feeds a row of buses, if all that it brings leaves by the last.
-
-    Other sources may join on the way, so only that link shows what the outlet takes from the lake.
-    """
-    leaving = [link for link in file.links.values() if link.bus0 in buses]
-    entering = {n: link for n, link in file.links.items() if link.bus1 in buses - {link.bus0}}
-    tunnels = [n for n, link in entering.items() if link.bus0 in reached and link.bus0 not in buses]
-    sources: list[Generator | Link] = [*entering.values()]
-    sources += [each for each in file.generators.values() if each.bus in buses]
-    has_other_ways_out = (
-        len(leaving) > len(buses)
-        or any(each.bus in buses for each in (*file.loads.values(), *file.levels().values()))
-        or any(_least_mw(source).min() < 0 for source in sources)
-    )
-    # A minimum flow further down may or may not be the lake's to give.
-    if has_other_ways_out or any(_least_mw(link).any() for link in leaving) or len(tunnels) != 1:
-        return ""
-    return tunnels[0] if entering[tunnels[0]].bus0 == lake else ""
-
-
-def _least_mw(item: Generator | Link) -> Floats:
-    return np.asarray(np.fmax(item.p_nom * item.p_min_pu, item.p_set))
 
 
 def _steps(file: NetworkFile) -> list[tuple[str, str, float]]:

@@ -8,7 +8,6 @@ from scipy import sparse
 
 from tieline.adapter import Area
 from tieline.adapter.matrix import ABSENT, Matrix, MatrixArea
-from tieline.adapter.poor_outlets import Outlet, with_relief
 from tieline.adapter.pypsa.allowances import Allowances
 from tieline.adapter.pypsa.file import COMPONENTS, PLANNED_SERIES, NetworkFile
 from tieline.adapter.pypsa.history import History
@@ -64,15 +63,11 @@ def matrix_area(
         row_upper=np.where(lifted | (matrices.sense == ">"), np.inf, matrices.b + leeway_mw),
         integers=np.array(statuses, dtype=np.int64).ravel(),
     )
-    for level, (low, high, price, poor) in allowances.aims.items():
+    for level, (low, high, price) in allowances.aims.items():
         has_aim = ~np.isnan([low, high]).all(axis=0)
         levels = sparse.eye_array(len(matrices.c), format="csr")[series[level][has_aim]]
         low, high = np.fmax(low, -np.inf)[has_aim], np.fmin(high, np.inf)[has_aim]
-        misses = np.where(has_aim, len(matrix.costs) + has_aim.cumsum() - 1, ABSENT)
         matrix = matrix.with_aims(levels, low, high, price)
-        if outlets := [Outlet(series[each.series], *each[1:]) for each in poor]:
-            most_mwh = allowances.limits[level].high_mwh
-            matrix = with_relief(matrix, series[level], most_mwh, misses, outlets)
     if passed := list(_labels(model, _ENERGY_BALANCES, allowances.passed_periods)):
         # PyPSA writes what comes in less what is kept, so a write-off passes the upper limit.
         rows, most = np.flatnonzero(np.isin(matrices.clabels, passed)), matrix.row_upper

@@ -21,7 +21,7 @@ from tieline.adapter.pypsa.file import (
 )
 from tieline.adapter.pypsa.history import SUBJECT, History, counter_name
 from tieline.adapter.pypsa.levels import set_levels
-from tieline.area.model.level_price import Miss, drawn_mwh, relief
+from tieline.area.model.level_price import Miss
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Floats
 from tieline.common.pypsa_plans import PLANNED
@@ -82,22 +82,12 @@ class Rules:
         allowed, missed = self._allowances, {}
         for series, store in self._file.levels().items():
             if series in allowed.aims or allowed.passed_periods:
-                low, high, price, _ = allowed.aims.get(series, (np.nan, np.nan, 0, ()))
+                low, high, price = allowed.aims.get(series, (np.nan, np.nan, 0))
                 off_mwh = np.fmax(np.fmax(low - self._plan[series], self._plan[series] - high), 0)
                 lost_mwh = self._lost_mwh(series, store)[: allowed.passed_periods].clip(min=0)
                 penalty = price * off_mwh.sum() + allowed.write_off_price * lost_mwh.sum()
-                penalty -= self._relief(series) if series in allowed.aims else 0
                 missed[series.rpartition("/")[0]] = Miss(float(off_mwh.max()), float(penalty))
         return missed
-
-    def _relief(self, level: str) -> float:
-        plan, aim = self._plan, self._allowances.aims[level]
-        room_mwh = self._allowances.limits[level].high_mwh - plan[level]
-        draws = [
-            (price, drawn_mwh(mwh_per_mw * (plan[series] - least_mw), room_mwh))
-            for series, least_mw, mwh_per_mw, price in aim.outlets
-        ]
-        return relief(np.fmax(aim.low_mwh - plan[level], 0), aim.price, draws)
 
     def _excesses(self) -> Excesses:
         for series, values in self._plan.items():  # The plan may have been made for another file.

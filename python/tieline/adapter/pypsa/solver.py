@@ -129,6 +129,18 @@ class PypsaSolver(Solver):
             self._file, limits = eased, level_limits(eased, self._area, self._history)
             self._allowances = replace(self._allowances, limits=limits, aims=aims)
 
+    def ignore_levels(self) -> None:
+        aims = {series: aim._replace(price=0) for series, aim in self._allowances.aims.items()}
+        self._allowances = replace(self._allowances, aims=aims)
+
+    def cap_series(self, most: Mapping[str, Floats]) -> None:
+        generators = dict(self._file.generators)
+        for name, generator in generators.items():
+            if (mw := most.get(f"generators/{name}/p")) is not None and generator.p_nom:
+                most_pu = np.minimum(generator.p_max_pu, mw / generator.p_nom)
+                generators[name] = generator.model_copy(update={"p_max_pu": most_pu})
+        self._file = self._file.model_copy(update={"generators": generators})
+
     def missed_levels(self, dispatch: Dispatch) -> dict[str, Miss]:
         return self._rules(dispatch).missed_levels()
 

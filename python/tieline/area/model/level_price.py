@@ -21,8 +21,8 @@ from tieline.common.solver_interface import Dispatch
 _USUAL_PER_MWH, _IN_TYPICAL_PRICES = 900, 10
 _IN_DEAREST_COSTS = 4  # so that the area's own units run, despite starts and the store's losses
 _IN_SHEDDING_PRICES = 0.9
-# Many models write load shedding as a generator. It costs this much a MWh at least, and over so
-# many times as much as anything below it.
+# A source of last resort refills no store, whether or not it stands for shed load. It costs this
+# much a MWh at least, and over so many times as much as anything below it.
 _LEAST_SHEDDING_PER_MWH, _SHEDDING_STEP = 1000, 10
 
 
@@ -49,41 +49,16 @@ def stored_price(
     """The price of a missing MWh in a store whose outlets bring these `shares` of it to the grid.
 
     The best must not run to save generation, and the others are to run before load is shed. One
-    price cannot do both for an outlet that is far poorer than the best, so that one gets its own.
+    price cannot do both for an outlet that is far poorer than the best, which is left to
+    engines/shedding_first.py.
     """
     price, best = level_price(costs, typical, shedding), max(shares)
     assert price, "levels give way only where the scale of money is known"
-    dearest = max([typical or 0, *_apart_from_shedding(costs, typical, shedding)[0]])
+    ordinary, shedding = _apart_from_shedding(costs, typical, shedding)
+    dearest = max([typical or 0, *ordinary])
     least = best * min(_IN_DEAREST_COSTS * dearest, (dearest + price) / 2)
-    caps = (outlet_price(share, costs, typical, shedding) for share in shares)
+    caps = (_IN_SHEDDING_PRICES * share * shedding for share in shares)
     return min([best * price, *(cap for cap in caps if cap >= least)])
-
-
-def outlet_price(
-    share: float, costs: Collection[float], typical: float | None, shedding: float
-) -> float:
-    """The most that a missing MWh may cost, if this outlet is to run before load is shed."""
-    return _IN_SHEDDING_PRICES * share * _apart_from_shedding(costs, typical, shedding)[1]
-
-
-def drawn_mwh(flows_mwh: Floats, room_mwh: Floats) -> Floats:
-    """By period, how much fuller a store would be had an outlet not taken these flows.
-
-    Only so much of a miss has that outlet's price. What would have overflowed does not count.
-    """
-    drawn = [0.0]
-    for flow, room in zip(flows_mwh.tolist(), room_mwh.tolist(), strict=True):
-        drawn.append(max(min(drawn[-1] + flow, room), 0))
-    return np.array(drawn[1:])
-
-
-def relief(missed_mwh: Floats, price: float, outlets: Iterable[tuple[float, Floats]]) -> float:
-    """By how much these misses cost less than the `price`, given each outlet's and its draw."""
-    saved = 0.0
-    for own_price, drawn in sorted(outlets, key=lambda outlet: outlet[0]):
-        mwh = np.minimum(missed_mwh, drawn)
-        saved, missed_mwh = saved + (price - own_price) * float(mwh.sum()), missed_mwh - mwh
-    return saved
 
 
 def _apart_from_shedding(
@@ -135,3 +110,16 @@ class HasLevels(Protocol):
         ...
 
     def missed_levels(self, dispatch: Dispatch) -> Mapping[str, Miss]: ...
+
+
+@runtime_checkable
+class PutsSheddingFirst(Protocol):
+    """What engines/shedding_first.py needs. Either call follows `let_levels_give_way`."""
+
+    def ignore_levels(self) -> None:
+        """Those that give way cost nothing to miss."""
+        ...
+
+    def cap_series(self, most: Mapping[str, Floats]) -> None:
+        """Bound the series that are shed load, over the open periods."""
+        ...

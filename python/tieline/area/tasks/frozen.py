@@ -5,7 +5,7 @@ journal/standing-plans.md has the measurements.
 """
 
 import re
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from copy import deepcopy
 from dataclasses import replace
@@ -14,9 +14,9 @@ import numpy as np
 
 from tieline.area.engines.engine import NOISE_MW, Engine
 from tieline.area.engines.own.model import NoSolutionError
-from tieline.area.engines.patience import Attempt, gap_of, until_good
-from tieline.area.engines.planner import Bids, Planner, WholePlan
+from tieline.area.engines.planner import Planner
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSettings
+from tieline.area.engines.shedding_first import by_bids, with_least_shedding
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import SHED, Plan
 from tieline.area.model.ramp_start import TOLERATED_MW
@@ -209,11 +209,10 @@ class FrozenJob:
     def _plans(self, inputs: AreaInputs, *, guided: bool) -> Iterator[Plan]:
         settings, search_s = _FOR_TAILS if self._is_tail else _FOR_NEW_PLANS
         if planner := self._planner_of(inputs, settings):
-            yield _by_bids(inputs, planner)
+            plans: Iterable[Plan] = [by_bids(inputs, planner, _exports_mw(inputs))]
         else:
-            yield from _by_search(
-                inputs, self._engine_of(inputs, settings), search_s, guided=guided
-            )
+            plans = _by_search(inputs, self._engine_of(inputs, settings), search_s, guided=guided)
+        yield from (with_least_shedding(inputs, plan) for plan in plans)
 
     def _shedding(
         self, judged: AreaInputs, plan: Plan, hint: Plan | None = None
@@ -361,18 +360,3 @@ def _by_search(
         search = ConfirmTask(margin_periods=margin, seed=seed, thorough=True)
         found = engine.nearest_plan(terms, found.on > 0.5, search, search_s)
         yield found.plan()
-
-
-def _by_bids(inputs: AreaInputs, planner: Planner) -> Plan:
-    """One call, with bids that have no width."""
-    mw = _exports_mw(inputs)
-    bids = Bids(np.stack([mw, mw], axis=-1), np.zeros((*mw.shape, 1)), mw)
-
-    def search(limit_s: float, start: WholePlan | None) -> Attempt[WholePlan]:
-        found = planner.plan(bids, limit_s, start)
-        cost = validate(inputs, found.plan).cost if found.timed_out is not False else None
-        return Attempt(
-            found, found.timed_out, gap_of(found, bids, cost, planner.terms.own_price or 1)
-        )
-
-    return until_good(search, planner.first_limit_s).plan

@@ -11,16 +11,19 @@ from tieline.area.engines.engine import Engine
 from tieline.area.engines.own.planner import planner_for
 from tieline.area.engines.planner import Planner
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSettings
+from tieline.area.engines.shedding_first import with_least_shedding
 from tieline.area.engines.solver_choice import BIDS_ONLY, BIDS_ONLY_MILP
 from tieline.area.engines.translated_engine import engine_for_own_file
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.outage_note import OutageNote, note_of, with_note
-from tieline.area.tasks.answers import Tasks
+from tieline.area.model.plan import Plan
+from tieline.area.tasks.answers import Tasks, round_up
 from tieline.area.tasks.frozen import FrozenJob
 from tieline.area.tasks.meshed import MeshedTasks, check_bids_suffice, survey
 from tieline.area.tasks.numbers import check_task
 from tieline.area.tasks.plans_only import PlansOnlyTasks
 from tieline.area.tasks.twinned import TwinnedTasks
+from tieline.area.validator import validate
 from tieline.common.engine_error import EngineError
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.study import InputError
@@ -64,6 +67,8 @@ class Responder:
         try:
             check_task(job.task, self._message.brief)
             reply = self._do_or_repeat(job)
+            if reply.plan_json and not (job.HasField("frozen") or job.task.plan.exploring):
+                self._put_shedding_first(reply)
             if reply.plan_json:
                 reply.plan_json = with_note(reply.plan_json, self._note_for(job))
         except InputError as error:
@@ -79,6 +84,18 @@ class Responder:
             reply = _failure(Answer.STATUS_SOLVER_FAILED, reply.failure)
         reply.job = job.id
         return reply
+
+    def _put_shedding_first(self, reply: FinishJobRequest) -> None:
+        inputs = self._inputs
+        if not (inputs.own and inputs.levels_give_way):  # That spares reading the plan.
+            return
+        plan = Plan.from_json(inputs.name, inputs.brief.periods, reply.plan_json)
+        if (better := with_least_shedding(inputs, plan)) is not plan:
+            # It may have run a unit that is dearer than shedding, which the gap must count.
+            dearer = (validate(inputs, better).paid_cost or 0) - (validate(inputs, plan).cost or 0)
+            if dearer > 0:
+                reply.answer.residual = round_up(reply.answer.residual + dearer)
+            reply.plan_json = better.to_json()
 
     def _note_for(self, job: Job) -> OutageNote:
         """A frozen job's ties allow only their flows, so an idle one need not be out."""
