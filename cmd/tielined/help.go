@@ -33,8 +33,8 @@ It refuses a backup of another party or another founding, and one that
 contradicts the archive. If a message asks for one of the options, restore the
 same backup again with it. Before --give-up, restore any gateway whose backup
 has the missing flows. Before --believe or --ahead, compare the version with
-what was published. If every area has been restored too, give --give-up the last
-number that was published, or later ones will be used again.`
+what was published. If every area has been restored too, the coordinator waits
+until it is given --give-up with the last number that was published.`
 
 	overrideHelp = `Let waiting replicas continue without members that are permanently lost.
 

@@ -152,19 +152,23 @@ func fileToReplace(path string) (string, error) {
 // restoreCommand's flags are what only a person can decide. The restored group names the one that it waits for.
 func restoreCommand() *cobra.Command {
 	orders := &records.RestoreOrders{}
+	var giveUp uint64
 	command := nodeCommand("restore CONFIG FILE", restoreHelp,
 		func(command *cobra.Command, node *config.Node, args []string) error {
+			if command.Flags().Changed("give-up") {
+				orders.GiveUpThrough = &giveUp
+			}
 			return restore(command, node, args, orders)
 		})
 	command.Flags().BoolVar(&orders.Refounded, "refounded", false, "this is the right backup, although the group has been founded again since, by a mistaken init or with all new authorities")
-	command.Flags().Uint64Var(&orders.GiveUpThrough, "give-up", 0, "make the versions up to `N` void for good if they cannot be rebuilt (coordinator only)")
+	command.Flags().Uint64Var(&giveUp, "give-up", 0, "make the versions up to `N` void for good if they cannot be rebuilt (coordinator only)")
 	command.Flags().StringVar(&orders.BelievedArea, "believe", "", "take the word of `AREA` for versions that the backup cannot verify (coordinator only)")
 	command.Flags().BoolVar(&orders.Ahead, "ahead", false, "the backup's versions were published, although areas that were not restored lack them (coordinator only)")
 	return command
 }
 
 func checkOrders(node *config.Node, orders *records.RestoreOrders) error {
-	if node.Area != "" && (orders.GiveUpThrough > 0 || orders.BelievedArea != "" || orders.Ahead) {
+	if node.Area != "" && (orders.GiveUpThrough != nil || orders.BelievedArea != "" || orders.Ahead) {
 		return errors.New("--give-up, --believe and --ahead are only for the coordinator")
 	}
 	if areas := node.Credentials.Areas(); orders.BelievedArea != "" && !slices.Contains(areas, orders.BelievedArea) {

@@ -1,6 +1,6 @@
 # B462: one standing vote makes 96 numbers void
 
-**State:** open, as a cost of [KS3's fix](ks3-a-hidden-vote.md).
+**State:** settled by [a later decision](../what-a-restore-cannot-know.md), which also replaced the tests that were expected to fail.
 
 **Found by** an independent test of the restore's fixes, on real clusters.
 

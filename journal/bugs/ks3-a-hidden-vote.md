@@ -1,6 +1,6 @@
 # KS3: an area that hid its vote had a number used twice
 
-**State:** fixed for a vote in person. It is open if every other area was absent.
+**State:** settled by [a later decision](../what-a-restore-cannot-know.md), which also replaced the tests that were expected to fail.
 
 **Found by** a reading of [the recovery](../commit-certificate.md).
 

@@ -1,6 +1,6 @@
 # W13: A returned or expelled area served an old version as the latest
 
-**State:** open for an area that is expelled while it is cut off, and otherwise fixed. That case is inherent, and the guarantees say so. `TestAnAreaThatIsExpelledWhileItIsCutOffNeverGivesAnOldVersionAsTheLatest` is expected to fail.
+**State:** settled by [a later decision](../what-a-restore-cannot-know.md), which also replaced the tests that were expected to fail.
 
 **How it showed.** (b) An area left, the coordinator was backed up, and the area returned with a new store. After a restore, a version committed without it. An expelled area went on showing its last version.
 

@@ -68,6 +68,23 @@ def test_a_day_has_the_quarter_hours_of_the_local_clock(eve, day, first, count):
     assert len(read(found.to_market_document("a")).time_series[0].period[0].point) == count
 
 
+@pytest.mark.parametrize("revisions", [(0, 0, 0), (1, 2, 2)])
+def test_a_revision_keeps_the_series_of_a_removed_tie(revisions):
+    room = Room(*["2030-01-01"] * 3)
+    for made, revision in zip(room.details.values(), revisions, strict=True):
+        made.run.grid_revision = revision
+    room.details[1].grid.ties.add(name="old", from_area="a", to_area="b")
+    room.details[1].flows.add(tie="old", mw=[30] * 192)
+
+    def series(version):
+        document = read(room.day("2030-01-02", version).to_market_document("a"))
+        return {each.m_rid: each.period[0].point[0].quantity for each in document.time_series}
+
+    first, last = series(1), series(3)
+    assert first.keys() == last.keys()
+    assert (sorted(first.values()), sorted(last.values())) == ([0, 0, 1, 30], [0, 0, 0, 3])
+
+
 def test_a_days_document_is_revised_through_rolls_and_void_numbers():
     room = Room("2030-01-01", "2030-01-02", None, "2030-01-02", "2030-01-03", *["2030-01-04"] * 150)
     room.details[4].run.id = ""  # as after a restore

@@ -259,7 +259,8 @@ def test_a_new_machine_never_serves_the_backup_of_a_trial(
         return "the backup belongs to another group" in done.stderr
 
     eventually(is_refused)
-    assert restore(replica, rig.folder.with_name(f"own-{area}")).returncode == 0
+    options = () if area else ("--give-up", "0")  # No area's store can vouch for the numbers.
+    assert restore(replica, rig.folder.with_name(f"own-{area}"), *options).returncode == 0
     processes.start(replica)
     eventually(lambda: rig("schedule", "--node", replica.name).status == 0)
     assert rig.schedule("--node", replica.name)["version"] == 0
@@ -283,6 +284,9 @@ def test_the_backup_from_before_a_mistaken_founding_is_served_on_a_persons_word(
     rig, (replica,) = founded_again, Cluster.open(founded_again.folder).replicas(None)
     backup = rig.folder.with_name("with-a-version-None")
     assert restore(replica, backup, "--refounded").returncode == 0
+    processes.start(replica)
+    eventually(lambda: "--give-up 1" in rig("schedule").stderr)
+    assert restore(replica, backup, "--refounded", "--give-up", "1").returncode == 0
     processes.start(replica)
     eventually(lambda: rig("schedule").status == 0)
     assert rig.schedule()["version"] == 1

@@ -4,6 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
+import pytest
 from tieline.study import read_result
 
 from tests.catalogue.handmade import unit_document
@@ -56,6 +57,25 @@ def test_runs_commit_without_areas_that_have_left(tmp_path: Path) -> None:
         assert rig.schedule("--version", 1) == first
         own = tieline("schedule", "--dir", keys / COAST, "--version", 1, "--json").json()
         assert own["flows"] == {COAST: first["flows"][COAST]}
+
+
+@pytest.mark.parametrize("keys", ["", "credentials/coordination"])
+def test_an_area_is_removed_without_its_consent_only_once_it_is_fenced(tmp_path, keys):
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    write_study(rig, NORTH, BASIN, COAST)
+    load = ("load", rig.study, "--dir", rig.folder / keys)
+    with rig.running():
+        rig.commit()
+        rig.kill(f"{COAST}-gateway-0")
+        coordination = rig.folder / "credentials/coordination"
+        assert tieline("party", "expel", coordination, "--area", COAST).status == 0
+        tieline(*load, "--fenced", COAST).assert_bad_input("still among the areas")
+        write_study(rig, NORTH, BASIN)
+        tieline(*load).assert_bad_input(f"--fenced {COAST}")
+        for _ in range(2):
+            assert tieline(*load, "--fenced", COAST).status == 0
+        assert rig.run().json()["version"] == 2
+        assert f"without their consent: {COAST}" in tieline("audit", "--dir", coordination).stdout
 
 
 def test_an_area_that_returns_is_given_what_the_study_has_changed_meanwhile(tmp_path: Path) -> None:

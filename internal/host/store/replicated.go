@@ -35,6 +35,6 @@ var (
 	ErrDeposed = errors.New("this replica no longer leads its group")
 	// ErrTooLarge means that a Change is over MaxChangeBytes. Nothing was written.
 	ErrTooLarge = errors.New("the change is too large to store")
-	// ErrFull means that the store has no room for the change. Deletions always work.
+	// ErrFull means that the store has no room for the change. Nothing was written. Deletions always work.
 	ErrFull = errors.New("the store is full")
 )

@@ -126,7 +126,7 @@ func TestARestoreVouchesForABackupOnlyByTheNoteOrAPersonsWord(t *testing.T) {
 		t.Error("the noted group's backup is in doubt")
 	}
 	must(t, os.Remove(note))
-	given := &records.RestoreOrders{GiveUpThrough: 7, BelievedArea: "north", Refounded: true}
+	given := &records.RestoreOrders{GiveUpThrough: new(uint64(7)), BelievedArea: "north", Refounded: true}
 	if orders := g.restoreAlone(backup, given); !proto.Equal(orders, given) {
 		t.Errorf("the orders are %v", orders)
 	}

@@ -107,6 +107,9 @@ func (r *Replica) write(ctx context.Context, fence []store.Condition, change sto
 	}
 	var response *clientv3.TxnResponse
 	err := r.call(ctx, func(ctx context.Context, e *etcd) (err error) {
+		if len(change.Put) > 0 && len(e.server.Alarms()) > 0 {
+			return r.errFull()
+		}
 		ctx, cancel := e.whileLeaderStays(ctx)
 		defer cancel()
 		response, err = e.client.Txn(ctx).
@@ -165,7 +168,10 @@ func (r *Replica) call(ctx context.Context, use func(context.Context, *etcd) err
 	defer context.AfterFunc(r.closed, cancel)()
 	switch err := r.await(ctx, use); {
 	case errors.Is(err, rpctypes.ErrNoSpace):
-		return r.errFull()
+		// etcd says so too of a write that it has applied.
+		return fmt.Errorf("%w: %v. This change may have been stored all the same", store.ErrUnavailable, r.errFull())
+	case errors.Is(err, store.ErrFull):
+		return err
 	case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps):
 		return store.ErrTooLarge
 	case err == nil:

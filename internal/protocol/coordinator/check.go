@@ -12,11 +12,11 @@ import (
 // CheckInput returns the error with which a grid or a run would be rejected now, and changes nothing.
 func (d Frontend) CheckInput(ctx context.Context, request *pb.CheckInputRequest) (err error) {
 	d = d.pretending()
-	if trusted := d.TrustedAreas; trusted != nil { // An area that is about to agree to leave is no more in the way than an expelled one.
+	if trusted := d.TrustedAreas; trusted != nil { // An area that is about to agree to leave is no more in the way than an expelled and fenced one.
 		d.TrustedAreas = func() []string { return without(slices.Clone(trusted()), request.LeavingAreas) }
 	}
 	if request.Grid != nil {
-		err = d.LoadGrid(ctx, request.Grid)
+		err = d.LoadGrid(ctx, request.Grid, request.LeavingAreas...)
 	}
 	if request.Run != nil && err == nil {
 		_, err = d.Submit(ctx, request.Run)

@@ -66,7 +66,7 @@ func (d Frontend) considerFolder(ctx context.Context, load *folder.Load, request
 			return nil, err
 		}
 		if due {
-			grid, change = source, &partChange{folder.SumOf(source), func(d Frontend) error { return d.LoadGrid(ctx, proto.CloneOf(source)) }}
+			grid, change = source, &partChange{folder.SumOf(source), func(d Frontend) error { return d.LoadGrid(ctx, proto.CloneOf(source), request.FencedAreas...) }}
 		}
 	}
 	listed, err := d.Scenarios(ctx)

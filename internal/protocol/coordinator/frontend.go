@@ -47,13 +47,20 @@ type Frontend struct {
 	operator string
 }
 
-// LoadGrid stores grid.json.
-func (d Frontend) LoadGrid(ctx context.Context, grid *pb.Grid) error {
+// LoadGrid stores grid.json. The caller vouches that the fenced areas' gateways serve no reads.
+func (d Frontend) LoadGrid(ctx context.Context, grid *pb.Grid, fenced ...string) error {
 	sortTies(grid)
 	if err := checkGrid(grid); err != nil {
 		return machine.InputErrorf("grid.json: %w", err)
 	}
-	return d.reviseGrid(ctx, filesNote("loaded grid.json"), nil, func(current *pb.Grid) (*pb.Grid, error) {
+	var forced []string
+	describe := func(_, _ *pb.Grid) audit.Note {
+		if len(forced) > 0 {
+			return audit.Files("loaded grid.json, and vouched that it removes only fenced areas without their consent: %s", strings.Join(forced, ", "))
+		}
+		return audit.Files("loaded grid.json")
+	}
+	return d.reviseGrid(ctx, describe, nil, func(current *pb.Grid) (*pb.Grid, error) {
 		var shape *pb.Grid
 		if err := store.Read(ctx, d.Ledger.Store, store.One(shapeKey, &shape)); err != nil {
 			return nil, err
@@ -67,7 +74,8 @@ func (d Frontend) LoadGrid(ctx context.Context, grid *pb.Grid) error {
 		}
 		grid.Outages = current.GetOutages() // A new file must not put a broken tie back in service.
 		grid.ForgottenOutages, grid.MarkedOutages = current.GetForgottenOutages(), nil
-		return grid, d.letLeave(grid, current, union(shape.GetAreas(), latest.Areas()))
+		forced, err = d.letLeave(grid, current, union(shape.GetAreas(), latest.Areas()), fenced)
+		return grid, err
 	})
 }
 

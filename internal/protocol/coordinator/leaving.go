@@ -12,7 +12,8 @@ import (
 
 // An area answers reads alone because no version can commit without it. So it leaves in two steps. First
 // its gateway gives up answering alone, and says so in its inquiries. Only then may a grid be loaded that
-// lacks it. An area that has been expelled cannot say anything, and stops answering alone as soon as it is turned away.
+// lacks it. An area that has been expelled cannot say anything. It stops answering alone as soon as it is turned away, but
+// one that is cut off never learns of that. So a dispatcher must also vouch that it is fenced.
 
 // Inquire answers an area's inquiry, once it has stored the news that the area is leaving.
 func (d Frontend) Inquire(ctx context.Context, area string, inquiry *pb.Inquiry) (*pb.Decisions, error) {
@@ -65,19 +66,22 @@ func (d Frontend) mustNotAnswerAlone(ctx context.Context, area string, inquiry *
 	return slices.Contains(grid.GetLeavingAreas(), area) || slices.ContainsFunc(open, hasGone), nil
 }
 
-// letLeave completes a new grid with the areas that have left, or says which of `members` it must keep.
-func (d Frontend) letLeave(grid, current *pb.Grid, members []string) error {
+// letLeave completes a new grid with the areas that have left, or says which of `members` it must keep. It returns those
+// that go only because they are fenced.
+func (d Frontend) letLeave(grid, current *pb.Grid, members, fenced []string) (forced []string, _ error) {
 	leaving, former := current.GetLeavingAreas(), current.GetFormerAreas()
 	gone := without(union(members, leaving), union(grid.Areas, former))
-	unready := slices.DeleteFunc(without(gone, leaving), func(area string) bool {
-		return d.TrustedAreas != nil && !slices.Contains(d.TrustedAreas(), area)
+	forced = without(gone, leaving)
+	unready := slices.DeleteFunc(slices.Clone(forced), func(area string) bool {
+		return slices.Contains(fenced, area) && d.TrustedAreas != nil && !slices.Contains(d.TrustedAreas(), area)
 	})
 	if len(unready) > 0 {
-		return machine.InputErrorf("grid.json: areas: %q must stay until the area's operator has run `tieline leave`, "+
-			"or, if it is gone for good, until the coordination service has run `tieline party expel`", unready)
+		return nil, machine.InputErrorf("grid.json: areas: %q must stay until the area's operator has run `tieline leave`. To remove an area "+
+			"without its consent, run `tieline party expel`, make sure that its gateway is stopped or gone, and load with `--fenced %s`: "+
+			"one that is merely cut off would go on giving an old version as the latest", unready, unready[0])
 	}
 	grid.LeavingAreas, grid.FormerAreas = without(leaving, gone), without(union(former, gone), grid.Areas)
-	return nil
+	return forced, nil
 }
 
 // missingFrom returns the areas of a version that a grid lacks although they have not left.

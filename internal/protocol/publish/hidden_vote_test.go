@@ -1,10 +1,6 @@
 package publish
 
-import (
-	"testing"
-
-	records "tieline/internal/gen/tieline/records/v1"
-)
+import "testing"
 
 // Version 2 was committed. The honest area still awaits that decision, and the other denies having voted.
 func TestAnAreaThatHidesItsVoteDoesNotHaveANumberUsedTwice(t *testing.T) {
@@ -26,22 +22,17 @@ func TestTheOnlyAreaThatWasPresentCannotHaveANumberUsedTwice(t *testing.T) {
 	p := past{}.then(founding, two)
 	areas := p.memories("a", "b")
 	areas["a"].StandingThrough = 2
-	if got, err := p.backup(t).recover(t, areas); err == nil && len(got) == 1 {
-		t.Skip("known issue KS3: an area can hide the versions from which all the others were absent")
-	}
-	t.Error("known issue KS3 is gone, if number 2 is void")
+	p.backup(t).wantRecovered(t, areas, p, 2)
 }
 
 // If a tells the truth, nothing followed version 1. But the replies are the same if it went on with c, and hides that.
-func TestOneAreaWithoutAVoteKeepsNumbersFromBeingPassedOver(t *testing.T) {
+func TestOneAreaWithoutAStandingVoteRulesNoNumberOut(t *testing.T) {
 	p := past{}.then(founding, chain("a", "b", "c"))
 	areas := p.memories("a", "b", "c")
 	areas["b"].StandingThrough, areas["c"].Restored = 97, true
-	got, err := p.backup(t).recover(t, areas)
-	if err == nil && len(got) == 98 {
-		t.Skip("known issue B462: one area's word does not rule out the numbers that another's standing vote allows")
+	if got, err := p.backup(t).recover(t, areas); err != nil || len(got) != 98 || got.last().Repeats != 1 {
+		t.Errorf("the latest is %d: %v", len(got), err)
 	}
-	t.Errorf("known issue B462 is gone, if no number can be used twice: the latest is %d: %v", len(got), err)
 }
 
 // lostWithTheirGrid has version 2 without the area that left and was switched off, and the replies once all the others have lost it.
@@ -52,18 +43,20 @@ func lostWithTheirGrid() (past, Recollections) {
 	return p, areas
 }
 
-func TestAnAreaThatHasLeftKeepsLaterNumbersFromBeingUsedAgain(t *testing.T) {
+func TestARestoreThatCannotKnowTheLastNumberWaitsForAPerson(t *testing.T) {
 	p, areas := lostWithTheirGrid()
-	if got, err := p[:1].backup(t).recover(t, areas); err == nil && len(got) == 1 {
-		t.Skip("known issue W335: no disk that is left has a trace of version 2")
-	}
-	t.Error("known issue W335 is gone, if number 2 is void")
+	p[:1].backup(t).wantWait(t, areas, ErrNeedsPerson, "no area of the grid has kept its disks", "--give-up 1")
+	p[:1].backup(t).ordering(lastPublished(1)).wantRecovered(t, areas, p[:1])
+
+	blank := Recollections{"a": {Restored: true}, "b": {Restored: true}}
+	p[:0].backup(t).wantWait(t, blank, ErrNeedsPerson, "--give-up 0")
+	p[:0].backup(t).ordering(lastPublished(0)).wantRecovered(t, blank, p[:0])
 }
 
 func TestAPersonCanGiveUpNumbersThatNoDiskKnows(t *testing.T) {
 	p, areas := lostWithTheirGrid()
 	givingUp := func(number uint64) backup {
-		return p[:1].backup(t).ordering(&records.RestoreOrders{GiveUpThrough: number})
+		return p[:1].backup(t).ordering(lastPublished(number))
 	}
 	got, err := givingUp(250).recover(t, areas)
 	if err != nil || len(got) <= 250 || got[0].Version.Void || !got[1].Version.Void || !got[249].Version.Void || got.last().Repeats != 1 {

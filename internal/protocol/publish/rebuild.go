@@ -149,14 +149,15 @@ func (r *recovery) assemble(claim *pb.Version, known Base) (_ Base, whole bool) 
 			found[p.flow.Tie], candidates = p, append(candidates, p.tie.GetFromArea(), p.tie.GetToArea())
 		}
 	}
+	var copied []string
 	for _, p := range frozenPieces(claim, known) {
 		if _, proven := found[p.flow.Tie]; !proven && len(found) < len(certificate.TieHashes) {
-			found[p.flow.Tie] = p
+			found[p.flow.Tie], copied = p, append(copied, p.flow.Tie)
 		}
 	}
 	areas, _ := areasIn(certificate, candidates)
 	base := withPieces(claim, found, areas, certificate.Periods)
-	base.Basis.Scenario = certificate.Scenario
+	base.Basis.Scenario, base.Basis.CopiedTies = certificate.Scenario, copied
 	r.addSealed(base)
 	return base, len(found) == len(certificate.TieHashes)
 }

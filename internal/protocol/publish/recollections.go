@@ -92,33 +92,27 @@ func allowed(memory *pb.Recollection) uint64 {
 
 // ceiling returns the highest number that the lost coordinator may have used, given the newest that any area has installed.
 //
-// Some member votes in person for each version. If all are intact, one would still have its plan for the next. Otherwise
-// the others may have gone on for as long as the intact members' standing votes allow.
-//
-// An area that denies its vote may be hiding it, so it takes two to rule a number out, if there are two.
+// Every version needs the vote of each intact member, in person or standing. But one that denies its vote may be hiding it,
+// so it takes two to rule a number out, if there are two.
 func (t Recollections) ceiling(newest uint64, members []string) uint64 {
 	var bounds []uint64
 	for _, area := range t.witnesses(members) {
 		bounds = append(bounds, allowed(t[area]))
 	}
-	ceiling := newest
-	forgot := slices.ContainsFunc(members, func(area string) bool { return !intact(t[area]) && !t[area].GetKnowsVotes() })
-	if forgot && len(bounds) > 0 {
-		ceiling += 1 + frozen.VoteLasts
-	} else if len(t.that(func(memory *pb.Recollection) bool {
-		return memory.InstalledVersion == newest && len(memory.Prepared) > 0
-	})) > 0 {
-		ceiling++
-	}
-	for _, area := range members { // One that may have left sets no bound, but its votes may have counted.
-		if forgot && t[area].GetKnowsVotes() {
-			ceiling = max(ceiling, min(allowed(t[area]), newest+1+frozen.VoteLasts))
+	bound := newest
+	if slices.Sort(bounds); len(bounds) > 0 {
+		bound = bounds[min(1, len(bounds)-1)]
+	} else { // A person has named the last number that was published. A later one may have been decided unseen.
+		for area, memory := range t {
+			if memory.InstalledVersion == newest && len(memory.Prepared) > 0 {
+				bound = max(bound, newest+1)
+			}
+			if memory.KnowsVotes && slices.Contains(members, area) {
+				bound = max(bound, allowed(memory))
+			}
 		}
 	}
-	if slices.Sort(bounds); len(bounds) > 0 {
-		ceiling = min(ceiling, bounds[min(1, len(bounds)-1)])
-	}
-	return max(ceiling, newest)
+	return min(max(bound, newest), newest+1+frozen.VoteLasts)
 }
 
 // witnesses returns the members without whose knowledge, or standing vote, no version can have committed.

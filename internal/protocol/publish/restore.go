@@ -108,10 +108,18 @@ func (r *recovery) step(ctx context.Context, latest uint64, last func(context.Co
 // mostGivenUp is over three months of a version every quarter of an hour. A slip of the hand must not fill every store.
 const mostGivenUp = 10_000
 
-// giveUpUnknown is for a grid all of whose disks are lost. Only a person can then know how far the numbers had come.
+// giveUpUnknown waits for a person if all of the grid's disks are lost, since nobody else can know how far the numbers had come.
 // It makes them void up to there, and returns the last number that is used. No area can overrule that, since one that
 // an earlier restore has reconciled passes for intact.
 func (r *recovery) giveUpUnknown(ctx context.Context, latest uint64, known Base) (uint64, error) {
+	members := r.membersAfter(known)
+	if len(members) == 0 { // No version is known, so the first may have had any areas.
+		members = r.areas.areas()
+	}
+	if stated := r.orders != nil && r.orders.GiveUpThrough != nil; !stated && len(members) > 0 && len(r.areas.witnesses(members)) == 0 {
+		return 0, fmt.Errorf("%w: no area of the grid has kept its disks, so nothing shows whether a version followed %d. Restore again with "+
+			"--give-up N, where N is the last number that was published, or with --give-up %d if there was no later one", ErrNeedsPerson, latest, latest)
+	}
 	through := r.orders.GetGiveUpThrough()
 	if through > known.Version.Number+mostGivenUp {
 		return 0, fmt.Errorf("%w: --give-up %d is more than %d past version %d, the last that is known. Restore again with the last number that was published",

@@ -54,9 +54,9 @@ func TestAnAreaThatHasAgreedToLeaveStillKnowsItsVotes(t *testing.T) {
 		t.Fatal(err)
 	}
 	staying := p.memory("a")
-	staying.StandingThrough, leaving.StandingThrough = 3, 3
+	leaving.StandingThrough = 3
 	p.backup(t).wantRecovered(t, Recollections{"a": staying, "b": leaving}, p)
-	if got := p.backup(t).wantRecovered(t, Recollections{"a": forgetful(), "b": leaving}, p, 2, 3); got.last().Number != 4 {
+	if got := p.backup(t).ordering(lastPublished(1)).wantRecovered(t, Recollections{"a": forgetful(), "b": leaving}, p, 2, 3); got.last().Number != 4 {
 		t.Errorf("its vote may have let version 3 commit, and the latest is %v", got.last())
 	}
 }
@@ -97,7 +97,7 @@ func TestABackupThatHasSignedNothingUnderASecondIdentityIsStillTheServices(t *te
 
 func TestVoidNumbersDoNotEndTheListOfVersions(t *testing.T) {
 	p := past{}.then(founding, two, two, two)
-	restored := p.backup(t).ordering(&records.RestoreOrders{GiveUpThrough: 8})
+	restored := p.backup(t).ordering(lastPublished(8))
 	restored.wantRecovered(t, p.memories("a", "b"), p, 4, 5, 6, 7, 8, 9)
 	for before, want := range map[uint64][]uint64{0: {10, 3}, 10: {3, 2}, 5: {3, 2}, 2: {1}, 1: nil} {
 		runs, err := Ledger{Store: restored}.Committed(t.Context(), before, 2)

@@ -16,6 +16,7 @@ import (
 	"tieline/internal/host/clock"
 	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
+	"tieline/internal/protocol/frozen"
 )
 
 // Package sim has whole stories of restores, and package hostile a fuzzer for them. These tests give one recovery its replies.
@@ -155,6 +156,10 @@ func (b backup) wantWait(t *testing.T, areas Recollections, kind error, words ..
 	}
 }
 
+func lastPublished(number uint64) *records.RestoreOrders {
+	return &records.RestoreOrders{GiveUpThrough: &number}
+}
+
 var two, four = chain("a", "b"), chain("a", "b", "c", "d")
 
 func TestOneEndOfEachTieIsEnough(t *testing.T) {
@@ -165,12 +170,17 @@ func TestOneEndOfEachTieIsEnough(t *testing.T) {
 		"has not heard the decision": p.voted("b"),
 		"has been restored":          forgetful(),
 		"has a new store":            newStore(),
-		"has forgotten its vote":     {InstalledVersion: 1, Prepared: []*pb.Holding{{}}},
 		"has only the number":        unread,
 		"denies everything":          {},
 	} {
 		t.Run(name, func(t *testing.T) { p[:0].backup(t).wantRecovered(t, Recollections{"a": p.memory("a"), "b": other}, p) })
 	}
+	forgot := &pb.Recollection{InstalledVersion: 1, Prepared: []*pb.Holding{{}}} // That vote may have been a standing one.
+	var doubtful []uint64
+	for number := range uint64(frozen.VoteLasts) {
+		doubtful = append(doubtful, 3+number)
+	}
+	p[:0].backup(t).wantRecovered(t, Recollections{"a": p.memory("a"), "b": forgot}, p, doubtful...)
 }
 
 func TestTheCertificateAndTheTiesMayComeFromDifferentAreas(t *testing.T) {
@@ -269,7 +279,7 @@ func TestATieWhoseEndsAreBothLostIsGivenUpOnlyByAPerson(t *testing.T) {
 			waiting.wantWait(t, ends, ErrNeedsPerson, "d may have them", "--give-up 2")
 			waiting.wantRecovered(t, p.memories("a", "b", "d"), p)
 
-			got := p[:1].backup(t).ordering(&records.RestoreOrders{GiveUpThrough: 2}).wantRecovered(t, ends, p, 2, 3)
+			got := p[:1].backup(t).ordering(lastPublished(2)).wantRecovered(t, ends, p, 2, 3)
 			if last := got.last(); last.Number != 4 || last.Repeats != 1 {
 				t.Errorf("the latest is %v", last)
 			}
@@ -343,7 +353,7 @@ func TestVersionsThatAreTooLargeForOneMessageTakeSeveral(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	restored := p[:0].backup(t)
+	restored := p[:0].backup(t).ordering(lastPublished(5))
 	ledger, _ := Ledger{Store: restored}.Identified(t.Context())
 	for _, latest := range []uint64{0, 2, 4} {
 		memory, err := area.Recall(t.Context(), latest)
@@ -397,7 +407,7 @@ func TestABackupOfAnotherFoundingNeedsAPersonsWord(t *testing.T) {
 	blank["a"].Service = ServiceToken(other.Service())
 	for _, had := range []past{p[:0], p} {
 		had.backup(t).wantWait(t, blank, errOtherHistory, "--refounded")
-		had.backup(t).ordering(refounded).wantRecovered(t, blank, had)
+		had.backup(t).ordering(&records.RestoreOrders{Refounded: true, GiveUpThrough: new(uint64(len(had)))}).wantRecovered(t, blank, had)
 	}
 
 	anew := func() backup {

@@ -165,10 +165,12 @@ func detail(run *pb.Run, flows []*pb.Flow, basis *records.Basis) *pb.GetDetailRe
 	run.Flows, run.ShadowPrices = nil, basis.GetShadowPrices()
 	// A repeat may have its original's whole basis.
 	unsealed := run.NoGapBound == lostInRestore && len(basis.GetPrices())+len(basis.GetGrid().GetLimits()) == 0
-	return &pb.GetDetailResponse{
+	found := &pb.GetDetailResponse{
 		Run: run, Grid: basis.GetGrid(), Flows: flows, Prices: pricesOf(flows, basis), PhysicalFlows: basis.GetPhysicalFlows(),
 		LimitsLost: basis.GetLimitsLost() || unsealed,
 	}
+	nameLostFields(found, basis)
+	return found
 }
 
 // pruneDetails forgets the grids and prices of old what-ifs.

@@ -21,7 +21,7 @@ func (s *Service) LoadGrid(ctx context.Context, request *pb.LoadGridRequest) (*p
 	if request.Scenario != "" {
 		return nil, machine.InputErrorf("scenario: is loaded as a patch, with LoadScenario")
 	}
-	load := func(ctx context.Context) error { return s.frontend.LoadGrid(ctx, request.Grid) }
+	load := func(ctx context.Context) error { return s.frontend.LoadGrid(ctx, request.Grid, request.FencedAreas...) }
 	return &pb.LoadGridResponse{}, s.change(ctx, request, load, folder.Grid)
 }
 

@@ -29,7 +29,7 @@ func (s *Service) withhold(ctx context.Context, names rpc.Versions, request, res
 	}
 	doubt, newest := s.border.doubt, newestVersionIn(response)
 	if names == rpc.LatestIfSure {
-		if newest > 0 && (doubt.stands() || s.awaitHeard(ctx, newest, longestStatusWait) != nil) {
+		if doubt.stands() || s.awaitHeard(ctx, newest, longestStatusWait) != nil {
 			leaveOutVersion(response, newest)
 		}
 		return err
@@ -48,6 +48,7 @@ func leaveOutVersion(response any, version uint64) {
 	switch r := response.(type) {
 	case *pb.GetStatusResponse:
 		r.LatestVersion, r.StandingVotes, r.AbsentAreas = 0, nil, nil
+		r.LatestVersionUnconfirmed = true
 	case *pb.GetHealthResponse:
 		for _, area := range r.Areas {
 			if area.StandingVote.GetVersion() == version {
@@ -55,7 +56,9 @@ func leaveOutVersion(response any, version uint64) {
 			}
 		}
 	case *pb.ListTieOutagesResponse:
-		r.NextGrid.KeptVersion, r.UnfitVotes = 0, nil
+		if r.NextGrid.GetKeptVersion() != 0 {
+			r.NextGrid.KeptVersion, r.UnfitVotes = 0, nil
+		}
 	}
 }
 

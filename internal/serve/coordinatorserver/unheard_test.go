@@ -52,6 +52,22 @@ func TestEveryResponseThatCanNameAVersionIsCheckedForAnUnheardOne(t *testing.T) 
 	}
 }
 
+func TestAStatusWithoutItsVersionDoesNotPassForVersionZero(t *testing.T) {
+	for _, latest := range []uint64{0, 17} { // An old disk may have none.
+		restarted := &Service{border: &border{doubt: newDoubt(3)}}
+		status := &pb.GetStatusResponse{LatestVersion: latest, FilesUnconfirmed: true}
+		if err := restarted.withhold(t.Context(), rpc.LatestIfSure, nil, status, nil); err != nil || !status.LatestVersionUnconfirmed || status.LatestVersion != 0 {
+			t.Errorf("before any area has confirmed version %d, it says %v: %v", latest, status, err)
+		}
+		restarted.border.doubt.settle()
+		restarted.heard.Store(latest)
+		status = &pb.GetStatusResponse{LatestVersion: latest}
+		if err := restarted.withhold(t.Context(), rpc.LatestIfSure, nil, status, nil); err != nil || status.LatestVersionUnconfirmed || status.LatestVersion != latest {
+			t.Errorf("afterwards it says %v: %v", status, err)
+		}
+	}
+}
+
 func TestATextLosesOnlyTheNumberOfTheUnheardVersion(t *testing.T) {
 	const text, without = "version 7 follows version 6, not version 70", "the newest version follows version 6, not version 70"
 	run := &pb.Run{Warnings: []string{text}, Request: &pb.SubmitRunRequest{Key: text}}

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/coordinator"
@@ -138,6 +139,7 @@ func TestAnArchiveOfALostHistoryIsNotBelieved(t *testing.T) {
 	for _, restore := range restores {
 		restore()
 	}
+	s.coordinator.order(&records.RestoreOrders{GiveUpThrough: new(uint64(2))}) // This person knows no more than the backup.
 	s.runFor(restoreTakes + time.Minute)
 	run := s.submit(dayAhead(time.Minute))
 	s.wantCommitted(run, 3)

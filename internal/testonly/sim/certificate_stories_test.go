@@ -202,7 +202,7 @@ func TestATieWhoseEndsHaveNewStoresWaitsForADiskOrAPerson(t *testing.T) {
 			s.runFor(5 * time.Second)
 			s.wantLatest(2, s.groups()...)
 		} else {
-			s.coordinator.order(&records.RestoreOrders{GiveUpThrough: 2})
+			s.coordinator.order(&records.RestoreOrders{GiveUpThrough: new(uint64(2))})
 			s.runFor(5 * time.Second)
 			s.wantLatest(4, s.groups()...)
 			s.wantVoid(2)

@@ -53,6 +53,9 @@ func (w *world) backUp(g *group) (restore func()) {
 	entries, epoch := slices.Clone(g.entries), g.epoch
 	return func() {
 		w.logf("group %q is lost, and will be restored", g.area)
+		if g == w.coordinator {
+			w.promises.noteDetails()
+		}
 		for _, l := range g.leaders {
 			l.dead = true
 		}

@@ -139,7 +139,7 @@ func TestABackupIsServedOnAPersonsWordAfterEveryGroupHasBeenFoundedAgain(t *test
 	s.runFor(5 * time.Second)
 	s.restoreFrom(s.coordinator, earlier.coordinator)
 	s.wantOtherHistory(s.coordinator)
-	s.coordinator.order(refounded)
+	s.coordinator.order(&records.RestoreOrders{Refounded: true, GiveUpThrough: new(uint64(2))})
 	s.runFor(5 * time.Second)
 	s.wantLatest(2, s.groups()...)
 }

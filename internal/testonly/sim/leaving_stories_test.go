@@ -112,28 +112,39 @@ func TestSchedulesWithAnAreaThatLeaves(t *testing.T) {
 	})
 }
 
-// An area cannot tell this from a cut link alone, during which it promises to go on answering.
-func TestAnAreaThatIsExpelledWhileItIsCutOffNeverGivesAnOldVersionAsTheLatest(t *testing.T) {
+// An area cannot tell its expulsion from a cut link, during which it promises to go on answering.
+func TestAnAreaIsRemovedWithoutItsConsentOnlyOnceItIsFenced(t *testing.T) {
 	s := newStory(t, 1)
 	s.commit(1, 1)
 	s.cutOff(s.west, 30*time.Second, 30*time.Second)
-	s.promises.left[s.west.area] = true
-	s.must(func() error {
+	remove := func(trusted []string, fenced ...string) (err error) {
 		frontend := s.frontend(&process{})
-		frontend.TrustedAreas = func() []string { return []string{"north", "south"} }
-		return frontend.LoadGrid(ctx, toy.Grid("north", "south"))
-	})
-	s.wantCommitted(s.submit(dayAhead(time.Minute)), 2)
-	var latest uint64
-	s.do(func() { latest, _ = s.gateway(s.west).Latest(ctx) })
-	s.promises.violations = slices.DeleteFunc(s.promises.violations, func(broken string) bool { // Any other still fails the test.
-		return strings.HasSuffix(broken, `"west" gave version 1 after version 2 had been seen`)
-	})
-	s.runFor(40 * time.Second)
-	if s.wantLatest(2, s.west); latest == 1 {
-		t.Skip("known issue W13: while it was cut off, it gave version 1 after version 2 had been seen")
+		frontend.TrustedAreas = func() []string { return trusted }
+		s.do(func() { err = frontend.LoadGrid(s.dated(), toy.Grid("north", "south"), fenced...) })
+		return err
 	}
-	t.Errorf("known issue W13 is gone: while it was cut off, it gave version %d", latest)
+	others := []string{"north", "south"}
+	for _, err := range []error{remove(others), remove(others, "north"), remove(s.areaNames(), "west")} {
+		if !strings.Contains(fmt.Sprint(err), "--fenced west") {
+			t.Errorf("got %v", err)
+		}
+	}
+	s.wantLatest(1, s.west)
+
+	s.do(func() { _ = s.gateway(s.west).Leave(ctx) }) // It cannot tell the coordinator, but it has stopped answering alone.
+	s.promises.left[s.west.area] = true
+	if err := remove(others, "west"); err != nil {
+		t.Fatal(err)
+	}
+	s.wantCommitted(s.submit(dayAhead(time.Minute)), 2)
+	s.wantNoAnswer(s.west)
+	if !slices.ContainsFunc(s.coordinator.entries, func(e store.Entry) bool {
+		return strings.Contains(string(e.Value), "fenced areas without their consent: west")
+	}) {
+		t.Error("the statement is not in the audit log")
+	}
+	s.runFor(40 * time.Second)
+	s.wantLatest(2, s.west)
 }
 
 func TestAnAreaThatIsRestoredFromBeforeItAgreedToLeaveDoesNotAnswerAlone(t *testing.T) {

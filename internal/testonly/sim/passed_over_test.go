@@ -35,7 +35,7 @@ func (s *story) restoreGivingUp(through uint64) {
 	s.lose(s.north)
 	s.backUp(s.coordinator)()
 	s.runFor(restoreTakes + time.Second)
-	s.coordinator.order(&records.RestoreOrders{GiveUpThrough: through})
+	s.coordinator.order(&records.RestoreOrders{GiveUpThrough: &through})
 	s.bringBack(s.north)
 	s.runFor(time.Minute)
 }

@@ -67,6 +67,8 @@ type promises struct {
 	ballots  map[[2]uint64]*pb.PlanKey
 	absences int
 	gates    gates
+	// details has each version as it read just before a restore.
+	details map[uint64]*pb.GetDetailResponse
 }
 
 type (
@@ -242,6 +244,7 @@ func (p *promises) audit(submissions []*submission) {
 		}
 	}
 	p.auditFiles()
+	p.auditDetails()
 	members := maps.Clone(p.founders)
 	for version := uint64(1); version <= p.newestSeen; version++ {
 		p.auditVersion(version, members)

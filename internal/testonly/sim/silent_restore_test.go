@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/frozen"
 )
 
 // restoreWithoutTheNorth loses version 2 at the coordinator.
-func (s *story) restoreWithoutTheNorth() (latest uint64, err error) {
+func (s *story) restoreWithoutTheNorth(goesOnFrom uint64) (latest uint64, err error) {
 	s.commit(1, 1)
 	restore := s.backUp(s.coordinator)
 	s.commit(2, 2)
@@ -21,14 +22,14 @@ func (s *story) restoreWithoutTheNorth() (latest uint64, err error) {
 	seen, err := s.latest(s.coordinator)
 	s.bringBack(s.north)
 	s.runFor(time.Minute)
-	s.wantLatest(2, s.groups()...)
-	s.commit(3, 3)
+	s.wantLatest(goesOnFrom, s.groups()...)
+	s.commit(goesOnFrom+1, goesOnFrom+1)
 	return seen.GetVersion(), err
 }
 
 // No version can commit without the south, which awaits no decision and has the north's only tie.
 func TestARestoreGoesOnWithoutAnAreaThatCanKnowNoLaterVersion(t *testing.T) {
-	if _, err := newStory(t, 1).restoreWithoutTheNorth(); err != nil {
+	if _, err := newStory(t, 1).restoreWithoutTheNorth(2); err != nil {
 		t.Logf("a restore waits for every area: %v", err)
 		t.Skip("known issue KH28: A restored coordinator waits for a silent area, even if the others know the latest version and have every tie.")
 	}
@@ -38,7 +39,7 @@ func TestARestoreGoesOnWithoutAnAreaThatCanKnowNoLaterVersion(t *testing.T) {
 func TestARestoreWaitsForAnAreaThatMayHaveGoneOnAlone(t *testing.T) {
 	s := newStory(t, 1)
 	s.optIn(s.areas...)
-	if latest, err := s.restoreWithoutTheNorth(); err == nil {
+	if latest, err := s.restoreWithoutTheNorth(3 + frozen.VoteLasts); err == nil {
 		t.Errorf("it gave version %d", latest)
 	}
 }

@@ -142,12 +142,21 @@ def load(
             "--keep", metavar="PATH", help="At a conflict in this part, leave what is in force."
         ),
     ] = None,
+    fenced: Annotated[
+        list[str] | None,
+        Option(
+            metavar="AREA",
+            help="Remove this expelled area without its consent. You vouch that its gateway is "
+            "stopped or gone, or that its operator has run `tieline leave`.",
+        ),
+    ] = None,
     as_json: options.Json = False,
 ) -> None:
     """Load what has changed in the grid, your area's file or their scenarios."""
     choices = folder_load.Choices(
         replace=[*map(posixpath.normpath, replacing or [])],
         keep=[*map(posixpath.normpath, keeping or [])],
+        fenced=fenced or [],
     )
     if Cluster.is_in(folder):
         cluster = Cluster.open(folder)

@@ -3,7 +3,7 @@
 import logging
 import time
 import uuid
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from datetime import datetime, timedelta
 
 from tieline.client.endpoint import Endpoint
@@ -35,8 +35,9 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         super().__init__(endpoint, CoordinatorServiceStub)
         self._patience_s = patience_s
 
-    def load_grid(self, grid: pb.Grid) -> None:
-        request = pb.LoadGridRequest(grid=grid, ticket=self._ticket())
+    def load_grid(self, grid: pb.Grid, fenced: Sequence[str] = ()) -> None:
+        """`fenced` vouches that these expelled areas' gateways serve no reads."""
+        request = pb.LoadGridRequest(grid=grid, fenced_areas=fenced, ticket=self._ticket())
         self.change(lambda stub: stub.LoadGrid, request, self._patience_s)
 
     def check(self, request: pb.CheckInputRequest) -> None:

@@ -4,7 +4,8 @@ The order of the elements is the schema's. The codes are from ENTSO-E's code lis
 
 The sender's role is A16 (coordination centre operator), and the receiver's is A04 (system
 operator). A delivery day's `mRID` is the area's code and the date. Its `revisionNumber` counts the
-versions that may have changed that day, up to 999. Any other document has the area's code
+versions that may have changed that day, up to 999. A tie that an earlier revision had stays, with
+zeros. Any other document has the area's code
 and the version's number, at revision 1. `matching_Time_Period` gives the periods that the run could
 change, if it kept some. Quantities are in MW, to three decimal places.
 """
@@ -41,11 +42,16 @@ def market_document(schedule: ScheduleData, area: str, codes: Codes) -> str:
     """From the coordinator to an area's operator. The same version always gives the same text."""
     _check(schedule)
     root = _header(schedule, area, codes)
-    for name, tie in schedule.of_area(area).ties.items():
+    own = schedule.of_area(area)
+    flows = [(name, tie, own.flows_mw[name]) for name, tie in own.ties.items()]
+    # A receiver rejects a revision that lacks a series of an earlier one (reason code A52).
+    former = (tie for tie in schedule.former_ties if area in (tie.from_area, tie.to_area))
+    flows += [(tie.name, tie, [0.0] * schedule.periods) for tie in former]
+    for name, tie, flows_mw in flows:
         # A quantity has no sign, so each direction is a series of its own.
         for sign, ends in ((1, (tie.from_area, tie.to_area)), (-1, (tie.to_area, tie.from_area))):
             series = _series(root, name, *ends, codes)
-            _period(series, schedule, (sign * mw for mw in schedule.flows_mw[name]))
+            _period(series, schedule, (sign * mw for mw in flows_mw))
     indent(root)
     return f'<?xml version="1.0" encoding="UTF-8"?>\n{tostring(root, "unicode")}\n'
 

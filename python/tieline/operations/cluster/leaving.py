@@ -15,7 +15,7 @@ from tieline.operations.cluster.layout import Cluster
 _REMINDER_PATIENCE_S = 3.0
 
 
-def _must_agree(cluster: Cluster, staying: list[str]) -> list[str]:
+def must_agree(cluster: Cluster, staying: list[str]) -> list[str]:
     """The areas that are about to leave, except those that have been expelled."""
     trust = Trust.read(cluster.organisation(None))
     return [area for area in cluster.members if area not in staying and trust.partner(area)]
@@ -23,13 +23,13 @@ def _must_agree(cluster: Cluster, staying: list[str]) -> list[str]:
 
 def awaits_stopped_gateway(cluster: Cluster, staying: list[str]) -> bool:
     """Whether an area cannot agree to leave until its gateway has been started again."""
-    groups = map(cluster.replicas, _must_agree(cluster, staying))
+    groups = map(cluster.replicas, must_agree(cluster, staying))
     return any(2 * len(processes.find(group)) < len(group) for group in groups)
 
 
 def agree(cluster: Cluster, staying: list[str]) -> None:
     """Does what the operator of each area that leaves would do."""
-    for area in _must_agree(cluster, staying):
+    for area in must_agree(cluster, staying):
         with Gateway(cluster.endpoint(area)) as gateway:
             gateway.leave()
 

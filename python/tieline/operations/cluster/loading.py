@@ -7,7 +7,7 @@ reading the study again, and from asking any gateway, while its files stay as th
 import json
 import logging
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import asdict, dataclass, field, fields, replace
 from pathlib import Path
 from typing import Self
@@ -94,10 +94,11 @@ def new_areas(cluster: Cluster, study: StudyFiles) -> list[str]:
     return [area for area in study.study.grid.areas if area not in cluster.areas]
 
 
-def check_grid(cluster: Cluster, study: StudyFiles) -> None:
+def check_grid(cluster: Cluster, study: StudyFiles, fenced: Sequence[str] = ()) -> None:
     """Asks whether the coordinator would refuse the grid, before anything is changed for it."""
     grid = study.study.grid
-    gone = [area for area in cluster.areas if area not in grid.areas]
+    left = [area for area in cluster.areas if area not in (*cluster.members, *grid.areas)]
+    gone = [*left, *leaving.must_agree(cluster, grid.areas), *fenced]
     with Coordinator(cluster.endpoint()) as coordinator:
         coordinator.check(CheckInputRequest(grid=grid.message(), leaving_areas=gone))
 
@@ -123,7 +124,7 @@ def _load(cluster: Cluster, study: StudyFiles, choices: Choices, skipped: list[s
         absent = _absent(cluster, study)
         load = _ask(cluster, study, absent, settled, lambda part: not covers(unusable, part.path))
         if load.groups[0].verdict(GRID) != Part.VERDICT_KEEP:
-            check_grid(cluster, study)
+            check_grid(cluster, study, choices.fenced)
         digests = {name: scenario.digest for name, scenario in study.scenarios.items()}
         if loaded.recorded:
             loaded.without_changes(study.digest, digests).write(cluster)
