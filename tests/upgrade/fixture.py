@@ -48,13 +48,14 @@ class Fixture:
     def run(self, *options: object, status: int = 0) -> Any:
         return self("run", "--deadline", "5m", "--json", *options).json(status)
 
-    def restore(self, area: str | None, backup: str) -> None:
+    def restore(self, area: str | None, backup: str, *options: str) -> None:
         """Every replica of a stopped group loses its disk."""
         replicas = self.cluster.replicas(area)
         for replica in replicas:
             shutil.rmtree(replica.data_dir)
         file = self.root / "backups" / backup / replicas[0].name.removesuffix("-0")
-        subprocess.run([program("tielined"), "restore", replicas[0].config, file], check=True)
+        command = [program("tielined"), "restore", replicas[0].config, file, *options]
+        subprocess.run(command, check=True)
 
     def result(self, version: int) -> dict[str, Any]:
         """As `schedule --out` has it, without the time that a command takes to start."""

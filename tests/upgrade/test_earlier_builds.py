@@ -78,7 +78,8 @@ def test_backups_are_restored_where_every_disk_is_lost(old: Fixture) -> None:
     if old.build not in ("eb95a54", "5489f1a"):  # Their backups left the archive out.
         for file in list((old.folder / "archive").rglob("*.gz")):
             file.unlink()
-    for area in (None, *old.cluster.areas):
+    old.restore(None, "latest", f"--give-up={VERSIONS}")
+    for area in old.cluster.areas:
         old.restore(area, "latest")
     old.up()
     assert old("confirm").status == 0

@@ -118,7 +118,7 @@ func (s Secret) asCommitted(run *pb.Run, base Base) {
 	told := standIn(base.Version)
 	run.Flows, run.Start = WithoutTails(base.Version.Flows), base.Basis.Grid.Start
 	run.Held, run.Absent, run.GapBound, run.NoGapBound = told.Held, told.Absent, told.GapBound, told.NoGapBound
-	run.GridRevision = 0
+	run.GridRevision, run.Progress = 0, &pb.Progress{Stage: pb.Progress_STAGE_PUBLISH}
 	s.restoreFigures(run, base.Version)
 	if run.Request.GetStart() != nil {
 		run.Request.Start = run.Start

@@ -19,7 +19,7 @@ var shown = fieldsOf(map[string]string{
 	"Flow":                          `tie mw prices tail_mw`,
 	"GetChangesResponse":            `version ties ties_changed_otherwise limits incomparable files_changed files unit_outages planned_unit_outages refused_runs coordinator_unconfirmed`,
 	"GetChangesResponse.UnitOutage": `unit from_period until_period`,
-	"GetDetailResponse":             `run grid flows prices physical_flows limits_lost reached_limits`,
+	"GetDetailResponse":             `run grid flows prices physical_flows limits_lost lost_fields reached_limits`,
 	"GetHealthResponse":             `node epoch replicas areas now`,
 	"GetHealthResponse.Area": `name state replica last_heard relayed_by gateways certificate_expiring mismatch store_filling store_full held
 		absent standing_vote`,

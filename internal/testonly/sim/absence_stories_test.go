@@ -17,6 +17,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
 	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/frozen"
 	"tieline/internal/protocol/gateway"
 	"tieline/internal/protocol/publish"
 	"tieline/internal/testonly/toy"
@@ -626,11 +627,14 @@ func TestARestoredCoordinatorWaitsForAbsentAreasAndCopiesTheirTies(t *testing.T)
 	if schedule, err := s.latest(s.coordinator); !publish.SameMW(schedule.GetFlows(), rolled.Flows) || !proto.Equal(schedule.Start, rolled.Start) {
 		t.Errorf("the coordinator has %v (%v) after %v", schedule, err, rolled)
 	}
-	s.wantLatest(3, s.groups()...)
+	s.wantLatest(2+frozen.VoteLasts, s.groups()...) // The west alone cannot rule out that it went on for as long as the votes last.
 }
 
 func TestARestoreEndsEveryStandingVote(t *testing.T) {
-	s := newVoting(t)
+	s := newStory(t, 1)
+	s.optIn(s.north) // With more votes, the numbers that they allow would be passed over too.
+	s.wantCommitted(s.submit(from(evening, dayAhead(time.Minute))), 1)
+	defer s.bringBack(s.north)
 	restore := s.backUp(s.coordinator)
 	s.must(func() error { return s.telephone(s.north) })
 	restore()

@@ -27,7 +27,12 @@ func (p *promises) noteDetails() {
 		p.details = map[uint64]*pb.GetDetailResponse{}
 	}
 	for number := uint64(1); number <= p.newestSeen; number++ {
-		if detail, err := (publish.Ledger{Store: disk}).VersionDetail(context.Background(), number); err == nil && p.details[number] == nil {
+		detail, err := publish.Ledger{Store: disk}.VersionDetail(context.Background(), number)
+		unpublished := func(flow *pb.Flow) bool { // A story may give the coordinator another service's disk.
+			seen := p.flows[versionTie{number, flow.Tie}]
+			return seen != nil && !slices.Equal(seen, flow.Mw)
+		}
+		if err == nil && p.details[number] == nil && !slices.ContainsFunc(detail.Flows, unpublished) {
 			p.details[number] = detail
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/gateway"
@@ -89,6 +90,7 @@ func (w *world) callOperator(g *group) {
 	life := g.life
 	w.spawn(&process{}, func() {
 		for g.life == life && g.has(store.RestoredKey) {
+			w.nameLastNumber(g)
 			w.sleep(pollEvery)
 		}
 		w.sleep(w.upTo(w.operatorsTake))
@@ -96,6 +98,20 @@ func (w *world) callOperator(g *group) {
 			w.sleep(pollEvery)
 		}
 	})
+}
+
+// nameLastNumber is the person who has read the schedules, if a restore asks for one.
+func (w *world) nameLastNumber(g *group) {
+	orders := &records.RestoreOrders{}
+	for _, given := range g.read(store.Key(store.RestoreOrdersKey)) {
+		orders = decode[records.RestoreOrders](given.Value)
+	}
+	for _, why := range g.read(store.Key(store.UnreconciledKey)) {
+		if orders.GiveUpThrough == nil && bytes.Contains(why.Value, []byte("no area of the grid has kept its disks")) {
+			orders.GiveUpThrough = new(w.promises.newestSeen)
+			g.order(orders)
+		}
+	}
 }
 
 func (w *world) reloadAndConfirm(g *group) error {

@@ -5,6 +5,7 @@ Horizons begin at midnight UTC, so a local day's first hours may be only in earl
 
 import math
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from datetime import UTC, date, datetime, time, timedelta, tzinfo
 from typing import Any
@@ -12,6 +13,7 @@ from typing import Any
 from tieline.api.day_versions import beginning_after, in_force, revision
 from tieline.api.schedule import Schedule
 from tieline.client import BadRequestError, ControlRoom
+from tieline.v1.border_pb2 import Tie
 from tieline.v1.coordinator_pb2 import Run
 
 _Parts = list[tuple[Schedule, range]]
@@ -53,7 +55,26 @@ def delivery_day(room: ControlRoom, day: date, zone: tzinfo, as_of: Schedule) ->
     whole = whole.of_area(area) if area else whole
     # Whichever run first plans all of a day is that day's day-ahead run.
     intraday = whole.intraday and (number != 1 or whole.from_period > 0)
+    touching = [run for run in versions.values() if run and begin - horizon < start_of(run) < end]
+    whole = replace(whole, former_ties=_former_ties(room, touching, whole))
     return replace(whole, start=begin, day=day, revision=number, intraday=intraday, as_of=as_of)
+
+
+def _former_ties(room: ControlRoom, runs: list[Run], day: Schedule) -> list[Tie]:
+    """Those that some versions, newest first, have and the day lacks. One grid is read once."""
+
+    def grid_of(run: Run) -> tuple[int, int]:
+        is_plain = run.grid_revision and not run.request.scenario
+        return run.grid_revision, 0 if is_plain else run.version
+
+    def identity(tie: Tie) -> tuple[str, ...]:
+        return tie.name, *sorted((tie.from_area, tie.to_area))
+
+    ties: dict[tuple[str, ...], Tie] = {}
+    for version in {grid_of(run): run.version for run in runs}.values():
+        with suppress(BadRequestError):  # A gateway has none from before its area joined.
+            ties |= {identity(tie): tie for tie in room.detail(version).grid.ties}
+    return [ties[key] for key in sorted(ties.keys() - map(identity, day.ties.values()))]
 
 
 def _midnight(day: date, zone: tzinfo) -> datetime:

@@ -46,6 +46,8 @@ class ScheduleData:
     frozen_gap_bound: float | None = None
     day: date | None = None  # if it is one local delivery day
     revision: int = 1  # counts the versions that have planned that day
+    # The ties that only earlier revisions of that day have had.
+    former_ties: Sequence[Tie] = field(default=(), compare=False)
     limits_lost: bool = False  # a restore has lost any shared limits and their shadow prices
     only_area: str | None = field(default=None, compare=False)  # as given to `of_area`
     unknown_areas: frozenset[str] = field(default=frozenset(), compare=False)  # with hidden ties

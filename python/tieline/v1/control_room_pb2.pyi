@@ -277,6 +277,7 @@ class GetDetailResponse(_message.Message):
     PRICES_FIELD_NUMBER: _builtins.int
     PHYSICAL_FLOWS_FIELD_NUMBER: _builtins.int
     LIMITS_LOST_FIELD_NUMBER: _builtins.int
+    LOST_FIELDS_FIELD_NUMBER: _builtins.int
     REACHED_LIMITS_FIELD_NUMBER: _builtins.int
     limits_lost: _builtins.bool
     """A restore has rebuilt the version from the areas, so any shared limits and their shadow prices are lost."""
@@ -303,6 +304,12 @@ class GetDetailResponse(_message.Message):
         """
 
     @_builtins.property
+    def lost_fields(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The fields of this message of which a restore has lost all or part, such as "physical_flows" or "run.progress". What is
+        lost is unset or NaN, and all else reads as it did before. A tie is named as in "grid.ties.link".
+        """
+
+    @_builtins.property
     def reached_limits(self) -> _border_pb2.ReachedLimits: ...
     def __init__(
         self,
@@ -313,11 +320,12 @@ class GetDetailResponse(_message.Message):
         prices: _abc.Iterable[Global___Price] | None = ...,
         physical_flows: _abc.Iterable[_border_pb2.Flow] | None = ...,
         limits_lost: _builtins.bool = ...,
+        lost_fields: _abc.Iterable[_builtins.str] | None = ...,
         reached_limits: _border_pb2.ReachedLimits | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid", "reached_limits", b"reached_limits", "run", b"run"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "grid", b"grid", "limits_lost", b"limits_lost", "physical_flows", b"physical_flows", "prices", b"prices", "reached_limits", b"reached_limits", "run", b"run"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "grid", b"grid", "limits_lost", b"limits_lost", "lost_fields", b"lost_fields", "physical_flows", b"physical_flows", "prices", b"prices", "reached_limits", b"reached_limits", "run", b"run"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -1163,11 +1163,18 @@ class LoadGridRequest(_message.Message):
 
     SCENARIO_FIELD_NUMBER: _builtins.int
     GRID_FIELD_NUMBER: _builtins.int
+    FENCED_AREAS_FIELD_NUMBER: _builtins.int
     TICKET_FIELD_NUMBER: _builtins.int
     scenario: _builtins.str
     """Must be empty, so that a grid that is meant for a scenario cannot replace grid.json."""
     @_builtins.property
     def grid(self) -> Global___Grid: ...
+    @_builtins.property
+    def fenced_areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The caller vouches that these expelled areas' gateways serve no reads: each is stopped or gone, or its operator has
+        run `tieline leave`. Only then may the grid lack an area that has not agreed to leave. The statement is audited.
+        """
+
     @_builtins.property
     def ticket(self) -> _ticket_pb2.Ticket: ...
     def __init__(
@@ -1175,11 +1182,12 @@ class LoadGridRequest(_message.Message):
         *,
         scenario: _builtins.str = ...,
         grid: Global___Grid | None = ...,
+        fenced_areas: _abc.Iterable[_builtins.str] | None = ...,
         ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid", "ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid", "scenario", b"scenario", "ticket", b"ticket"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["fenced_areas", b"fenced_areas", "grid", b"grid", "scenario", b"scenario", "ticket", b"ticket"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -2266,6 +2274,7 @@ class GetStatusResponse(_message.Message):
     STANDING_VOTES_FIELD_NUMBER: _builtins.int
     ABSENT_AREAS_FIELD_NUMBER: _builtins.int
     LATEST_VERSION_FIELD_NUMBER: _builtins.int
+    LATEST_VERSION_UNCONFIRMED_FIELD_NUMBER: _builtins.int
     node: _builtins.str
     leader: _builtins.str
     """The replica that leads this group, and its epoch."""
@@ -2276,6 +2285,8 @@ class GetStatusResponse(_message.Message):
     """At a gateway: the area has loaded no file, or has accepted no grid's ties, and so can answer no run."""
     no_accepted_ties: _builtins.bool
     latest_version: _builtins.int
+    latest_version_unconfirmed: _builtins.bool
+    """The coordinator cannot be sure of its latest version just now, so those three fields are left out and say nothing."""
     @_builtins.property
     def attending_areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """At the coordinator: the areas that have replied to its leader in the last 2 s, and can answer a task."""
@@ -2322,10 +2333,11 @@ class GetStatusResponse(_message.Message):
         standing_votes: _abc.Iterable[Global___StandingVote] | None = ...,
         absent_areas: _abc.Iterable[_builtins.str] | None = ...,
         latest_version: _builtins.int = ...,
+        latest_version_unconfirmed: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["store", b"store"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent_areas", b"absent_areas", "attending_areas", b"attending_areas", "epoch", b"epoch", "expiries", b"expiries", "files_unconfirmed", b"files_unconfirmed", "latest_version", b"latest_version", "leader", b"leader", "links", b"links", "mismatches", b"mismatches", "no_accepted_ties", b"no_accepted_ties", "no_file", b"no_file", "node", b"node", "standing_votes", b"standing_votes", "store", b"store", "workers", b"workers"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent_areas", b"absent_areas", "attending_areas", b"attending_areas", "epoch", b"epoch", "expiries", b"expiries", "files_unconfirmed", b"files_unconfirmed", "latest_version", b"latest_version", "latest_version_unconfirmed", b"latest_version_unconfirmed", "leader", b"leader", "links", b"links", "mismatches", b"mismatches", "no_accepted_ties", b"no_accepted_ties", "no_file", b"no_file", "node", b"node", "standing_votes", b"standing_votes", "store", b"store", "workers", b"workers"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

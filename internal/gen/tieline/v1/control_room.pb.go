@@ -665,7 +665,10 @@ type GetDetailResponse struct {
 	// that is not known. An area gets those of its own ties only.
 	PhysicalFlows []*Flow `protobuf:"bytes,5,rep,name=physical_flows,json=physicalFlows,proto3" json:"physical_flows,omitempty"`
 	// A restore has rebuilt the version from the areas, so any shared limits and their shadow prices are lost.
-	LimitsLost    bool           `protobuf:"varint,30,opt,name=limits_lost,json=limitsLost,proto3" json:"limits_lost,omitempty"`
+	LimitsLost bool `protobuf:"varint,30,opt,name=limits_lost,json=limitsLost,proto3" json:"limits_lost,omitempty"`
+	// The fields of this message of which a restore has lost all or part, such as "physical_flows" or "run.progress". What is
+	// lost is unset or NaN, and all else reads as it did before. A tie is named as in "grid.ties.link".
+	LostFields    []string       `protobuf:"bytes,31,rep,name=lost_fields,json=lostFields,proto3" json:"lost_fields,omitempty"`
 	ReachedLimits *ReachedLimits `protobuf:"bytes,40,opt,name=reached_limits,json=reachedLimits,proto3" json:"reached_limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -741,6 +744,13 @@ func (x *GetDetailResponse) GetLimitsLost() bool {
 		return x.LimitsLost
 	}
 	return false
+}
+
+func (x *GetDetailResponse) GetLostFields() []string {
+	if x != nil {
+		return x.LostFields
+	}
+	return nil
 }
 
 func (x *GetDetailResponse) GetReachedLimits() *ReachedLimits {
@@ -1563,7 +1573,7 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x03run\x18\x02 \x01(\tH\x00R\x03run\x12\x1d\n" +
 	"\n" +
 	"reached_by\x18( \x01(\tR\treachedByB\x04\n" +
-	"\x02of\"\xcb\x02\n" +
+	"\x02of\"\xec\x02\n" +
 	"\x11GetDetailResponse\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\x12$\n" +
 	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12&\n" +
@@ -1571,7 +1581,9 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x06prices\x18\x04 \x03(\v2\x11.tieline.v1.PriceR\x06prices\x127\n" +
 	"\x0ephysical_flows\x18\x05 \x03(\v2\x10.tieline.v1.FlowR\rphysicalFlows\x12\x1f\n" +
 	"\vlimits_lost\x18\x1e \x01(\bR\n" +
-	"limitsLost\x12@\n" +
+	"limitsLost\x12\x1f\n" +
+	"\vlost_fields\x18\x1f \x03(\tR\n" +
+	"lostFields\x12@\n" +
 	"\x0ereached_limits\x18( \x01(\v2\x19.tieline.v1.ReachedLimitsR\rreachedLimits\"\x13\n" +
 	"\x11GetChangesRequest\"\x99\x05\n" +
 	"\x12GetChangesResponse\x12\x18\n" +

@@ -2071,9 +2071,12 @@ func (x *Slot) GetReason() string {
 type LoadGridRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Must be empty, so that a grid that is meant for a scenario cannot replace grid.json.
-	Scenario      string  `protobuf:"bytes,1,opt,name=scenario,proto3" json:"scenario,omitempty"`
-	Grid          *Grid   `protobuf:"bytes,2,opt,name=grid,proto3" json:"grid,omitempty"`
-	Ticket        *Ticket `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Scenario string `protobuf:"bytes,1,opt,name=scenario,proto3" json:"scenario,omitempty"`
+	Grid     *Grid  `protobuf:"bytes,2,opt,name=grid,proto3" json:"grid,omitempty"`
+	// The caller vouches that these expelled areas' gateways serve no reads: each is stopped or gone, or its operator has
+	// run `tieline leave`. Only then may the grid lack an area that has not agreed to leave. The statement is audited.
+	FencedAreas   []string `protobuf:"bytes,3,rep,name=fenced_areas,json=fencedAreas,proto3" json:"fenced_areas,omitempty"`
+	Ticket        *Ticket  `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2118,6 +2121,13 @@ func (x *LoadGridRequest) GetScenario() string {
 func (x *LoadGridRequest) GetGrid() *Grid {
 	if x != nil {
 		return x.Grid
+	}
+	return nil
+}
+
+func (x *LoadGridRequest) GetFencedAreas() []string {
+	if x != nil {
+		return x.FencedAreas
 	}
 	return nil
 }
@@ -4281,8 +4291,10 @@ type GetStatusResponse struct {
 	// At the coordinator: the areas without which the latest version went on, and that version's number.
 	AbsentAreas   []string `protobuf:"bytes,41,rep,name=absent_areas,json=absentAreas,proto3" json:"absent_areas,omitempty"`
 	LatestVersion uint64   `protobuf:"varint,42,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The coordinator cannot be sure of its latest version just now, so those three fields are left out and say nothing.
+	LatestVersionUnconfirmed bool `protobuf:"varint,43,opt,name=latest_version_unconfirmed,json=latestVersionUnconfirmed,proto3" json:"latest_version_unconfirmed,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -4418,6 +4430,13 @@ func (x *GetStatusResponse) GetLatestVersion() uint64 {
 		return x.LatestVersion
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetLatestVersionUnconfirmed() bool {
+	if x != nil {
+		return x.LatestVersionUnconfirmed
+	}
+	return false
 }
 
 // StoreHealth describes one replica's copy of its group's store.
@@ -5013,10 +5032,11 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\rSTATE_RUNNING\x10\x01\x12\x13\n" +
 	"\x0fSTATE_COMMITTED\x10\x02\x12\x11\n" +
 	"\rSTATE_REFUSED\x10\x03\x12\x10\n" +
-	"\fSTATE_MISSED\x10\x04\"\x7f\n" +
+	"\fSTATE_MISSED\x10\x04\"\xa2\x01\n" +
 	"\x0fLoadGridRequest\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12$\n" +
-	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12*\n" +
+	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12!\n" +
+	"\ffenced_areas\x18\x03 \x03(\tR\vfencedAreas\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x12\n" +
 	"\x10LoadGridResponse\"\x8e\x01\n" +
 	"\x11CheckInputRequest\x12$\n" +
@@ -5149,7 +5169,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x12$\n" +
 	"\x04next\x18\x02 \x01(\v2\x10.tieline.v1.SlotR\x04next\x12&\n" +
 	"\x05slots\x18\x03 \x03(\v2\x10.tieline.v1.SlotR\x05slots\"\x12\n" +
-	"\x10GetStatusRequest\"\x9a\x05\n" +
+	"\x10GetStatusRequest\"\xd8\x05\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -5168,7 +5188,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x10no_accepted_ties\x18= \x01(\bR\x0enoAcceptedTies\x12?\n" +
 	"\x0estanding_votes\x18( \x03(\v2\x18.tieline.v1.StandingVoteR\rstandingVotes\x12!\n" +
 	"\fabsent_areas\x18) \x03(\tR\vabsentAreas\x12%\n" +
-	"\x0elatest_version\x18* \x01(\x04R\rlatestVersion\x1aL\n" +
+	"\x0elatest_version\x18* \x01(\x04R\rlatestVersion\x12<\n" +
+	"\x1alatest_version_unconfirmed\x18+ \x01(\bR\x18latestVersionUnconfirmed\x1aL\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x10\n" +
 	"\x03cut\x18\x02 \x01(\bR\x03cut\x12\"\n" +

@@ -55,6 +55,8 @@ class Choices:
     unchanged: Sequence[str] = ()
     # Load what the folder has and the group has deleted.
     bring_back: bool = False
+    # Expelled areas whose gateways are vouched to serve no reads, so that the grid may lack them.
+    fenced: Sequence[str] = ()
 
 
 def covers(paths: Iterable[str], part: str) -> bool:
@@ -78,6 +80,9 @@ class GroupLoad:
         self._request.lineage.extend(study.lineage.of(area))
         self._request.replace.extend(choices.replace)
         self._request.keep.extend([*choices.keep, *choices.unchanged])
+        for staying in {*choices.fenced} & {*study.study.grid.areas}:
+            raise BadRequestError(f"--fenced: {staying} is still among the areas of {GRID}")
+        self._request.fenced_areas.extend(() if area else choices.fenced)
         self._request.bring_back, self._mark = choices.bring_back, ""
         with Folders(self._endpoint) as group:
             self._all_parts = {part.path: part for part in self._ask(group)}
@@ -116,6 +121,7 @@ class GroupLoad:
             replace=whole.replace,
             keep=whole.keep,
             bring_back=whole.bring_back,
+            fenced_areas=whole.fenced_areas,
             first_load=whole.first_load,
         )
 
@@ -347,6 +353,8 @@ def load_own_part(
     areas = access.areas if (folder / "areas").exists() else []
     study = StudyFiles.read(folder, areas)
     study.read_scenarios()
+    if choices.fenced and access.areas:
+        raise BadRequestError("--fenced: needs a dispatcher's credentials")
     accepting.check_periods(access, study.study.grid.message())
     choices = replace(choices, replace=[*choices.replace, *_local_studys(access, study, choices)])
     load = FolderLoad(access, [*access.areas] or [None], study, choices)

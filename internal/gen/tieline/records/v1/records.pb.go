@@ -341,7 +341,9 @@ type Basis struct {
 	// Those that were given with this version, and those of its absent areas. A revocation is stored apart.
 	StandingVotes []*v1.StandingVote `protobuf:"bytes,43,rep,name=standing_votes,json=standingVotes,proto3" json:"standing_votes,omitempty"`
 	// A restore has rebuilt the version without its shared limits.
-	LimitsLost    bool `protobuf:"varint,590,opt,name=limits_lost,json=limitsLost,proto3" json:"limits_lost,omitempty"`
+	LimitsLost bool `protobuf:"varint,590,opt,name=limits_lost,json=limitsLost,proto3" json:"limits_lost,omitempty"`
+	// The absent areas' ties that a restore has copied from the version before. Their flows are proven, but not their limits.
+	CopiedTies    []string `protobuf:"bytes,591,rep,name=copied_ties,json=copiedTies,proto3" json:"copied_ties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +439,13 @@ func (x *Basis) GetLimitsLost() bool {
 		return x.LimitsLost
 	}
 	return false
+}
+
+func (x *Basis) GetCopiedTies() []string {
+	if x != nil {
+		return x.CopiedTies
+	}
+	return nil
 }
 
 // Carried is what had been committed for the one period before a version's horizon.
@@ -634,8 +643,8 @@ func (x *Proposal) GetFromPeriod() uint32 {
 // RestoreOrders are what a person has decided about a restore, where the groups cannot know.
 type RestoreOrders struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The versions up to this number become void if they cannot be rebuilt.
-	GiveUpThrough uint64 `protobuf:"varint,1,opt,name=give_up_through,json=giveUpThrough,proto3" json:"give_up_through,omitempty"`
+	// The versions up to this number become void if they cannot be rebuilt. It is needed if no area has kept its disks.
+	GiveUpThrough *uint64 `protobuf:"varint,1,opt,name=give_up_through,json=giveUpThrough,proto3,oneof" json:"give_up_through,omitempty"`
 	// This area's word is taken for versions that the backup cannot verify.
 	BelievedArea string `protobuf:"bytes,2,opt,name=believed_area,json=believedArea,proto3" json:"believed_area,omitempty"`
 	// The backup is the right one, although the other groups know another founding, of which they have no version.
@@ -677,8 +686,8 @@ func (*RestoreOrders) Descriptor() ([]byte, []int) {
 }
 
 func (x *RestoreOrders) GetGiveUpThrough() uint64 {
-	if x != nil {
-		return x.GiveUpThrough
+	if x != nil && x.GiveUpThrough != nil {
+		return *x.GiveUpThrough
 	}
 	return 0
 }
@@ -1916,7 +1925,7 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03keyJ\x04\b\x15\x10\x18\"x\n" +
 	"\tTimetable\x123\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x126\n" +
-	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\xaa\x03\n" +
+	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\xcc\x03\n" +
 	"\x05Basis\x12$\n" +
 	"\x04grid\x18\x01 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12\x1d\n" +
 	"\n" +
@@ -1929,7 +1938,9 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\rshadow_prices\x18Z \x03(\v2\x17.tieline.v1.ShadowPriceR\fshadowPrices\x12?\n" +
 	"\x0estanding_votes\x18+ \x03(\v2\x18.tieline.v1.StandingVoteR\rstandingVotes\x12 \n" +
 	"\vlimits_lost\x18\xce\x04 \x01(\bR\n" +
-	"limitsLostJ\x04\b)\x10*\"\xd1\x01\n" +
+	"limitsLost\x12 \n" +
+	"\vcopied_ties\x18\xcf\x04 \x03(\tR\n" +
+	"copiedTiesJ\x04\b)\x10*\"\xd1\x01\n" +
 	"\aCarried\x12\x16\n" +
 	"\x06rolled\x18\x01 \x01(\bR\x06rolled\x123\n" +
 	"\x04ties\x18\x02 \x03(\v2\x1f.tieline.records.v1.Carried.TieR\x04ties\x12\x18\n" +
@@ -1954,12 +1965,13 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x05salts\x18\x18 \x03(\v2\x11.tieline.v1.TokenR\x05salts\x12\x1f\n" +
 	"\vfrom_period\x18\x19 \x01(\rR\n" +
 	"fromPeriodB\x13\n" +
-	"\x11_frozen_gap_boundJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17\"\x90\x01\n" +
-	"\rRestoreOrders\x12&\n" +
-	"\x0fgive_up_through\x18\x01 \x01(\x04R\rgiveUpThrough\x12#\n" +
+	"\x11_frozen_gap_boundJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17\"\xa9\x01\n" +
+	"\rRestoreOrders\x12+\n" +
+	"\x0fgive_up_through\x18\x01 \x01(\x04H\x00R\rgiveUpThrough\x88\x01\x01\x12#\n" +
 	"\rbelieved_area\x18\x02 \x01(\tR\fbelievedArea\x12\x1c\n" +
 	"\trefounded\x18\x03 \x01(\bR\trefounded\x12\x14\n" +
-	"\x05ahead\x18\x04 \x01(\bR\x05ahead\"\xaf\x02\n" +
+	"\x05ahead\x18\x04 \x01(\bR\x05aheadB\x12\n" +
+	"\x10_give_up_through\"\xaf\x02\n" +
 	"\n" +
 	"Checkpoint\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12 \n" +
@@ -2165,6 +2177,7 @@ func file_tieline_records_v1_records_proto_init() {
 		return
 	}
 	file_tieline_records_v1_records_proto_msgTypes[7].OneofWrappers = []any{}
+	file_tieline_records_v1_records_proto_msgTypes[8].OneofWrappers = []any{}
 	file_tieline_records_v1_records_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
