@@ -30,7 +30,7 @@ from tieline.v1.border_pb2 import Flow
 AGREEMENT_MW = 0.5  # between any two parties' figures for a tie
 SHARED_LIMIT_MW = 0.5
 
-PlanCheck = Callable[[AreaInputs, Plan, Result], Iterable[Violation]]
+PlanCheck = Callable[[Study, Mapping[str, tuple[AreaInputs, Plan]], Result], Iterable[Violation]]
 
 
 @dataclass(frozen=True)
@@ -73,8 +73,8 @@ def audit(
     """Validate every plan, and compare them with each other and with the schedule.
 
     An intraday result needs `base`, the version that it continues. Without one, a rolled plan is
-    judged from the state that it records, as a measured unit or store always is. Each valid plan
-    is `also` given to a check that needs a solver, such as that of its end prices.
+    judged from the state that it records, as a measured unit or store always is. The valid plans
+    are `also` given to a check that needs a solver, such as that of their end prices.
     A result does not record a rehearsal's shortened day, so that needs `day_ms`.
     """
     day_ms, periods = day_ms or _day_ms(study, result), study.grid.periods
@@ -86,7 +86,7 @@ def audit(
             raise InputError("schedule.json", f"flows.{tie}", reason)
     findings = Findings("schedule", from_period)
     costs: dict[str, float | None] = dict.fromkeys(study.areas)
-    plans, loaded, phantom_mw = {}, {}, 0.0
+    plans, valid, loaded, phantom_mw = {}, {}, {}, 0.0
     unjoined: list[Violation] = []  # the joined network has the last word on these
     has_reactances = any(tie.reactance for tie in study.grid.ties.values())
     unchecked = tuple(a for a in study.areas if a in result.absent and a not in result.plan_json)
@@ -106,8 +106,8 @@ def audit(
         for each in verdict.violations:
             is_joined = each.rule == CONTINGENCY and reactance_ties(inputs.brief)
             (unjoined if is_joined else findings.violations).append(each)
-        if also and verdict.valid:
-            findings.violations += also(inputs, plan, result)
+        if verdict.valid:
+            valid[area] = inputs, plan
         costs[area] = verdict.paid_cost
         if verdict.cost is not None:
             plans[area] = plan
@@ -115,6 +115,8 @@ def audit(
             if has_reactances:
                 loaded[area] = _loaded(inputs, plan)
 
+    if also:
+        findings.violations += also(study, valid, result)
     is_rolled = any(plan.initial and plan.initial.carried for plan in plans.values())
     schedule = _check_schedule(findings, study, result, base, is_rolled=is_rolled)
     _check_limits(findings, study, schedule)

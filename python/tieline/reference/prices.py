@@ -18,12 +18,13 @@ from tieline.area.validator import Violation
 from tieline.common.arrays import Floats
 from tieline.common.solver_interface import Solver
 from tieline.common.stated_prices import stated_prices
+from tieline.reference.joined_prices import Plans, is_joined, wrong_joined_prices
 from tieline.solvers.losses import loss_shares
 from tieline.solvers.money import typical_price
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import TieEnd
 from tieline.solvers.relaxation import prices_only
-from tieline.study import Result
+from tieline.study import Result, Study
 
 REACH_MW, TOLERANCE = 1.0, 0.01
 _LEAST_PRICE_SHARE = 0.2  # of the typical price. A smaller one has that one's tolerance.
@@ -31,7 +32,15 @@ _BEYOND_MW, _NOISE_MW = 1.0, 1e-3
 _SHORTFALL_IN_PRICES = 1000
 
 
-def wrong_prices(inputs: AreaInputs, plan: Plan, result: Result) -> Iterator[Violation]:
+def wrong_prices(study: Study, plans: Plans, result: Result) -> Iterator[Violation]:
+    """The prices of an area that has a tie with a reactance depend on all the others too."""
+    for inputs, plan in plans.values():
+        if not is_joined(inputs):
+            yield from _wrong_in_area(inputs, plan, result)
+    yield from wrong_joined_prices(study, plans, result)
+
+
+def _wrong_in_area(inputs: AreaInputs, plan: Plan, result: Result) -> Iterator[Violation]:
     """An area's prices are marginal costs only together, so none is judged if one is unknown."""
     brief, first = inputs.brief, inputs.brief.from_period
     ends = {tie.name: "from" if tie.from_area == inputs.name else "to" for tie in brief.ties}

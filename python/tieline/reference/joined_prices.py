@@ -1,0 +1,141 @@
+"""Checks prices where ties have reactances, against a central dispatch with the published units.
+
+A bus's price must lie between what a MW less of demand there saves and what a MW more costs.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
+
+import numpy as np
+
+from tieline.area.model.build import build_problem, tie_end
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
+from tieline.area.model.translation import Translates, UntranslatableError
+from tieline.area.validator import Violation
+from tieline.common.arrays import Floats
+from tieline.reference.central.solve import joint_limits
+from tieline.solvers.money import typical_price
+from tieline.solvers.plain.joint import JointLimit, JointModel
+from tieline.solvers.problem import AreaProblem
+from tieline.solvers.program import InfeasibleError, Optimum
+from tieline.solvers.relaxation import Fixings
+from tieline.study import Result, Study
+
+STEP_MW, TOLERANCE = 1.0, 0.05
+LEAST_PRICE_SHARE = 0.2  # of the typical price. A smaller one has that one's tolerance.
+# A schedule keeps Kirchhoff's laws only within a tolerance, so its units may need a little too.
+_SLACKS_MW = (0.0, 0.01, 0.1)
+
+Plans = Mapping[str, tuple[AreaInputs, Plan]]
+
+
+class CentralDispatch(JointModel):
+    """Prices are for a MW in one open period."""
+
+    def __init__(
+        self, problems: Mapping[str, AreaProblem], limits: Sequence[JointLimit], on: Fixings
+    ) -> None:
+        super().__init__(problems, limits)
+        self.problems = problems
+        units = (unit for problem in problems.values() for unit in problem.units)
+        self.least_price = LEAST_PRICE_SHARE * (typical_price(units) or 1.0)
+        self._switching.fix(self._program, on)
+        self.optimum = self._with_least_slack()
+
+    @classmethod
+    def of(cls, study: Study, plans: Plans) -> "CentralDispatch":
+        """Raise UntranslatableError if an area's model is only its own solver's."""
+        parts = {area: _committed(*plans[area]) for area in study.areas}
+        first = next(iter(plans.values()))[0].brief.from_period
+        problems = {area: problem for area, (problem, _) in parts.items()}
+        on = np.vstack([on for _, on in parts.values()])
+        return cls(problems, joint_limits(study, first), on)
+
+    def duals(self, area: str) -> Floats:
+        """[bus, period]. Each lies in its bus's range, and so spares most prices two solves."""
+        assert self.optimum
+        return self.optimum.duals[self._systems[area].balances]
+
+    def price_range(self, area: str, bus: int, period: int) -> tuple[float, float]:
+        """What a MW less saves, and what a MW more costs. One that cannot be served is infinite."""
+        assert self.optimum
+        row = self._systems[area].balances[bus, period : period + 1]
+        _, lower, upper, _ = self._program.highs.getRow(int(row[0]))
+        ends = []
+        for mw in -STEP_MW, STEP_MW:
+            self._program.set_row_bounds(row, lower + mw, upper + mw)
+            try:
+                ends.append((self._program.solve().objective - self.optimum.objective) / mw)
+            except InfeasibleError:
+                ends.append(mw * np.inf)
+        self._program.set_row_bounds(row, lower, upper)
+        return ends[0], ends[1]
+
+    def fault(
+        self, area: str, bus: int, period: int, price: float, factors: Sequence[float] = (1,)
+    ) -> str | None:
+        """Say how a price is wrong. It may be that of the bus times any of the factors."""
+        if self.optimum is None:
+            return "is stated, but no dispatch of these units obeys Kirchhoff's laws exactly"
+
+        def side(*ends: float) -> str | None:
+            low, high = np.sort(np.outer(ends, factors), axis=None)[[0, -1]].tolist()
+            if price < low - TOLERANCE * max(abs(low), self.least_price):
+                return "below"
+            return "above" if price > high + TOLERANCE * max(abs(high), self.least_price) else None
+
+        dual = float(self.optimum.duals[self._systems[area].balances[bus, period]])
+        wrong = side(dual) and side(*self.price_range(area, bus, period))
+        return wrong and f"is {wrong} the cost of more demand there in the joined network"
+
+    def _with_least_slack(self) -> Optimum | None:
+        for slack_mw in _SLACKS_MW:
+            for system in self._systems.values():
+                problem = system.problem
+                buses = [tie.bus for tie in problem.ties if tie.reactance]
+                mw = (problem.load_shares * problem.demand_mw)[buses]
+                self._program.set_row_bounds(system.balances[buses], mw - slack_mw, mw + slack_mw)
+            with suppress(InfeasibleError):
+                return self._program.solve()
+        return None
+
+
+def wrong_joined_prices(study: Study, plans: Plans, result: Result) -> Iterator[Violation]:
+    """Judge the areas that have a tie with a reactance. That takes every area's model and plan."""
+    joined = {area: inputs for area, (inputs, _) in plans.items() if is_joined(inputs)}
+    if not joined or plans.keys() != study.areas.keys():
+        return
+    try:
+        central = CentralDispatch.of(study, plans)
+    except UntranslatableError:
+        return
+    for area, inputs in joined.items():
+        first, hours = inputs.brief.from_period, inputs.brief.period_ms / 3_600_000
+        for tie, end in zip(inputs.brief.ties, central.problems[area].ties, strict=True):
+            side = "from" if tie.from_area == area else "to"
+            per_mwh = np.array((result.end_prices or {}).get(tie.name, {}).get(side, ()), float)
+            # A price is for a MW at the tie's middle, and the central flow may go either way.
+            factors = 1 - end.loss_share, 1 + end.loss_share
+            for period in first + np.flatnonzero(~np.isnan(per_mwh[first:])):
+                price = float(per_mwh[period])
+                if fault := central.fault(area, end.bus, period - first, hours * price, factors):
+                    message = f"{price:,.6g}, the price of {area}, {fault}"
+                    yield Violation("price", f"end_prices/{tie.name}", int(period), message)
+
+
+def is_joined(inputs: AreaInputs) -> bool:
+    return any(tie.HasField("reactance") for tie in inputs.brief.ties)
+
+
+def _committed(inputs: AreaInputs, plan: Plan) -> tuple[AreaProblem, Fixings]:
+    if not inputs.own:
+        problem = build_problem(inputs)
+        rows = [plan.thermal[unit.name].on for unit in problem.units]
+    elif isinstance(own := inputs.own_solver(), Translates):
+        problem = own.translation().problem([tie_end(inputs, tie) for tie in inputs.brief.ties])
+        rows = [plan.series[name] for name in own.decisions]
+    else:
+        raise UntranslatableError
+    on = np.reshape([row[-problem.periods :] for row in rows], (len(rows), problem.periods))
+    return problem, (on > 0.5).astype(np.int8)
