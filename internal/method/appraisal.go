@@ -12,7 +12,8 @@ import (
 // The published prices are the areas' own. Each states the marginal costs of its confirmed plan at its ties, which
 // are its end prices. At a step in its costs it has a range of them, and takes the nearest to those that are proposed.
 // Every answer is right whatever was proposed, so the proposals only bring the ends together, and the run can stop at
-// any moment. journal/end-prices.md has the measurements.
+// any moment. journal/end-prices.md has the measurements. An area that has a tie with a reactance cannot find its prices
+// alone, and has them from jointdispatch.go.
 
 const (
 	// An area is called so often for its prices alone, unless a call takes over this share of the run's time.
@@ -38,7 +39,7 @@ func (m *market) readEndPrices(a *area, answer *pb.Answer) table.Table {
 
 // statementOf is for the area's confirmed plan.
 func (m *market) statementOf(a *area) statement {
-	if a.Stated.Prices != nil && a.Stated.State == a.confirmedState() {
+	if a.Stated.Prices != nil && a.Stated.State == a.confirmedState() && !m.isJoined(a) {
 		return a.Stated
 	}
 	return statement{State: a.confirmedState(), Prices: m.unknownPrices(a)}
@@ -65,6 +66,9 @@ func (b *branch) convergedPrices(a *area) table.Table {
 // keeps, which no solve has priced.
 func (b *branch) proposeInCall(a *area, task *pb.Task) {
 	budget, makesPlan := b.run.Budget, task.GetPlan() != nil || task.GetConfirm() != nil
+	if b.Market.isJoined(a) {
+		return
+	}
 	if task.GetKeep() != nil || makesPlan && (a.IntegerOnly || b.run.twinned(a) || budget.slowToAppraise(a.Index) || budget.late()) {
 		task.ProposedPrices = b.convergedPrices(a).Flatten()
 	}
@@ -76,6 +80,21 @@ type appraising struct {
 	Lowest, Highest []table.Table
 	// Final marks the areas that are not to be called again.
 	Final []bool
+	Joint *jointDispatch
+}
+
+// appraises reports whether a task is one of this stage's. The run can do without any of them.
+func appraises(task *pb.Task) bool {
+	return task.GetAppraise() != nil || task.GetDispatch() != nil || task.GetNote() != nil
+}
+
+// giveUp makes do without an answer that is overdue.
+func (s *appraising) giveUp(r *Run, area int, task *pb.Task) {
+	if task.GetAppraise() == nil {
+		s.Joint.Halted = true
+		return
+	}
+	s.settle(r, area)
 }
 
 // appraise takes up a main branch that has ended with an agreement.
@@ -92,6 +111,7 @@ func (r *Run) appraise(main *branch) {
 		s.Lowest = append(s.Lowest, everywhere(a.Ties, r.Coupling.Periods, math.Inf(-1)))
 		s.Highest = append(s.Highest, everywhere(a.Ties, r.Coupling.Periods, math.Inf(1)))
 	}
+	s.Joint = startJointDispatch(main)
 	main.Stage, main.StageRounds, main.Round, main.Attempt = s, 0, r.Round, attempt{}
 	if main.advance(); main.Stage != nil {
 		r.Branches = []*branch{main}
@@ -153,13 +173,13 @@ func (g *agreement) noteRecall(m *market, a *area, answer *pb.Answer) {
 
 func (s *appraising) step(b *branch) event {
 	r := b.run
-	if b.recallsPrices() {
+	if b.recallsPrices() || s.Joint.goesOn(b) {
 		return pending
 	}
 	for i, a := range b.Market.Areas {
 		switch {
 		case b.StageRounds > 0:
-		case a.Ties == 0 || r.isHeld(i):
+		case a.Ties == 0 || r.isHeld(i) || b.Market.isJoined(a):
 			s.settle(r, i)
 		case r.Budget.slowToAppraise(i) || r.twinned(a):
 			s.settle(r, i)
@@ -213,6 +233,9 @@ func (s *appraising) proposals(b *branch) []table.Table {
 				if !isIdle {
 					price = prices[n].value() * r.gross(end, t)
 				}
+				if s.Joint != nil && !math.IsNaN(s.Joint.Areas[n].Stated[i][t]) {
+					price = s.Joint.Areas[n].Stated[i][t]
+				}
 				proposals[n][i][t] = table.Clamp(price, s.Lowest[n][i][t], s.Highest[n][i][t])
 			}
 		}
@@ -223,6 +246,10 @@ func (s *appraising) proposals(b *branch) []table.Table {
 // learn takes an area's whole answer or none of it, since its prices are marginal costs only together.
 func (s *appraising) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	r := b.run
+	if task.GetAppraise() == nil {
+		s.Joint.learn(b, a, task, answer)
+		return
+	}
 	if answer.GetStatus() == pb.Answer_STATUS_SOLVER_FAILED && !r.Budget.slowToAppraise(a.Index) {
 		return // The next round asks again.
 	}
@@ -273,7 +300,7 @@ func (r *Run) zones(free []bool, t int) (zones [][]int, scales []float64) {
 				return scales[side.Area] * r.gross(r.Coupling.Ends[side.Area][side.End], t)
 			}
 			from, to := zoneOf(0), zoneOf(1)
-			if from == to || !free[k] || (tie.LossFactor > 0) != lossy || r.isIdleWithLosses(k, t) {
+			if from == to || !free[k] || tie.Reactance != 0 || (tie.LossFactor > 0) != lossy || r.isIdleWithLosses(k, t) {
 				continue
 			}
 			factor := atMiddle(tie.Sides[0]) / atMiddle(tie.Sides[1])
@@ -293,14 +320,18 @@ func (r *Run) tiePrices() map[string]TiePrices {
 	ties, prices := r.Coupling.RealTies(), map[string]TiePrices{}
 	for _, tie := range ties {
 		from, to := tie.Sides[0], tie.Sides[1]
-		prices[tie.Name] = TiePrices{r.Best.EndPrices[from.Area][from.End], r.Best.EndPrices[to.Area][to.End], make([]bool, r.Coupling.Periods)}
+		own := TiePrices{r.Best.EndPrices[from.Area][from.End], r.Best.EndPrices[to.Area][to.End], make([]bool, r.Coupling.Periods)}
+		for t := range own.Agreed { // Both ends are then from the joint dispatch, however far apart.
+			own.Agreed[t] = tie.Reactance != 0 && !math.IsNaN(own.From[t]+own.To[t])
+		}
+		prices[tie.Name] = own
 	}
 	for t, isFree := range r.Coupling.FreeTies(r.Best.FlowsMW, toleratedMW) {
 		zones, _ := r.zones(isFree, t)
 		for _, zone := range zones {
 			var free []TiePrices
 			for k, tie := range ties {
-				if isFree[k] && slices.Contains(zone, tie.Sides[0].Area) {
+				if isFree[k] && tie.Reactance == 0 && slices.Contains(zone, tie.Sides[0].Area) {
 					free = append(free, prices[tie.Name])
 				}
 			}
@@ -313,11 +344,17 @@ func (r *Run) tiePrices() map[string]TiePrices {
 	return prices
 }
 
-// shadowPrices are read off the end prices, so that the two fit each other.
+// shadowPrices are read off the end prices, so that the two fit each other. A joint dispatch has its own.
 func (r *Run) shadowPrices(ends map[string]TiePrices) map[string][]float64 {
 	ties, prices := r.Coupling.RealTies(), map[string][]float64{}
-	differences := table.Of(len(ties), r.Coupling.Periods, func(k, t int) float64 { return ends[ties[k].Name].To[t] - ends[ties[k].Name].From[t] })
-	for l, own := range r.Coupling.ShadowPrices(r.Best.FlowsMW, differences) {
+	byLimit := r.Best.LimitPrices
+	if !slices.ContainsFunc(ties, func(tie coupling.Tie) bool { return tie.Reactance != 0 }) {
+		differences := table.Of(len(ties), r.Coupling.Periods, func(k, t int) float64 { return ends[ties[k].Name].To[t] - ends[ties[k].Name].From[t] })
+		byLimit = r.Coupling.ShadowPrices(r.Best.FlowsMW, differences)
+	} else if byLimit == nil {
+		byLimit = everywhere(len(r.Coupling.Limits), r.Coupling.Periods, math.NaN())
+	}
+	for l, own := range byLimit {
 		prices[r.Coupling.Limits[l].Name] = own
 	}
 	return prices

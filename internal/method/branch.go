@@ -123,8 +123,8 @@ func (b *branch) withdrawOverdueCalls() {
 		case tightens(task) && taken > r.Settings.SlowAreas.OverdueCall:
 		case b.outbidding() && r.Budget.spare() < 0: // A solver may hang at such a price.
 			b.Certificate.Failed = true
-		case task.GetAppraise() != nil && !task.GetAppraise().GetRecall() && open.Left != 0 && r.Budget.appraisalIsOverdue(i, taken, r.Best.hasPrices(i)):
-			b.Stage.(*appraising).settle(r, i)
+		case appraises(task) && !task.GetAppraise().GetRecall() && open.Left != 0 && r.Budget.appraisalIsOverdue(i, taken, r.Best.hasPrices(i)):
+			b.Stage.(*appraising).giveUp(r, i, task)
 		default: // It may be too soon to call the area slow, but not for the others to begin pricing.
 			open.Late = open.Late || task.GetQuote() != nil && r.Budget.lagging(i, taken)
 			continue

@@ -19,11 +19,7 @@ class Draw:
             ["a", "b", "c", "d"][: self.pick(2, 3, 3, 4)],
         )
         self._negative, self._meshed = self.chance(0.2), self.chance(0.1)
-        ends = [(self.pick(*names[:n]), names[n]) for n in range(1, len(names))]
-        ends += [
-            tuple(self.random.permutation(names)[:2].tolist()) for _ in range(self.pick(0, 1, 2))
-        ]
-        ties = {f"t{n}": self._tie(*pair) for n, pair in enumerate(ends)}
+        ties = {f"t{n}": self._tie(*pair) for n, pair in enumerate(self._ends(names))}
         self.grid: Document = {
             "periods": self.periods,
             "period_minutes": self.pick(15, 60),
@@ -59,6 +55,11 @@ class Draw:
 
     def some(self, probability: float, **fields: Any) -> Document:
         return {key: value for key, value in fields.items() if self.chance(probability)}
+
+    def _ends(self, names: list[str]) -> list[tuple[str, ...]]:
+        tree = [(self.pick(*names[:n]), names[n]) for n in range(1, len(names))]
+        more = range(self.pick(0, 1, 2))
+        return [*tree, *(tuple(self.random.permutation(names)[:2].tolist()) for _ in more)]
 
     def _tie(self, start: str, end: str) -> Document:
         tie: Document = {"from": start, "to": end, "limit_mw": self.number(20, 150)}

@@ -52,10 +52,6 @@ func (c *Coupling) ShadowPrices(flowsMW, differences table.Table) table.Table {
 				p.linear[k] -= differences[k][t]
 			}
 		}
-		cone.addLaw(p, t)
-		for n := len(c.Limits); n < len(p.rows); n++ {
-			p.rows[n].mostMW = floats.Dot(p.rows[n].weights, apexMW.Column(t))
-		}
 	})
 	if !h.clearApart() {
 		h.startRamps(apexMW, nil)

@@ -37,18 +37,25 @@ func borderPrices(grid *pb.Grid, agreed map[string]method.TiePrices, base []*pb.
 	return prices
 }
 
-// keepHeldEnds gives each held area's ends their prices of the base version, since its plan is the same.
+// keepHeldEnds gives each held area's ends their prices of the base version, since its plan is the same. Those of an
+// area that has a tie with a reactance depended on the others' plans too, so they are no longer known.
 func keepHeldEnds(prices, base []*pb.Price, grid *pb.Grid, held []string, first int) {
+	kept := func(area string, perMWh []float64) []float64 {
+		if slices.ContainsFunc(publish.TiesOf(area, grid), func(tie *pb.Tie) bool { return tie.Reactance != nil }) {
+			perMWh = publish.KeptPast(perMWh, first)
+		}
+		return publish.KeptPast(perMWh, int(grid.Periods))
+	}
 	for _, tie := range grid.Ties {
 		price, was := priceOf(tie.Name, prices), priceOf(tie.Name, base)
 		if price == nil {
 			continue
 		}
 		if slices.Contains(held, tie.FromArea) {
-			price.FromPerMwh = publish.KeptPast(was.GetFromPerMwh(), int(grid.Periods))
+			price.FromPerMwh = kept(tie.FromArea, was.GetFromPerMwh())
 		}
 		if slices.Contains(held, tie.ToArea) {
-			price.ToPerMwh = publish.KeptPast(was.GetToPerMwh(), int(grid.Periods))
+			price.ToPerMwh = kept(tie.ToArea, was.GetToPerMwh())
 		}
 		publish.DeriveMiddles(price, first)
 	}

@@ -3,17 +3,18 @@
 A bus's price must lie between what a MW less of demand there saves and what a MW more costs.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
+from dataclasses import replace
 
 import numpy as np
 
-from tieline.area.model.build import build_problem, tie_end
+from tieline.area.engines.translated_engine import translated_problem
+from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
-from tieline.area.model.translation import Translates, UntranslatableError
+from tieline.area.model.translation import Translates, Translation, UntranslatableError
 from tieline.area.validator import Violation
-from tieline.common.arrays import Floats
 from tieline.reference.central.solve import joint_limits
 from tieline.solvers.money import typical_price
 from tieline.solvers.plain.joint import JointLimit, JointModel
@@ -21,11 +22,13 @@ from tieline.solvers.problem import AreaProblem
 from tieline.solvers.program import InfeasibleError, Optimum
 from tieline.solvers.relaxation import Fixings
 from tieline.study import Result, Study
+from tieline.study.meshed import reactance_ties
 
 STEP_MW, TOLERANCE = 1.0, 0.05
 LEAST_PRICE_SHARE = 0.2  # of the typical price. A smaller one has that one's tolerance.
 # A schedule keeps Kirchhoff's laws only within a tolerance, so its units may need a little too.
 _SLACKS_MW = (0.0, 0.01, 0.1)
+_ROOM_MW = 1e-3  # A tie whose limits are both 0 would be open.
 
 Plans = Mapping[str, tuple[AreaInputs, Plan]]
 
@@ -44,18 +47,18 @@ class CentralDispatch(JointModel):
         self.optimum = self._with_least_slack()
 
     @classmethod
-    def of(cls, study: Study, plans: Plans) -> "CentralDispatch":
-        """Raise UntranslatableError if an area's model is only its own solver's."""
+    def of(cls, study: Study, plans: Plans, frozen: Collection[str] = ()) -> "CentralDispatch":
+        """The ties of the frozen areas keep their flows, as they did in the run.
+
+        Raise UntranslatableError if an area's model is only its own solver's.
+        """
         parts = {area: _committed(*plans[area]) for area in study.areas}
         first = next(iter(plans.values()))[0].brief.from_period
         problems = {area: problem for area, (problem, _) in parts.items()}
+        for area in frozen:
+            problems[area] = _at_planned_flows(problems[area], *plans[area])
         on = np.vstack([on for _, on in parts.values()])
         return cls(problems, joint_limits(study, first), on)
-
-    def duals(self, area: str) -> Floats:
-        """[bus, period]. Each lies in its bus's range, and so spares most prices two solves."""
-        assert self.optimum
-        return self.optimum.duals[self._systems[area].balances]
 
     def price_range(self, area: str, bus: int, period: int) -> tuple[float, float]:
         """What a MW less saves, and what a MW more costs. One that cannot be served is infinite."""
@@ -85,6 +88,7 @@ class CentralDispatch(JointModel):
                 return "below"
             return "above" if price > high + TOLERANCE * max(abs(high), self.least_price) else None
 
+        # The dual lies in the range, and so spares most prices two solves.
         dual = float(self.optimum.duals[self._systems[area].balances[bus, period]])
         wrong = side(dual) and side(*self.price_range(area, bus, period))
         return wrong and f"is {wrong} the cost of more demand there in the joined network"
@@ -107,7 +111,7 @@ def wrong_joined_prices(study: Study, plans: Plans, result: Result) -> Iterator[
     if not joined or plans.keys() != study.areas.keys():
         return
     try:
-        central = CentralDispatch.of(study, plans)
+        central = CentralDispatch.of(study, plans, {*result.held, *result.absent})
     except UntranslatableError:
         return
     for area, inputs in joined.items():
@@ -117,25 +121,47 @@ def wrong_joined_prices(study: Study, plans: Plans, result: Result) -> Iterator[
             per_mwh = np.array((result.end_prices or {}).get(tie.name, {}).get(side, ()), float)
             # A price is for a MW at the tie's middle, and the central flow may go either way.
             factors = 1 - end.loss_share, 1 + end.loss_share
-            for period in first + np.flatnonzero(~np.isnan(per_mwh[first:])):
+            for period in (first + np.flatnonzero(~np.isnan(per_mwh[first:]))).tolist():
                 price = float(per_mwh[period])
                 if fault := central.fault(area, end.bus, period - first, hours * price, factors):
                     message = f"{price:,.6g}, the price of {area}, {fault}"
-                    yield Violation("price", f"end_prices/{tie.name}", int(period), message)
+                    yield Violation("price", f"end_prices/{tie.name}", period, message)
 
 
 def is_joined(inputs: AreaInputs) -> bool:
-    return any(tie.HasField("reactance") for tie in inputs.brief.ties)
+    return bool(reactance_ties(inputs.brief))
+
+
+def _at_planned_flows(problem: AreaProblem, inputs: AreaInputs, plan: Plan) -> AreaProblem:
+    ties = []
+    for tie, end in zip(inputs.brief.ties, problem.ties, strict=True):
+        sign = 1 if tie.from_area == inputs.name else -1
+        mw = sign * plan.flows_mw[tie.name][-problem.periods :]
+        ties.append(replace(end, minimum_mw=mw - _ROOM_MW, maximum_mw=mw + _ROOM_MW))
+    return replace(problem, ties=tuple(ties))
 
 
 def _committed(inputs: AreaInputs, plan: Plan) -> tuple[AreaProblem, Fixings]:
     if not inputs.own:
         problem = build_problem(inputs)
-        rows = [plan.thermal[unit.name].on for unit in problem.units]
+        rows = [1.0 * plan.thermal[unit.name].on for unit in problem.units]
     elif isinstance(own := inputs.own_solver(), Translates):
-        problem = own.translation().problem([tie_end(inputs, tie) for tie in inputs.brief.ties])
+        problem = _in_the_ties_unit(inputs, own.translation())
         rows = [plan.series[name] for name in own.decisions]
     else:
         raise UntranslatableError
     on = np.reshape([row[-problem.periods :] for row in rows], (len(rows), problem.periods))
     return problem, (on > 0.5).astype(np.int8)
+
+
+def _in_the_ties_unit(inputs: AreaInputs, translation: Translation) -> AreaProblem:
+    """A translation's reactances are on a scale of its own, and the stated network's are not."""
+    problem = translated_problem(inputs, translation)
+    if not (inputs.mesh and inputs.network):
+        return problem
+    stated = inputs.network.lines
+    lines = (
+        replace(line, reactance=stated[name].reactance) if name in stated else line
+        for name, line in zip(translation.lines, problem.lines, strict=True)
+    )
+    return replace(problem, lines=tuple(lines))

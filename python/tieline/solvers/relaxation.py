@@ -57,6 +57,9 @@ class Terms:
     # Only the convex hull of the losses makes prices converge. But units that were decided on it
     # would count on burning a surplus. A solver may ignore this.
     may_burn: bool = True
+    # A square is a kink out to its first breakpoint, which blurs the prices by the weight times
+    # that. So a solver may bring the breakpoint nearer by this factor, at the cost of more of them.
+    fineness: float = 1
 
     def price_without_costs(self) -> float:
         """The scale of money of an area that has no costs of its own.

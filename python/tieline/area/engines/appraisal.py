@@ -31,6 +31,12 @@ def unless_it_fails(appraise: Callable[[], Floats | None]) -> Floats | None:
         return None
 
 
+def commitment_of(plan: Plan, problem: AreaProblem) -> Bools:
+    """A plan's, over the open periods."""
+    rows = [plan.thermal[unit.name].on[-problem.periods :] for unit in problem.units]
+    return np.reshape(rows, (len(rows), problem.periods)) > 0.5
+
+
 class Appraiser:
     """Finds them with a built-in solver, for an area whose file is in the pglib-uc format."""
 
@@ -50,10 +56,7 @@ class Appraiser:
         return self._solver_near(exports_mw).solve(terms, on.astype(np.int8)).marginal_cost
 
     def commitment(self, plan: Plan) -> Bools:
-        """A plan's, over the open periods."""
-        units, periods = self._problem.units, self._problem.periods
-        rows = [plan.thermal[unit.name].on[-periods:] for unit in units]
-        return np.reshape(rows, (len(units), periods)) > 0.5
+        return commitment_of(plan, self._problem)
 
     def _solver_near(self, exports_mw: Floats) -> Solver:
         """The ties' own limits and ramps, and any market flows, are no part of the area's costs."""

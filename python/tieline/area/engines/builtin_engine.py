@@ -10,7 +10,7 @@ import numpy as np
 from tieline.area.engines.appraisal import REACH_MW, Appraiser
 from tieline.area.engines.branching import whole_unit_bound
 from tieline.area.engines.dive import Diver, Node
-from tieline.area.engines.engine import NOISE_MW, Bounds, Offer, Optimum
+from tieline.area.engines.engine import NOISE_MW, Bounds, Offer, Optimum, Redispatch
 from tieline.area.engines.offers import commit_against_bids, makes_offers, net_exports_mw
 from tieline.area.engines.recommit import (
     advance_and_mend,
@@ -23,6 +23,7 @@ from tieline.area.engines.recommit import (
     reverse_one,
     to_release,
 )
+from tieline.area.engines.redispatch import Redispatcher
 from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.engines.solver_choice import choose_solver
 from tieline.area.engines.switching import switch_units
@@ -51,6 +52,7 @@ from tieline.solvers.relaxation import (
     Terms,
     prices_only,
 )
+from tieline.study.meshed import reactance_ties
 from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask, Task
 
 # When costs are ignored, a MW of shortfall must count for more than any MW of export.
@@ -80,6 +82,7 @@ class BuiltinEngine:
         """An engine that shares this one's model, and has a solver of its own."""
         twin = copy(self)
         vars(twin).pop("_appraiser", None)
+        vars(twin).pop("_redispatcher", None)
         for name in ("_solver", "_searcher"):
             if isinstance(solver := vars(twin).pop(name, None), HasTwins):
                 vars(twin)[name] = solver.twin()
@@ -93,6 +96,9 @@ class BuiltinEngine:
         self, on: Bools, exports_mw: Floats, proposed: Floats, shortfall_price: float
     ) -> Floats:
         return self._appraiser.end_prices(on, exports_mw, proposed, shortfall_price)
+
+    def redispatch(self, terms: Terms, on: Bools) -> Redispatch:
+        return self._redispatcher.redispatch(terms, on)
 
     def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:
         """Where the commitments on a loop do not fit together, the prices rise without end. They
@@ -216,6 +222,11 @@ class BuiltinEngine:
         return Appraiser(self._problem, choose_solver(self._solver_name))
 
     @cached_property
+    def _redispatcher(self) -> Redispatcher:
+        """Without the outlets, which would take the rents of the lines that imply them."""
+        return Redispatcher(self._build())
+
+    @cached_property
     def _searcher(self) -> Solver:
         """The solver for all that leads to a plan."""
         solver = self._solver
@@ -258,7 +269,7 @@ class BuiltinEngine:
 
     def _own_prices(self, terms: Terms, solution: Solution) -> Floats | None:
         """Finish the solve that made a plan, and leave the solver's warm state as it is."""
-        if self._problem.market_flows:  # The prices at its buses include what those are worth.
+        if reactance_ties(self._inputs.brief):  # Its prices are those of the joint dispatch.
             return None
         if isinstance(self._searcher, BackedDispatcher):
             return solution.marginal_cost

@@ -34,6 +34,16 @@ class Optimum:
         return not fractional(self.on).any()
 
 
+class Redispatch(NamedTuple):
+    """An answer in the joint dispatch: see redispatch.py."""
+
+    exports_mw: Floats  # [tie and then market flow, period]
+    multipliers: Floats  # those at which these exports are the area's best answer
+    end_prices: Floats  # [tie, period]: what more demand at its bus would cost
+    shortfall: Bools  # [period]: where it is short, or its prices are in doubt for another reason
+    by_own_solver: bool = False
+
+
 class Bounds(NamedTuple):
     """Proven lower bounds on cost + sum(multipliers * exports), with nothing fixed."""
 
@@ -71,6 +81,10 @@ class Engine(Protocol):
         self, on: Bools, exports_mw: Floats, proposed: Floats, shortfall_price: float
     ) -> Floats:
         """The marginal costs of this unit commitment near these exports, on the ties alone."""
+        ...
+
+    def redispatch(self, terms: Terms, on: Bools) -> Redispatch:
+        """Solve with this unit commitment, and with room beyond the ties' limits and ramps."""
         ...
 
     def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:

@@ -6,7 +6,7 @@ from typing import Self
 import numpy as np
 
 from tieline.area.engines.builtin_engine import BuiltinEngine
-from tieline.area.engines.engine import Bounds, Engine, Offer, Optimum
+from tieline.area.engines.engine import Bounds, Engine, Offer, Optimum, Redispatch
 from tieline.area.engines.own.engine import OwnEngine
 from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.engines.translated_engine import engine_for_own_file
@@ -119,6 +119,9 @@ class Twin:
         self, terms: Terms, fixings: Fixings, task: FixTask, search_s: float
     ) -> tuple[Fixings, Optimum]:
         return np.full_like(fixings, FREE), self.relaxed(terms)
+
+    def redispatch(self, terms: Terms, on: Bools) -> Redispatch:
+        return self._model.redispatch(terms, on)
 
     def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:
         return self.relaxed(terms)

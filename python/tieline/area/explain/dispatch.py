@@ -5,11 +5,12 @@ from dataclasses import replace
 
 import numpy as np
 
-from tieline.area.explain.duals import duals_of, slopes
+from tieline.area.explain.duals import duals_of, joint_duals_of, slopes
 from tieline.area.explain.facts import Binding, Explanation, Marginal, figure
 from tieline.area.explain.published import Published
 from tieline.common.arrays import Bools
 from tieline.solvers.problem import AreaProblem, Need
+from tieline.study.meshed import meshed_ties, reactance_ties
 
 _NOISE_MW = 1e-3
 _END_PRICE_TOLERANCE = 0.01
@@ -18,9 +19,10 @@ _NONE_MARGINAL = (
     "link this period to others."
 )
 _LOOP_FLOWS = (
-    "Like the end prices, these leave out what the dispatch does to the flows on ties with a "
-    "reactance. The plan allows for that, and so may run units out of this order."
+    "These are prices in the joined network. They include what a MW at each bus does to the flows "
+    "on the ties and in other areas."
 )
+_UNKNOWN = "The run did not find this period's prices in the joined network."
 
 
 class Dispatch:
@@ -43,14 +45,26 @@ class Dispatch:
         exports_mw = np.reshape([b.sign * flows_mw[b.tie.name][first:] for b in borders], shape)
         per_mwh = np.reshape([border.marginal_per_mwh[first:] for border in borders], shape)
         self._end_prices = published.period_hours * per_mwh
-        self._duals = duals_of(problem, on, exports_mw, self._end_prices)
+        self._is_joined = bool(reactance_ties(published.brief))
+        self._is_known = np.asarray(np.isfinite(per_mwh).all(axis=0) | (not self._is_joined))
+        if not self._is_joined:
+            self._duals = duals_of(problem, on, exports_mw, self._end_prices)
+        elif not meshed_ties(published.brief):
+            self._duals = joint_duals_of(problem, on, exports_mw, self._end_prices)
+        elif (multipliers := published.joint_multipliers) is not None:
+            self._duals = joint_duals_of(problem, on, exports_mw, -multipliers)
+        else:
+            self._is_known[:] = False
+            return
         self._marginal: list[list[Marginal]] = [[] for _ in range(problem.periods)]
         for t, marginal in (*self._units(), *self._renewables(), *self._others(), *self._shed()):
             if marginal not in self._marginal[t][-1:]:  # A store may both charge and discharge.
                 self._marginal[t].append(marginal)
 
     def explain(self, so_far: Explanation) -> Explanation:
-        duals, t = self._duals, so_far.period - self._first
+        if not self._is_known[t := so_far.period - self._first]:
+            return replace(so_far, notes=[_UNKNOWN])
+        duals = self._duals
         prices = map(self._per_mwh, duals.buses[:, t].tolist())
         return replace(
             so_far,
@@ -65,9 +79,12 @@ class Dispatch:
     def _notes(self, t: int) -> Iterator[str]:
         if not self._marginal[t]:
             yield _NONE_MARGINAL
-        if self._published.inputs.mesh:
+        if self._is_joined:
             yield _LOOP_FLOWS
-        costs, stated = self._duals.solution.marginal_cost[:, t], self._end_prices[:, t]
+        ties, stated = self._problem.ties, self._end_prices[:, t]
+        at_buses = self._duals.buses[[tie.bus for tie in ties], t]
+        at_middles = self._duals.solution.marginal_cost[: len(ties), t]
+        costs = np.where([tie.reactance != 0 for tie in ties], at_buses, at_middles)
         allowed = _END_PRICE_TOLERANCE * np.abs(stated) + self._duals.noise / _END_PRICE_TOLERANCE
         for n in np.flatnonzero(np.abs(costs - stated) > allowed):
             tie, cost = self._problem.ties[n].name, self._per_mwh(costs[n])
@@ -76,17 +93,27 @@ class Dispatch:
     def _binding(self, t: int) -> Iterator[Binding]:
         rows, prices = self._duals.lines, self._duals.shadow_prices
         for n in sorted(np.flatnonzero(rows.period == t), key=lambda n: -prices[n]):
-            line, is_intact = self._problem.lines[rows.line[n]], rows.lost[n] == rows.line[n]
-            from_bus, to_bus = (line.from_bus, line.to_bus)[:: rows.sign[n]]
+            (name, *ends), is_intact = self._branch(rows.line[n]), rows.lost[n] == rows.line[n]
+            from_bus, to_bus = ends[:: rows.sign[n]]
             yield Binding(
-                self._lines[rows.line[n]],
+                name,
                 "line" if is_intact else "contingency",
                 figure(rows.limit_mw[n]),
                 self._per_mwh(prices[n]),
-                self._buses[from_bus],
-                self._buses[to_bus],
-                None if is_intact else self._lines[rows.lost[n]],
+                from_bus,
+                to_bus,
+                None if is_intact else self._branch(rows.lost[n])[0],
             )
+
+    def _branch(self, index: int) -> tuple[str, str, str]:
+        """Its name and its ends. After the lines come the ties, which end at the neighbour."""
+        lines, border = self._problem.lines, self._problem.border
+        if index < len(lines):
+            line = lines[index]
+            return self._lines[index], self._buses[line.from_bus], self._buses[line.to_bus]
+        assert border
+        tie = self._problem.ties[border.ties[index - len(lines)]]
+        return tie.name, self._buses[tie.bus], self._published.borders[tie.name].neighbour
 
     def _units(self) -> Iterator[tuple[int, Marginal]]:
         duals, solution = self._duals, self._duals.solution

@@ -2,6 +2,8 @@
 
 A dispatch has many sets of duals. Letting each tie trade a little at its published end price picks
 one that agrees with those prices, since they are marginal costs well within that range.
+Where ties have reactances, the prices belong to the joint dispatch and not to the plan's flows. Any
+duals of the area's best answer to its multipliers there are duals of the joint dispatch too.
 """
 
 from dataclasses import dataclass, replace
@@ -9,6 +11,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from tieline.area.engines.appraisal import REACH_MW
+from tieline.area.engines.redispatch import with_room
 from tieline.area.engines.terms import least_shortfall_price
 from tieline.common.arrays import Bools, Floats
 from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
@@ -41,24 +44,49 @@ def slopes(unit: Unit) -> Floats:
 
 def duals_of(problem: AreaProblem, on: Bools, exports_mw: Floats, end_prices: Floats) -> Duals:
     """The tables are [tie, period]. A tie stays as it is where its price is NaN."""
-    reaches_mw, paid = 2 * REACH_MW * np.isfinite(end_prices), np.nan_to_num(end_prices)
+    reaches_mw = 2 * REACH_MW * np.isfinite(end_prices)
     ties = tuple(
         TieEnd(tie.name, tie.bus, mw - reach, mw + reach, None, None, loss_share=tie.loss_share)
         for tie, mw, reach in zip(problem.ties, exports_mw, reaches_mw, strict=True)
     )
+    problem = replace(problem, ties=ties, market_flows=None)
+    return _duals_at(problem, on, exports_mw, np.nan_to_num(end_prices))
+
+
+def joint_duals_of(problem: AreaProblem, on: Bools, exports_mw: Floats, prices: Floats) -> Duals:
+    """The prices are those of exports and of any market flows. A tie stays where its own is NaN."""
+    ties = tuple(
+        replace(
+            tie,
+            minimum_mw=np.where(np.isnan(row), mw, tie.minimum_mw),
+            maximum_mw=np.where(np.isnan(row), mw, tie.maximum_mw),
+            ramp_mw=None,
+        )
+        for tie, mw, row in zip(with_room(problem.ties), exports_mw, prices, strict=False)
+    )
+    paid = np.nan_to_num(prices[: None if problem.market_flows else len(ties)])
+    targets_mw = np.pad(exports_mw, ((0, len(paid) - len(ties)), (0, 0)))
+    return _duals_at(replace(problem, ties=ties), on, targets_mw, paid)
+
+
+def _duals_at(problem: AreaProblem, on: Bools, exports_mw: Floats, paid: Floats) -> Duals:
     highest = float(np.abs(paid).max(initial=0))
     typical = typical_price(problem.units) or highest or 1.0
     dearest = max([highest, *(slopes(unit).max(initial=0) for unit in problem.units)])
     shortfall = max(_SHORTFALL_IN_PRICES * typical, 10 * dearest, least_shortfall_price(problem))
     terms = replace(prices_only(-paid, shortfall), targets_mw=exports_mw, exact_prices=True)
-    solver = Dispatcher(replace(problem, ties=ties, market_flows=None))
+    solver = Dispatcher(problem)
     solution = solver.solve(terms, on.astype(np.int8))
 
     noise = _NOISE_IN_PRICES * typical
     demand, reserve = solver.coupling.vertex.duals[: 2 * problem.periods].reshape(2, -1)
     lines, prices = solver.coupling.line_prices()
     lines, prices = lines.take(prices > noise), prices[prices > noise]
-    tables = demand, reserve, demand - _congestion(problem, lines, prices)
+    buses = demand - _congestion(problem, lines, prices)
+    if flows := problem.market_flows:
+        of_flows = solution.marginal_cost[len(problem.ties) :, None]
+        buses += (np.atleast_3d(flows.by_bus) * of_flows).sum(axis=0)
+    tables = demand, reserve, buses
     demand, reserve, buses = (np.where(np.abs(each) > noise, each, 0) for each in tables)
     return Duals(solution, demand, reserve, buses, lines, prices, noise)
 

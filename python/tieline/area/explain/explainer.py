@@ -19,13 +19,15 @@ from functools import cached_property, partial
 
 import numpy as np
 
+from tieline.area.engines.appraisal import commitment_of
+from tieline.area.engines.translated_engine import translated_problem
 from tieline.area.explain.changes import changes
 from tieline.area.explain.dispatch import Dispatch
 from tieline.area.explain.facts import Binding, Explanation, figure
 from tieline.area.explain.published import Published
 from tieline.area.explain.rows import PricedRow, PricesRows
 from tieline.area.explain.ties import tie_states
-from tieline.area.model.build import build_problem, tie_end
+from tieline.area.model.build import build_problem
 from tieline.area.model.translation import Translates, UntranslatableError
 from tieline.common import solver_interface
 from tieline.common.solver_interface import Network, Solver
@@ -76,8 +78,7 @@ class Explainer:
 
 def _inside(published: Published) -> _Step:
     problem, network = build_problem(published.inputs), published.inputs.file.network
-    rows = [published.plan.thermal[unit.name].on[-problem.periods :] for unit in problem.units]
-    on = np.reshape(rows, (len(rows), problem.periods)) > 0.5
+    on = commitment_of(published.plan, problem)
     buses, lines = (list(network.load_share), list(network.lines)) if network else ([], [])
     return Dispatch(published, problem, on, buses, lines).explain
 
@@ -102,7 +103,7 @@ def _translated(published: Published, solver: Solver) -> _Step:
     if not isinstance(solver, Translates):
         raise UntranslatableError
     inputs, translation = published.inputs, solver.translation()
-    problem = translation.problem([tie_end(inputs, tie) for tie in inputs.brief.ties])
+    problem = translated_problem(inputs, translation)
     rows = [published.plan.series[name][-problem.periods :] for name in solver.decisions]
     on = np.reshape(rows, (len(rows), problem.periods)) > 0.5
     lines = [series.removesuffix("/s") for series in translation.lines]

@@ -12,6 +12,7 @@ from pydantic_core import from_json
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.common.arrays import Floats
+from tieline.common.joint_multipliers import noted_multipliers
 from tieline.common.stated_prices import stated_prices
 from tieline.study import InputError
 from tieline.v1.border_pb2 import Flow, Tie
@@ -104,6 +105,11 @@ class Published:
         for name, per_mwh in stated_prices(self._message.plan.json).items():
             borders[name].marginal_per_mwh[first:] = np.array(per_mwh[first:], float)
         return borders
+
+    @cached_property
+    def joint_multipliers(self) -> Floats | None:
+        """Only an area that loops pass through has them."""
+        return noted_multipliers(self._message.plan.json, self.brief)
 
     def start_of(self, period: int) -> datetime | None:
         return self.plan.start and self.plan.start + period * self.period_length

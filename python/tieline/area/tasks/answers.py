@@ -15,6 +15,7 @@ from tieline.area.engines.patience import Attempt, relative_gap, until_good
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
+from tieline.area.tasks.joint_dispatch import dispatched
 from tieline.area.tasks.standing import standing_json, standing_plan
 from tieline.area.tasks.state import NO_PLAN, NO_PRICES, State
 from tieline.area.tasks.transit import with_transit
@@ -59,6 +60,7 @@ class Tasks:
             "plan": self._plan,
             "transit": self._transit,
             "appraise": self._appraise,
+            "dispatch": self._dispatch,
         }[job.task.WhichOneof("kind") or ""]
         try:
             return answer(job.task, state)
@@ -231,6 +233,10 @@ class Tasks:
 
     def _appraise(self, task: Task, state: State) -> FinishJobRequest:
         return solved(state, Answer(end_prices=_flat(self._end_prices(task, state))))
+
+    def _dispatch(self, task: Task, state: State) -> FinishJobRequest:
+        terms = self._terms.quadratic(task, task.dispatch.terms)
+        return dispatched(self._engine.redispatch(terms, state.on))
 
     def _end_prices(self, task: Task, state: State) -> Floats:
         """Any rows for market flows are zero."""

@@ -68,7 +68,8 @@ class TwinnedTasks:
         if task.without_twin and kind == "bound" and self._proves_for_engine(task):
             return self._bound_for_engine(task, memory)
         # An approximate twin cannot prove that there is no agreement.
-        if task.without_twin or kind == "appraise" or (kind == "certify" and self._approximate):
+        is_priced = kind in ("appraise", "dispatch")
+        if task.without_twin or is_priced or (kind == "certify" and self._approximate):
             reply = self._engine.do(Job(task=task, state=memory.engine))
             reply.answer.plans_only &= task.without_twin
             return _remembering(reply, memory._replace(engine=reply.state))

@@ -44,6 +44,7 @@ class MarketFlowRows:
             terms.tie_weights,
             terms.pin_price,
             terms.multipliers,
+            terms.fineness,
         )
 
     def _in_each_period(self, factors: Floats) -> Block:

@@ -147,7 +147,9 @@ class Sources:
         # Out of reach, or the net export would take the rents of the ties' limits.
         limits_mw = self._lane_limits_mw.sum(axis=1) + np.array([[-1], [1]])
         return Curves.stack(
-            penalty_curves(targets_mw, limits_mw, terms.net_weights, 0, np.zeros(self._periods)),
+            penalty_curves(
+                targets_mw, limits_mw, terms.net_weights, 0, np.zeros(self._periods), terms.fineness
+            ),
             Curves.linear(*self._ramp_limits_mw),
             Curves.linear(0 * self._most_burnt_mw - 1, self._most_burnt_mw),
             Curves.linear(*self._components.row_limits),
@@ -242,7 +244,9 @@ def _export_curves(terms: Terms, ties: Ints | slice, limits_mw: Floats) -> Curve
     targets_mw, multipliers = terms.targets_mw[ties], terms.multipliers[ties]
     if terms.step_edges_mw is None or terms.step_slopes is None or not targets_mw.size:
         weights, pin_prices = terms.tie_weights[ties], terms.pin_prices[ties]
-        return penalty_curves(targets_mw, limits_mw, weights, pin_prices, multipliers)
+        return penalty_curves(
+            targets_mw, limits_mw, weights, pin_prices, multipliers, terms.fineness
+        )
     kinks_mw = np.concatenate(terms.step_edges_mw[ties])[:, 1:-1]
     slopes = multipliers.reshape(-1, 1) + np.concatenate(terms.step_slopes[ties])
     curves = Curves.table(kinks_mw, slopes, limits_mw[0], limits_mw[1], targets_mw)
@@ -255,11 +259,12 @@ def penalty_curves(
     weights: Floats,
     pin_price: float | Floats,
     multipliers: Floats,
+    fineness: float,
 ) -> Curves:
     """Return the terms on a table of flows, on the same breakpoints as the plain model has."""
-    reach_mw = np.abs(limits_mw - targets_mw).max(initial=FIRST_BREAKPOINT_MW)
-    doublings = np.ceil(np.log2(reach_mw / FIRST_BREAKPOINT_MW))
-    knots_mw = FIRST_BREAKPOINT_MW * 2 ** np.arange(doublings + 1)
+    first_mw = FIRST_BREAKPOINT_MW / fineness
+    doublings = np.ceil(np.log2(np.abs(limits_mw - targets_mw).max(initial=first_mw) / first_mw))
+    knots_mw = first_mw * 2 ** np.arange(doublings + 1)
     knots_mw = np.concatenate([-knots_mw[::-1], [0], knots_mw])
     middles_mw = (knots_mw[:-1] + knots_mw[1:]) / 2
     weight = weights.reshape(-1, 1)

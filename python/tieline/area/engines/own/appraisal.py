@@ -9,10 +9,13 @@ from functools import partial
 import numpy as np
 
 from tieline.area.engines.appraisal import REACH_MW
+from tieline.area.engines.engine import Redispatch
+from tieline.area.engines.own.bid_curves import bid_curves_for
 from tieline.area.engines.own.model import NoSolutionError, OwnModel
+from tieline.area.engines.redispatch import with_room
 from tieline.common.arrays import Bools, Floats
 from tieline.common.solver_interface import Charge
-from tieline.solvers.relaxation import prices_only
+from tieline.solvers.relaxation import Terms, prices_only
 
 # A price is sought by its level: it is sinh(level) hundredths of a usual price from the proposal.
 _UNIT, _MOST_LEVEL = 0.01, 14.0
@@ -76,6 +79,28 @@ def _range(ladder: Floats, share: float) -> tuple[float, float]:
     """The levels of the last step that was taken, and of the first that was left, even in part."""
     levels, taken = [np.inf, *ladder, -np.inf], np.clip(share, 0, 1) * len(ladder)
     return levels[int(np.ceil(taken - 0.05))], levels[int(np.floor(taken + 0.05)) + 1]
+
+
+def redispatched(model: OwnModel, terms: Terms, on: Bools) -> Redispatch:
+    """The joint dispatch ends with the exports at their targets, so it needs no search."""
+    ties, mesh = len(model.ties), model.inputs.mesh
+    curves = bid_curves_for(with_room(model.ties), terms, model.market_flows)
+    answer = model.solve(terms, on.astype(np.int8), curves=curves)
+    multipliers = slope_of(terms, answer.exports_mw, ties)
+    prices = -multipliers[:ties]
+    if mesh:  # An export also changes the market flows, by as much as demand at its bus does not.
+        prices[mesh.ties] -= (mesh.admittance[0] @ mesh.thevenin[0]).T @ multipliers[ties:]
+    # A solver that stopped short of its optimum shows no price.
+    is_unknown = np.full(model.periods, answer.gap > _ACCURACY * _UNIT * model.solver.typical_price)
+    return Redispatch(answer.exports_mw, multipliers, prices, is_unknown, by_own_solver=True)
+
+
+def slope_of(terms: Terms, exports_mw: Floats, ties: int) -> Floats:
+    """The multipliers that the terms come to at some exports."""
+    off_mw = exports_mw - terms.targets_mw
+    slopes = terms.tie_weights * off_mw
+    slopes[:ties] += terms.net_weights * off_mw[:ties].sum(axis=0)
+    return np.asarray(terms.multipliers + slopes)
 
 
 def without_limits(charge: Charge) -> Charge:

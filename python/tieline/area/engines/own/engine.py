@@ -12,8 +12,8 @@ from typing import Any, Protocol, runtime_checkable
 
 import numpy as np
 
-from tieline.area.engines.engine import NOISE_MW, Bounds, Offer, Optimum
-from tieline.area.engines.own.appraisal import searched_prices
+from tieline.area.engines.engine import NOISE_MW, Bounds, Offer, Optimum, Redispatch
+from tieline.area.engines.own.appraisal import redispatched, searched_prices, slope_of
 from tieline.area.engines.own.model import NoSolutionError, OwnAnswer, OwnModel
 from tieline.area.engines.patience import Attempt, relative_gap, until_good
 from tieline.area.engines.recommit import fixed_except, to_release
@@ -74,6 +74,9 @@ class OwnEngine:
         self, on: Bools, exports_mw: Floats, proposed: Floats, shortfall_price: float
     ) -> Floats:
         return searched_prices(self._model, on, exports_mw, proposed)
+
+    def redispatch(self, terms: Terms, on: Bools) -> Redispatch:
+        return redispatched(self._model, terms, on)
 
     def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:
         return self.solve(terms, on.astype(np.int8))
@@ -239,12 +242,9 @@ class OwnEngine:
 
     def _optimum(self, terms: Terms, answer: OwnAnswer) -> Optimum:
         """The solver reports no prices, but at its optimum they equal the slope of the terms."""
-        off_mw = answer.exports_mw - terms.targets_mw
-        slopes, ties = terms.tie_weights * off_mw, slice(len(self._model.ties))
-        slopes[ties] += terms.net_weights * off_mw[ties].sum(axis=0)
         return Optimum(
             exports_mw=answer.exports_mw,
-            multipliers=terms.multipliers + slopes,
+            multipliers=slope_of(terms, answer.exports_mw, len(self._model.ties)),
             on=answer.on,
             cost=answer.cost,
             shortfall=np.zeros(self._model.periods, bool),

@@ -1,0 +1,55 @@
+"""An area's part in the joint dispatch, which gives the prices where ties have reactances.
+
+The unit commitment is the published one, and the flows are those that would suit it best. So the
+answer is no plan, and only its prices are kept.
+"""
+
+from collections.abc import Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from tieline.area.engines.appraisal import REACH_MW
+from tieline.area.engines.engine import NOISE_MW, Redispatch
+from tieline.common.arrays import Bools
+from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
+from tieline.solvers.problem import AreaProblem, TieEnd
+from tieline.solvers.relaxation import Terms
+
+_FINENESS = 64  # With 1, a price near zero wavers too much to be known.
+
+
+def with_room(ties: Sequence[TieEnd]) -> tuple[TieEnd, ...]:
+    """The coordinator keeps the ties' limits and ramps. If the area's own could bind as well,
+    their rents would be taken for its costs."""
+    return tuple(
+        replace(
+            tie,
+            minimum_mw=tie.minimum_mw - REACH_MW,
+            maximum_mw=tie.maximum_mw + REACH_MW,
+            ramp_mw=None if tie.ramp_mw is None else tie.ramp_mw + 2 * REACH_MW,
+        )
+        for tie in ties
+    )
+
+
+class Redispatcher:
+    """For any area that the built-in model can express, whichever solver has made its plan."""
+
+    def __init__(self, problem: AreaProblem) -> None:
+        ties = tuple(replace(tie, ramp_mw=None) for tie in with_room(problem.ties))
+        self._solver = Dispatcher(replace(problem, ties=ties))
+        self._ties = ties
+
+    def redispatch(self, terms: Terms, on: Bools) -> Redispatch:
+        solution = self._solver.solve(replace(terms, fineness=_FINENESS), on.astype(np.int8))
+        coupling = self._solver.coupling
+        sites = coupling.lines.network.sites.tolist()
+        by_site = coupling.prices(coupling.vertex.duals).energy
+        # A tie with losses has the price at its middle.
+        prices = [
+            cost if tie.loss_share else by_site[sites.index(tie.bus)]
+            for tie, cost in zip(self._ties, solution.marginal_cost, strict=False)
+        ]
+        is_short = solution.shortfall_mw > NOISE_MW
+        return Redispatch(solution.exports_mw, -solution.marginal_cost, np.array(prices), is_short)
