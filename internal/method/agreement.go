@@ -25,6 +25,8 @@ type agreement struct {
 	// EndPrices has the last that each area has stated for its plan. Appraised says that the stage for that has begun.
 	EndPrices []table.Table
 	Appraised bool
+	// LimitPrices are those of the shared limits in a joint dispatch.
+	LimitPrices table.Table
 	// KeptBack lists the areas whose exact prices have yet to be recalled.
 	KeptBack []int
 }

@@ -16,6 +16,8 @@ const (
 	largestNumber = 1e18
 	// Exports may pass a tie's limit by a solver's tolerance.
 	limitSlackMW = 0.005
+	// In the joint dispatch they have this much room as well.
+	dispatchRoomMW = 0.5
 	// An area whose solver fails this often in a row fails the run.
 	mostFailures = 3
 )
@@ -77,7 +79,7 @@ func (b *branch) receive(a *area, open *call, answer *pb.Answer) {
 	switch {
 	case task.GetAppraise().GetRecall():
 		r.Best.noteRecall(b.Market, a, answer)
-	case task.GetAppraise() != nil:
+	case appraises(task):
 		b.Stage.learn(b, a, task, answer)
 	case tightens(task):
 		if solved && !answer.GetPlansOnly() {
@@ -197,16 +199,19 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 	); err != nil {
 		return err
 	}
-	return cmp.Or(m.checkLimits(a, answer.GetExportsMw()), m.checkLimits(a, answer.GetRelaxedExportsMw()))
+	if kind == "dispatch" {
+		return m.checkLimits(a, answer.GetExportsMw(), limitSlackMW+dispatchRoomMW)
+	}
+	return cmp.Or(m.checkLimits(a, answer.GetExportsMw(), limitSlackMW), m.checkLimits(a, answer.GetRelaxedExportsMw(), limitSlackMW))
 }
 
 // checkLimits lets a market flow pass its nominal limit by what the area's ties carry. Early in a run, an honest
 // area may pass far more than any real flow between ties that have no limit.
-func (m *market) checkLimits(a *area, exportsMW []float64) error {
+func (m *market) checkLimits(a *area, exportsMW []float64, roomMW float64) error {
 	periods, onTiesMW := m.coupling.Periods, make([]float64, m.coupling.Periods)
 	for n, export := range exportsMW {
 		end, t := a.Ends[n/periods], n%periods
-		tie, flow, slackMW := m.coupling.Ties[end.Tie], end.Sign*export, limitSlackMW
+		tie, flow, slackMW := m.coupling.Ties[end.Tie], end.Sign*export, roomMW
 		if tie.Market { // These rows follow those of the ties.
 			slackMW += onTiesMW[t]
 		} else {

@@ -426,6 +426,8 @@ class Task(_message.Message):
     CHECK_FIELD_NUMBER: _builtins.int
     OFFER_FIELD_NUMBER: _builtins.int
     APPRAISE_FIELD_NUMBER: _builtins.int
+    DISPATCH_FIELD_NUMBER: _builtins.int
+    NOTE_FIELD_NUMBER: _builtins.int
     from_state: _builtins.int
     """The `state` of the earlier Answer to continue from, or 0 to start with nothing."""
     typical_price: _builtins.float
@@ -470,6 +472,10 @@ class Task(_message.Message):
     def offer(self) -> Global___OfferTask: ...
     @_builtins.property
     def appraise(self) -> Global___AppraiseTask: ...
+    @_builtins.property
+    def dispatch(self) -> Global___DispatchTask: ...
+    @_builtins.property
+    def note(self) -> Global___NoteTask: ...
     def __init__(
         self,
         *,
@@ -492,12 +498,14 @@ class Task(_message.Message):
         check: Global___CheckTask | None = ...,
         offer: Global___OfferTask | None = ...,
         appraise: Global___AppraiseTask | None = ...,
+        dispatch: Global___DispatchTask | None = ...,
+        note: Global___NoteTask | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "fix", b"fix", "keep", b"keep", "kind", b"kind", "offer", b"offer", "plan", b"plan", "price", b"price", "quote", b"quote", "settle", b"settle", "survey", b"survey", "transit", b"transit"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "dispatch", b"dispatch", "fix", b"fix", "keep", b"keep", "kind", b"kind", "note", b"note", "offer", b"offer", "plan", b"plan", "price", b"price", "quote", b"quote", "settle", b"settle", "survey", b"survey", "transit", b"transit"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "fix", b"fix", "from_state", b"from_state", "keep", b"keep", "kind", b"kind", "offer", b"offer", "plan", b"plan", "price", b"price", "proposed_prices", b"proposed_prices", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "survey", b"survey", "transit", b"transit", "typical_price", b"typical_price", "without_twin", b"without_twin"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "dispatch", b"dispatch", "fix", b"fix", "from_state", b"from_state", "keep", b"keep", "kind", b"kind", "note", b"note", "offer", b"offer", "plan", b"plan", "price", b"price", "proposed_prices", b"proposed_prices", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "survey", b"survey", "transit", b"transit", "typical_price", b"typical_price", "without_twin", b"without_twin"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["quote", "price", "bound", "certify", "fix", "settle", "confirm", "keep", "plan", "transit", "survey", "check", "offer", "appraise"]  # noqa: Y015
+    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["quote", "price", "bound", "certify", "fix", "settle", "confirm", "keep", "plan", "transit", "survey", "check", "offer", "appraise", "dispatch", "note"]  # noqa: Y015
     _WhichOneofArgType_kind: _TypeAlias = _typing.Literal["kind", b"kind"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_kind) -> _WhichOneofReturnType_kind | None: ...
 
@@ -1028,6 +1036,57 @@ class AppraiseTask(_message.Message):
 Global___AppraiseTask: _TypeAlias = AppraiseTask  # noqa: Y015
 
 @_typing.final
+class DispatchTask(_message.Message):
+    """DispatchTask is a round of the joint dispatch, which gives the prices where ties have reactances. The area dispatches the
+    units of the plan that it validated in `from_state`, at exports up to half a MW beyond its ties' limits, and whatever their
+    ramps. Answer.end_prices has the cost of more demand at its ties' buses. The plan stays as it is, and no state is left.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TERMS_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def terms(self) -> Global___Terms: ...
+    def __init__(
+        self,
+        *,
+        terms: Global___Terms | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___DispatchTask: _TypeAlias = DispatchTask  # noqa: Y015
+
+@_typing.final
+class NoteTask(_message.Message):
+    """NoteTask has a meshed area write the outcome of the joint dispatch into the plan of `from_state`, to explain its bus
+    prices by. Nothing else in the plan changes, and the answer's state holds it. It takes no solver call.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    MULTIPLIERS_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def multipliers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """A table: the area's own, from its last answer to a DispatchTask."""
+
+    def __init__(
+        self,
+        *,
+        multipliers: _abc.Iterable[_builtins.float] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["multipliers", b"multipliers"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___NoteTask: _TypeAlias = NoteTask  # noqa: Y015
+
+@_typing.final
 class SurveyTask(_message.Message):
     """SurveyTask asks an area that has a tie with a reactance for Answer.thevenin and the fields beside it. It takes no solver call."""
 
@@ -1193,7 +1252,7 @@ class Answer(_message.Message):
     From an area with a twin: the twin is not known to be a relaxation, or the engine has beaten its bound.
     """
     no_solver_call: _builtins.bool
-    """The answer took no optimisation, so it says nothing of the area's pace."""
+    """The answer took no call to the area's solver or engine, so it says nothing of the area's pace."""
     needs_outside: _builtins.bool
     """For a SurveyTask: the area is meshed and has contingencies, so it can answer no other task without Brief.outside."""
     shares_equivalent: _builtins.bool
@@ -1238,6 +1297,7 @@ class Answer(_message.Message):
     def end_prices(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """With a validated plan, or for an AppraiseTask: the area's marginal costs at its ties, with that plan's unit
         commitment, at some exports within 1 MW of the plan's. A table, or empty. NaN stands for one that is not known.
+        For a DispatchTask they are those of more demand, at the answer's exports.
         """
 
     def __init__(

@@ -287,7 +287,7 @@ func (x Answer_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Status.Descriptor instead.
 func (Answer_Status) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // A twin is a quick convex model inside an area, which answers the rounds in the place of a slow engine.
@@ -342,7 +342,7 @@ func (x Answer_Source) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Source.Descriptor instead.
 func (Answer_Source) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24, 1}
 }
 
 type Decline_Cause int32
@@ -432,7 +432,7 @@ func (x Decline_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decline_Cause.Descriptor instead.
 func (Decline_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35, 0}
 }
 
 // Upgrade names the older of two builds that cannot work together.
@@ -482,7 +482,7 @@ func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Upgrade.Descriptor instead.
 func (Receipt_Upgrade) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // Archived says which of the versions in the coordinator's archive the area can do without.
@@ -532,7 +532,7 @@ func (x Inquiry_Archived) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Inquiry_Archived.Descriptor instead.
 func (Inquiry_Archived) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
@@ -1136,6 +1136,8 @@ type Task struct {
 	//	*Task_Check
 	//	*Task_Offer
 	//	*Task_Appraise
+	//	*Task_Dispatch
+	//	*Task_Note
 	Kind          isTask_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1339,6 +1341,24 @@ func (x *Task) GetAppraise() *AppraiseTask {
 	return nil
 }
 
+func (x *Task) GetDispatch() *DispatchTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_Dispatch); ok {
+			return x.Dispatch
+		}
+	}
+	return nil
+}
+
+func (x *Task) GetNote() *NoteTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_Note); ok {
+			return x.Note
+		}
+	}
+	return nil
+}
+
 type isTask_Kind interface {
 	isTask_Kind()
 }
@@ -1399,6 +1419,14 @@ type Task_Appraise struct {
 	Appraise *AppraiseTask `protobuf:"bytes,61,opt,name=appraise,proto3,oneof"`
 }
 
+type Task_Dispatch struct {
+	Dispatch *DispatchTask `protobuf:"bytes,880,opt,name=dispatch,proto3,oneof"`
+}
+
+type Task_Note struct {
+	Note *NoteTask `protobuf:"bytes,881,opt,name=note,proto3,oneof"`
+}
+
 func (*Task_Quote) isTask_Kind() {}
 
 func (*Task_Price) isTask_Kind() {}
@@ -1426,6 +1454,10 @@ func (*Task_Check) isTask_Kind() {}
 func (*Task_Offer) isTask_Kind() {}
 
 func (*Task_Appraise) isTask_Kind() {}
+
+func (*Task_Dispatch) isTask_Kind() {}
+
+func (*Task_Note) isTask_Kind() {}
 
 // Terms are what the coordinator adds to an area's cost. With exports x and d = x - targets_mw:
 //
@@ -2365,6 +2397,100 @@ func (x *AppraiseTask) GetRecall() bool {
 	return false
 }
 
+// DispatchTask is a round of the joint dispatch, which gives the prices where ties have reactances. The area dispatches the
+// units of the plan that it validated in `from_state`, at exports up to half a MW beyond its ties' limits, and whatever their
+// ramps. Answer.end_prices has the cost of more demand at its ties' buses. The plan stays as it is, and no state is left.
+type DispatchTask struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Terms         *Terms                 `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DispatchTask) Reset() {
+	*x = DispatchTask{}
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DispatchTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DispatchTask) ProtoMessage() {}
+
+func (x *DispatchTask) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DispatchTask.ProtoReflect.Descriptor instead.
+func (*DispatchTask) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *DispatchTask) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+// NoteTask has a meshed area write the outcome of the joint dispatch into the plan of `from_state`, to explain its bus
+// prices by. Nothing else in the plan changes, and the answer's state holds it. It takes no solver call.
+type NoteTask struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A table: the area's own, from its last answer to a DispatchTask.
+	Multipliers   []float64 `protobuf:"fixed64,1,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteTask) Reset() {
+	*x = NoteTask{}
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteTask) ProtoMessage() {}
+
+func (x *NoteTask) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteTask.ProtoReflect.Descriptor instead.
+func (*NoteTask) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *NoteTask) GetMultipliers() []float64 {
+	if x != nil {
+		return x.Multipliers
+	}
+	return nil
+}
+
 // SurveyTask asks an area that has a tie with a reactance for Answer.thevenin and the fields beside it. It takes no solver call.
 type SurveyTask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2374,7 +2500,7 @@ type SurveyTask struct {
 
 func (x *SurveyTask) Reset() {
 	*x = SurveyTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2512,7 @@ func (x *SurveyTask) String() string {
 func (*SurveyTask) ProtoMessage() {}
 
 func (x *SurveyTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2525,7 @@ func (x *SurveyTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyTask.ProtoReflect.Descriptor instead.
 func (*SurveyTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
 }
 
 // CheckTask has a meshed area's validator check its lines and its contingencies at the flows that its confirmed plan would really
@@ -2416,7 +2542,7 @@ type CheckTask struct {
 
 func (x *CheckTask) Reset() {
 	*x = CheckTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2554,7 @@ func (x *CheckTask) String() string {
 func (*CheckTask) ProtoMessage() {}
 
 func (x *CheckTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2567,7 @@ func (x *CheckTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTask.ProtoReflect.Descriptor instead.
 func (*CheckTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CheckTask) GetExportsMw() []float64 {
@@ -2486,7 +2612,7 @@ type Answer struct {
 	// For a CertifyTask: `excess_mw` holds only up to some very high price.
 	// From an area with a twin: the twin is not known to be a relaxation, or the engine has beaten its bound.
 	Unproven bool `protobuf:"varint,22,opt,name=unproven,proto3" json:"unproven,omitempty"`
-	// The answer took no optimisation, so it says nothing of the area's pace.
+	// The answer took no call to the area's solver or engine, so it says nothing of the area's pace.
 	NoSolverCall bool `protobuf:"varint,23,opt,name=no_solver_call,json=noSolverCall,proto3" json:"no_solver_call,omitempty"`
 	// For a SurveyTask: the Thevenin matrix between the buses of the ties that have market flows, row by row,
 	// less the means of its rows and columns. It is empty if they are all one bus. If lines going in or out of
@@ -2506,6 +2632,7 @@ type Answer struct {
 	ResidualChange *float64 `protobuf:"fixed64,52,opt,name=residual_change,json=residualChange,proto3,oneof" json:"residual_change,omitempty"`
 	// With a validated plan, or for an AppraiseTask: the area's marginal costs at its ties, with that plan's unit
 	// commitment, at some exports within 1 MW of the plan's. A table, or empty. NaN stands for one that is not known.
+	// For a DispatchTask they are those of more demand, at the answer's exports.
 	EndPrices []float64 `protobuf:"fixed64,60,rep,packed,name=end_prices,json=endPrices,proto3" json:"end_prices,omitempty"`
 	// For a ConfirmTask with `afresh`: the gateway has rounded the end prices or left them out, and has the exact ones.
 	PricesKeptBack bool          `protobuf:"varint,61,opt,name=prices_kept_back,json=pricesKeptBack,proto3" json:"prices_kept_back,omitempty"`
@@ -2516,7 +2643,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2655,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2668,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Answer) GetStatus() Answer_Status {
@@ -2723,7 +2850,7 @@ type PlanKey struct {
 
 func (x *PlanKey) Reset() {
 	*x = PlanKey{}
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2862,7 @@ func (x *PlanKey) String() string {
 func (*PlanKey) ProtoMessage() {}
 
 func (x *PlanKey) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2875,7 @@ func (x *PlanKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanKey.ProtoReflect.Descriptor instead.
 func (*PlanKey) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PlanKey) GetRun() string {
@@ -2835,7 +2962,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +2974,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +2987,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -2982,7 +3109,7 @@ type GridQuestion struct {
 
 func (x *GridQuestion) Reset() {
 	*x = GridQuestion{}
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2994,7 +3121,7 @@ func (x *GridQuestion) String() string {
 func (*GridQuestion) ProtoMessage() {}
 
 func (x *GridQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +3134,7 @@ func (x *GridQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridQuestion.ProtoReflect.Descriptor instead.
 func (*GridQuestion) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GridQuestion) GetPeriods() uint32 {
@@ -3056,7 +3183,7 @@ type GridVerdict struct {
 
 func (x *GridVerdict) Reset() {
 	*x = GridVerdict{}
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +3195,7 @@ func (x *GridVerdict) String() string {
 func (*GridVerdict) ProtoMessage() {}
 
 func (x *GridVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +3208,7 @@ func (x *GridVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridVerdict.ProtoReflect.Descriptor instead.
 func (*GridVerdict) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GridVerdict) GetDecline() *Decline {
@@ -3111,7 +3238,7 @@ type Agenda struct {
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3250,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3263,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Agenda) GetLatestVersion() uint64 {
@@ -3210,7 +3337,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3349,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3362,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Order) GetBrief() *Brief {
@@ -3346,7 +3473,7 @@ type HoldQuestion struct {
 
 func (x *HoldQuestion) Reset() {
 	*x = HoldQuestion{}
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3358,7 +3485,7 @@ func (x *HoldQuestion) String() string {
 func (*HoldQuestion) ProtoMessage() {}
 
 func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3371,7 +3498,7 @@ func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldQuestion.ProtoReflect.Descriptor instead.
 func (*HoldQuestion) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
 }
 
 // Prepare asks the area to store the plan that it confirmed, until the run is decided.
@@ -3393,7 +3520,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3405,7 +3532,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3418,7 +3545,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Prepare) GetKey() *PlanKey {
@@ -3474,7 +3601,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3486,7 +3613,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3499,7 +3626,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Token) GetHigh() uint64 {
@@ -3544,7 +3671,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3683,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3696,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -3721,7 +3848,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3860,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3873,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Decline) GetCause() Decline_Cause {
@@ -3793,7 +3920,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3805,7 +3932,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3818,7 +3945,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Receipt) GetOrdersInHand() []uint64 {
@@ -3908,7 +4035,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3920,7 +4047,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3933,7 +4060,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LocateRequest) GetCertificateExpiring() bool {
@@ -3987,7 +4114,7 @@ type LeaderDistance struct {
 
 func (x *LeaderDistance) Reset() {
 	*x = LeaderDistance{}
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3999,7 +4126,7 @@ func (x *LeaderDistance) String() string {
 func (*LeaderDistance) ProtoMessage() {}
 
 func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4012,7 +4139,7 @@ func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderDistance.ProtoReflect.Descriptor instead.
 func (*LeaderDistance) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LeaderDistance) GetLeads() bool {
@@ -4092,7 +4219,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4104,7 +4231,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4117,7 +4244,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Inquiry) GetInstalledVersion() uint64 {
@@ -4201,7 +4328,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4213,7 +4340,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4226,7 +4353,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Decisions) GetLatestVersion() uint64 {
@@ -4302,7 +4429,7 @@ type VersionQuery struct {
 
 func (x *VersionQuery) Reset() {
 	*x = VersionQuery{}
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4314,7 +4441,7 @@ func (x *VersionQuery) String() string {
 func (*VersionQuery) ProtoMessage() {}
 
 func (x *VersionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4327,7 +4454,7 @@ func (x *VersionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionQuery.ProtoReflect.Descriptor instead.
 func (*VersionQuery) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *VersionQuery) GetVersion() uint64 {
@@ -4361,7 +4488,7 @@ type Bulletin struct {
 
 func (x *Bulletin) Reset() {
 	*x = Bulletin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4373,7 +4500,7 @@ func (x *Bulletin) String() string {
 func (*Bulletin) ProtoMessage() {}
 
 func (x *Bulletin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4386,7 +4513,7 @@ func (x *Bulletin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
 func (*Bulletin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Bulletin) GetSuperseded() bool {
@@ -4455,7 +4582,7 @@ type ReachedLimits struct {
 
 func (x *ReachedLimits) Reset() {
 	*x = ReachedLimits{}
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4467,7 +4594,7 @@ func (x *ReachedLimits) String() string {
 func (*ReachedLimits) ProtoMessage() {}
 
 func (x *ReachedLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4480,7 +4607,7 @@ func (x *ReachedLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachedLimits.ProtoReflect.Descriptor instead.
 func (*ReachedLimits) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReachedLimits) GetPeriods() []*ReachedLimits_Period {
@@ -4523,7 +4650,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4535,7 +4662,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4548,7 +4675,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -4669,7 +4796,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4681,7 +4808,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4694,7 +4821,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Certificate) GetService() *Token {
@@ -4783,7 +4910,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[44]
+	mi := &file_tieline_v1_border_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4795,7 +4922,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[44]
+	mi := &file_tieline_v1_border_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4808,7 +4935,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Origin) GetKeyDigestHigh() uint64 {
@@ -4896,7 +5023,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[45]
+	mi := &file_tieline_v1_border_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4908,7 +5035,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[45]
+	mi := &file_tieline_v1_border_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4921,7 +5048,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{45}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -4979,7 +5106,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[46]
+	mi := &file_tieline_v1_border_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4991,7 +5118,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[46]
+	mi := &file_tieline_v1_border_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5004,7 +5131,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{46}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -5109,7 +5236,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[47]
+	mi := &file_tieline_v1_border_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5121,7 +5248,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[47]
+	mi := &file_tieline_v1_border_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5134,7 +5261,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{47}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -5163,7 +5290,7 @@ type Charge struct {
 
 func (x *Charge) Reset() {
 	*x = Charge{}
-	mi := &file_tieline_v1_border_proto_msgTypes[48]
+	mi := &file_tieline_v1_border_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5175,7 +5302,7 @@ func (x *Charge) String() string {
 func (*Charge) ProtoMessage() {}
 
 func (x *Charge) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[48]
+	mi := &file_tieline_v1_border_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5188,7 +5315,7 @@ func (x *Charge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charge.ProtoReflect.Descriptor instead.
 func (*Charge) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{48}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Charge) GetUnixMs() int64 {
@@ -5223,7 +5350,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[49]
+	mi := &file_tieline_v1_border_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5235,7 +5362,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[49]
+	mi := &file_tieline_v1_border_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5248,7 +5375,7 @@ func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda_OpenOrder.ProtoReflect.Descriptor instead.
 func (*Agenda_OpenOrder) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *Agenda_OpenOrder) GetRun() string {
@@ -5277,7 +5404,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[50]
+	mi := &file_tieline_v1_border_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5289,7 +5416,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[50]
+	mi := &file_tieline_v1_border_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5302,7 +5429,7 @@ func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
 func (*Decisions_Ending) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *Decisions_Ending) GetRun() string {
@@ -5332,7 +5459,7 @@ type Decisions_WhatIf struct {
 
 func (x *Decisions_WhatIf) Reset() {
 	*x = Decisions_WhatIf{}
-	mi := &file_tieline_v1_border_proto_msgTypes[51]
+	mi := &file_tieline_v1_border_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5344,7 +5471,7 @@ func (x *Decisions_WhatIf) String() string {
 func (*Decisions_WhatIf) ProtoMessage() {}
 
 func (x *Decisions_WhatIf) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[51]
+	mi := &file_tieline_v1_border_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5357,7 +5484,7 @@ func (x *Decisions_WhatIf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_WhatIf.ProtoReflect.Descriptor instead.
 func (*Decisions_WhatIf) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 1}
 }
 
 func (x *Decisions_WhatIf) GetRun() string {
@@ -5396,7 +5523,7 @@ type Bulletin_RefusedRun struct {
 
 func (x *Bulletin_RefusedRun) Reset() {
 	*x = Bulletin_RefusedRun{}
-	mi := &file_tieline_v1_border_proto_msgTypes[52]
+	mi := &file_tieline_v1_border_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5408,7 +5535,7 @@ func (x *Bulletin_RefusedRun) String() string {
 func (*Bulletin_RefusedRun) ProtoMessage() {}
 
 func (x *Bulletin_RefusedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[52]
+	mi := &file_tieline_v1_border_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5421,7 +5548,7 @@ func (x *Bulletin_RefusedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin_RefusedRun.ProtoReflect.Descriptor instead.
 func (*Bulletin_RefusedRun) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42, 0}
 }
 
 func (x *Bulletin_RefusedRun) GetRun() string {
@@ -5466,7 +5593,7 @@ type Bulletin_ChangedLimit struct {
 
 func (x *Bulletin_ChangedLimit) Reset() {
 	*x = Bulletin_ChangedLimit{}
-	mi := &file_tieline_v1_border_proto_msgTypes[53]
+	mi := &file_tieline_v1_border_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5478,7 +5605,7 @@ func (x *Bulletin_ChangedLimit) String() string {
 func (*Bulletin_ChangedLimit) ProtoMessage() {}
 
 func (x *Bulletin_ChangedLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[53]
+	mi := &file_tieline_v1_border_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5491,7 +5618,7 @@ func (x *Bulletin_ChangedLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin_ChangedLimit.ProtoReflect.Descriptor instead.
 func (*Bulletin_ChangedLimit) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42, 1}
 }
 
 func (x *Bulletin_ChangedLimit) GetLimit() string {
@@ -5527,7 +5654,7 @@ type ReachedLimits_Reached struct {
 
 func (x *ReachedLimits_Reached) Reset() {
 	*x = ReachedLimits_Reached{}
-	mi := &file_tieline_v1_border_proto_msgTypes[54]
+	mi := &file_tieline_v1_border_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5539,7 +5666,7 @@ func (x *ReachedLimits_Reached) String() string {
 func (*ReachedLimits_Reached) ProtoMessage() {}
 
 func (x *ReachedLimits_Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[54]
+	mi := &file_tieline_v1_border_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5552,7 +5679,7 @@ func (x *ReachedLimits_Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachedLimits_Reached.ProtoReflect.Descriptor instead.
 func (*ReachedLimits_Reached) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43, 0}
 }
 
 func (x *ReachedLimits_Reached) GetLimit() string {
@@ -5588,7 +5715,7 @@ type ReachedLimits_Period struct {
 
 func (x *ReachedLimits_Period) Reset() {
 	*x = ReachedLimits_Period{}
-	mi := &file_tieline_v1_border_proto_msgTypes[55]
+	mi := &file_tieline_v1_border_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5600,7 +5727,7 @@ func (x *ReachedLimits_Period) String() string {
 func (*ReachedLimits_Period) ProtoMessage() {}
 
 func (x *ReachedLimits_Period) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[55]
+	mi := &file_tieline_v1_border_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5613,7 +5740,7 @@ func (x *ReachedLimits_Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachedLimits_Period.ProtoReflect.Descriptor instead.
 func (*ReachedLimits_Period) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43, 1}
 }
 
 func (x *ReachedLimits_Period) GetReached() []*ReachedLimits_Reached {
@@ -5697,7 +5824,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"needsPatch\x126\n" +
 	"\x17unplanned_until_unix_ms\x18\x84\x01 \x01(\x03R\x14unplannedUntilUnixMs\x12+\n" +
 	"\x06charge\x18\xce\x04 \x01(\v2\x12.tieline.v1.ChargeR\x06charge\x128\n" +
-	"\aoutside\x18\x84\a \x01(\v2\x1d.tieline.v1.OutsideEquivalentR\aoutside\"\xfe\x06\n" +
+	"\aoutside\x18\x84\a \x01(\v2\x1d.tieline.v1.OutsideEquivalentR\aoutside\"\xe4\a\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +
@@ -5718,7 +5845,9 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06survey\x18\x1e \x01(\v2\x16.tieline.v1.SurveyTaskH\x00R\x06survey\x12-\n" +
 	"\x05check\x18\x1f \x01(\v2\x15.tieline.v1.CheckTaskH\x00R\x05check\x12-\n" +
 	"\x05offer\x182 \x01(\v2\x15.tieline.v1.OfferTaskH\x00R\x05offer\x126\n" +
-	"\bappraise\x18= \x01(\v2\x18.tieline.v1.AppraiseTaskH\x00R\bappraiseB\x06\n" +
+	"\bappraise\x18= \x01(\v2\x18.tieline.v1.AppraiseTaskH\x00R\bappraise\x127\n" +
+	"\bdispatch\x18\xf0\x06 \x01(\v2\x18.tieline.v1.DispatchTaskH\x00R\bdispatch\x12+\n" +
+	"\x04note\x18\xf1\x06 \x01(\v2\x14.tieline.v1.NoteTaskH\x00R\x04noteB\x06\n" +
 	"\x04kindJ\x04\b\x01\x10\x02J\x04\b\x03\x10\aJ\x04\b\b\x10\x0f\"\x8a\x01\n" +
 	"\x05Terms\x12\x1d\n" +
 	"\n" +
@@ -5793,7 +5922,11 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\"&\n" +
 	"\fAppraiseTask\x12\x16\n" +
-	"\x06recall\x18\x01 \x01(\bR\x06recall\"\f\n" +
+	"\x06recall\x18\x01 \x01(\bR\x06recall\"7\n" +
+	"\fDispatchTask\x12'\n" +
+	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\",\n" +
+	"\bNoteTask\x12 \n" +
+	"\vmultipliers\x18\x01 \x03(\x01R\vmultipliers\"\f\n" +
 	"\n" +
 	"SurveyTask\"I\n" +
 	"\tCheckTask\x12\x1d\n" +
@@ -6142,7 +6275,7 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                     // 0: tieline.v1.Vote
 	(Tie_Kind)(0),                 // 1: tieline.v1.Tie.Kind
@@ -6172,49 +6305,51 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(*PlanTask)(nil),              // 25: tieline.v1.PlanTask
 	(*TransitTask)(nil),           // 26: tieline.v1.TransitTask
 	(*AppraiseTask)(nil),          // 27: tieline.v1.AppraiseTask
-	(*SurveyTask)(nil),            // 28: tieline.v1.SurveyTask
-	(*CheckTask)(nil),             // 29: tieline.v1.CheckTask
-	(*Answer)(nil),                // 30: tieline.v1.Answer
-	(*PlanKey)(nil),               // 31: tieline.v1.PlanKey
-	(*Instruction)(nil),           // 32: tieline.v1.Instruction
-	(*GridQuestion)(nil),          // 33: tieline.v1.GridQuestion
-	(*GridVerdict)(nil),           // 34: tieline.v1.GridVerdict
-	(*Agenda)(nil),                // 35: tieline.v1.Agenda
-	(*Order)(nil),                 // 36: tieline.v1.Order
-	(*HoldQuestion)(nil),          // 37: tieline.v1.HoldQuestion
-	(*Prepare)(nil),               // 38: tieline.v1.Prepare
-	(*Token)(nil),                 // 39: tieline.v1.Token
-	(*Report)(nil),                // 40: tieline.v1.Report
-	(*Decline)(nil),               // 41: tieline.v1.Decline
-	(*Receipt)(nil),               // 42: tieline.v1.Receipt
-	(*LocateRequest)(nil),         // 43: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),        // 44: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),               // 45: tieline.v1.Inquiry
-	(*Decisions)(nil),             // 46: tieline.v1.Decisions
-	(*VersionQuery)(nil),          // 47: tieline.v1.VersionQuery
-	(*Bulletin)(nil),              // 48: tieline.v1.Bulletin
-	(*ReachedLimits)(nil),         // 49: tieline.v1.ReachedLimits
-	(*Version)(nil),               // 50: tieline.v1.Version
-	(*Certificate)(nil),           // 51: tieline.v1.Certificate
-	(*Origin)(nil),                // 52: tieline.v1.Origin
-	(*Recall)(nil),                // 53: tieline.v1.Recall
-	(*Recollection)(nil),          // 54: tieline.v1.Recollection
-	(*Holding)(nil),               // 55: tieline.v1.Holding
-	(*Charge)(nil),                // 56: tieline.v1.Charge
-	(*Agenda_OpenOrder)(nil),      // 57: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil),      // 58: tieline.v1.Decisions.Ending
-	(*Decisions_WhatIf)(nil),      // 59: tieline.v1.Decisions.WhatIf
-	(*Bulletin_RefusedRun)(nil),   // 60: tieline.v1.Bulletin.RefusedRun
-	(*Bulletin_ChangedLimit)(nil), // 61: tieline.v1.Bulletin.ChangedLimit
-	(*ReachedLimits_Reached)(nil), // 62: tieline.v1.ReachedLimits.Reached
-	(*ReachedLimits_Period)(nil),  // 63: tieline.v1.ReachedLimits.Period
+	(*DispatchTask)(nil),          // 28: tieline.v1.DispatchTask
+	(*NoteTask)(nil),              // 29: tieline.v1.NoteTask
+	(*SurveyTask)(nil),            // 30: tieline.v1.SurveyTask
+	(*CheckTask)(nil),             // 31: tieline.v1.CheckTask
+	(*Answer)(nil),                // 32: tieline.v1.Answer
+	(*PlanKey)(nil),               // 33: tieline.v1.PlanKey
+	(*Instruction)(nil),           // 34: tieline.v1.Instruction
+	(*GridQuestion)(nil),          // 35: tieline.v1.GridQuestion
+	(*GridVerdict)(nil),           // 36: tieline.v1.GridVerdict
+	(*Agenda)(nil),                // 37: tieline.v1.Agenda
+	(*Order)(nil),                 // 38: tieline.v1.Order
+	(*HoldQuestion)(nil),          // 39: tieline.v1.HoldQuestion
+	(*Prepare)(nil),               // 40: tieline.v1.Prepare
+	(*Token)(nil),                 // 41: tieline.v1.Token
+	(*Report)(nil),                // 42: tieline.v1.Report
+	(*Decline)(nil),               // 43: tieline.v1.Decline
+	(*Receipt)(nil),               // 44: tieline.v1.Receipt
+	(*LocateRequest)(nil),         // 45: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),        // 46: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),               // 47: tieline.v1.Inquiry
+	(*Decisions)(nil),             // 48: tieline.v1.Decisions
+	(*VersionQuery)(nil),          // 49: tieline.v1.VersionQuery
+	(*Bulletin)(nil),              // 50: tieline.v1.Bulletin
+	(*ReachedLimits)(nil),         // 51: tieline.v1.ReachedLimits
+	(*Version)(nil),               // 52: tieline.v1.Version
+	(*Certificate)(nil),           // 53: tieline.v1.Certificate
+	(*Origin)(nil),                // 54: tieline.v1.Origin
+	(*Recall)(nil),                // 55: tieline.v1.Recall
+	(*Recollection)(nil),          // 56: tieline.v1.Recollection
+	(*Holding)(nil),               // 57: tieline.v1.Holding
+	(*Charge)(nil),                // 58: tieline.v1.Charge
+	(*Agenda_OpenOrder)(nil),      // 59: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil),      // 60: tieline.v1.Decisions.Ending
+	(*Decisions_WhatIf)(nil),      // 61: tieline.v1.Decisions.WhatIf
+	(*Bulletin_RefusedRun)(nil),   // 62: tieline.v1.Bulletin.RefusedRun
+	(*Bulletin_ChangedLimit)(nil), // 63: tieline.v1.Bulletin.ChangedLimit
+	(*ReachedLimits_Reached)(nil), // 64: tieline.v1.ReachedLimits.Reached
+	(*ReachedLimits_Period)(nil),  // 65: tieline.v1.ReachedLimits.Period
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
 	11, // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
 	8,  // 2: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
 	10, // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
-	56, // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
+	58, // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
 	9,  // 5: tieline.v1.Brief.outside:type_name -> tieline.v1.OutsideEquivalent
 	15, // 6: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
 	16, // 7: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
@@ -6226,90 +6361,93 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	24, // 13: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
 	25, // 14: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
 	26, // 15: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
-	28, // 16: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
-	29, // 17: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
+	30, // 16: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
+	31, // 17: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
 	20, // 18: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
 	27, // 19: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
-	14, // 20: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	14, // 21: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
-	2,  // 22: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	21, // 23: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
-	14, // 24: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	14, // 25: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
-	14, // 26: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
-	3,  // 27: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	4,  // 28: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
-	35, // 29: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	36, // 30: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	46, // 31: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	53, // 32: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	33, // 33: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
-	8,  // 34: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
-	41, // 35: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
-	57, // 36: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	39, // 37: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
-	12, // 38: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	13, // 39: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	38, // 40: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	37, // 41: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	31, // 42: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	10, // 43: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	39, // 44: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
-	42, // 45: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	30, // 46: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 47: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	54, // 48: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	41, // 49: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	34, // 50: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
-	5,  // 51: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	6,  // 52: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	7,  // 53: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	50, // 54: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	58, // 55: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	39, // 56: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
-	59, // 57: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
-	8,  // 58: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
-	60, // 59: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
-	33, // 60: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
-	61, // 61: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
-	63, // 62: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
-	31, // 63: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	10, // 64: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	52, // 65: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	8,  // 66: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
-	39, // 67: tieline.v1.Version.salts:type_name -> tieline.v1.Token
-	51, // 68: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
-	39, // 69: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
-	39, // 70: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
-	39, // 71: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
-	39, // 72: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
-	55, // 73: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	55, // 74: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	50, // 75: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	39, // 76: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
-	50, // 77: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
-	56, // 78: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
-	50, // 79: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	8,  // 80: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	31, // 81: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	62, // 82: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
-	40, // 83: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	40, // 84: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	43, // 85: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	45, // 86: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	47, // 87: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
-	47, // 88: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
-	32, // 89: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	32, // 90: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	44, // 91: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	46, // 92: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	48, // 93: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
-	49, // 94: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
-	89, // [89:95] is the sub-list for method output_type
-	83, // [83:89] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	28, // 20: tieline.v1.Task.dispatch:type_name -> tieline.v1.DispatchTask
+	29, // 21: tieline.v1.Task.note:type_name -> tieline.v1.NoteTask
+	14, // 22: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	14, // 23: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	2,  // 24: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
+	21, // 25: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
+	14, // 26: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	14, // 27: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	14, // 28: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	14, // 29: tieline.v1.DispatchTask.terms:type_name -> tieline.v1.Terms
+	3,  // 30: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	4,  // 31: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
+	37, // 32: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	38, // 33: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	48, // 34: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	55, // 35: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	35, // 36: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
+	8,  // 37: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
+	43, // 38: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
+	59, // 39: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	41, // 40: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
+	12, // 41: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	13, // 42: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	40, // 43: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	39, // 44: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	33, // 45: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	10, // 46: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	41, // 47: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
+	44, // 48: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	32, // 49: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 50: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	56, // 51: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	43, // 52: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	36, // 53: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
+	5,  // 54: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	6,  // 55: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	7,  // 56: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	52, // 57: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	60, // 58: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	41, // 59: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
+	61, // 60: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
+	8,  // 61: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
+	62, // 62: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
+	35, // 63: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
+	63, // 64: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
+	65, // 65: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
+	33, // 66: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	10, // 67: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	54, // 68: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	8,  // 69: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
+	41, // 70: tieline.v1.Version.salts:type_name -> tieline.v1.Token
+	53, // 71: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
+	41, // 72: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
+	41, // 73: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
+	41, // 74: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
+	41, // 75: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
+	57, // 76: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	57, // 77: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	52, // 78: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	41, // 79: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
+	52, // 80: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
+	58, // 81: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
+	52, // 82: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	8,  // 83: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	33, // 84: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	64, // 85: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
+	42, // 86: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	42, // 87: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	45, // 88: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	47, // 89: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	49, // 90: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
+	49, // 91: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
+	34, // 92: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	34, // 93: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	46, // 94: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	48, // 95: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	50, // 96: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
+	51, // 97: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
+	92, // [92:98] is the sub-list for method output_type
+	86, // [86:92] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -6333,21 +6471,23 @@ func file_tieline_v1_border_proto_init() {
 		(*Task_Check)(nil),
 		(*Task_Offer)(nil),
 		(*Task_Appraise)(nil),
+		(*Task_Dispatch)(nil),
+		(*Task_Note)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[22].OneofWrappers = []any{}
-	file_tieline_v1_border_proto_msgTypes[24].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[24].OneofWrappers = []any{}
+	file_tieline_v1_border_proto_msgTypes[26].OneofWrappers = []any{
 		(*Instruction_Agenda)(nil),
 		(*Instruction_Order)(nil),
 		(*Instruction_Decisions)(nil),
 		(*Instruction_Recall)(nil),
 		(*Instruction_GridQuestion)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[28].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[30].OneofWrappers = []any{
 		(*Order_Task)(nil),
 		(*Order_Prepare)(nil),
 		(*Order_Hold)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[32].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[34].OneofWrappers = []any{
 		(*Report_Receipt)(nil),
 		(*Report_Answer)(nil),
 		(*Report_Vote)(nil),
@@ -6361,7 +6501,7 @@ func file_tieline_v1_border_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   56,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -40,6 +40,16 @@ def engine_for_own_file(inputs: AreaInputs, settings: SearchSettings) -> Engine:
     return OwnEngine(inputs)
 
 
+def translated_problem(inputs: AreaInputs, translation: Translation) -> AreaProblem:
+    """With the run's ties, and their market flows."""
+    problem = translation.problem([tie_end(inputs, tie) for tie in inputs.brief.ties])
+    if not (inputs.mesh and inputs.network):
+        return problem
+    order = [translation.buses[bus] for bus in inputs.network.load_share]
+    by_bus, by_tie = inputs.mesh.factors(problem.load_share[order], len(problem.ties))
+    return replace(problem, market_flows=MarketFlows(by_bus[:, np.argsort(order)], by_tie))
+
+
 class TranslatedEngine(BuiltinEngine):
     """Its plans are in the area's own format, and the area's own rules check them."""
 
@@ -65,18 +75,13 @@ class TranslatedEngine(BuiltinEngine):
         return on
 
     def _build(self) -> AreaProblem:
-        inputs, translation = self._inputs, self._translation
-        problem = translation.problem([tie_end(inputs, tie) for tie in inputs.brief.ties])
+        inputs, problem = self._inputs, translated_problem(self._inputs, self._translation)
         if not can_keep_rules(problem.components, problem.periods):
             raise InfeasibleAreaError(
                 conflict_in(problem.components[0], problem.periods, inputs.brief.from_period)
                 or "its stores, links, ramps or budgets cannot keep their limits"
             )
-        if not (inputs.mesh and inputs.network):
-            return problem
-        order = [translation.buses[bus] for bus in inputs.network.load_share]
-        by_bus, by_tie = inputs.mesh.factors(problem.load_share[order], len(problem.ties))
-        return replace(problem, market_flows=MarketFlows(by_bus[:, np.argsort(order)], by_tie))
+        return problem
 
     def _plan(self, solution: Solution) -> Plan:
         ties = self._problem.ties

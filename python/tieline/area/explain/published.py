@@ -10,9 +10,9 @@ import numpy as np
 from pydantic_core import from_json
 
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.joint_multipliers import noted_multipliers
 from tieline.area.model.plan import Plan
 from tieline.common.arrays import Floats
-from tieline.common.joint_multipliers import noted_multipliers
 from tieline.common.stated_prices import stated_prices
 from tieline.study import InputError
 from tieline.v1.border_pb2 import Flow, Tie

@@ -14,8 +14,8 @@ from tieline.area.engines.rungs import same_commitment
 from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.joint_multipliers import with_multipliers
 from tieline.area.model.plan import Plan
-from tieline.common.joint_multipliers import with_multipliers
 from tieline.solvers.problem import AreaProblem
 from tieline.v1.border_pb2 import Answer, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, Job

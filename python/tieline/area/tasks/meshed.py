@@ -2,6 +2,7 @@
 
 import zlib
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -9,6 +10,7 @@ from google.protobuf.message import Message
 
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
+from tieline.area.tasks.joint_dispatch import noted
 from tieline.area.validator.physical import market_flows_mw, overloads
 from tieline.common.arrays import Floats
 from tieline.common.engine_error import EngineError
@@ -39,7 +41,7 @@ class MeshedTasks:
 
     The engine never hears of the phase shifters' part of the market flows, nor of the rest if the
     ties meet at one bus, where that is zero. A state also holds the plan that was validated with
-    it, for a later CheckTask.
+    it, for a later CheckTask or NoteTask.
     """
 
     def __init__(self, inputs: AreaInputs, do: Callable[[Job], FinishJobRequest]) -> None:
@@ -56,10 +58,13 @@ class MeshedTasks:
         end = _LENGTH_BYTES + int.from_bytes(job.state[:_LENGTH_BYTES])
         if job.task.HasField("check"):
             return self._check(job.task.check, zlib.decompress(job.state[end:]))
+        do = self._do
+        if job.task.HasField("note"):
+            do = partial(noted, self._inputs, zlib.decompress(job.state[end:]))
         job, size = Job(task=job.task, state=job.state[_LENGTH_BYTES:end]), len(self._shifted_mw)
         _shift(job.task, -self._shifted_mw)
         _resize(job.task, size, self._engines_size)
-        reply = self._do(job)
+        reply = do(job)
         _resize(reply.answer, self._engines_size, size)
         if reply.plan_json and self._inputs.mesh:  # The physics rest on the plan as published.
             flows_mw = market_flows_mw(self._inputs, self._plan(reply.plan_json))

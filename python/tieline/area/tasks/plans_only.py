@@ -22,6 +22,7 @@ from tieline.area.tasks.answers import (
     with_typical_price,
 )
 from tieline.area.tasks.engine_prices import EnginePrices
+from tieline.area.tasks.joint_dispatch import EngineRedispatcher
 from tieline.area.tasks.standing import standing_plan
 from tieline.area.tasks.state import NO_PRICES, State
 from tieline.area.validator import Verdict, validate
@@ -70,6 +71,7 @@ class PlansOnlyTasks:
         self._inputs, self._planner, self._base_plan_json = inputs, planner, base_plan_json
         self._reader, self._settings = planner.terms, settings
         self._prover, self._prices = prover or planner, EnginePrices(inputs, planner)
+        self._redispatcher = EngineRedispatcher(inputs, planner, settings)
 
     def do(self, job: Job) -> FinishJobRequest:
         answer = {
@@ -79,6 +81,7 @@ class PlansOnlyTasks:
             "certify": self._certify,
             "keep": self._keep,
             "appraise": self._appraise,
+            "dispatch": self._dispatch,
         }.get(job.task.WhichOneof("kind") or "")
         blank = PlanState.blank(0, *self._reader.shape)
         if answer is None or (job.task.HasField("keep") and not job.state):
@@ -188,6 +191,10 @@ class PlansOnlyTasks:
         limit_s, earlier = _limit_s(self._planner, task), state.shown_prices()
         prices = self._prices.in_another_call(task, plan, state.planned_mw, limit_s, earlier)
         return solved(state, Answer(end_prices=[] if prices is None else prices.flat))
+
+    def _dispatch(self, task: Task, state: PlanState) -> FinishJobRequest:
+        start = self._prices.as_start(self._remembered(state), state.planned_mw)
+        return self._redispatcher.answer(task, start, _limit_s(self._planner, task))
 
     def _certify(self, task: Task, state: PlanState) -> FinishJobRequest:
         """The engine proves nothing of what it can export. The relaxation of a pglib-uc file does,

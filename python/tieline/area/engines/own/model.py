@@ -69,15 +69,15 @@ class OwnModel:
         self.losses = Losses(self.ties)
         self.first_limit_s = min(solver.time_limit_s, solver.search_limit_s)
         price = self.solver.typical_price
-        self._market_flows = market_flow_sums(inputs)
-        prices, flows = (price, DEAREST_IN_TYPICAL_PRICES * price), len(self._market_flows)
+        self.market_flows = market_flow_sums(inputs)
+        prices, flows = (price, DEAREST_IN_TYPICAL_PRICES * price), len(self.market_flows)
         self.terms = TermsReader(self.ties, self.periods, *prices, market_flows=flows)
 
     def nothing_fixed(self) -> Fixings:
         return np.full((len(self.solver.decisions), self.periods), FREE, np.int8)
 
     def curves(self, terms: Terms) -> list[Charge]:
-        return bid_curves_for(self.ties, terms, self._market_flows)
+        return bid_curves_for(self.ties, terms, self.market_flows)
 
     def solve(
         self,
@@ -105,7 +105,7 @@ class OwnModel:
             )
         charges = self.losses.charges(curves)
         request = Request(
-            charges, fixed, whole, self._market_flows, ignore_costs, limit_s, warm_start
+            charges, fixed, whole, self.market_flows, ignore_costs, limit_s, warm_start
         )
         with interrupted_if_hung(max(self.solver.time_limit_s, limit_s)):
             solution = self.solver.solve(request)
@@ -121,7 +121,7 @@ class OwnModel:
             dict(zip(ties, drawn_mw, strict=True)),
             dict(zip(solution.plan, series, strict=True)),
         )
-        for name, weights in self._market_flows.items():
+        for name, weights in self.market_flows.items():
             lines_mw = table_of("plan", plan, list(weights.series), self.periods)
             by_tie[name] = np.dot(list(weights.series.values()), lines_mw)
             by_tie[name] += sum(weight * by_tie[tie] for tie, weight in weights.exports.items())
