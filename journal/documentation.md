@@ -47,6 +47,6 @@ be settled from the pages:
 
 - The method does not say what the 0.03% in a rung is a share of, how short a slow area's calls may be, or when rounds
   count as slow. Nor does it say whether the 85 slow rounds may go beyond an explicit `--improve-for`.
-- Its diagram has no node for the survey that [the loop law](../docs/formats.md#loop-flows) describes.
+- Its diagram has no node for the survey that [the loop law](../docs/meshed-grids.md#loop-flows) describes.
 - `tieline timetable --help` gives both 20 and 0 as the default of `--limit`, and the last line of `tieline --help`
   leaves out exit status 1.

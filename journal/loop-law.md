@@ -1,7 +1,7 @@
 # Kirchhoff's loop law
 
 Tieline treated every AC tie as controllable. In earlier trials on seven public systems, every schedule that it committed overloaded
-some line once the power really flowed, by up to 87%. [docs/loop-law.md](../docs/formats.md#loop-flows) describes the method that mends this. This entry says why it is so.
+some line once the power really flowed, by up to 87%. [docs/loop-law.md](../docs/meshed-grids.md#loop-flows) describes the method that mends this. This entry says why it is so.
 
 Unless they say otherwise, the figures are from single rehearsals on a busy machine. `case793`, `case588` and `case2000` are the MATPOWER
 imports with reactances, cut to 18 hours while tuning. "Small" is a generated study of 3 to 12 areas with 20 to 60 units and 20 buses each.

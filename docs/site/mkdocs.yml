@@ -45,6 +45,7 @@ nav:
       - docs/commands.md
   - Connect to it:
       - docs/formats.md
+      - docs/meshed-grids.md
       - docs/forecasts.md
       - docs/solvers.md
       - docs/programming.md

@@ -22,6 +22,7 @@ TIES = {"upper-tie": ("north", "middle"), "lower-tie": ("middle", "south")}
 TIE_LIMIT_MW = 60.22140760
 # In these scenarios a second tie closes a loop with the north's first, and both have a reactance.
 LOOP, LOOP_WITHOUT_CONSENT, LOOP_TIE = "loop", "loop-without-consent", "second-upper-tie"
+LOOP_WITHOUT_EQUIVALENT = "loop-without-equivalent"
 # In this one that tie has no reactance, and the middle's network can take little from it.
 TRANSIT = "transit"
 
@@ -67,12 +68,17 @@ def write_study(folder: Path) -> Path:
     }
     for area in ("north", "middle"):  # The south does not consent.
         files[f"areas/{area}.json"]["share_offers"] = True
-    loop = {"upper-tie": {"reactance": 0.1}, LOOP_TIE: ties["upper-tie"] | {"reactance": 0.3}}
-    consent, placed = {"share_market_flows": True}, {"tie_bus": {LOOP_TIE: f"{NAME}-plant"}}
-    for scenario in (LOOP, LOOP_WITHOUT_CONSENT):
+    # Without the north's line, all its demand comes round the loop.
+    first = {"reactance": 0.1, "emergency_limit_mw": 400}
+    loop = {"upper-tie": first, LOOP_TIE: ties["upper-tie"] | first | {"reactance": 0.3}}
+    consent = {"share_market_flows": True, "share_equivalent": True}
+    placed = {"tie_bus": {LOOP_TIE: f"{NAME}-plant"}}
+    secured = {"load_share": {"main": 1}, "lines": {}, "contingencies": "all"}
+    secured |= {"generator_bus": {"coal": "main"}, "tie_bus": dict.fromkeys([*ties, *loop], "main")}
+    for scenario in (LOOP, LOOP_WITHOUT_CONSENT, LOOP_WITHOUT_EQUIVALENT):
         files[f"scenarios/{scenario}/grid.json"] = {"ties": loop}
         files[f"scenarios/{scenario}/areas/north.json"] = consent | {"network": placed}
-        files[f"scenarios/{scenario}/areas/middle.json"] = consent
+        files[f"scenarios/{scenario}/areas/middle.json"] = consent | {"network": secured}
     wide = ties["upper-tie"] | {"limit_mw": 400}
     files[f"scenarios/{TRANSIT}/grid.json"] = {"ties": {"upper-tie": wide, LOOP_TIE: wide}}
     files[f"scenarios/{TRANSIT}/areas/north.json"] = {"network": placed}

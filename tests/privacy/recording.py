@@ -28,6 +28,7 @@ from tests.privacy import nodes
 from tests.privacy.markers import (
     LOOP,
     LOOP_WITHOUT_CONSENT,
+    LOOP_WITHOUT_EQUIVALENT,
     NAME,
     NUMBERS,
     RESERVE_SHORT_MW,
@@ -171,6 +172,10 @@ class _Script:
         runs[LOOP] = self._run(what_if=True, scenario=LOOP)
         self.north.load_area(b'{"share_market_flows": false}', LOOP_WITHOUT_CONSENT)
         runs[LOOP_WITHOUT_CONSENT] = self._run(what_if=True, scenario=LOOP_WITHOUT_CONSENT)
+        patch = json.loads(self.north.area(LOOP_WITHOUT_EQUIVALENT).json)
+        patch["share_equivalent"] = False
+        self.north.load_area(json.dumps(patch).encode(), LOOP_WITHOUT_EQUIVALENT)
+        runs[LOOP_WITHOUT_EQUIVALENT] = self._run(what_if=True, scenario=LOOP_WITHOUT_EQUIVALENT)
         for scenario in ("bad-patch", "stuck-unit", "short-area", "raising-solver"):
             runs[scenario] = self._run(scenario=scenario)
         runs["lumpy-unit"] = self._run_until("lumpy-unit", "confirm")

@@ -23,6 +23,7 @@ from tests.privacy.markers import (
     LOOP,
     LOOP_TIE,
     LOOP_WITHOUT_CONSENT,
+    LOOP_WITHOUT_EQUIVALENT,
     MARGINAL_PRICE,
     NAME,
     NUMBERS,
@@ -80,6 +81,7 @@ def test_the_recording_covers_every_kind_of_ending(recording: Recording) -> None
         "wide-gap": (Run.OUTCOME_EVALUATED, 0),
         LOOP: (Run.OUTCOME_EVALUATED, 0),
         LOOP_WITHOUT_CONSENT: (Run.OUTCOME_REFUSED, Run.REFUSAL_BAD_INPUT),
+        LOOP_WITHOUT_EQUIVALENT: (Run.OUTCOME_REFUSED, Run.REFUSAL_BAD_INPUT),
         "declined": (Run.OUTCOME_REFUSED, Run.REFUSAL_DECLINED),
         "bad-patch": (Run.OUTCOME_REFUSED, Run.REFUSAL_BAD_INPUT),
         "stuck-unit": (Run.OUTCOME_REFUSED, Run.REFUSAL_NO_AGREEMENT),
@@ -162,7 +164,7 @@ def test_a_priced_shortage_is_no_shortfall_at_the_border(recording: Recording) -
 
 
 def test_an_area_sends_and_is_sent_no_names_but_those_of_its_ties(recording: Recording) -> None:
-    scenarios = {*PATCHES, LOOP, LOOP_WITHOUT_CONSENT, TRANSIT}
+    scenarios = {*PATCHES, LOOP, LOOP_WITHOUT_CONSENT, LOOP_WITHOUT_EQUIVALENT, TRANSIT}
     public = {run.id for run in recording.runs.values()} | scenarios
     for area in AREAS:
         ties = TIES | {LOOP_TIE: TIES["upper-tie"]}
@@ -251,7 +253,7 @@ def test_more_crosses_only_with_reactances_and_consent(recording: Recording) -> 
         for scenario, m in replies
         if m.answer.thevenin or len(m.answer.exports_mw) > PERIODS * (1 + (scenario == TRANSIT))
     }
-    assert more == {LOOP}
+    assert more == {LOOP, LOOP_WITHOUT_EQUIVALENT}
     assert {len(m.answer.exports_mw) for s, m in replies if s == LOOP} == {0, 4 * PERIODS}
     # The gateway itself declines, so no worker's answer could have crossed.
     causes = {m.decline.cause for s, m in replies if s == LOOP_WITHOUT_CONSENT}
@@ -262,6 +264,22 @@ def test_a_survey_does_reveal_the_reactance_between_two_ties(recording: Recordin
     """A documented limit. Here one line is all that lies between them."""
     surveys = [m.answer.thevenin for _, m in replies_of_the_north(recording) if m.answer.thevenin]
     assert list(surveys[0]) == pytest.approx(NUMBERS["reactance"] / 4 * np.array([1, -1, -1, 1]))
+
+
+def test_a_neighbour_learns_that_reactance_only_with_a_further_consent(
+    recording: Recording,
+) -> None:
+    orders = [(a, m.order) for a, m in recording.messages() if isinstance(m, Instruction)]
+    sent = [(area, order.brief) for area, order in orders if order.brief.HasField("outside")]
+    assert {(area, brief.scenario) for area, brief in sent} == {("north", LOOP), ("middle", LOOP)}
+    halves = (0.1 + 0.3) / 2  # of the two ties
+    for brief in (brief for area, brief in sent if area == "middle"):
+        assert list(brief.outside.susceptances) == pytest.approx(
+            [1 / (NUMBERS["reactance"] + halves)]
+        )
+    assert "share_equivalent: must be true in the files of north," in (
+        recording.runs[LOOP_WITHOUT_EQUIVALENT].reason
+    )
 
 
 def test_an_area_sends_only_the_protocols_own_headers(recording: Recording) -> None:

@@ -153,6 +153,23 @@ func TestAScenarioCountsForItsOwnRunsUntilItIsWithdrawn(t *testing.T) {
 	n.want(pb.Decline_CAUSE_MALFORMED, begun)
 }
 
+func TestABriefWithAFaultyEquivalentOrShiftIsMalformed(t *testing.T) {
+	n := newNorth(t)
+	n.acceptGrids(map[string]*pb.Grid{"": grid(100)})
+	for _, spoil := range []func(*pb.Brief){
+		func(b *pb.Brief) { b.Outside = &pb.OutsideEquivalent{} },
+		func(b *pb.Brief) {
+			b.Outside = &pb.OutsideEquivalent{Cases: make([]uint32, b.Periods), Susceptances: []float64{math.NaN()}}
+		},
+		func(b *pb.Brief) { b.Ties[0].ShiftDegrees = make([]float64, b.Periods+1) },
+		func(b *pb.Brief) { b.Ties[0].EmergencyLimitMw = slices.Repeat([]float64{math.Inf(1)}, int(b.Periods)) },
+	} {
+		brief := n.newRun(grid(100))
+		spoil(brief)
+		n.want(pb.Decline_CAUSE_MALFORMED, brief)
+	}
+}
+
 func TestEarlierLimitsCanBeKeptWhileTheGridChanges(t *testing.T) {
 	n := newNorth(t)
 	n.acceptGrids(map[string]*pb.Grid{"": grid(100)})

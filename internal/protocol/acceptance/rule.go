@@ -76,21 +76,15 @@ func malformed(brief *pb.Brief) string {
 		return "a tie's starting flow is not one finite number"
 	}
 	if brief.Outside != nil && !fits(brief.Outside, brief) {
-		return "the outside equivalent does not have a finite number for each pair of ties with market flows, in each open period"
+		return "the outside equivalent does not have one case, in finite numbers, for each open period"
 	}
 	return ""
 }
 
+// fits leaves the exact size to the workers, for whom a held neighbour's tie may be closed.
 func fits(outside *pb.OutsideEquivalent, brief *pb.Brief) bool {
-	meshed := 0
-	for _, tie := range limitsOf(brief).Ties {
-		if tie.HasReactance && !closed(tie) {
-			meshed++
-		}
-	}
-	periods := int(brief.Periods - brief.FromPeriod)
-	return meshed > 1 && len(outside.Cases) == periods && int(slices.Max(outside.Cases)) < periods &&
-		len(outside.Susceptances) == int(slices.Max(outside.Cases)+1)*meshed*(meshed-1)/2 &&
+	periods, pairs := int(brief.Periods-brief.FromPeriod), len(brief.Ties)*(len(brief.Ties)-1)/2
+	return len(outside.Cases) == periods && int(slices.Max(outside.Cases)) < periods && len(outside.Susceptances) <= periods*pairs &&
 		!slices.ContainsFunc(outside.Susceptances, func(x float64) bool { return !(math.Abs(x) <= largestMW) })
 }
 

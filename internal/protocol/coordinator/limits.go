@@ -23,7 +23,9 @@ func checkLimits(grid *pb.Grid) error {
 	if n := len(grid.Limits) * len(grid.Ties) * int(grid.Periods); n > maxLimitTiePeriods {
 		return fmt.Errorf("limits: their number times the ties and the periods must be at most %d, not %d", maxLimitTiePeriods, n)
 	}
-	if over := versionBytes(grid) - store.MaxChangeBytes; over > 0 {
+	if over := versionBytes(grid) - store.MaxChangeBytes; over > 0 && len(grid.Limits) == 0 {
+		return fmt.Errorf("ties: have about %d numbers more than a version can store", over/8+1)
+	} else if over > 0 {
 		return fmt.Errorf("limits: have about %d numbers more than a version can store", over/8+1)
 	}
 	ties, areas := map[string]bool{}, map[string]bool{}

@@ -18,7 +18,11 @@ const (
 
 // versionBytes leaves out the warm start.
 func versionBytes(grid *pb.Grid) int {
-	return len(grid.Ties)*int(grid.Periods)*tiePeriodBytes + limitBytes(grid) + otherVersionBytes
+	rarer := 0 // numbers in the series that tiePeriodBytes leaves out
+	for _, tie := range grid.Ties {
+		rarer += len(tie.EmergencyLimitMw) + len(tie.ShiftDegrees)
+	}
+	return len(grid.Ties)*int(grid.Periods)*tiePeriodBytes + 8*rarer + limitBytes(grid) + otherVersionBytes
 }
 
 // tailBytes is the most that a tail adds to that.

@@ -30,6 +30,7 @@ func TestAGatewayLetsOutOnlyWhatItsFilesConsentTo(t *testing.T) {
 			for _, k := range s.workers {
 				k.tamper = func(result *pb.FinishJobRequest) {
 					result.Answer.OfferedMw, result.Answer.ResidualChange, result.Answer.Thevenin = []float64{1}, proto.Float64(1), []float64{1}
+					result.Answer.NeedsOutside, result.Answer.SharesEquivalent = true, true
 				}
 			}
 			s.do(func() {
@@ -52,7 +53,8 @@ func TestAGatewayLetsOutOnlyWhatItsFilesConsentTo(t *testing.T) {
 				}
 				return answer != nil
 			}, carryOn)
-			if (answer.OfferedMw != nil) != c.offers || (answer.ResidualChange != nil) != c.offers || (answer.Thevenin != nil) != c.thevenin {
+			if (answer.OfferedMw != nil) != c.offers || (answer.ResidualChange != nil) != c.offers || (answer.Thevenin != nil) != c.thevenin ||
+				answer.NeedsOutside != c.thevenin || answer.SharesEquivalent {
 				t.Errorf("the north sent %v", answer)
 			}
 		})

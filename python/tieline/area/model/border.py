@@ -41,7 +41,9 @@ def border_of(area: str, network: Network | None, brief: Brief) -> Border | None
 def _outside_lines(brief: Brief, midpoints: Ints) -> tuple[Ints, Floats, Bools]:
     """Each case has lines of its own, which are in service in its periods."""
     pairs = midpoints[np.column_stack(np.triu_indices(len(midpoints), 1))]
-    susceptances = np.reshape(brief.outside.susceptances, (-1, len(pairs)))
+    susceptances = np.reshape(
+        brief.outside.susceptances, (max(brief.outside.cases) + 1, len(pairs))
+    )
     cases = np.pad(brief.outside.cases, (brief.from_period, 0), "edge")
     case, pair = np.nonzero(susceptances)
     return pairs[pair], 1 / susceptances[case, pair], case[:, None] == cases

@@ -22,7 +22,12 @@ _SERIES: dict[Path, dict[str, float | None]] = {
         "minimum_mwh": 0,
         "inflow_mw": 0,
     },
-    ("network", "lines"): {"limit_mw": None, "emergency_limit_mw": None, "in_service": 1},
+    ("network", "lines"): {
+        "limit_mw": None,
+        "emergency_limit_mw": None,
+        "in_service": 1,
+        "shift_degrees": 0,
+    },
 }
 # What an item's bare name means. The second kind is PyPSA's.
 _USUAL = {("renewable_generators", "power_output_maximum"), ("loads", "p_set")}

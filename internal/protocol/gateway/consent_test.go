@@ -1,0 +1,27 @@
+package gateway
+
+import (
+	"testing"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+func TestOnlyTheFilesCanConsentToAnEquivalent(t *testing.T) {
+	survey := &pb.Task{Kind: &pb.Task_Survey{Survey: &pb.SurveyTask{}}}
+	for _, c := range []struct {
+		file, patch string
+		shares      bool
+	}{
+		{`{"share_market_flows": true}`, `{}`, false},
+		{`{"share_equivalent": "true"}`, `{}`, false},
+		{`{"share_equivalent": true}`, `{}`, true},
+		{`{"share_equivalent": true}`, `{"share_equivalent": null}`, false},
+		{`{}`, `{"share_equivalent": true}`, true},
+	} {
+		given := consentOf(&records.Inputs{AreaGzip: compress([]byte(c.file)), PatchGzip: compress([]byte(c.patch))})
+		if given.allowed(survey, &pb.Answer{SharesEquivalent: !c.shares}).SharesEquivalent != c.shares {
+			t.Errorf("%+v does not hold", c)
+		}
+	}
+}
