@@ -1,6 +1,7 @@
 package method
 
 import (
+	"math"
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -40,7 +41,7 @@ func (r *Run) consider(b *branch, m *market) bool {
 	mismatchCost := r.Settings.Improve.MismatchPrices * m.TypicalPrice * m.totalMismatchMW()
 	found.Score = m.refinedGap() + mismatchCost
 	found.FlowsMW = m.sumByTie(func(a *area, i, t int) float64 { return a.Ends[i].Sign * a.Latest.ExportsMW[i][t] * a.share(i) })
-	if !is[*keeping](b.Stage) && !m.keepRampsAndLimits(found.FlowsMW) {
+	if !is[*keeping](b.Stage) && !(m.keepRampsAndLimits(found.FlowsMW) && m.endsCanRampFrom(found.FlowsMW)) {
 		return false
 	}
 	for _, a := range m.Areas {
@@ -99,6 +100,22 @@ func (m *market) keepRampsAndLimits(meansMW table.Table) bool {
 	copy(meansMW, m.coupling.Project(meansMW))
 	return m.coupling.KeepsLimits(meansMW) && m.every(func(a *area) bool {
 		return m.coupling.Exports(a.Index, meansMW).Minus(a.Latest.ExportsMW).Largest() <= toleratedMW
+	})
+}
+
+// endsCanRampFrom reports whether a later run could open at any period. Its first flow must then be within the tie's ramp of the
+// published one, and of each end's own. So no end may be further from the schedule than that ramp, or than a plan's rounding.
+func (m *market) endsCanRampFrom(flowsMW table.Table) bool {
+	return m.every(func(a *area) bool {
+		for i, end := range a.Ends[:a.Ties] {
+			for t, mw := range flowsMW[end.Tie] {
+				rampMW := m.coupling.Ties[end.Tie].RampMW[min(t+1, m.coupling.Periods-1)]
+				if math.Abs(end.Sign*a.Latest.ExportsMW[i][t]-mw) > max(rampMW, limitSlackMW) {
+					return false
+				}
+			}
+		}
+		return true
 	})
 }
 

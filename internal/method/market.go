@@ -145,12 +145,16 @@ func (m *market) clearWithin(accuracy *coupling.Accuracy) {
 }
 
 // mostPrices, in typical prices, is where multipliers stop while an area is short. An area prices its shortfall above those that it is
-// sent, so they would otherwise grow until its honest answer looked like a faulty one.
-const mostPrices = 1e9
+// sent, so they would otherwise grow until its honest answer looked like a faulty one. A shortfall that is within the validator's
+// tolerance is priced too, but not reported. So they stop at largestMultiplier in any case.
+const mostPrices, largestMultiplier = 1e9, largestNumber / 1e3
 
 func (m *market) capped(multipliers table.Table) table.Table {
-	most := mostPrices * m.TypicalPrice
-	if most == 0 || multipliers.Largest() <= most || !m.short() {
+	most := float64(largestMultiplier)
+	if m.TypicalPrice > 0 && m.short() {
+		most = min(most, mostPrices*m.TypicalPrice)
+	}
+	if multipliers.Largest() <= most {
 		return multipliers
 	}
 	return multipliers.Map(func(i, t int) float64 { return table.Clamp(multipliers[i][t], -most, most) })

@@ -14,12 +14,14 @@ from bench.rehearsal import Rehearsal, Setting, rehearse
 from tests.differential.lumpy import LumpyDraw
 from tests.differential.shadow_prices import prices_unlike_savings, wrong_shadow_prices
 from tests.differential.studies import Document
-from tests.differential.trial import Finding, central_cost
+from tests.differential.trial import Finding, central_cost, central_optimum
+from tests.differential.verdict import BLACK_BOX
 
 KINDS = "quick", "slow", "engine", "twin"
 QUICK_CALL_S = 0.25
-CALLS_S = {"quick": [QUICK_CALL_S], "slow": [4.0, 40.0]}
-DEAR_SHARE = 0.05  # of the optimum
+SLOWEST_CALL_S = 40.0
+CALLS_S = {"quick": [QUICK_CALL_S], "slow": [4.0, SLOWEST_CALL_S]}
+DEAR_SHARES = {"": 0.005, BLACK_BOX: 0.05}  # of the optimum
 SHED_MW = 0.5  # by so much the ends of a tie may differ
 # Of the value traded, as the manual has them.
 KEPT_SHARE, GOOD_ENOUGH_SHARE = 0.002, 0.005
@@ -29,25 +31,27 @@ def cost_trial(seed: int, folder: Path, negotiator: Path) -> Iterator[Finding]:
     """A quarter of the seeds have each kind of area, and a third of those are scarce."""
     draw = LumpyDraw(seed, scarce=_is_scarce(seed))
     setting, study = _setting(seed, draw, negotiator), _written(draw, folder / "lumpy")
-    run, least = rehearse(study, setting), central_cost(study)
-    if least is None:
+    run, optimum = rehearse(study, setting), central_optimum(study)
+    if optimum is None:
         return
     if (cost := _cost(study, run)) is None:
         yield "invalid result" if run.result else "unfinished", f"{run.reason}, lumpy"
         return
+    kind, least = KINDS[seed % len(KINDS)], optimum.cost
+    call_s = max(setting.floor(area, 0) for area in study.areas)
+    # No method is known that proves such a study in time, so it is held to a lower standard.
+    row = BLACK_BOX if call_s == SLOWEST_CALL_S and kind != "twin" else ""
     yield "published", ""
-    yield "costed", ""
-    seen = f"{KINDS[seed % len(KINDS)]}, {cost / least - 1:.1%} too dear after {run.seconds:.0f} s"
-    if cost > (1 + DEAR_SHARE) * least:
-        yield "dear" if run.wide_gap else "dear without a flag", seen
+    yield "costed" + row, ""
+    seen = f"{kind} at {call_s:g} s, {cost / least - 1:.1%} too dear after {run.seconds:.0f} s"
+    if cost > (1 + DEAR_SHARES[row]) * least:
+        yield "dear" + row if run.wide_gap else "dear without a flag", seen
+    if not row and kind != "engine":  # That engine proves no bound.
+        yield ("unproven", seen) if run.wide_gap else ("proven", "")
     if run.gap_bound is not None and cost - least > run.gap_bound + 1e-6 * least + 0.01:
         yield "false bound", seen
-    if _shed_mw(run) > SHED_MW:
-        for area in draw.areas.values():
-            del area["shedding_price"]
-        served = central_cost(_written(draw, folder / "served"))
-        if served is not None and served <= (1 + 1e-6) * least:
-            yield "needless shedding", f"{_shed_mw(run):.1f} MW, {seen}"
+    if (needless_mw := _shed_mw(run) - optimum.shed_mw) > SHED_MW and cost > least:
+        yield "needless shedding" + row, f"{needless_mw:.1f} MW, {seen}"
 
 
 def linear_trial(seed: int, folder: Path, negotiator: Path) -> Iterator[Finding]:
@@ -106,7 +110,7 @@ def _is_scarce(seed: int) -> bool:
 
 def _setting(seed: int, draw: LumpyDraw, negotiator: Path) -> Setting:
     kind, chosen = KINDS[seed % len(KINDS)], draw.pick(*draw.areas)
-    call_s = draw.pick(*CALLS_S.get(kind, [0.5, 4, 40]))
+    call_s = draw.pick(*CALLS_S.get(kind, [0.5, 4, SLOWEST_CALL_S]))
     return Setting(
         negotiator,
         floor=lambda area, _: call_s if area == chosen else QUICK_CALL_S,

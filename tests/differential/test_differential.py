@@ -10,7 +10,7 @@ from bench.rehearsal import Setting, build_negotiator, rehearse
 from tests.differential.shadow_prices import wrong_shadow_prices
 from tests.differential.studies import Draw
 from tests.differential.trial import trial
-from tests.differential.verdict import FAULTS, faults_among
+from tests.differential.verdict import BLACK_BOX, FAULTS, faults_among
 
 
 @pytest.fixture(scope="module")
@@ -32,13 +32,19 @@ def test_a_tiny_study_with_every_feature_agrees_with_a_central_solve(seed, tmp_p
     [
         ("unfinished", 1, False),
         ("unfinished", 2, True),
-        ("dear", 10, False),
-        ("dear", 11, True),
+        ("dear", 1, True),
         ("needless shedding", 1, True),
+        ("unproven", 10, False),
+        ("unproven", 11, True),
+        ("dear" + BLACK_BOX, 10, False),
+        ("dear" + BLACK_BOX, 11, True),
+        ("needless shedding" + BLACK_BOX, 2, False),
+        ("needless shedding" + BLACK_BOX, 3, True),
     ],
 )
 def test_the_check_fails_above_each_rate(kind, count, fails):
-    assert bool(faults_among(Counter({"published": 998, "costed": 998, kind: count}))) == fails
+    counts = Counter({"published": 998, "proven": 980, "costed" + BLACK_BOX: 998, kind: count})
+    assert bool(faults_among(counts)) == fails
 
 
 @pytest.mark.parametrize(

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from dataclasses import replace
 from pathlib import Path
+from typing import NamedTuple
 
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
@@ -12,7 +13,7 @@ from tieline.reference.central.solve import joint_limits
 from tieline.reference.prices import wrong_prices
 from tieline.solvers.plain.joint import JointModel
 from tieline.solvers.plain.search import Effort
-from tieline.solvers.problem import InfeasibleAreaError
+from tieline.solvers.problem import InfeasibleAreaError, Need
 from tieline.solvers.program import InfeasibleError
 from tieline.study import Result, Study, load_study, write_result
 
@@ -71,8 +72,20 @@ def _judge(study: Study, setting: Setting, run: Rehearsal) -> Iterator[Finding]:
             yield "false bound", f"{run.gap_bound:.6g}, but {least:.8g} is {excess:.6g} cheaper"
 
 
+class Optimum(NamedTuple):
+    """The cheapest schedule of the open periods."""
+
+    cost: float
+    shed_mw: float  # summed over areas and periods
+
+
 def central_cost(study: Study, first: int = 0, base: Result | None = None) -> float | None:
-    """The least cost of the open periods, or None if there is no schedule."""
+    optimum = central_optimum(study, first, base)
+    return optimum.cost if optimum else None
+
+
+def central_optimum(study: Study, first: int = 0, base: Result | None = None) -> Optimum | None:
+    """None if there is no schedule."""
 
     def inputs(area: str) -> AreaInputs:
         if not base:
@@ -84,6 +97,13 @@ def central_cost(study: Study, first: int = 0, base: Result | None = None) -> fl
     try:
         problems = {area: build_problem(inputs(area)) for area in study.areas}
         model = JointModel(problems, joint_limits(study, first))
-        return model.dispatch(model.commit(model.nothing_fixed(), Effort(60, 1e-7, 1))).cost
+        best = model.dispatch(model.commit(model.nothing_fixed(), Effort(60, 1e-7, 1)))
     except (InfeasibleAreaError, InfeasibleError):
         return None
+    shed_mw = sum(
+        float(mw.sum())
+        for area, problem in problems.items()
+        for relief, mw in zip(problem.reliefs, best.areas[area].relief_mw, strict=True)
+        if relief.need == Need.DEMAND
+    )
+    return Optimum(best.cost, shed_mw)
