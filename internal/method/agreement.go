@@ -53,7 +53,11 @@ func (r *Run) consider(b *branch, m *market) bool {
 	}
 	if holding(b) {
 		// The base's flows yield only for a saving that is worth it, whatever the rounding of the residuals.
-		found.Score = found.GapBound - max(m.sum(func(a *area) float64 { return lastDigit(a.Residual) }), r.worthwhileSaving()/2)
+		rounding := m.sum(func(a *area) float64 { return lastDigit(a.Residual) })
+		if is[*proving](b.Stage) { // Only their changes were rounded.
+			rounding = 0
+		}
+		found.Score = found.GapBound - max(rounding, r.worthwhileSaving()/2)
 		if !is[*keeping](b.Stage) { // New plans that miss them must not beat ones that agree.
 			found.Score += mismatchCost
 		}

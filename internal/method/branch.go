@@ -62,7 +62,9 @@ func (b *branch) advance() {
 		}
 		if b.Certificate != nil {
 			b.concludeProof()
-		} else if e := b.Stage.step(b); e != pending {
+		} else if e := b.Stage.step(b); e == idle {
+			return
+		} else if e != pending {
 			b.follow(e)
 		}
 		b.answerForHeldAreas()

@@ -20,7 +20,7 @@ import (
 const checkpointFormat = "tieline method 9\n"
 
 func init() {
-	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &trading{}, &settling{}, &confirming{}, &probing{}, &closing{}, &scouting{}, &appraising{}} {
+	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &trading{}, &settling{}, &confirming{}, &probing{}, &closing{}, &scouting{}, &anchoring{}, &proving{}, &appraising{}} {
 		gob.Register(s)
 	}
 }
@@ -246,6 +246,8 @@ func (r *Run) resume() {
 	switch {
 	case main.Stage != nil:
 		main.Attempt.Fixed = main.Market.copy().Areas
+	case r.openProof() != nil && (r.Best == nil || !r.Best.Appraised):
+		main.Stage = startProving(main)
 	case r.Best != nil && r.Best.Appraised, r.hasAgreement() && !worthAnotherAttempt(main):
 		r.Branches, r.Best.Appraised = nil, false
 		r.appraise(main)

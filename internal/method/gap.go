@@ -71,7 +71,7 @@ func isLargeShare(residual, sum float64, areas int) bool {
 // tightensBounds asks the areas that have a large share of a wide gap, once each. It reports whether it has opened a round.
 func (b *branch) tightensBounds(m *market) bool {
 	r, e, sum := b.run, b.run.Equilibrium, m.optimalityResidual()
-	if !b.isMain() || r.Budget.late() || r.Budget.roundsAreLong() || r.narrow(sum) || sum <= r.Settings.Improve.GoodEnoughMoney {
+	if !b.isMain() || r.Budget.late() || r.Budget.roundsAreLong() || r.narrow(sum) || e.Market.canProve(r) || sum <= r.Settings.Improve.GoodEnoughMoney {
 		return false
 	}
 	b.askAside(func(a *area) *pb.Task {
@@ -109,6 +109,9 @@ func (r *Run) noteUnavoidable(area int, residual float64) {
 }
 
 func (e *equilibrium) unavoidable() float64 {
+	if e.Proof != nil { // Its root began with that sum.
+		return e.Proof.unavoidable()
+	}
 	return e.Market.sum(func(a *area) float64 { return e.Unavoidable[a.Index] })
 }
 

@@ -42,6 +42,8 @@ type slowCalls struct {
 	ProvenAt float64
 	// Interrupted says that an attempt has been given up for an area that turned slow.
 	Interrupted bool
+	// Anchored says that pricing has been left for a proof.
+	Anchored bool
 }
 
 func startPlanning(b *branch) stage {

@@ -117,6 +117,9 @@ func (r *Run) advance() {
 		}
 		b.advance()
 	}
+	if main := r.Branches[0]; is[*proving](main.Stage) { // It may be idle, and the others may have left it work or have ended the proof.
+		main.advance()
+	}
 	if r.mustEnd(r.Branches[0]) { // One of those steps may have found an agreement.
 		endRun(r.Branches[0])
 	}
@@ -130,7 +133,7 @@ func (r *Run) advance() {
 // version's flows do not count as one that it has found, nor does the twins' unless the user's time is over.
 func (r *Run) mustEnd(b *branch) bool {
 	return r.Failure != nil || b.Stage != nil && !is[*appraising](b.Stage) && r.timeIsUp() && !r.relieving() &&
-		(r.Budget.mustPublish() || !r.Best.Held && (!r.Best.ByTwins || r.Budget.userTimeEndsIn(0)))
+		(r.Budget.mustPublish() || is[*proving](b.Stage) || !r.Best.Held && (!r.Best.ByTwins || r.Budget.userTimeEndsIn(0)))
 }
 
 // StatesInUse names the states of an area that the run may come back to, however old they are.
@@ -141,6 +144,9 @@ func (r *Run) StatesInUse(name string) (states []uint64) {
 	}
 	if r.Equilibrium != nil && r.Equilibrium.Market.Areas[i].Plan != nil {
 		states = append(states, r.Equilibrium.Market.Areas[i].Plan.State, r.Equilibrium.Market.Areas[i].Plan.BoundState)
+	}
+	if p := r.openProof(); p != nil {
+		states = append(states, p.States[i])
 	}
 	for _, b := range r.Branches {
 		if b.Attempt.Traded { // An area may wait several rounds for its turn, in the state of an earlier best agreement.

@@ -79,7 +79,7 @@ func (r *Run) isSpike(price float64) bool {
 // branch. After the usual time, or at the last chance to publish, any one will do: the rounds are then slow, and a refusal would keep an old schedule.
 func (r *Run) converged() bool {
 	s := r.Settings.Improve
-	tried := r.Search.Gained || r.Search.Ended > s.SideAttempts || r.Search.Ended > 0 && (r.Budget.elapsed() >= s.UsualTime || r.Budget.lastChance())
+	tried := r.Search.Gained || r.hasAgreement() && r.searchedEverySchedule() || r.Search.Ended > s.SideAttempts || r.Search.Ended > 0 && (r.Budget.elapsed() >= s.UsualTime || r.Budget.lastChance())
 	return r.hasAgreement() && (tried || r.Budget.userTimeEndsIn(0) || !r.needsAnAttempt())
 }
 
@@ -102,6 +102,9 @@ func (r *Run) timeIsUp() bool {
 // area takes one of its calls, so beside one the search goes on until several in a row have gained nothing.
 func (r *Run) improvedLongEnough() bool {
 	s, budget := r.Settings.Improve, r.Budget
+	if s.MostTime < 0 && r.awaitsProof() { // Its work has an end, so a slower machine only takes longer.
+		return budget.elapsed() >= budget.part(s.MostShare) && !r.doubtful()
+	}
 	if s.MostTime >= 0 || !budget.improvedLongEnough() || !r.doubtful() {
 		return budget.improvedLongEnough()
 	}
@@ -111,6 +114,9 @@ func (r *Run) improvedLongEnough() bool {
 // exhausted reports whether so many attempts in a row have gained nothing that they have nothing left to try. Much of a wide gap
 // may be the relaxation's own, so nothing else can show that.
 func (r *Run) exhausted() bool {
+	if r.searchedEverySchedule() {
+		return true
+	}
 	s, areas := r.Settings.Improve, len(r.Names)
 	patience := s.Patience * r.Best.provenGap() / min(r.goodEnoughGap(), r.standardGap())
 	if r.doubtful() { // Most attempts are given up before a slow area has its say.

@@ -111,6 +111,25 @@ type Settings struct {
 		MismatchPrices   float64       `is:"100"`  // typical prices that a MW of mismatch counts for between agreements
 	}
 
+	// Proof is for branch and price. See journal/branch-and-price.md.
+	Proof struct {
+		MostRows       int       `is:"200"`  // ends of ties times periods; the master programme then takes some milliseconds
+		PricingCalls   int       `is:"1"`    // to slow areas or engines, after which it takes the place of pricing
+		HurriedCalls   int       `is:"8"`    // if the user's time leaves no room for so many, since its first agreements are poor
+		MostRounds     int       `is:"2500"` // over all branches, which is within what a gateway gives
+		Tolerance      float64   `is:"0.25"` // of the good-enough gap, which alone would let a MW be shed needlessly
+		StrictRounds   int       `is:"300"`  // after which the next takes its place
+		LateTolerance  float64   `is:"0.9"`
+		FirstRadius    float64   `is:"1"`  // typical prices, by which a node's multipliers may move at first
+		RadiusGrowth   float64   `is:"10"` // once the areas have nothing more to show within it
+		VainInquiries  int       `is:"4"`  // after which only the solvers' errors can keep a node's estimate from its mixture
+		LeastTolerance float64   `is:"1e-6"`
+		Roughness      float64   `is:"0.5"` // of a node's possible gain, by which its estimate may be short when it is split
+		FirstPremium   float64   `is:"300"` // typical prices for a MW outside a range, which is above the usual prices of shedding
+		PremiumGrowth  float64   `is:"10"`
+		HelpingRadii   []float64 `is:"[0.1,0.3,1,3,10]"` // typical prices from the best multipliers, at which spare workers are asked
+	}
+
 	// Consult is for the attempts in which slow areas and engines decide again. Sizes are multiples of the largest net export. See journal/when-to-stop.md.
 	Consult struct {
 		MostTries      int     `is:"3"`   // at one move

@@ -144,6 +144,8 @@ type equilibrium struct {
 	SlowGap float64
 	// Unavoidable has the residual that every plan of an area must have, if it has been asked: see gap.go.
 	Unavoidable map[int]float64
+	// Proof is nil until one has begun.
+	Proof *proof
 	// LooseBound says that the bound is too wide to tell how good any flows are: see onlyTheBoundIsLoose.
 	LooseBound bool
 	// Converged is false for an inherited market that has passed no stopping test on today's data.

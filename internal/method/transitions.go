@@ -30,6 +30,7 @@ type event int
 
 const (
 	pending    event = iota // the stage goes on
+	idle                    // it has nothing to do until another branch has
 	started                 // the run is new, or has started over
 	finished                // the stage has done what it is for
 	needsPlans              // the slow areas must be heard, or the base version's flows need new plans
@@ -62,6 +63,7 @@ var transitions = []transition{
 	{is[*keeping], needsPlans, always, startHolding},
 	{is[*keeping], stuck, always, negotiate},
 
+	{is[*pricing], needsPlans, plansComeInVain, startAnchoring},
 	{is[*pricing], needsPlans, always, startPlanning},
 	{is[*pricing], finished, needsProbe, startProbing},
 	{is[*pricing], finished, baseMayStand, startKeeping},
@@ -85,12 +87,20 @@ var transitions = []transition{
 	{confirms, finished, firmTargetsWereDear, priceWithoutTwins},
 	{confirms, finished, worthSettlingAgain, startSettlingAgain},
 	{confirms, finished, goodEnough, endRun},
+	{confirms, finished, worthAProof, startProving},
 	{confirms, finished, worthAnotherAttempt, startMoreAttempts},
 	{confirms, finished, always, endBranch},
 	{confirms, strained, always, startRelieving},
 	{confirms, stuck, holding, negotiate},
+	{confirms, stuck, worthAProof, startProving},
 	{confirms, stuck, twinsHaveFailed, priceWithoutTwins},
 	{confirms, stuck, mayRepairBase, startRepairing},
+
+	{is[*anchoring], finished, always, startProving},
+
+	{is[*proving], finished, provenGoodEnough, endRun},
+	{is[*proving], finished, worthAnotherAttempt, afterProving},
+	{is[*proving], finished, always, endBranch},
 
 	{anyStage, stuck, worthAnotherAttempt, startMoreAttempts},
 	{anyStage, stuck, always, endBranch},
@@ -130,7 +140,7 @@ func public(s stage) pb.Progress_Stage {
 		return pb.Progress_STAGE_FIX
 	case *settling:
 		return pb.Progress_STAGE_SETTLE
-	case *confirming, *closing, *scouting, *appraising:
+	case *confirming, *closing, *scouting, *proving, *appraising:
 		return pb.Progress_STAGE_CONFIRM
 	}
 	return pb.Progress_STAGE_PRICE
@@ -141,7 +151,7 @@ func public(s stage) pb.Progress_Stage {
 func (r *Run) publicStage() pb.Progress_Stage {
 	main := r.Branches[0]
 	switch stage := public(main.Stage); {
-	case stage != pb.Progress_STAGE_PRICE && !holding(main):
+	case stage != pb.Progress_STAGE_PRICE && (!holding(main) || is[*proving](main.Stage)):
 		return stage
 	case r.Attempts > 0 || r.Repricing:
 		return pb.Progress_STAGE_FIX

@@ -305,11 +305,6 @@ def test_a_scarce_hour_is_priced_within_twenty_calls(
     assert excess_cost(scarce, play(scarce, negotiator, slow, engines)) < 5e-3
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=RefusedError,
-    reason="known issue H19: a lack that whole units cause is priced like that of a scarce hour",
-)
 def test_three_engines_with_large_units_agree_within_twenty_calls(negotiator: Path) -> None:
     lumpy = load_study(Path(__file__).parent / "lumpy-engines")
     assert excess_cost(lumpy, play(lumpy, negotiator, "a1", lumpy.areas, BIDS_ONLY_MILP)) < 0.25

@@ -2,7 +2,6 @@
 
 from dataclasses import replace
 
-import pytest
 from tieline.study import load_study
 
 from bench.rehearsal import Setting, rehearse
@@ -41,11 +40,6 @@ def test_a_slow_engine_that_creeps_is_priced_in_time(tmp_path, negotiator):
     assert rehearse(load_study(tmp_path), setting).result
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=False,
-    reason="known issue W471: two minutes of scouting may not find who can shed the least",
-)
 def test_an_engine_beside_a_twin_sheds_little_more_than_it_must(tmp_path, negotiator):
     """A central solve costs 649,239, and sheds 166 MWh."""
     dear = unit(400, 50, 360, on=0, lasts=3, start=2000)

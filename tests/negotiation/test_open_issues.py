@@ -41,7 +41,6 @@ def test_two_engines_agree_within_a_hundred_calls(tmp_path, negotiator):
     assert rehearse(study, replace(setting, deadline_s=50, improve_for_s=0)).result
 
 
-@known_issue("known issue H220: on a cluster, their confirming often goes on until the deadline")
 def test_two_engines_agree_on_a_cluster(tmp_path):
     rig = Rig(tmp_path, 1, "--replicas", 1, "--bids-only", "all", "--solve-floor", 0.5)
     large_units_behind_a_ramp(study := tmp_path / "engines")
@@ -50,7 +49,6 @@ def test_two_engines_agree_on_a_cluster(tmp_path):
         assert rig.run(deadline="50s").status == 0
 
 
-@known_issue("known issue H19: a slow engine's weights grow until a ramping tie's flows only creep")
 def test_a_slow_engine_behind_a_ramp_is_priced_in_time(tmp_path, negotiator):
     units = unit(200, 40, 80, on=0), unit(300, 45, 120, start=500)
     study = study_of(
@@ -63,9 +61,6 @@ def test_a_slow_engine_behind_a_ramp_is_priced_in_time(tmp_path, negotiator):
     assert rehearse(study, replace(setting, floors_only=True, bids_only=("b",))).result
 
 
-@known_issue(
-    "known issue W17: beside an area at 40 s a call, two minutes leave some schedules 1 to 2% dear"
-)
 def test_a_wider_limit_makes_no_run_dearer_beside_a_slow_area(tmp_path, negotiator):
     assert dict(linear_trial(4061, tmp_path, negotiator)).keys() == {"published"}
 

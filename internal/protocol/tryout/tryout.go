@@ -10,9 +10,17 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 )
 
+// MostAlternatives is how many an area gives in one run. Each shows a little more of its costs.
+const MostAlternatives = 3000
+
+// IsAlternative reports whether a task asks for one of several plans, among which the coordinator chooses.
+func IsAlternative(task *pb.Task) bool {
+	return task != nil && (task.ExpectedResidual != nil || task.GetAlternative() != nil)
+}
+
 // Blurred returns what may leave of the answer to a task. End prices leave only if the task asks for them.
 func Blurred(task *pb.Task, answer *pb.Answer) *pb.Answer {
-	if !task.GetConfirm().GetAfresh() {
+	if !task.GetConfirm().GetAfresh() && !IsAlternative(task) {
 		return answer
 	}
 	blurred := proto.CloneOf(answer)

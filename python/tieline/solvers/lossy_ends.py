@@ -39,6 +39,10 @@ class LossyEnds:
         builder.add(shared, ways)
         builder.add(shared, self.is_outward, [-most_mw[0], most_mw[1]])
 
+    def add_to(self, builder: Builder, rows: Ints) -> None:
+        """Add the losses at all these ends to one row for each period."""
+        builder.add(rows, self._ways, self._shares[self._lossy])
+
     def direct(self, program: Program, directions: Floats | None) -> None:
         """Apply directions as in Terms, in place of any earlier ones."""
         signs = np.zeros(self._sums.shape) if directions is None else directions[self._lossy]

@@ -7,10 +7,11 @@ from typing import Self
 
 import numpy as np
 
+from tieline.area.engines.alternatives import alternatives_of, ranges_of, value_of
 from tieline.area.engines.appraisal import REACH_MW, Appraiser
 from tieline.area.engines.branching import whole_unit_bound
 from tieline.area.engines.dive import Diver, Node
-from tieline.area.engines.engine import NOISE_MW, Bounds, Offer, Optimum, Redispatch
+from tieline.area.engines.engine import NOISE_MW, Alternative, Bounds, Offer, Optimum, Redispatch
 from tieline.area.engines.offers import commit_against_bids, makes_offers, net_exports_mw
 from tieline.area.engines.recommit import (
     advance_and_mend,
@@ -36,7 +37,9 @@ from tieline.common.arrays import Bools, Floats
 from tieline.solvers.backed import BackedDispatcher, BackedRelaxation
 from tieline.solvers.columns.reach import least_exports
 from tieline.solvers.outlets import with_outlets
+from tieline.solvers.plain.whole_units import WholeUnitModel
 from tieline.solvers.problem import AreaProblem, without_costs
+from tieline.solvers.program import InfeasibleError, SolverError, TimeLimitError
 from tieline.solvers.relaxation import (
     FREE,
     OFF,
@@ -75,6 +78,7 @@ class BuiltinEngine:
         self.decisions = len(self._problem.units)
         self._is_large = self._problem.size >= settings.dispatched_unit_periods
         self.can_ignore_costs = True
+        self.alternatives = alternatives_of(self._problem, settings)
         consents = not inputs.own and inputs.file.share_offers
         self.makes_offers = consents and makes_offers(self._problem, settings)
 
@@ -83,6 +87,7 @@ class BuiltinEngine:
         twin = copy(self)
         vars(twin).pop("_appraiser", None)
         vars(twin).pop("_redispatcher", None)
+        vars(twin).pop("_whole_units", None)
         for name in ("_solver", "_searcher"):
             if isinstance(solver := vars(twin).pop(name, None), HasTwins):
                 vars(twin)[name] = solver.twin()
@@ -193,6 +198,20 @@ class BuiltinEngine:
             fixings = on.astype(np.int8)
         return Offer(net_exports_mw(self._searcher, self.terms, task, fixings), on)
 
+    def alternative(self, task: Task) -> Alternative | None:
+        if not self.alternatives:
+            return None
+        ranges, limit_s = (
+            ranges_of(task.alternative, self.terms),
+            self._settings.alternative_search_s,
+        )
+        try:
+            found = self._whole_units.solve(ranges, task.typical_price, limit_s)
+        except (InfeasibleError, TimeLimitError, SolverError):
+            return None
+        value = found.cost + value_of(ranges, self._problem.ties, found.exports_mw)
+        return Alternative(found.exports_mw, found.on, value, found.bound)
+
     def nearest_plan(self, terms: Terms, on: Bools, task: ConfirmTask, search_s: float) -> Optimum:
         diver = self._diver(terms, task.seed, search_s)
         try:
@@ -212,6 +231,10 @@ class BuiltinEngine:
     @cached_property
     def _solver(self) -> Relaxation:
         return choose_solver(self._solver_name)(self._problem)
+
+    @cached_property
+    def _whole_units(self) -> WholeUnitModel:
+        return WholeUnitModel(self._problem)
 
     @cached_property
     def _appraiser(self) -> Appraiser:

@@ -58,6 +58,15 @@ class Offer(NamedTuple):
     on: Bools  # its latest integral unit commitment
 
 
+class Alternative(NamedTuple):
+    """A plan with whole units. Its value is its cost, plus that of its exports at some multipliers."""
+
+    exports_mw: Floats
+    on: Bools
+    value: float
+    bound: float | None  # proven, on the value of any plan within the ranges that were asked for
+
+
 class Engine(Protocol):
     """One run's model of an area. It keeps only warm starts: the State travels with each job."""
 
@@ -72,6 +81,7 @@ class Engine(Protocol):
     """If not, `end_prices` would hold up the call that makes a plan."""
     can_ignore_costs: bool
     """If not, `least_exports` holds only up to some price, and proves nothing."""
+    alternatives: Answer.Alternatives.ValueType
 
     def solve(self, terms: Terms, fixings: Fixings) -> Optimum:
         """Solve the convex relaxation under the fixings."""
@@ -120,6 +130,10 @@ class Engine(Protocol):
 
     def offer(self, task: Task, on: Bools) -> Offer:
         """Answer an OfferTask, starting from the unit commitment `on`."""
+        ...
+
+    def alternative(self, task: Task) -> Alternative | None:
+        """Answer an AlternativeTask, if that can be done."""
         ...
 
     def nearest_plan(self, terms: Terms, on: Bools, task: ConfirmTask, search_s: float) -> Optimum:

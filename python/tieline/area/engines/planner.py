@@ -11,6 +11,7 @@ from tieline.area.model.plan import Plan
 from tieline.common.arrays import Bools, Floats
 from tieline.common.solver_interface import Bid, Call, Dispatch, Step
 from tieline.solvers.problem import TieEnd
+from tieline.v1.border_pb2 import Answer
 
 
 @dataclass(frozen=True)
@@ -87,6 +88,7 @@ class Planner(Protocol):
     ties: Sequence[TieEnd]
     terms: TermsReader
     has_network: bool
+    alternatives: Answer.Alternatives.ValueType
     first_limit_s: float
     """The most time that a call gets until it has given up."""
 

@@ -6,7 +6,7 @@ from typing import Self
 import numpy as np
 
 from tieline.area.engines.builtin_engine import BuiltinEngine
-from tieline.area.engines.engine import Bounds, Engine, Offer, Optimum, Redispatch
+from tieline.area.engines.engine import Alternative, Bounds, Engine, Offer, Optimum, Redispatch
 from tieline.area.engines.own.engine import OwnEngine
 from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.engines.translated_engine import engine_for_own_file
@@ -55,7 +55,7 @@ class Correction:
 
 
 class Twin:
-    """An engine that never fixes a unit, and so never makes a plan."""
+    """An engine that fixes units only for an alternative, and whose plans are never published."""
 
     makes_offers = False
 
@@ -65,6 +65,8 @@ class Twin:
         self.status_if_rejected = model.status_if_rejected
         self.can_ignore_costs, self.appraises_quickly = model.can_ignore_costs, True
         self.correction = Correction(np.zeros(self.terms.shape))
+        self.alternatives = model.alternatives
+        self._is_approximate = is_approximate(inputs)
 
     def solve(self, terms: Terms, fixings: Fixings) -> Optimum:
         prices, scale = self.correction.prices, self.correction.scale
@@ -145,6 +147,9 @@ class Twin:
 
     def offer(self, task: Task, on: Bools) -> Offer:
         return Offer(np.empty(0), on)
+
+    def alternative(self, task: Task) -> Alternative | None:
+        return None if self._is_approximate else self._model.alternative(task)
 
     def nearest_plan(self, terms: Terms, on: Bools, task: ConfirmTask, search_s: float) -> Optimum:
         raise AssertionError("only the engine's plan is ever confirmed")

@@ -9,7 +9,7 @@ import numpy as np
 
 from tieline.area.engines.appraisal import unless_it_fails
 from tieline.area.engines.builtin_engine import BuiltinEngine
-from tieline.area.engines.engine import NOISE_MW, Engine, Optimum
+from tieline.area.engines.engine import NOISE_MW, Alternative, Engine, Optimum
 from tieline.area.engines.own.engine import NoPlanError
 from tieline.area.engines.patience import Attempt, relative_gap, until_good
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS
@@ -61,6 +61,7 @@ class Tasks:
             "transit": self._transit,
             "appraise": self._appraise,
             "dispatch": self._dispatch,
+            "alternative": self._alternative,
         }[job.task.WhichOneof("kind") or ""]
         try:
             return answer(job.task, state)
@@ -69,11 +70,16 @@ class Tasks:
             error.doubt(relaxed=state.cost < np.inf, whole=bool(whole))
             raise
 
+    def alternatives(self, task: Task) -> Answer.Alternatives.ValueType:
+        return self._engine.alternatives
+
     def beside_twin(self, job: Job, twin: State) -> FinishJobRequest:
         """Probe, keep or confirm, with a residual against the twin's bound."""
         task, state = job.task, State.blank(self._engine.decisions, *self._terms.shape)
         state = state.or_from(job.state)
         state = replace(state, bound=twin.bound, bound_multipliers=twin.bound_multipliers)
+        if twin.plan.size:  # The twin has chosen the units.
+            state = replace(state, on=twin.on)
         self._terms = reader = self._engine.terms.for_task(task, state.bound_multipliers)
         source = Answer.SOURCE_REDISPATCH
         if task.HasField("keep"):
@@ -129,7 +135,7 @@ class Tasks:
         prices = prices_only(state.bound_multipliers, self._terms.shortfall_price(task))
         residual = task.bound.attained_residual
         bound = self._prover.whole_unit_bound(prices, residual, task.search_seconds or np.inf)
-        return float(Context(2, ROUND_FLOOR).create_decimal(max(bound - state.bound, 0.0)))
+        return _round_down(max(bound - state.bound, 0.0))
 
     def _with_bound(
         self, task: Task, multipliers: Floats, state: State, found: float | None = None
@@ -175,6 +181,10 @@ class Tasks:
         answer = Answer(offered_mw=offer.net_exports_mw.flat)
         answer.no_solver_call = not answer.offered_mw
         return solved(replace(state, on=offer.on), answer)
+
+    def _alternative(self, task: Task, state: State) -> FinishJobRequest:
+        found = self._prover.alternative(task)
+        return alternative(task, replace(state, on=found.on) if found else state, found)
 
     def _settle(self, task: Task, state: State) -> FinishJobRequest:
         terms = self._terms.quadratic(task, task.settle.terms)
@@ -277,7 +287,7 @@ class Tasks:
         change = state.residual() - state.confirmed_residual
         if self._engine.makes_offers and np.isfinite(change):  # Its offers reveal far more anyway.
             reply.answer.residual_change = float(f"{change:.2g}")
-        return reply
+        return with_change(reply, task, state)
 
     def _keep(self, task: Task, state: State) -> FinishJobRequest:
         relaxed = None
@@ -341,6 +351,25 @@ def confirmed(state: State, answer: Answer, plan: Plan, *, remember: bool) -> Fi
     return reply
 
 
+def alternative(task: Task, state: State, found: Alternative | None) -> FinishJobRequest:
+    """Answer an AlternativeTask. Values count from the state's bound, so no cost leaves."""
+    if found is None or state.bound == -np.inf:
+        return FinishJobRequest(answer=Answer(status=Answer.STATUS_NO_ALTERNATIVE))
+    expected = state.bound + task.expected_residual
+    answer = Answer(exports_mw=_flat(found.exports_mw))
+    answer.residual_change = round_up(found.value - expected, -np.inf)
+    if found.bound is not None:
+        answer.least_change = _round_down(found.bound - expected)
+    return solved(state, answer)
+
+
+def with_change(reply: FinishJobRequest, task: Task, state: State) -> FinishJobRequest:
+    """Complete the answer with a valid plan, if that was asked for as an alternative."""
+    if task.HasField("expected_residual") and state.bound > -np.inf:
+        reply.answer.residual_change = round_up(state.residual() - task.expected_residual, -np.inf)
+    return reply
+
+
 def kept(
     inputs: AreaInputs,
     standing: tuple[float, Floats] | None,
@@ -381,6 +410,10 @@ def _plans_residual(state: State) -> float:
 def round_up(residual: float, least: float = 0.0) -> float:
     """Round up to two digits, which keeps the gap bound valid and blurs the exact costs."""
     return float(Context(2, ROUND_CEILING).create_decimal(max(residual, least)))
+
+
+def _round_down(bound: float) -> float:
+    return float(Context(2, ROUND_FLOOR).create_decimal(bound))
 
 
 def _gap(task: Task, state: State, found: Optimum) -> float | None:

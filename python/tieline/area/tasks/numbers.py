@@ -12,7 +12,7 @@ from tieline.common.engine_error import EngineError
 from tieline.study.meshed import meshed_ties
 from tieline.v1.border_pb2 import Brief, Task
 
-_BY_PERIOD = {"net_weights", "margins_mw"}
+_BY_PERIOD = {"net_weights", "margins_mw", "draw_multipliers", "low_draw_mw", "high_draw_mw"}
 _ROWS_OF_PERIODS = {"shifts", "edges_mw"}  # All other lists of numbers are tables.
 _MAY_BE_INFINITE = {"search_seconds", "attained_residual", "least_unit_mw"}
 _OPTIONAL = {
@@ -47,7 +47,10 @@ def _faults(
         elif field.type == field.TYPE_DOUBLE:
             numbers = np.array(value, dtype=float, ndmin=1)
             bad = np.isnan(numbers) if name in _MAY_BE_INFINITE else ~np.isfinite(numbers)
-            if name.endswith(("_weights", "premiums", "_seconds")) or name == "typical_price":
+            if (
+                name.endswith(("_weights", "premium", "premiums", "_seconds"))
+                or name == "typical_price"
+            ):
                 bad |= numbers < 0
             if bad.any():
                 yield f"{path} has {numbers[bad][0]}"

@@ -85,6 +85,11 @@ class TwinnedTasks:
             log.exception("the run goes on without the area's twin")
             return _declined(Answer.STATUS_TWIN_FAILED, f"the twin failed: {error.__cause__}")
 
+    def alternatives(self, task: Task) -> Answer.Alternatives.ValueType:
+        if task.without_twin:
+            return self._engine.alternatives(task)
+        return Answer.ALTERNATIVES_UNSPECIFIED if self._approximate else self._twin.alternatives
+
     def _proves_for_engine(self, task: Task) -> bool:
         takes_bids = isinstance(self._engine, PlansOnlyTasks)
         return takes_bids and not (self._approximate or task.bound.attained_residual)
@@ -108,8 +113,10 @@ class TwinnedTasks:
         return _remembering(reply, memory._replace(twin=reply.state))
 
     def _by_engine(self, task: Task, memory: Memory) -> FinishJobRequest:
-        job = Job(task=task, state=memory.engine)
-        reply = self._engine.beside_twin(job, State.from_bytes(memory.twin))
+        job, twin = Job(task=task, state=memory.engine), State.from_bytes(memory.twin)
+        if task.HasField("expected_residual") and not task.confirm.afresh:
+            twin = self._with_plan(task, twin)
+        reply = self._engine.beside_twin(job, twin)
         answer, state = reply.answer, State.from_bytes(reply.state)
         answer.source = answer.source or Answer.SOURCE_ENGINE
         answer.unproven = self._approximate or (bool(reply.plan_json) and _beats_bound(state))
@@ -119,6 +126,13 @@ class TwinnedTasks:
         ):  # It would show any cost that the twin lacks.
             answer.residual = 0
         return _remembering(reply, memory._replace(engine=reply.state))
+
+    def _with_plan(self, task: Task, twin: State) -> State:
+        """The engine is to start from the unit commitment of the twin's alternative."""
+        terms = self._twin.terms.for_task(task, twin.bound_multipliers).exact(task)
+        found = self._twin.solve(terms, twin.on.astype(np.int8))
+        plan = np.frombuffer(found.plan().to_json(), np.uint8)
+        return replace(twin, plan=plan, planned_mw=found.exports_mw)
 
     def _probe(self, task: Task, memory: Memory) -> FinishJobRequest:
         reply = self._by_engine(task, memory)

@@ -59,6 +59,7 @@ class OwnEngine:
     # The solver called the plan feasible, so other targets would not help.
     status_if_rejected = Answer.STATUS_SOLVER_FAILED
     makes_offers = False
+    alternatives = Answer.ALTERNATIVES_UNSPECIFIED
 
     def __init__(self, inputs: AreaInputs) -> None:
         self._model = OwnModel(inputs)
@@ -140,6 +141,9 @@ class OwnEngine:
     def offer(self, task: Task, on: Bools) -> Offer:
         """An offer takes dozens of solves, which an operator's solver is spared."""
         return Offer(np.empty(0), on)
+
+    def alternative(self, task: Task) -> None:
+        """It gives none."""
 
     def nearest_plan(
         self,

@@ -1,0 +1,142 @@
+package method
+
+import (
+	"math"
+	"slices"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/branchprice"
+	"tieline/internal/method/table"
+)
+
+// A candidate is a mixture whose flows are being tried. First the quick solvers and the twins say what they really cost. If they may
+// still be the cheapest so far, every area then confirms them. Otherwise the node is split where the mixture misled the most.
+type candidate struct {
+	// Mixture has only flows if they are not a node's.
+	Mixture *branchprice.Mixture
+	Premium float64
+	// By area: its plan for those flows, if it has given one, and the state that has it.
+	Plans  []branchprice.Column
+	States []uint64
+	// Tried and Confirming say which rounds have been opened.
+	Tried, Confirming bool
+}
+
+func newCandidate(b *branch, mixture *branchprice.Mixture, premium float64) *candidate {
+	b.Market.setFlows(mixture.FlowsMW)
+	for _, a := range b.Market.Areas {
+		a.Confirmed, a.Shortfall = false, nil
+	}
+	return &candidate{Mixture: mixture, Premium: premium, Plans: make([]branchprice.Column, len(b.Market.Areas)), States: slices.Clone(b.run.Equilibrium.Proof.States)}
+}
+
+// triesFirst is false if an area's confirming would only repeat the call.
+func (r *Run) triesFirst(a *area) bool { return !a.IntegerOnly && !r.dearToAsk(a) }
+
+func (k *candidate) step(b *branch, s *proving, n *branchprice.Node) {
+	r, m, p := b.run, b.Market, b.run.Equilibrium.Proof
+	switch {
+	case !k.Tried:
+		k.Tried = true
+		b.askForAlternatives(r.triesFirst, func(a *area) *pb.Task { return k.tryingTask(b, a) })
+		return
+	case !k.Confirming && k.promises(b):
+		k.Confirming = true
+		b.askForAlternatives(func(*area) bool { return true }, func(a *area) *pb.Task { return k.confirmingTask(b, a) })
+		return
+	case k.Confirming && m.every(confirmed) && m.mismatchMW() <= toleratedMW && r.consider(b, m):
+		if m.mismatchMW() <= 2*firmMW { // Otherwise it owes some of its cost to the tolerance.
+			p.Cheapest = min(p.Cheapest, k.cost(b))
+		}
+		r.Search.Gained = r.Search.Gained || b.Attempt.Gained
+	case len(b.Calls) > 0 || b.Stage == nil: // The areas are checking their lines, or the run has started over.
+		return
+	}
+	r.Search.Ended++
+	b.Attempt.Holding = false
+	if s.Candidate = nil; n != nil && k.Mixture.Areas != nil && p.Cheapest-k.Mixture.Cost > r.proofTolerance()/2 {
+		k.split(b, n)
+	}
+}
+
+// expected is the area's cost in the mixture, as a residual at some multipliers.
+func (k *candidate) expected(a *area, multipliers table.Table, targetsMW table.Table) float64 {
+	if k.Plans[a.Index].MW != nil {
+		return k.Plans[a.Index].Cost + multipliers.Dot(targetsMW)
+	}
+	if k.Mixture.Areas == nil {
+		return 0
+	}
+	return k.Mixture.Areas[a.Index].Cost + multipliers.Dot(targetsMW)
+}
+
+func (k *candidate) tryingTask(b *branch, a *area) *pb.Task {
+	c := b.run.Coupling
+	lowMW, highMW := (&branchprice.Node{}).Ranges(c, a.Index)
+	copy(lowMW, a.Terms.ExportsMW)
+	copy(highMW, a.Terms.ExportsMW)
+	multipliers := append(slices.Clip(a.BoundMultipliers), make([]float64, c.Periods))
+	return b.alternativeTask(a, multipliers, lowMW, highMW, k.Premium, k.expected(a, a.BoundMultipliers, a.Terms.ExportsMW))
+}
+
+func (k *candidate) confirmingTask(b *branch, a *area) *pb.Task {
+	expected := k.expected(a, a.BoundMultipliers, a.Terms.ExportsMW)
+	return &pb.Task{FromState: k.States[a.Index], ExpectedResidual: &expected, Kind: &pb.Task_Confirm{Confirm: &pb.ConfirmTask{
+		TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: a.BoundMultipliers.Flatten(),
+		Premiums: everywhere(len(a.Ends), b.run.Coupling.Periods, k.Premium).Flatten(), Afresh: k.Plans[a.Index].MW == nil,
+	}}}
+}
+
+func (k *candidate) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer, column branchprice.Column) {
+	k.Plans[a.Index], k.States[a.Index] = column, answer.GetState()
+	if task.GetConfirm() != nil && column.MW != nil {
+		b.Market.recordPlan(a, task, answer)
+		a.Residual, a.Refinement = column.Cost+a.BoundMultipliers.Dot(column.MW), 0
+	}
+}
+
+// missedMW is infinite if the area has been asked in vain.
+func (k *candidate) missedMW(r *Run, a *area) float64 {
+	if plan := k.Plans[a.Index]; plan.MW != nil {
+		return a.Terms.ExportsMW.Minus(plan.MW).Largest()
+	} else if k.Confirming || r.triesFirst(a) {
+		return math.Inf(1)
+	}
+	return 0
+}
+
+// cost takes an area that has not been asked to cost what it does in the mixture.
+func (k *candidate) cost(b *branch) float64 {
+	return b.Market.sum(func(a *area) float64 { return k.expected(a, nil, nil) })
+}
+
+func (k *candidate) promises(b *branch) bool {
+	r, p := b.run, b.run.Equilibrium.Proof
+	met := b.Market.every(func(a *area) bool { return k.missedMW(r, a) <= firmMW })
+	return met && (k.Mixture.Areas == nil || k.cost(b) < p.Cheapest-r.proofTolerance()/4)
+}
+
+// split chooses the area whose plan is the dearest beside its share of the mixture, counting the premium for a miss.
+func (k *candidate) split(b *branch, n *branchprice.Node) {
+	r, p := b.run, b.run.Equilibrium.Proof
+	var best branchprice.Split
+	highest, missed := math.Inf(-1), false
+	for i, a := range b.Market.Areas {
+		share, missedMW := k.Mixture.Areas[i], k.missedMW(r, a)
+		loss := k.expected(a, nil, nil) - share.Cost
+		if missedMW > firmMW {
+			loss, missed = k.Premium*missedMW, true
+		}
+		if split, found := p.Tree.SplitFor(i, share, k.Plans[i].MW); found && loss > highest {
+			best, highest = split, loss
+		}
+	}
+	switch {
+	case highest > 0:
+		p.Tree.Split(n, best)
+	case missed:
+		p.raisePremium(n, r.Settings)
+	default: // An engine has not found again what it once did, or the flows cannot be delivered.
+		p.giveUp(n)
+	}
+}

@@ -1,0 +1,189 @@
+package method
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/branchprice"
+	"tieline/internal/method/table"
+)
+
+// A proof is a search of all the schedules of a tiny study by branch and price. It belongs to an equilibrium, since each area
+// counts its costs from the bound that it proved there. The stage in prove.go works on it. journal/branch-and-price.md has the measurements.
+type proof struct {
+	Tree *branchprice.Tree
+	// States has, by area, the one that holds that bound. Every alternative starts from it.
+	States []uint64
+	// Offset turns the sum of those costs into a gap as in gap.go.
+	Offset float64
+	// Cheapest is that sum for the cheapest agreement, or infinite.
+	Cheapest float64
+	// FirstMW has flows to be tried before any others, until a branch takes them. FirstIsHeld says that they are the base version's.
+	FirstMW     table.Table
+	FirstIsHeld bool
+	Rounds      int
+	// Over says that no branch works on it any more, and Incomplete that some part of the tree was given up.
+	Over, Incomplete bool
+}
+
+// canProve reports whether every area gives alternatives, and the master programme is small.
+func (m *market) canProve(r *Run) bool {
+	rows := 0
+	for _, a := range m.Areas {
+		if rows += len(a.Ends) * m.coupling.Periods; a.Alternatives == pb.Answer_ALTERNATIVES_UNSPECIFIED && !r.isHeld(a.Index) {
+			return false
+		}
+	}
+	return 0 < rows && rows <= m.settings.Proof.MostRows
+}
+
+// worthAProof holds once in the life of an equilibrium, in place of the first attempts to improve.
+func worthAProof(b *branch) bool {
+	return b.isMain() && b.run.awaitsProof() && !b.run.timeIsUp()
+}
+
+func newProof(r *Run, m *market) *proof {
+	s, bound := r.Settings.Proof, table.Each(m.Areas, func(a *area) table.Table { return a.BoundMultipliers })
+	p := &proof{Offset: m.coupling.Bound(bound, m.BoundLimitPrices), Cheapest: math.Inf(1)}
+	root := branchprice.Node{Bound: r.Equilibrium.unavoidable() - p.Offset, Estimate: math.Inf(-1), Premium: s.FirstPremium * m.TypicalPrice}
+	var areas []branchprice.Area
+	for _, a := range m.Areas {
+		own := branchprice.Area{ByDraw: a.Alternatives == pb.Answer_ALTERNATIVES_BY_DRAW, SplitsDraw: !a.IntegerOnly && a.Ties > 1}
+		center := table.Of(len(a.Ends)+1, m.coupling.Periods, func(i, t int) float64 {
+			switch isDraw := i == len(a.Ends); {
+			case own.ByDraw && isDraw:
+				return a.BoundMultipliers[:a.Ties].Net(t) / float64(a.Ties)
+			case own.ByDraw || isDraw:
+				return 0
+			}
+			return a.BoundMultipliers[i][t]
+		})
+		areas, root.Center, p.States = append(areas, own), append(root.Center, center), append(p.States, a.State)
+	}
+	if p.Tree = branchprice.New(areas, root, m.TypicalPrice, s.FirstRadius*m.TypicalPrice); r.Best == nil {
+		p.FirstMW, p.FirstIsHeld = r.Base.FlowsMW, true
+		return p
+	}
+	if p.FirstMW, p.FirstIsHeld = r.Best.FlowsMW, r.Best.Held; !r.Best.EarlierBounds {
+		p.Cheapest = r.LeastGap - p.Offset
+	}
+	r.Best.Score = max(r.Best.Score, r.Best.GapBound+r.proofTolerance()) // The same flows must win once their gap is known more finely.
+	return p
+}
+
+// openProof returns the one that is under way, or nil.
+func (r *Run) openProof() *proof {
+	if e := r.Equilibrium; e != nil && e.Proof != nil && !e.Proof.Over {
+		return e.Proof
+	}
+	return nil
+}
+
+// awaitsProof reports whether one is under way, or is yet to come.
+func (r *Run) awaitsProof() bool {
+	e := r.Equilibrium
+	return r.openProof() != nil || e.Proof == nil && e.Market.canProve(r)
+}
+
+// searchedEverySchedule reports whether a proof has ended with an agreement, and has left nothing to try.
+func (r *Run) searchedEverySchedule() bool {
+	p := r.Equilibrium.Proof
+	return p != nil && r.Best != nil && len(p.Tree.Nodes) == 0 && !p.Incomplete
+}
+
+func provenGoodEnough(b *branch) bool { return pricesHaveConverged(b) && goodEnough(b) }
+
+// proofTolerance is the gain for which a node is no longer searched.
+func (r *Run) proofTolerance() float64 {
+	s := r.Settings.Proof
+	share := s.Tolerance
+	if r.Equilibrium.Proof != nil && r.Equilibrium.Proof.Rounds >= s.StrictRounds {
+		share = s.LateTolerance
+	}
+	return max(share*r.goodEnoughGap(), s.LeastTolerance*r.Equilibrium.ValueTraded)
+}
+
+// unavoidable is the part of every agreement's gap that the tree has accounted for.
+func (p *proof) unavoidable() float64 {
+	bound, _ := p.Tree.Lowest()
+	return min(bound, p.Cheapest) + p.Offset
+}
+
+// prune closes the nodes that can gain nothing, and passes the bound on to the best agreement.
+func (p *proof) prune(r *Run) {
+	for _, n := range slices.Clone(p.Tree.Nodes) {
+		if n.Estimate >= p.Cheapest-r.proofTolerance() {
+			p.Tree.Close(n)
+		}
+	}
+	if r.Best != nil && !r.Best.EarlierBounds {
+		r.Best.Unavoidable = r.Equilibrium.unavoidable()
+	}
+}
+
+// pricesHaveConverged is pricing's stopping test, for a proof that has taken its place. Some mixture of all the columns
+// must cost little more than the areas' answers show to be the least.
+func (p *proof) pricesHaveConverged(r *Run) bool {
+	s, root := r.Settings.Price, *p.Tree.Nodes[0]
+	root.Splits, root.Directions = nil, nil
+	mixture, err := p.Tree.Mix(r.Coupling, &root)
+	_, estimate := p.Tree.Lowest()
+	return err == nil && mixture.PremiumMW == 0 && mixture.Cost-estimate <= s.ResidualTolerance*s.MostLeniency*r.Equilibrium.Market.pricingScale()
+}
+
+func (p *proof) giveUp(n *branchprice.Node) {
+	p.Tree.Close(n)
+	p.Incomplete = true
+}
+
+// raisePremium gives a node up if that is already as high as the solvers can bear.
+func (p *proof) raisePremium(n *branchprice.Node, s *Settings) {
+	if n.Premium *= s.Proof.PremiumGrowth; n.Premium > mostPremium*p.Tree.Price {
+		p.giveUp(n)
+	}
+}
+
+// lowestNode returns the one with the lowest estimate among some, or nil. Of equal ones it takes the newest.
+func (p *proof) lowestNode(among func(*branchprice.Node) bool) (lowest *branchprice.Node) {
+	for _, n := range p.Tree.Nodes {
+		if among(n) && (lowest == nil || n.Estimate <= lowest.Estimate) {
+			lowest = n
+		}
+	}
+	return lowest
+}
+
+// anchoring leads from pricing straight to a proof. Whole plans may swing about any prices, and in a tiny study each further
+// call is better spent on a column. The areas prove their bounds at the prices that there are, which have passed no test.
+type anchoring struct{ Test *stoppingTest }
+
+// plansComeInVain holds once in a run.
+func plansComeInVain(b *branch) bool {
+	r, m, calls := b.run, b.Market, b.run.Settings.Proof.PricingCalls
+	if hurried := r.Settings.Proof.HurriedCalls; r.Budget.userTimeEndsIn(time.Duration(hurried) * max(r.Budget.slowestCall(), r.Budget.lastRound())) {
+		calls = hurried
+	}
+	planned := m.every(func(a *area) bool { return called(a) || a.Plan != nil })
+	return r.SlowCalls.Count >= calls && !r.SlowCalls.Anchored && planned && !m.short() && !r.hasAgreement() && len(b.Calls) == 0 && m.canProve(r)
+}
+
+func startAnchoring(b *branch) stage {
+	b.run.SlowCalls.Anchored = true
+	return &anchoring{}
+}
+
+func (s *anchoring) step(b *branch) event {
+	if s.Test == nil {
+		s.Test = askForBounds(b, 0, nil)
+		return pending
+	}
+	b.run.Equilibrium, b.run.Best = s.Test.equilibrium(b.Market), nil
+	b.run.Equilibrium.Converged = false
+	return finished
+}
+
+func (*anchoring) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
+	(&pricing{}).learn(b, a, task, answer)
+}

@@ -1,0 +1,210 @@
+package method
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/branchprice"
+	"tieline/internal/method/simplex"
+	"tieline/internal/method/table"
+)
+
+// proving is the stage in which a branch works on one node of the proof's tree after another. All of a run's branches do so
+// side by side, and each has an area's spare worker if there is one. In a node it asks for columns until the mixture is near to the
+// node's estimate. It then tries the mixture's flows, which gives an agreement or shows where to split.
+//
+// The nodes stay in the tree meanwhile, so a branch that is lost takes nothing with it.
+type proving struct {
+	// Node is the one that it works on, or zero. Helps says that another branch has it, and this one only asks for columns.
+	Node  int
+	Helps bool
+	// Vain counts its inquiries in a row that have brought no better column.
+	Vain int
+	// At most one of these is under way.
+	Inquiry   *inquiry
+	Candidate *candidate
+}
+
+// startProving has the side branches join in.
+func startProving(b *branch) stage {
+	r := b.run
+	stopAll(r.Branches[1:])
+	r.Branches = r.Branches[:1]
+	r.Attempts = max(r.Attempts, 1)
+	b.begin(attempt{Number: r.Attempts})
+	if b.returnToEquilibrium(); r.Equilibrium.Proof == nil {
+		r.Equilibrium.Proof = newProof(r, b.Market)
+	}
+	presumeSlowAreas(b)
+	for range r.Settings.Improve.SideAttempts {
+		side := b.fork()
+		side.begin(b.Attempt)
+		side.Stage = &proving{}
+	}
+	return &proving{}
+}
+
+// afterProving turns to the usual attempts, for a study that was too hard.
+func afterProving(b *branch) stage {
+	stopAll(b.run.Branches[1:])
+	if b.run.Branches = b.run.Branches[:1]; !pricesHaveConverged(b) {
+		b.run.Repricing = true
+		return returnToPricing(b)
+	}
+	return startMoreAttempts(b)
+}
+
+func (s *proving) step(b *branch) event {
+	r, p := b.run, b.run.Equilibrium.Proof
+	switch n := p.Tree.Node(s.Node); {
+	case s.Inquiry != nil:
+		s.Inquiry.step(b, s, n)
+	case s.Candidate != nil:
+		s.Candidate.step(b, s, n)
+	case len(p.Tree.Nodes) == 0 || p.Rounds >= r.Settings.Proof.MostRounds:
+		if !b.isMain() || slices.ContainsFunc(r.Branches, confirmsACandidate) && !r.goodEnough() {
+			return idle
+		}
+		p.Over, r.Equilibrium.Converged = true, r.Equilibrium.Converged || r.searchedEverySchedule()
+		return finished
+	case p.FirstMW != nil:
+		s.Candidate, p.FirstMW = newCandidate(b, &branchprice.Mixture{FlowsMW: p.FirstMW}, p.Tree.Nodes[0].Premium), nil
+		b.Attempt.Holding = p.FirstIsHeld
+	case n != nil && !s.Helps:
+		s.work(b, n)
+	case !s.takeNode(b):
+		return idle
+	}
+	if r.openProof() == p {
+		p.prune(r)
+	}
+	return pending
+}
+
+func confirmsACandidate(b *branch) bool {
+	s, proves := b.Stage.(*proving)
+	return proves && s.Candidate != nil && s.Candidate.Confirming
+}
+
+// takeNode reports whether it has found any work.
+func (s *proving) takeNode(b *branch) bool {
+	r, p := b.run, b.run.Equilibrium.Proof
+	*s = proving{}
+	isFree := func(n *branchprice.Node) bool {
+		return !slices.ContainsFunc(r.Branches, func(other *branch) bool {
+			own, proves := other.Stage.(*proving)
+			return proves && own.Node == n.ID && !own.Helps
+		})
+	}
+	if n := p.lowestNode(isFree); n != nil {
+		s.Node = n.ID
+		return true
+	}
+	if b.isMain() || !b.Market.some(r.dearToAsk) {
+		return false
+	}
+	// A slow area's spare workers would stand idle. Each is asked at multipliers within another distance of the best ones.
+	n, radii := p.lowestNode(func(*branchprice.Node) bool { return true }), r.Settings.Proof.HelpingRadii
+	s.Node, s.Helps = n.ID, true
+	s.Inquiry = newInquiry(b, n, p.Tree.Near(r.Coupling, n, radii[int(b.Number-1)%len(radii)]*p.Tree.Price))
+	return true
+}
+
+// work takes the next step in the branch's node.
+func (s *proving) work(b *branch, n *branchprice.Node) {
+	r, p := b.run, b.run.Equilibrium.Proof
+	if !p.Tree.HasColumns() {
+		s.Inquiry = newInquiry(b, n, n.Center)
+		return
+	}
+	mixture, err := p.Tree.Mix(r.Coupling, n)
+	if errors.Is(err, simplex.ErrInfeasible) && len(n.Directions) > 0 {
+		n.Bound, n.Estimate = math.Inf(1), math.Inf(1)
+		p.Tree.Close(n)
+		return
+	} else if err != nil {
+		p.giveUp(n)
+		return
+	}
+	// No more columns can close a node whose mixture is clearly cheaper than the agreement, so that need not be exact. Nor need one
+	// that pays a premium, once it is plain that any mixture would.
+	slack, gain := r.proofTolerance()/2, p.Cheapest-mixture.Cost
+	rough := r.Settings.Proof.Roughness * gain
+	if mixture.PremiumMW > 0 {
+		rough = min(rough, n.Premium*mixture.PremiumMW/4)
+	} else if math.IsInf(gain, 1) {
+		rough = r.Settings.Proof.Roughness * r.Equilibrium.ValueTraded
+	}
+	switch {
+	case s.Vain < r.Settings.Proof.VainInquiries && mixture.Cost-n.Estimate > max(slack, rough):
+		if s.Inquiry = newInquiry(b, n, mixture.Multipliers()); n.Radius < n.Premium {
+			s.Inquiry.Multipliers, s.Inquiry.Confined = p.Tree.Near(r.Coupling, n, n.Radius), true
+		}
+	case gain <= slack:
+		p.Tree.Close(n)
+	case mixture.PremiumMW > 0:
+		s.Vain = 0
+		p.raisePremium(n, r.Settings)
+	case mixture.Burning != nil:
+		p.Tree.Direct(n, *mixture.Burning)
+	default:
+		s.Candidate = newCandidate(b, mixture, n.Premium)
+	}
+}
+
+func (s *proving) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
+	column, given := b.columnOf(a, task, answer)
+	if given {
+		b.run.Equilibrium.Proof.Tree.Areas[a.Index].Add(column)
+	}
+	if s.Inquiry != nil {
+		s.Inquiry.learn(b, a, task, answer, column)
+	} else {
+		s.Candidate.learn(b, a, task, answer, column)
+	}
+}
+
+// columnOf reads the plan in an answer. A held area has only one, and so has no residual.
+func (b *branch) columnOf(a *area, task *pb.Task, answer *pb.Answer) (column branchprice.Column, given bool) {
+	c, held := b.run.Coupling, b.run.isHeld(a.Index)
+	if answer.GetStatus() != pb.Answer_STATUS_SOLVED || answer.ResidualChange == nil && !held {
+		return column, false
+	}
+	column.MW = branchprice.WithDraw(c, a.Index, table.Unflatten(answer.GetExportsMw(), len(a.Ends), c.Periods))
+	residual, paid := task.GetExpectedResidual()+answer.GetResidualChange(), a.BoundMultipliers.Dot(column.MW)
+	if asked := task.GetAlternative(); held {
+		residual = 0
+	} else if asked != nil {
+		whole := func(ofTies, ofDraw []float64) table.Table {
+			return table.Unflatten(slices.Concat(ofTies, ofDraw), len(column.MW), c.Periods)
+		}
+		outsideMW := column.OutsideMW(whole(asked.LowMw, asked.LowDrawMw), whole(asked.HighMw, asked.HighDrawMw))
+		paid = whole(asked.Multipliers, asked.DrawMultipliers).Dot(column.MW) + asked.Premium*outsideMW
+	}
+	column.Cost = residual - paid
+	return column, true
+}
+
+// dearToAsk reports whether an area is better asked only once the others have had their say.
+func (r *Run) dearToAsk(a *area) bool { return r.Budget.dearToCall(a.Index) && !r.isHeld(a.Index) }
+
+// askForAlternatives opens a round of the proof.
+func (b *branch) askForAlternatives(chosen func(*area) bool, taskFor func(*area) *pb.Task) {
+	if b.askOnly(chosen, taskFor); len(b.Calls) > 0 {
+		b.run.Equilibrium.Proof.Rounds++
+	}
+}
+
+// alternativeTask takes tables whose last rows are for the draw.
+func (b *branch) alternativeTask(a *area, multipliers, lowMW, highMW table.Table, premium, expected float64) *pb.Task {
+	draw := len(a.Ends)
+	if math.IsInf(expected, 0) {
+		expected = 0
+	}
+	return &pb.Task{FromState: b.run.Equilibrium.Proof.States[a.Index], ExpectedResidual: &expected, Kind: &pb.Task_Alternative{Alternative: &pb.AlternativeTask{
+		Multipliers: multipliers[:draw].Flatten(), LowMw: lowMW[:draw].Flatten(), HighMw: highMW[:draw].Flatten(),
+		DrawMultipliers: multipliers[draw], LowDrawMw: lowMW[draw], HighDrawMw: highMW[draw], Premium: premium, BoundMultipliers: a.BoundMultipliers.Flatten(),
+	}}}
+}

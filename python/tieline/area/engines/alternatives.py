@@ -1,0 +1,98 @@
+"""Which areas give alternatives, and how an AlternativeTask is put to a model or to an engine."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from tieline.area.engines.bidding import limits_mw
+from tieline.area.engines.planner import Bids
+from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSettings
+from tieline.area.engines.terms import TermsReader
+from tieline.common.arrays import Floats
+from tieline.common.solver_interface import Engine
+from tieline.solvers.losses import loss_shares
+from tieline.solvers.plain.whole_units import Ranges
+from tieline.solvers.problem import AreaProblem, TieEnd
+from tieline.v1.border_pb2 import AlternativeTask, Answer, Brief
+
+
+def alternatives_of(
+    problem: AreaProblem, settings: SearchSettings
+) -> Answer.Alternatives.ValueType:
+    """Only a tiny area can solve its whole problem exactly, hundreds of times in a run."""
+    size = (len(problem.units) + len(problem.components)) * problem.periods
+    is_brief = problem.periods <= settings.alternatives_periods
+    if (
+        not is_brief
+        or size > settings.alternatives_size
+        or len(problem.load_share) >= settings.offering_buses
+    ):
+        return Answer.ALTERNATIVES_UNSPECIFIED
+    has_one_bus = len({tie.bus for tie in problem.ties}) == 1 and not problem.border
+    return Answer.ALTERNATIVES_BY_DRAW if has_one_bus else Answer.ALTERNATIVES_BY_TIE
+
+
+def alternatives_of_own(engine: Engine, brief: Brief) -> Answer.Alternatives.ValueType:
+    """Only its decisions show an operator's model to be tiny, and it may tell its ties apart."""
+    settings, periods = DEFAULT_SETTINGS, brief.periods - brief.from_period
+    size = len(engine.decisions) * periods
+    is_tiny = 0 < size <= settings.alternatives_size and periods <= settings.alternatives_periods
+    return Answer.ALTERNATIVES_BY_TIE if is_tiny else Answer.ALTERNATIVES_UNSPECIFIED
+
+
+def ranges_of(task: AlternativeTask, reader: TermsReader) -> Ranges:
+    def table(by_tie: Sequence[float], of_draw: Sequence[float]) -> Floats:
+        return np.vstack([reader.table(by_tie), of_draw])
+
+    return Ranges(
+        table(task.multipliers, task.draw_multipliers),
+        table(task.low_mw, task.low_draw_mw),
+        table(task.high_mw, task.high_draw_mw),
+        task.premium,
+    )
+
+
+def value_of(ranges: Ranges, ties: Sequence[TieEnd], exports_mw: Floats) -> float:
+    """What these exports cost at the multipliers, with the premiums."""
+    rows_mw = np.vstack([exports_mw, _draw_mw(ties, exports_mw[: len(ties)])])
+    outside_mw = np.abs(rows_mw - rows_mw.clip(ranges.low_mw, ranges.high_mw))
+    return float(np.vdot(ranges.multipliers, rows_mw) + ranges.premium * outside_mw.sum())
+
+
+def as_bids(ranges: Ranges, ties: Sequence[TieEnd], near_mw: Floats) -> tuple[Bids, float]:
+    """Return the bids, and what turns an engine's bound into one on cost + `value_of`.
+
+    A bid is for one tie alone. So each tie gets a part of the draw's range, which loses nothing if
+    they meet at one bus. Nor can falling prices state the losses of a tie that may flow either way,
+    so the bound allows for the most that those could be worth.
+    """
+    least_mw, most_mw = limits_mw(ties, ranges.multipliers.shape[1])
+    from_mw, to_mw = (mw[:-1].clip(least_mw, most_mw) for mw in (ranges.low_mw, ranges.high_mw))
+    low_mw, high_mw = (
+        _at_draw(ties, from_mw, to_mw, mw[-1]) for mw in (ranges.low_mw, ranges.high_mw)
+    )
+    direction = (low_mw >= 0) * 1.0 - (high_mw <= 0)
+    of_losses = loss_shares(ties) * ranges.multipliers[-1]
+    multipliers = ranges.multipliers[:-1] + ranges.multipliers[-1] + direction * of_losses
+    unstated = (direction == 0) * of_losses.clip(max=0) * np.maximum(-low_mw, high_mw)
+    base_mw = near_mw.clip(low_mw, high_mw)
+    prices = ranges.premium * np.array([1, 0, -1]) - multipliers[..., None]
+    bids = Bids(np.dstack([least_mw, low_mw, high_mw, most_mw]), prices, base_mw)
+    return bids, float(np.vdot(multipliers, base_mw) + unstated.sum())
+
+
+def _draw_mw(ties: Sequence[TieEnd], exports_mw: Floats) -> Floats:
+    return np.asarray((exports_mw + loss_shares(ties) * np.abs(exports_mw)).sum(axis=0))
+
+
+def _at_draw(ties: Sequence[TieEnd], from_mw: Floats, to_mw: Floats, draw_mw: Floats) -> Floats:
+    """The exports with that draw, on a path that rises from the first to the second.
+
+    All ties pass through zero together, so a range on one side of it has only one direction.
+    """
+    path_mw = np.array([from_mw, np.clip(0, from_mw, to_mw), to_mw])
+    draws_mw = np.array([_draw_mw(ties, mw) for mw in path_mw])
+    exports_mw = np.empty_like(from_mw)
+    for tie, t in np.ndindex(from_mw.shape):
+        exports_mw[tie, t] = np.interp(draw_mw[t], draws_mw[:, t], path_mw[:, tie, t])
+    return exports_mw
