@@ -59,7 +59,7 @@ class Offer(NamedTuple):
 
 
 class Alternative(NamedTuple):
-    """A plan with whole units. Its value is its cost, plus that of its exports at some multipliers."""
+    """A plan with whole units. Its value is its cost, plus what the task charges its exports."""
 
     exports_mw: Floats
     on: Bools
