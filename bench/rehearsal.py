@@ -84,6 +84,7 @@ class Setting:
     twins: tuple[str, ...] = ()  # the areas that have their own relaxation as a twin
     without: tuple[str, ...] = ()  # parts of the method to switch off, by name
     improve_for_s: float | None = None  # as in `tieline run`
+    failover_events: int = 0  # after so many, each time, the run goes on from its checkpoint
     processor_limit_s: float = math.inf  # of all areas together; the run is then given up
 
 
@@ -149,7 +150,8 @@ class _Stage:
         self._now_s = self._processor_s = 0.0
 
     def play(self, study: Study, method: dict[str, Any]) -> Rehearsal:
-        standing = self._tell(self._opening(study) | {"Settings": method})
+        failovers = {"FailoverEvents": self._setting.failover_events}
+        standing = self._tell(self._opening(study) | {"Settings": method} | failovers)
         history = []
         while not (standing["Agreement"] or standing["Failure"] or self._left_s() <= 0):
             if self._processor_s > self._setting.processor_limit_s:

@@ -27,6 +27,8 @@ type start struct {
 	WarmStart  []byte
 	// Settings has the defaults, except where the line gives others.
 	Settings *method.Settings
+	// After so many events, again and again, the run goes on from its checkpoint as under a new leader. With 0 it never does.
+	FailoverEvents int
 }
 
 // An event is an answer, or without an area a tick of the clock.
@@ -98,7 +100,13 @@ func negotiate(in *json.Decoder, out *json.Encoder) error {
 	}
 	run := method.New(method.Problem{Grid: grid, FromPeriod: first.FromPeriod, Base: first.Base, WarmStart: first.WarmStart, Settings: first.Settings})
 	listed, border := map[method.CallName]bool{}, gateways{}
-	for {
+	for events := 1; ; events++ {
+		if first.FailoverEvents > 0 && events%first.FailoverEvents == 0 {
+			var err error
+			if run, err = method.Restore(run.Checkpoint()); err != nil {
+				return err
+			}
+		}
 		if err := border.answerRecalls(run); err != nil {
 			return err
 		}

@@ -60,7 +60,7 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 		r.Solves[a.Index]++
 		// A side branch's call may have waited for a worker, and an offer is as much work as dozens of other calls.
 		// An appraisal must not change the pace that the next run inherits.
-		if b.isMain() && !behindTwin(answer) && open.Task.task.GetOffer() == nil && !tightens(open.Task.task) && !is[*appraising](b.Stage) {
+		if b.isMain() && !behindTwin(answer) && open.Task.task.GetOffer() == nil && open.Task.task.GetAlternative() == nil && !tightens(open.Task.task) && !is[*appraising](b.Stage) {
 			r.Budget.record(a.Index, open.Task.task, open.Left-left)
 		}
 	}
@@ -87,6 +87,8 @@ func (b *branch) receive(a *area, open *call, answer *pb.Answer) {
 		}
 	case status == pb.Answer_STATUS_STATE_LOST:
 		r.startOver()
+	case task.ExpectedResidual != nil && !solved:
+		b.Stage.learn(b, a, task, answer)
 	case task.GetTransit() != nil:
 		b.Market.learnTransit(a, task.GetTransit(), answer)
 	case b.outbidding() && !solved:
@@ -107,7 +109,9 @@ func (b *branch) receive(a *area, open *call, answer *pb.Answer) {
 	case task.GetCertify() != nil: // The area's plan stays as it is.
 		b.Certificate.learn(a, answer)
 	default:
-		a.State = answer.GetState()
+		if a.State = answer.GetState(); task.GetPrice() != nil || task.GetPlan() != nil {
+			a.Alternatives = answer.GetAlternatives()
+		}
 		r.noteRise(a, task, answer)
 		a.noteResidual(task, answer)
 		b.noteKind(a, task, answer)
@@ -157,10 +161,15 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 		pb.Answer_STATUS_INFEASIBLE, pb.Answer_STATUS_HAS_TWIN, pb.Answer_STATUS_TWIN_FAILED:
 		return nil
 	case pb.Answer_STATUS_PLANS_ONLY:
-		if task.GetPlan() != nil || task.GetConfirm() != nil || task.GetBound() != nil || task.GetCertify() != nil {
+		if task.GetPlan() != nil || task.GetConfirm() != nil || task.GetBound() != nil || task.GetCertify() != nil || task.GetAlternative() != nil {
 			return errors.New("status: every area can answer this task")
 		}
 		return checkNumbers("typical_price", []float64{answer.GetTypicalPrice()}, 1, true)
+	case pb.Answer_STATUS_NO_ALTERNATIVE:
+		if task.ExpectedResidual == nil {
+			return errors.New("status: the task asked for no alternative")
+		}
+		return nil
 	case pb.Answer_STATUS_SOLVED:
 	case pb.Answer_STATUS_NOT_CONFIRMED:
 		if task.GetConfirm() == nil && task.GetKeep() == nil && task.GetPlan() == nil && task.GetTransit() == nil {
@@ -188,10 +197,11 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 		checkNumbers("end_prices", append(knownPrices, unknown...), size, len(answer.GetEndPrices()) > 0),
 		checkNumbers("exports_mw", answer.GetExportsMw(), size, hasExports),
 		checkNumbers("relaxed_exports_mw", answer.GetRelaxedExportsMw(), size, kind == "plan" || task.GetKeep().GetTerms() != nil),
-		checkNumbers("multipliers", answer.GetMultipliers(), size, hasExports && kind != "transit"),
+		checkNumbers("multipliers", answer.GetMultipliers(), size, hasExports && kind != "transit" && kind != "alternative"),
 		checkNumbers("thevenin", answer.GetThevenin(), thevenin, kind == "survey" && len(answer.GetThevenin()) > 0),
 		checkNumbers("offered_mw", answer.GetOfferedMw(), len(task.GetOffer().GetShifts()), len(answer.GetOfferedMw()) > 0),
 		checkNumbers("residual_change", []float64{answer.GetResidualChange()}, 1, true),
+		checkNumbers("least_change", []float64{answer.GetLeastChange()}, 1, true),
 		checkNumbers("residual", []float64{answer.GetResidual()}, 1, true),
 		checkNumbers("typical_price", []float64{answer.GetTypicalPrice()}, 1, true),
 		checkNumbers("base_mva", []float64{answer.GetBaseMva()}, 1, true),

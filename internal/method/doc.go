@@ -13,6 +13,7 @@
 //	search.go        the one rule for when a run that has an agreement may stop
 //	gap.go           the proof of how much dearer an agreement can be than the optimum
 //
+// Tiny studies are searched by branch and price: begin with proof.go.
 // For ties with a reactance, marketflows.go has what differs, and delivery.go the physical checks.
 //
 // Each stage has a file of its own, with a type that holds its state.

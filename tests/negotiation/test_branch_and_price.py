@@ -13,7 +13,6 @@ from tests.differential.costs import cost_trial
 from tests.differential.lumpy import LumpyDraw
 from tests.differential.trial import central_cost
 from tests.differential.verdict import HARMLESS
-from tests.negotiation.test_open_issues import large_units_behind_a_ramp
 
 
 def quick(negotiator):
@@ -26,6 +25,8 @@ def assert_proven(study, run, first=0, base=None):
     least = central_cost(study, first, base)
     assert checked.violations == ()
     assert not run.wide_gap
+    assert checked.cost is not None
+    assert least is not None
     assert checked.cost - least <= run.gap_bound + 0.01
     assert run.gap_bound < 0.005 * least
 
@@ -47,11 +48,9 @@ def test_a_proof_ends_the_run_long_before_its_time_for_improving(tmp_path, negot
 
 @pytest.mark.parametrize("twins", [(), ("a",)], ids=str)
 def test_engines_that_prove_their_own_bounds_prove_the_schedule(twins, tmp_path, negotiator):
+    LumpyDraw(400008).write(tmp_path)
     setting = replace(quick(negotiator), bids_only=("a", "b"), engine=BIDS_ONLY_MILP, twins=twins)
-    run = rehearse(study := large_units_behind_a_ramp(tmp_path), setting)
-    assert run.result, run.reason
-    assert audit(study, run.result).cost == pytest.approx(109_100, rel=0.001)
-    assert audit(study, run.result).cost - 109_100 <= run.gap_bound + 0.01 < 0.005 * 109_100
+    assert_proven(study := load_study(tmp_path), rehearse(study, setting))
 
 
 def test_a_proof_goes_on_from_any_checkpoint(tmp_path, negotiator):
@@ -64,6 +63,8 @@ def test_an_intraday_run_is_proven_and_moves_no_flow_for_nothing(tmp_path, negot
     (draw := LumpyDraw(400020)).write(tmp_path)
     base = rehearse(load_study(tmp_path), quick(negotiator))
     again = rehearse(load_study(tmp_path), replace(quick(negotiator), base=base, from_period=1))
+    assert base.result
+    assert again.result
     for tie, flows_mw in base.result.flows_mw.items():
         assert again.result.flows_mw[tie] == pytest.approx(flows_mw, abs=0.01)
     draw.areas["a"]["demand"] = [1.3 * mw for mw in draw.areas["a"]["demand"]]

@@ -24,7 +24,6 @@ def demand_gap(folder, negotiator, share):
         pytest.fail(f"the gap bound is {run.gap_bound:.0f}, at a cost of {checked.cost:.0f}")
 
 
-@known_issue("known issue KW4: the bound counts on losses that only a flow both ways could have")
 def test_an_idle_lossy_tie_is_proved_best_at_a_negative_price(tmp_path, negotiator):
     """One more MW earns an area 22 and one less costs it 33, which 3% of losses cannot make up."""
     north, south = (area([500] * 2, unit(1000, -50, rise=-0.45)) for _ in range(2))

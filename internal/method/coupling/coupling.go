@@ -5,7 +5,7 @@
 //   - Project finds the allowed flows that are nearest to some others.
 //   - Bound gives the constraints' term in the proof of a schedule's gap.
 //
-// A new kind of constraint has to be added to those three, and nowhere else.
+// A new kind of constraint has to be added to those three and to Constraints, and nowhere else.
 package coupling
 
 import (

@@ -59,9 +59,10 @@ func consentOf(inputs *records.Inputs) (given consent) {
 // it as that to market flows is: each offer needs that of the files in force.
 func (l *Leader) sendAnswer(r *run, b *branch, answer *pb.Answer) {
 	instruction, given := b.order, r.consent
-	answer = tryout.Blurred(instruction.GetOrder().GetTask(), answer)
+	task := instruction.GetOrder().GetTask()
+	answer = tryout.Blurred(task, answer)
 	send := func() {
-		l.respond(b, instruction, &pb.Report{Body: &pb.Report_Answer{Answer: given.allowed(instruction.GetOrder().GetTask(), answer)}})
+		l.respond(b, instruction, &pb.Report{Body: &pb.Report_Answer{Answer: given.allowed(task, answer)}})
 	}
 	if !given.offers || len(answer.OfferedMw) == 0 && answer.ResidualChange == nil {
 		send()
@@ -78,7 +79,10 @@ func (l *Leader) sendAnswer(r *run, b *branch, answer *pb.Answer) {
 func (c consent) allowed(task *pb.Task, answer *pb.Answer) *pb.Answer {
 	answer = proto.CloneOf(answer)
 	if !c.offers {
-		answer.OfferedMw, answer.ResidualChange = nil, nil
+		answer.OfferedMw = nil
+	}
+	if !c.offers && !tryout.IsAlternative(task) {
+		answer.ResidualChange, answer.LeastChange = nil, nil
 	}
 	if !c.marketFlows {
 		answer.Thevenin, answer.NeedsOutside, answer.BaseMva = nil, false, nil

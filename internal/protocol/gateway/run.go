@@ -222,6 +222,9 @@ func (l *Leader) solve(r *run, b *branch) {
 	case order.GetTask().GetAppraise().GetRecall() && r.indexOf(from) >= 0:
 		l.stopSolving(b)
 		l.sendAnswer(r, b, tryout.Recalled(r.results[r.indexOf(from)].Answer))
+	case tryout.IsAlternative(order.GetTask()) && r.answered.GetAlternatives() >= tryout.MostAlternatives:
+		l.stopSolving(b)
+		l.sendAnswer(r, b, &pb.Answer{Status: pb.Answer_STATUS_NO_ALTERNATIVE})
 	case b.solving.GetJob() == wanted.Job:
 		b.solving = wanted
 	case from == 0:
@@ -306,6 +309,9 @@ func (l *Leader) keep(r *run, b *branch) {
 	}
 	finished, expired := b.finished, expiredResults(r.results, b.number(), r.statesInUse())
 	answered := acceptance.WithAnswer(r.answered, finished.result.Answer)
+	if tryout.IsAlternative(b.order.GetOrder().GetTask()) || finished.result.Answer.ResidualChange != nil && !r.consent.offers {
+		answered.Alternatives++ // The order may since have been replaced.
+	}
 	l.effect(r, &r.writing, func(ctx context.Context) (func(), error) {
 		err := finished.save(ctx, l.Area.Store, r.id, expired, acceptance.Entry(answered))
 		return func() {

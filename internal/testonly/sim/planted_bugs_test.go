@@ -81,7 +81,7 @@ var plantedBugs = []struct {
 	},
 	{
 		"a gateway lets out offers without consent", "protocol/gateway/consent.go",
-		"answer.OfferedMw, answer.ResidualChange = nil, nil", "answer.ResidualChange = nil", private,
+		"answer.OfferedMw = nil", "_ = answer", private,
 	},
 	{
 		"an absent area answers alone", "protocol/publish/latest.go",

@@ -181,6 +181,7 @@ class AnsweredRun(_message.Message):
     FROM_PERIOD_FIELD_NUMBER: _builtins.int
     LIMITS_FIELD_NUMBER: _builtins.int
     CALLS_FIELD_NUMBER: _builtins.int
+    ALTERNATIVES_FIELD_NUMBER: _builtins.int
     CALLS_IN_ADVANCE_FIELD_NUMBER: _builtins.int
     SHORT_PERIODS_FIELD_NUMBER: _builtins.int
     NO_SCHEDULE_FIELD_NUMBER: _builtins.int
@@ -198,6 +199,8 @@ class AnsweredRun(_message.Message):
     from_period: _builtins.int
     calls: _builtins.int
     """The answers that were ready to leave the area, including any that took no solver call."""
+    alternatives: _builtins.int
+    """How many of those were alternatives, as in border.proto. From 3,000 on, the gateway begins no more in the run."""
     calls_in_advance: _builtins.int
     """How many of those may not have been made. It is 0, except in some what-ifs from before protocol 6."""
     no_schedule: _builtins.bool
@@ -241,6 +244,7 @@ class AnsweredRun(_message.Message):
         from_period: _builtins.int = ...,
         limits: Global___TieLimits | None = ...,
         calls: _builtins.int = ...,
+        alternatives: _builtins.int = ...,
         calls_in_advance: _builtins.int = ...,
         short_periods: _abc.Iterable[_builtins.int] | None = ...,
         no_schedule: _builtins.bool = ...,
@@ -253,7 +257,7 @@ class AnsweredRun(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["limits", b"limits", "overload", b"overload", "received", b"received", "reserve_short", b"reserve_short", "shed", b"shed"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["area_revision", b"area_revision", "calls", b"calls", "calls_in_advance", b"calls_in_advance", "declined", b"declined", "for_another_operator", b"for_another_operator", "from_period", b"from_period", "limits", b"limits", "no_schedule", b"no_schedule", "number", b"number", "overload", b"overload", "received", b"received", "reserve_short", b"reserve_short", "run", b"run", "scenario", b"scenario", "shed", b"shed", "short_periods", b"short_periods", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["alternatives", b"alternatives", "area_revision", b"area_revision", "calls", b"calls", "calls_in_advance", b"calls_in_advance", "declined", b"declined", "for_another_operator", b"for_another_operator", "from_period", b"from_period", "limits", b"limits", "no_schedule", b"no_schedule", "number", b"number", "overload", b"overload", "received", b"received", "reserve_short", b"reserve_short", "run", b"run", "scenario", b"scenario", "shed", b"shed", "short_periods", b"short_periods", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

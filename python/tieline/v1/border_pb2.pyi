@@ -412,6 +412,7 @@ class Task(_message.Message):
     SEARCH_SECONDS_FIELD_NUMBER: _builtins.int
     PROPOSED_PRICES_FIELD_NUMBER: _builtins.int
     WITHOUT_TWIN_FIELD_NUMBER: _builtins.int
+    EXPECTED_RESIDUAL_FIELD_NUMBER: _builtins.int
     QUOTE_FIELD_NUMBER: _builtins.int
     PRICE_FIELD_NUMBER: _builtins.int
     BOUND_FIELD_NUMBER: _builtins.int
@@ -428,6 +429,7 @@ class Task(_message.Message):
     APPRAISE_FIELD_NUMBER: _builtins.int
     DISPATCH_FIELD_NUMBER: _builtins.int
     NOTE_FIELD_NUMBER: _builtins.int
+    ALTERNATIVE_FIELD_NUMBER: _builtins.int
     from_state: _builtins.int
     """The `state` of the earlier Answer to continue from, or 0 to start with nothing."""
     typical_price: _builtins.float
@@ -438,6 +440,10 @@ class Task(_message.Message):
     """
     without_twin: _builtins.bool
     """An area that has a twin is to answer as if it had none."""
+    expected_residual: _builtins.float
+    """If set, the task asks for an alternative: one of several plans among which the coordinator chooses. It is an
+    AlternativeTask or a ConfirmTask, and Answer.residual_change is counted from this residual.
+    """
     @_builtins.property
     def proposed_prices(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """A table: the prices near which the coordinator would like Answer.end_prices to be. It comes with an AppraiseTask,
@@ -476,6 +482,8 @@ class Task(_message.Message):
     def dispatch(self) -> Global___DispatchTask: ...
     @_builtins.property
     def note(self) -> Global___NoteTask: ...
+    @_builtins.property
+    def alternative(self) -> Global___AlternativeTask: ...
     def __init__(
         self,
         *,
@@ -484,6 +492,7 @@ class Task(_message.Message):
         search_seconds: _builtins.float = ...,
         proposed_prices: _abc.Iterable[_builtins.float] | None = ...,
         without_twin: _builtins.bool = ...,
+        expected_residual: _builtins.float | None = ...,
         quote: Global___QuoteTask | None = ...,
         price: Global___PriceTask | None = ...,
         bound: Global___BoundTask | None = ...,
@@ -500,13 +509,19 @@ class Task(_message.Message):
         appraise: Global___AppraiseTask | None = ...,
         dispatch: Global___DispatchTask | None = ...,
         note: Global___NoteTask | None = ...,
+        alternative: Global___AlternativeTask | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "dispatch", b"dispatch", "fix", b"fix", "keep", b"keep", "kind", b"kind", "note", b"note", "offer", b"offer", "plan", b"plan", "price", b"price", "quote", b"quote", "settle", b"settle", "survey", b"survey", "transit", b"transit"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_expected_residual", b"_expected_residual", "alternative", b"alternative", "appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "dispatch", b"dispatch", "expected_residual", b"expected_residual", "fix", b"fix", "keep", b"keep", "kind", b"kind", "note", b"note", "offer", b"offer", "plan", b"plan", "price", b"price", "quote", b"quote", "settle", b"settle", "survey", b"survey", "transit", b"transit"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "dispatch", b"dispatch", "fix", b"fix", "from_state", b"from_state", "keep", b"keep", "kind", b"kind", "note", b"note", "offer", b"offer", "plan", b"plan", "price", b"price", "proposed_prices", b"proposed_prices", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "survey", b"survey", "transit", b"transit", "typical_price", b"typical_price", "without_twin", b"without_twin"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_expected_residual", b"_expected_residual", "alternative", b"alternative", "appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "dispatch", b"dispatch", "expected_residual", b"expected_residual", "fix", b"fix", "from_state", b"from_state", "keep", b"keep", "kind", b"kind", "note", b"note", "offer", b"offer", "plan", b"plan", "price", b"price", "proposed_prices", b"proposed_prices", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "survey", b"survey", "transit", b"transit", "typical_price", b"typical_price", "without_twin", b"without_twin"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["quote", "price", "bound", "certify", "fix", "settle", "confirm", "keep", "plan", "transit", "survey", "check", "offer", "appraise", "dispatch", "note"]  # noqa: Y015
+    _WhichOneofReturnType__expected_residual: _TypeAlias = _typing.Literal["expected_residual"]  # noqa: Y015
+    _WhichOneofArgType__expected_residual: _TypeAlias = _typing.Literal["_expected_residual", b"_expected_residual"]  # noqa: Y015
+    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["quote", "price", "bound", "certify", "fix", "settle", "confirm", "keep", "plan", "transit", "survey", "check", "offer", "appraise", "dispatch", "note", "alternative"]  # noqa: Y015
     _WhichOneofArgType_kind: _TypeAlias = _typing.Literal["kind", b"kind"]  # noqa: Y015
+    @_typing.overload
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__expected_residual) -> _WhichOneofReturnType__expected_residual | None: ...
+    @_typing.overload
     def WhichOneof(self, oneof_group: _WhichOneofArgType_kind) -> _WhichOneofReturnType_kind | None: ...
 
 Global___Task: _TypeAlias = Task  # noqa: Y015
@@ -908,6 +923,65 @@ class ConfirmTask(_message.Message):
 Global___ConfirmTask: _TypeAlias = ConfirmTask  # noqa: Y015
 
 @_typing.final
+class AlternativeTask(_message.Message):
+    """AlternativeTask has the area find the plan with whole units that is cheapest at the multipliers, with a premium for each MW
+    outside the ranges. Its residual is its cost + sum(multipliers * exports) + sum(draw_multipliers * draw) + those premiums, less the
+    bound that the state has. The area's "draw" is its net export, plus its share of its ties' losses.
+    The answer has no prices, and the plan is not validated. A ConfirmTask that continues from it starts from its unit commitment.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    MULTIPLIERS_FIELD_NUMBER: _builtins.int
+    LOW_MW_FIELD_NUMBER: _builtins.int
+    HIGH_MW_FIELD_NUMBER: _builtins.int
+    DRAW_MULTIPLIERS_FIELD_NUMBER: _builtins.int
+    LOW_DRAW_MW_FIELD_NUMBER: _builtins.int
+    HIGH_DRAW_MW_FIELD_NUMBER: _builtins.int
+    PREMIUM_FIELD_NUMBER: _builtins.int
+    BOUND_MULTIPLIERS_FIELD_NUMBER: _builtins.int
+    premium: _builtins.float
+    @_builtins.property
+    def multipliers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """Tables."""
+
+    @_builtins.property
+    def low_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    @_builtins.property
+    def high_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    @_builtins.property
+    def draw_multipliers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """One a period."""
+
+    @_builtins.property
+    def low_draw_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    @_builtins.property
+    def high_draw_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    @_builtins.property
+    def bound_multipliers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """A table: the multipliers at which the state's bound was proven."""
+
+    def __init__(
+        self,
+        *,
+        multipliers: _abc.Iterable[_builtins.float] | None = ...,
+        low_mw: _abc.Iterable[_builtins.float] | None = ...,
+        high_mw: _abc.Iterable[_builtins.float] | None = ...,
+        draw_multipliers: _abc.Iterable[_builtins.float] | None = ...,
+        low_draw_mw: _abc.Iterable[_builtins.float] | None = ...,
+        high_draw_mw: _abc.Iterable[_builtins.float] | None = ...,
+        premium: _builtins.float = ...,
+        bound_multipliers: _abc.Iterable[_builtins.float] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bound_multipliers", b"bound_multipliers", "draw_multipliers", b"draw_multipliers", "high_draw_mw", b"high_draw_mw", "high_mw", b"high_mw", "low_draw_mw", b"low_draw_mw", "low_mw", b"low_mw", "multipliers", b"multipliers", "premium", b"premium"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___AlternativeTask: _TypeAlias = AlternativeTask  # noqa: Y015
+
+@_typing.final
 class KeepTask(_message.Message):
     """KeepTask has the area's validator check its plan of the base version against today's files. The
     answer has that plan's residual. Unless the state has a bound, the area proves one as for a BoundTask.
@@ -1165,6 +1239,8 @@ class Answer(_message.Message):
         """The area has a twin, which this task would leave unused."""
         STATUS_TWIN_FAILED: Answer._Status.ValueType  # 9
         """Its twin has no answer, though its engine may have. Its own gateway has the text."""
+        STATUS_NO_ALTERNATIVE: Answer._Status.ValueType  # 10
+        """The area has found no alternative in its time, or its gateway has given as many as it does in one run."""
 
     class Status(_Status, metaclass=_StatusEnumTypeWrapper): ...
     STATUS_UNSPECIFIED: Answer.Status.ValueType  # 0
@@ -1185,6 +1261,27 @@ class Answer(_message.Message):
     """The area has a twin, which this task would leave unused."""
     STATUS_TWIN_FAILED: Answer.Status.ValueType  # 9
     """Its twin has no answer, though its engine may have. Its own gateway has the text."""
+    STATUS_NO_ALTERNATIVE: Answer.Status.ValueType  # 10
+    """The area has found no alternative in its time, or its gateway has given as many as it does in one run."""
+
+    class _Alternatives:
+        ValueType = _typing.NewType("ValueType", _builtins.int)
+        V: _TypeAlias = ValueType  # noqa: Y015
+
+    class _AlternativesEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[Answer._Alternatives.ValueType], _builtins.type):
+        DESCRIPTOR: _descriptor.EnumDescriptor
+        ALTERNATIVES_UNSPECIFIED: Answer._Alternatives.ValueType  # 0
+        ALTERNATIVES_BY_TIE: Answer._Alternatives.ValueType  # 1
+        ALTERNATIVES_BY_DRAW: Answer._Alternatives.ValueType  # 2
+        """Its ties meet at one bus, so its cost depends on its draw alone."""
+
+    class Alternatives(_Alternatives, metaclass=_AlternativesEnumTypeWrapper):
+        """Alternatives says whether the area takes an AlternativeTask, as only a tiny one does."""
+
+    ALTERNATIVES_UNSPECIFIED: Answer.Alternatives.ValueType  # 0
+    ALTERNATIVES_BY_TIE: Answer.Alternatives.ValueType  # 1
+    ALTERNATIVES_BY_DRAW: Answer.Alternatives.ValueType  # 2
+    """Its ties meet at one bus, so its cost depends on its draw alone."""
 
     class _Source:
         ValueType = _typing.NewType("ValueType", _builtins.int)
@@ -1228,6 +1325,8 @@ class Answer(_message.Message):
     BASE_MVA_FIELD_NUMBER: _builtins.int
     OFFERED_MW_FIELD_NUMBER: _builtins.int
     RESIDUAL_CHANGE_FIELD_NUMBER: _builtins.int
+    LEAST_CHANGE_FIELD_NUMBER: _builtins.int
+    ALTERNATIVES_FIELD_NUMBER: _builtins.int
     END_PRICES_FIELD_NUMBER: _builtins.int
     PRICES_KEPT_BACK_FIELD_NUMBER: _builtins.int
     SOURCE_FIELD_NUMBER: _builtins.int
@@ -1262,7 +1361,13 @@ class Answer(_message.Message):
     residual_change: _builtins.float
     """With a validated plan, from an area that makes offers: its optimality residual less that of the last such plan
     on the way to this state, rounded to two digits. Two similar plans often have the same rounded residual.
+    The gateway removes that likewise. For an alternative it leaves without any consent, and is the plan's residual less
+    Task.expected_residual, rounded up to two digits.
     """
+    least_change: _builtins.float
+    """For an AlternativeTask, if the area can prove it: no plan within the ranges has a lower change. It is rounded down to two digits."""
+    alternatives: Global___Answer.Alternatives.ValueType
+    """For a PriceTask or a PlanTask."""
     prices_kept_back: _builtins.bool
     """For a ConfirmTask with `afresh`: the gateway has rounded the end prices or left them out, and has the exact ones."""
     source: Global___Answer.Source.ValueType
@@ -1290,7 +1395,7 @@ class Answer(_message.Message):
     @_builtins.property
     def offered_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """For an OfferTask: the net export at each level of price, laid out as the shifts are. An area that makes no
-        offer leaves it empty. The gateway removes this and the next field unless the area's file sets `share_offers`.
+        offer leaves it empty. The gateway removes it unless the area's file sets `share_offers`.
         """
 
     @_builtins.property
@@ -1322,20 +1427,26 @@ class Answer(_message.Message):
         base_mva: _builtins.float | None = ...,
         offered_mw: _abc.Iterable[_builtins.float] | None = ...,
         residual_change: _builtins.float | None = ...,
+        least_change: _builtins.float | None = ...,
+        alternatives: Global___Answer.Alternatives.ValueType = ...,
         end_prices: _abc.Iterable[_builtins.float] | None = ...,
         prices_kept_back: _builtins.bool = ...,
         source: Global___Answer.Source.ValueType = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_residual_change", b"_residual_change", "base_mva", b"base_mva", "residual_change", b"residual_change"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_least_change", b"_least_change", "_residual_change", b"_residual_change", "base_mva", b"base_mva", "least_change", b"least_change", "residual_change", b"residual_change"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_residual_change", b"_residual_change", "base_mva", b"base_mva", "bounded", b"bounded", "end_prices", b"end_prices", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "needs_outside", b"needs_outside", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "prices_kept_back", b"prices_kept_back", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shares_equivalent", b"shares_equivalent", "shortfall", b"shortfall", "source", b"source", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_least_change", b"_least_change", "_residual_change", b"_residual_change", "alternatives", b"alternatives", "base_mva", b"base_mva", "bounded", b"bounded", "end_prices", b"end_prices", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "least_change", b"least_change", "multipliers", b"multipliers", "needs_outside", b"needs_outside", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "prices_kept_back", b"prices_kept_back", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shares_equivalent", b"shares_equivalent", "shortfall", b"shortfall", "source", b"source", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__base_mva: _TypeAlias = _typing.Literal["base_mva"]  # noqa: Y015
     _WhichOneofArgType__base_mva: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva"]  # noqa: Y015
+    _WhichOneofReturnType__least_change: _TypeAlias = _typing.Literal["least_change"]  # noqa: Y015
+    _WhichOneofArgType__least_change: _TypeAlias = _typing.Literal["_least_change", b"_least_change"]  # noqa: Y015
     _WhichOneofReturnType__residual_change: _TypeAlias = _typing.Literal["residual_change"]  # noqa: Y015
     _WhichOneofArgType__residual_change: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change"]  # noqa: Y015
     @_typing.overload
     def WhichOneof(self, oneof_group: _WhichOneofArgType__base_mva) -> _WhichOneofReturnType__base_mva | None: ...
+    @_typing.overload
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__least_change) -> _WhichOneofReturnType__least_change | None: ...
     @_typing.overload
     def WhichOneof(self, oneof_group: _WhichOneofArgType__residual_change) -> _WhichOneofReturnType__residual_change | None: ...
 

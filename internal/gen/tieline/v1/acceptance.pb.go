@@ -234,6 +234,8 @@ type AnsweredRun struct {
 	Limits *TieLimits `protobuf:"bytes,7,opt,name=limits,proto3" json:"limits,omitempty"`
 	// The answers that were ready to leave the area, including any that took no solver call.
 	Calls uint32 `protobuf:"varint,8,opt,name=calls,proto3" json:"calls,omitempty"`
+	// How many of those were alternatives, as in border.proto. From 3,000 on, the gateway begins no more in the run.
+	Alternatives uint32 `protobuf:"varint,920,opt,name=alternatives,proto3" json:"alternatives,omitempty"`
 	// How many of those may not have been made. It is 0, except in some what-ifs from before protocol 6.
 	CallsInAdvance uint32 `protobuf:"varint,15,opt,name=calls_in_advance,json=callsInAdvance,proto3" json:"calls_in_advance,omitempty"`
 	// The periods in which any of those answers said that the area was short, in order.
@@ -337,6 +339,13 @@ func (x *AnsweredRun) GetLimits() *TieLimits {
 func (x *AnsweredRun) GetCalls() uint32 {
 	if x != nil {
 		return x.Calls
+	}
+	return 0
+}
+
+func (x *AnsweredRun) GetAlternatives() uint32 {
+	if x != nil {
+		return x.Alternatives
 	}
 	return 0
 }
@@ -997,7 +1006,7 @@ const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\v2\x15.tieline.v1.TieLimitsR\x05files\x125\n" +
 	"\vwhat_if_cap\x18\x02 \x01(\v2\x15.tieline.v1.WhatIfCapR\twhatIfCap\x12:\n" +
 	"\roperators_cap\x18\n" +
-	" \x01(\v2\x15.tieline.v1.WhatIfCapR\foperatorsCap\"\x84\x05\n" +
+	" \x01(\v2\x15.tieline.v1.WhatIfCapR\foperatorsCap\"\xa9\x05\n" +
 	"\vAnsweredRun\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x126\n" +
@@ -1007,7 +1016,8 @@ const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"\vfrom_period\x18\x06 \x01(\rR\n" +
 	"fromPeriod\x12-\n" +
 	"\x06limits\x18\a \x01(\v2\x15.tieline.v1.TieLimitsR\x06limits\x12\x14\n" +
-	"\x05calls\x18\b \x01(\rR\x05calls\x12(\n" +
+	"\x05calls\x18\b \x01(\rR\x05calls\x12#\n" +
+	"\falternatives\x18\x98\a \x01(\rR\falternatives\x12(\n" +
 	"\x10calls_in_advance\x18\x0f \x01(\rR\x0ecallsInAdvance\x12#\n" +
 	"\rshort_periods\x18\t \x03(\rR\fshortPeriods\x12\x1f\n" +
 	"\vno_schedule\x18\n" +

@@ -233,33 +233,37 @@ const (
 	Answer_STATUS_HAS_TWIN Answer_Status = 8
 	// Its twin has no answer, though its engine may have. Its own gateway has the text.
 	Answer_STATUS_TWIN_FAILED Answer_Status = 9
+	// The area has found no alternative in its time, or its gateway has given as many as it does in one run.
+	Answer_STATUS_NO_ALTERNATIVE Answer_Status = 10
 )
 
 // Enum value maps for Answer_Status.
 var (
 	Answer_Status_name = map[int32]string{
-		0: "STATUS_UNSPECIFIED",
-		1: "STATUS_SOLVED",
-		2: "STATUS_BAD_INPUT",
-		3: "STATUS_SOLVER_FAILED",
-		4: "STATUS_STATE_LOST",
-		5: "STATUS_NOT_CONFIRMED",
-		6: "STATUS_INFEASIBLE",
-		7: "STATUS_PLANS_ONLY",
-		8: "STATUS_HAS_TWIN",
-		9: "STATUS_TWIN_FAILED",
+		0:  "STATUS_UNSPECIFIED",
+		1:  "STATUS_SOLVED",
+		2:  "STATUS_BAD_INPUT",
+		3:  "STATUS_SOLVER_FAILED",
+		4:  "STATUS_STATE_LOST",
+		5:  "STATUS_NOT_CONFIRMED",
+		6:  "STATUS_INFEASIBLE",
+		7:  "STATUS_PLANS_ONLY",
+		8:  "STATUS_HAS_TWIN",
+		9:  "STATUS_TWIN_FAILED",
+		10: "STATUS_NO_ALTERNATIVE",
 	}
 	Answer_Status_value = map[string]int32{
-		"STATUS_UNSPECIFIED":   0,
-		"STATUS_SOLVED":        1,
-		"STATUS_BAD_INPUT":     2,
-		"STATUS_SOLVER_FAILED": 3,
-		"STATUS_STATE_LOST":    4,
-		"STATUS_NOT_CONFIRMED": 5,
-		"STATUS_INFEASIBLE":    6,
-		"STATUS_PLANS_ONLY":    7,
-		"STATUS_HAS_TWIN":      8,
-		"STATUS_TWIN_FAILED":   9,
+		"STATUS_UNSPECIFIED":    0,
+		"STATUS_SOLVED":         1,
+		"STATUS_BAD_INPUT":      2,
+		"STATUS_SOLVER_FAILED":  3,
+		"STATUS_STATE_LOST":     4,
+		"STATUS_NOT_CONFIRMED":  5,
+		"STATUS_INFEASIBLE":     6,
+		"STATUS_PLANS_ONLY":     7,
+		"STATUS_HAS_TWIN":       8,
+		"STATUS_TWIN_FAILED":    9,
+		"STATUS_NO_ALTERNATIVE": 10,
 	}
 )
 
@@ -287,7 +291,58 @@ func (x Answer_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Status.Descriptor instead.
 func (Answer_Status) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 0}
+}
+
+// Alternatives says whether the area takes an AlternativeTask, as only a tiny one does.
+type Answer_Alternatives int32
+
+const (
+	Answer_ALTERNATIVES_UNSPECIFIED Answer_Alternatives = 0
+	Answer_ALTERNATIVES_BY_TIE      Answer_Alternatives = 1
+	// Its ties meet at one bus, so its cost depends on its draw alone.
+	Answer_ALTERNATIVES_BY_DRAW Answer_Alternatives = 2
+)
+
+// Enum value maps for Answer_Alternatives.
+var (
+	Answer_Alternatives_name = map[int32]string{
+		0: "ALTERNATIVES_UNSPECIFIED",
+		1: "ALTERNATIVES_BY_TIE",
+		2: "ALTERNATIVES_BY_DRAW",
+	}
+	Answer_Alternatives_value = map[string]int32{
+		"ALTERNATIVES_UNSPECIFIED": 0,
+		"ALTERNATIVES_BY_TIE":      1,
+		"ALTERNATIVES_BY_DRAW":     2,
+	}
+)
+
+func (x Answer_Alternatives) Enum() *Answer_Alternatives {
+	p := new(Answer_Alternatives)
+	*p = x
+	return p
+}
+
+func (x Answer_Alternatives) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Answer_Alternatives) Descriptor() protoreflect.EnumDescriptor {
+	return file_tieline_v1_border_proto_enumTypes[4].Descriptor()
+}
+
+func (Answer_Alternatives) Type() protoreflect.EnumType {
+	return &file_tieline_v1_border_proto_enumTypes[4]
+}
+
+func (x Answer_Alternatives) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Answer_Alternatives.Descriptor instead.
+func (Answer_Alternatives) EnumDescriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 1}
 }
 
 // A twin is a quick convex model inside an area, which answers the rounds in the place of a slow engine.
@@ -329,11 +384,11 @@ func (x Answer_Source) String() string {
 }
 
 func (Answer_Source) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[4].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[5].Descriptor()
 }
 
 func (Answer_Source) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[4]
+	return &file_tieline_v1_border_proto_enumTypes[5]
 }
 
 func (x Answer_Source) Number() protoreflect.EnumNumber {
@@ -342,7 +397,7 @@ func (x Answer_Source) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Source.Descriptor instead.
 func (Answer_Source) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 2}
 }
 
 type Decline_Cause int32
@@ -419,11 +474,11 @@ func (x Decline_Cause) String() string {
 }
 
 func (Decline_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[5].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[6].Descriptor()
 }
 
 func (Decline_Cause) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[5]
+	return &file_tieline_v1_border_proto_enumTypes[6]
 }
 
 func (x Decline_Cause) Number() protoreflect.EnumNumber {
@@ -432,7 +487,7 @@ func (x Decline_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decline_Cause.Descriptor instead.
 func (Decline_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // Upgrade names the older of two builds that cannot work together.
@@ -469,11 +524,11 @@ func (x Receipt_Upgrade) String() string {
 }
 
 func (Receipt_Upgrade) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[6].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[7].Descriptor()
 }
 
 func (Receipt_Upgrade) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[6]
+	return &file_tieline_v1_border_proto_enumTypes[7]
 }
 
 func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
@@ -482,7 +537,7 @@ func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Upgrade.Descriptor instead.
 func (Receipt_Upgrade) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // Archived says which of the versions in the coordinator's archive the area can do without.
@@ -519,11 +574,11 @@ func (x Inquiry_Archived) String() string {
 }
 
 func (Inquiry_Archived) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[7].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[8].Descriptor()
 }
 
 func (Inquiry_Archived) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[7]
+	return &file_tieline_v1_border_proto_enumTypes[8]
 }
 
 func (x Inquiry_Archived) Number() protoreflect.EnumNumber {
@@ -532,7 +587,7 @@ func (x Inquiry_Archived) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Inquiry_Archived.Descriptor instead.
 func (Inquiry_Archived) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 0}
 }
 
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
@@ -1120,6 +1175,9 @@ type Task struct {
 	ProposedPrices []float64 `protobuf:"fixed64,60,rep,packed,name=proposed_prices,json=proposedPrices,proto3" json:"proposed_prices,omitempty"`
 	// An area that has a twin is to answer as if it had none.
 	WithoutTwin bool `protobuf:"varint,80,opt,name=without_twin,json=withoutTwin,proto3" json:"without_twin,omitempty"`
+	// If set, the task asks for an alternative: one of several plans among which the coordinator chooses. It is an
+	// AlternativeTask or a ConfirmTask, and Answer.residual_change is counted from this residual.
+	ExpectedResidual *float64 `protobuf:"fixed64,920,opt,name=expected_residual,json=expectedResidual,proto3,oneof" json:"expected_residual,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Task_Quote
@@ -1138,6 +1196,7 @@ type Task struct {
 	//	*Task_Appraise
 	//	*Task_Dispatch
 	//	*Task_Note
+	//	*Task_Alternative
 	Kind          isTask_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1206,6 +1265,13 @@ func (x *Task) GetWithoutTwin() bool {
 		return x.WithoutTwin
 	}
 	return false
+}
+
+func (x *Task) GetExpectedResidual() float64 {
+	if x != nil && x.ExpectedResidual != nil {
+		return *x.ExpectedResidual
+	}
+	return 0
 }
 
 func (x *Task) GetKind() isTask_Kind {
@@ -1359,6 +1425,15 @@ func (x *Task) GetNote() *NoteTask {
 	return nil
 }
 
+func (x *Task) GetAlternative() *AlternativeTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_Alternative); ok {
+			return x.Alternative
+		}
+	}
+	return nil
+}
+
 type isTask_Kind interface {
 	isTask_Kind()
 }
@@ -1427,6 +1502,10 @@ type Task_Note struct {
 	Note *NoteTask `protobuf:"bytes,881,opt,name=note,proto3,oneof"`
 }
 
+type Task_Alternative struct {
+	Alternative *AlternativeTask `protobuf:"bytes,921,opt,name=alternative,proto3,oneof"`
+}
+
 func (*Task_Quote) isTask_Kind() {}
 
 func (*Task_Price) isTask_Kind() {}
@@ -1458,6 +1537,8 @@ func (*Task_Appraise) isTask_Kind() {}
 func (*Task_Dispatch) isTask_Kind() {}
 
 func (*Task_Note) isTask_Kind() {}
+
+func (*Task_Alternative) isTask_Kind() {}
 
 // Terms are what the coordinator adds to an area's cost. With exports x and d = x - targets_mw:
 //
@@ -2163,6 +2244,113 @@ func (x *ConfirmTask) GetAfresh() bool {
 	return false
 }
 
+// AlternativeTask has the area find the plan with whole units that is cheapest at the multipliers, with a premium for each MW
+// outside the ranges. Its residual is its cost + sum(multipliers * exports) + sum(draw_multipliers * draw) + those premiums, less the
+// bound that the state has. The area's "draw" is its net export, plus its share of its ties' losses.
+// The answer has no prices, and the plan is not validated. A ConfirmTask that continues from it starts from its unit commitment.
+type AlternativeTask struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Tables.
+	Multipliers []float64 `protobuf:"fixed64,1,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
+	LowMw       []float64 `protobuf:"fixed64,2,rep,packed,name=low_mw,json=lowMw,proto3" json:"low_mw,omitempty"`
+	HighMw      []float64 `protobuf:"fixed64,3,rep,packed,name=high_mw,json=highMw,proto3" json:"high_mw,omitempty"`
+	// One a period.
+	DrawMultipliers []float64 `protobuf:"fixed64,4,rep,packed,name=draw_multipliers,json=drawMultipliers,proto3" json:"draw_multipliers,omitempty"`
+	LowDrawMw       []float64 `protobuf:"fixed64,5,rep,packed,name=low_draw_mw,json=lowDrawMw,proto3" json:"low_draw_mw,omitempty"`
+	HighDrawMw      []float64 `protobuf:"fixed64,6,rep,packed,name=high_draw_mw,json=highDrawMw,proto3" json:"high_draw_mw,omitempty"`
+	Premium         float64   `protobuf:"fixed64,7,opt,name=premium,proto3" json:"premium,omitempty"`
+	// A table: the multipliers at which the state's bound was proven.
+	BoundMultipliers []float64 `protobuf:"fixed64,8,rep,packed,name=bound_multipliers,json=boundMultipliers,proto3" json:"bound_multipliers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *AlternativeTask) Reset() {
+	*x = AlternativeTask{}
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AlternativeTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AlternativeTask) ProtoMessage() {}
+
+func (x *AlternativeTask) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AlternativeTask.ProtoReflect.Descriptor instead.
+func (*AlternativeTask) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AlternativeTask) GetMultipliers() []float64 {
+	if x != nil {
+		return x.Multipliers
+	}
+	return nil
+}
+
+func (x *AlternativeTask) GetLowMw() []float64 {
+	if x != nil {
+		return x.LowMw
+	}
+	return nil
+}
+
+func (x *AlternativeTask) GetHighMw() []float64 {
+	if x != nil {
+		return x.HighMw
+	}
+	return nil
+}
+
+func (x *AlternativeTask) GetDrawMultipliers() []float64 {
+	if x != nil {
+		return x.DrawMultipliers
+	}
+	return nil
+}
+
+func (x *AlternativeTask) GetLowDrawMw() []float64 {
+	if x != nil {
+		return x.LowDrawMw
+	}
+	return nil
+}
+
+func (x *AlternativeTask) GetHighDrawMw() []float64 {
+	if x != nil {
+		return x.HighDrawMw
+	}
+	return nil
+}
+
+func (x *AlternativeTask) GetPremium() float64 {
+	if x != nil {
+		return x.Premium
+	}
+	return 0
+}
+
+func (x *AlternativeTask) GetBoundMultipliers() []float64 {
+	if x != nil {
+		return x.BoundMultipliers
+	}
+	return nil
+}
+
 // KeepTask has the area's validator check its plan of the base version against today's files. The
 // answer has that plan's residual. Unless the state has a bound, the area proves one as for a BoundTask.
 // A ConfirmTask that continues from this answer starts from that plan's unit commitment.
@@ -2181,7 +2369,7 @@ type KeepTask struct {
 
 func (x *KeepTask) Reset() {
 	*x = KeepTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2381,7 @@ func (x *KeepTask) String() string {
 func (*KeepTask) ProtoMessage() {}
 
 func (x *KeepTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2394,7 @@ func (x *KeepTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepTask.ProtoReflect.Descriptor instead.
 func (*KeepTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeepTask) GetTargetsMw() []float64 {
@@ -2247,7 +2435,7 @@ type PlanTask struct {
 
 func (x *PlanTask) Reset() {
 	*x = PlanTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2447,7 @@ func (x *PlanTask) String() string {
 func (*PlanTask) ProtoMessage() {}
 
 func (x *PlanTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2460,7 @@ func (x *PlanTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanTask.ProtoReflect.Descriptor instead.
 func (*PlanTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PlanTask) GetTerms() *Terms {
@@ -2315,7 +2503,7 @@ type TransitTask struct {
 
 func (x *TransitTask) Reset() {
 	*x = TransitTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2515,7 @@ func (x *TransitTask) String() string {
 func (*TransitTask) ProtoMessage() {}
 
 func (x *TransitTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2528,7 @@ func (x *TransitTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransitTask.ProtoReflect.Descriptor instead.
 func (*TransitTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TransitTask) GetTargetsMw() []float64 {
@@ -2362,7 +2550,7 @@ type AppraiseTask struct {
 
 func (x *AppraiseTask) Reset() {
 	*x = AppraiseTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2562,7 @@ func (x *AppraiseTask) String() string {
 func (*AppraiseTask) ProtoMessage() {}
 
 func (x *AppraiseTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2575,7 @@ func (x *AppraiseTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppraiseTask.ProtoReflect.Descriptor instead.
 func (*AppraiseTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AppraiseTask) GetRecall() bool {
@@ -2409,7 +2597,7 @@ type DispatchTask struct {
 
 func (x *DispatchTask) Reset() {
 	*x = DispatchTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2609,7 @@ func (x *DispatchTask) String() string {
 func (*DispatchTask) ProtoMessage() {}
 
 func (x *DispatchTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2622,7 @@ func (x *DispatchTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DispatchTask.ProtoReflect.Descriptor instead.
 func (*DispatchTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DispatchTask) GetTerms() *Terms {
@@ -2456,7 +2644,7 @@ type NoteTask struct {
 
 func (x *NoteTask) Reset() {
 	*x = NoteTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2656,7 @@ func (x *NoteTask) String() string {
 func (*NoteTask) ProtoMessage() {}
 
 func (x *NoteTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2669,7 @@ func (x *NoteTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteTask.ProtoReflect.Descriptor instead.
 func (*NoteTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NoteTask) GetMultipliers() []float64 {
@@ -2500,7 +2688,7 @@ type SurveyTask struct {
 
 func (x *SurveyTask) Reset() {
 	*x = SurveyTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2700,7 @@ func (x *SurveyTask) String() string {
 func (*SurveyTask) ProtoMessage() {}
 
 func (x *SurveyTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2713,7 @@ func (x *SurveyTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyTask.ProtoReflect.Descriptor instead.
 func (*SurveyTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
 }
 
 // CheckTask has a meshed area's validator check its lines and its contingencies at the flows that its confirmed plan would really
@@ -2542,7 +2730,7 @@ type CheckTask struct {
 
 func (x *CheckTask) Reset() {
 	*x = CheckTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2742,7 @@ func (x *CheckTask) String() string {
 func (*CheckTask) ProtoMessage() {}
 
 func (x *CheckTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2755,7 @@ func (x *CheckTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTask.ProtoReflect.Descriptor instead.
 func (*CheckTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CheckTask) GetExportsMw() []float64 {
@@ -2625,11 +2813,17 @@ type Answer struct {
 	// For a SurveyTask, if the area's file has lines: their `base_mva`, or 0 if it gives none. The Thevenin matrix is on the ties' base.
 	BaseMva *float64 `protobuf:"fixed64,902,opt,name=base_mva,json=baseMva,proto3,oneof" json:"base_mva,omitempty"`
 	// For an OfferTask: the net export at each level of price, laid out as the shifts are. An area that makes no
-	// offer leaves it empty. The gateway removes this and the next field unless the area's file sets `share_offers`.
+	// offer leaves it empty. The gateway removes it unless the area's file sets `share_offers`.
 	OfferedMw []float64 `protobuf:"fixed64,50,rep,packed,name=offered_mw,json=offeredMw,proto3" json:"offered_mw,omitempty"`
 	// With a validated plan, from an area that makes offers: its optimality residual less that of the last such plan
 	// on the way to this state, rounded to two digits. Two similar plans often have the same rounded residual.
+	// The gateway removes that likewise. For an alternative it leaves without any consent, and is the plan's residual less
+	// Task.expected_residual, rounded up to two digits.
 	ResidualChange *float64 `protobuf:"fixed64,52,opt,name=residual_change,json=residualChange,proto3,oneof" json:"residual_change,omitempty"`
+	// For an AlternativeTask, if the area can prove it: no plan within the ranges has a lower change. It is rounded down to two digits.
+	LeastChange *float64 `protobuf:"fixed64,920,opt,name=least_change,json=leastChange,proto3,oneof" json:"least_change,omitempty"`
+	// For a PriceTask or a PlanTask.
+	Alternatives Answer_Alternatives `protobuf:"varint,921,opt,name=alternatives,proto3,enum=tieline.v1.Answer_Alternatives" json:"alternatives,omitempty"`
 	// With a validated plan, or for an AppraiseTask: the area's marginal costs at its ties, with that plan's unit
 	// commitment, at some exports within 1 MW of the plan's. A table, or empty. NaN stands for one that is not known.
 	// For a DispatchTask they are those of more demand, at the answer's exports.
@@ -2643,7 +2837,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2849,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2862,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Answer) GetStatus() Answer_Status {
@@ -2804,6 +2998,20 @@ func (x *Answer) GetResidualChange() float64 {
 	return 0
 }
 
+func (x *Answer) GetLeastChange() float64 {
+	if x != nil && x.LeastChange != nil {
+		return *x.LeastChange
+	}
+	return 0
+}
+
+func (x *Answer) GetAlternatives() Answer_Alternatives {
+	if x != nil {
+		return x.Alternatives
+	}
+	return Answer_ALTERNATIVES_UNSPECIFIED
+}
+
 func (x *Answer) GetEndPrices() []float64 {
 	if x != nil {
 		return x.EndPrices
@@ -2850,7 +3058,7 @@ type PlanKey struct {
 
 func (x *PlanKey) Reset() {
 	*x = PlanKey{}
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +3070,7 @@ func (x *PlanKey) String() string {
 func (*PlanKey) ProtoMessage() {}
 
 func (x *PlanKey) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +3083,7 @@ func (x *PlanKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanKey.ProtoReflect.Descriptor instead.
 func (*PlanKey) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PlanKey) GetRun() string {
@@ -2962,7 +3170,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3182,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3195,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -3109,7 +3317,7 @@ type GridQuestion struct {
 
 func (x *GridQuestion) Reset() {
 	*x = GridQuestion{}
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3329,7 @@ func (x *GridQuestion) String() string {
 func (*GridQuestion) ProtoMessage() {}
 
 func (x *GridQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3342,7 @@ func (x *GridQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridQuestion.ProtoReflect.Descriptor instead.
 func (*GridQuestion) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GridQuestion) GetPeriods() uint32 {
@@ -3183,7 +3391,7 @@ type GridVerdict struct {
 
 func (x *GridVerdict) Reset() {
 	*x = GridVerdict{}
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +3403,7 @@ func (x *GridVerdict) String() string {
 func (*GridVerdict) ProtoMessage() {}
 
 func (x *GridVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +3416,7 @@ func (x *GridVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridVerdict.ProtoReflect.Descriptor instead.
 func (*GridVerdict) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GridVerdict) GetDecline() *Decline {
@@ -3238,7 +3446,7 @@ type Agenda struct {
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3250,7 +3458,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3263,7 +3471,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Agenda) GetLatestVersion() uint64 {
@@ -3337,7 +3545,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3349,7 +3557,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3362,7 +3570,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Order) GetBrief() *Brief {
@@ -3473,7 +3681,7 @@ type HoldQuestion struct {
 
 func (x *HoldQuestion) Reset() {
 	*x = HoldQuestion{}
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3485,7 +3693,7 @@ func (x *HoldQuestion) String() string {
 func (*HoldQuestion) ProtoMessage() {}
 
 func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3498,7 +3706,7 @@ func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldQuestion.ProtoReflect.Descriptor instead.
 func (*HoldQuestion) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
 }
 
 // Prepare asks the area to store the plan that it confirmed, until the run is decided.
@@ -3520,7 +3728,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3532,7 +3740,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3545,7 +3753,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Prepare) GetKey() *PlanKey {
@@ -3601,7 +3809,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3613,7 +3821,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3626,7 +3834,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Token) GetHigh() uint64 {
@@ -3671,7 +3879,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3683,7 +3891,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3696,7 +3904,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -3848,7 +4056,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3860,7 +4068,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3873,7 +4081,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Decline) GetCause() Decline_Cause {
@@ -3920,7 +4128,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3932,7 +4140,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3945,7 +4153,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Receipt) GetOrdersInHand() []uint64 {
@@ -4035,7 +4243,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4047,7 +4255,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4060,7 +4268,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LocateRequest) GetCertificateExpiring() bool {
@@ -4114,7 +4322,7 @@ type LeaderDistance struct {
 
 func (x *LeaderDistance) Reset() {
 	*x = LeaderDistance{}
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4126,7 +4334,7 @@ func (x *LeaderDistance) String() string {
 func (*LeaderDistance) ProtoMessage() {}
 
 func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4139,7 +4347,7 @@ func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderDistance.ProtoReflect.Descriptor instead.
 func (*LeaderDistance) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LeaderDistance) GetLeads() bool {
@@ -4219,7 +4427,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4231,7 +4439,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4244,7 +4452,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Inquiry) GetInstalledVersion() uint64 {
@@ -4328,7 +4536,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4340,7 +4548,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4353,7 +4561,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Decisions) GetLatestVersion() uint64 {
@@ -4429,7 +4637,7 @@ type VersionQuery struct {
 
 func (x *VersionQuery) Reset() {
 	*x = VersionQuery{}
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4441,7 +4649,7 @@ func (x *VersionQuery) String() string {
 func (*VersionQuery) ProtoMessage() {}
 
 func (x *VersionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4454,7 +4662,7 @@ func (x *VersionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionQuery.ProtoReflect.Descriptor instead.
 func (*VersionQuery) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *VersionQuery) GetVersion() uint64 {
@@ -4488,7 +4696,7 @@ type Bulletin struct {
 
 func (x *Bulletin) Reset() {
 	*x = Bulletin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4500,7 +4708,7 @@ func (x *Bulletin) String() string {
 func (*Bulletin) ProtoMessage() {}
 
 func (x *Bulletin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4513,7 +4721,7 @@ func (x *Bulletin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
 func (*Bulletin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Bulletin) GetSuperseded() bool {
@@ -4582,7 +4790,7 @@ type ReachedLimits struct {
 
 func (x *ReachedLimits) Reset() {
 	*x = ReachedLimits{}
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4594,7 +4802,7 @@ func (x *ReachedLimits) String() string {
 func (*ReachedLimits) ProtoMessage() {}
 
 func (x *ReachedLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4607,7 +4815,7 @@ func (x *ReachedLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachedLimits.ProtoReflect.Descriptor instead.
 func (*ReachedLimits) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReachedLimits) GetPeriods() []*ReachedLimits_Period {
@@ -4650,7 +4858,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[44]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4662,7 +4870,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[44]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4675,7 +4883,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -4796,7 +5004,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_tieline_v1_border_proto_msgTypes[45]
+	mi := &file_tieline_v1_border_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4808,7 +5016,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[45]
+	mi := &file_tieline_v1_border_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4821,7 +5029,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{45}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Certificate) GetService() *Token {
@@ -4910,7 +5118,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[46]
+	mi := &file_tieline_v1_border_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4922,7 +5130,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[46]
+	mi := &file_tieline_v1_border_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4935,7 +5143,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{46}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Origin) GetKeyDigestHigh() uint64 {
@@ -5023,7 +5231,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[47]
+	mi := &file_tieline_v1_border_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5035,7 +5243,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[47]
+	mi := &file_tieline_v1_border_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5048,7 +5256,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{47}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -5106,7 +5314,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[48]
+	mi := &file_tieline_v1_border_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5118,7 +5326,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[48]
+	mi := &file_tieline_v1_border_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5131,7 +5339,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{48}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -5236,7 +5444,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[49]
+	mi := &file_tieline_v1_border_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5248,7 +5456,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[49]
+	mi := &file_tieline_v1_border_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5261,7 +5469,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{49}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -5290,7 +5498,7 @@ type Charge struct {
 
 func (x *Charge) Reset() {
 	*x = Charge{}
-	mi := &file_tieline_v1_border_proto_msgTypes[50]
+	mi := &file_tieline_v1_border_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5302,7 +5510,7 @@ func (x *Charge) String() string {
 func (*Charge) ProtoMessage() {}
 
 func (x *Charge) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[50]
+	mi := &file_tieline_v1_border_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5315,7 +5523,7 @@ func (x *Charge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charge.ProtoReflect.Descriptor instead.
 func (*Charge) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{50}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Charge) GetUnixMs() int64 {
@@ -5350,7 +5558,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[51]
+	mi := &file_tieline_v1_border_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5362,7 +5570,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[51]
+	mi := &file_tieline_v1_border_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5375,7 +5583,7 @@ func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda_OpenOrder.ProtoReflect.Descriptor instead.
 func (*Agenda_OpenOrder) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *Agenda_OpenOrder) GetRun() string {
@@ -5404,7 +5612,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[52]
+	mi := &file_tieline_v1_border_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5416,7 +5624,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[52]
+	mi := &file_tieline_v1_border_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5429,7 +5637,7 @@ func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
 func (*Decisions_Ending) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *Decisions_Ending) GetRun() string {
@@ -5459,7 +5667,7 @@ type Decisions_WhatIf struct {
 
 func (x *Decisions_WhatIf) Reset() {
 	*x = Decisions_WhatIf{}
-	mi := &file_tieline_v1_border_proto_msgTypes[53]
+	mi := &file_tieline_v1_border_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5471,7 +5679,7 @@ func (x *Decisions_WhatIf) String() string {
 func (*Decisions_WhatIf) ProtoMessage() {}
 
 func (x *Decisions_WhatIf) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[53]
+	mi := &file_tieline_v1_border_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5484,7 +5692,7 @@ func (x *Decisions_WhatIf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_WhatIf.ProtoReflect.Descriptor instead.
 func (*Decisions_WhatIf) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41, 1}
 }
 
 func (x *Decisions_WhatIf) GetRun() string {
@@ -5523,7 +5731,7 @@ type Bulletin_RefusedRun struct {
 
 func (x *Bulletin_RefusedRun) Reset() {
 	*x = Bulletin_RefusedRun{}
-	mi := &file_tieline_v1_border_proto_msgTypes[54]
+	mi := &file_tieline_v1_border_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5535,7 +5743,7 @@ func (x *Bulletin_RefusedRun) String() string {
 func (*Bulletin_RefusedRun) ProtoMessage() {}
 
 func (x *Bulletin_RefusedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[54]
+	mi := &file_tieline_v1_border_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5548,7 +5756,7 @@ func (x *Bulletin_RefusedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin_RefusedRun.ProtoReflect.Descriptor instead.
 func (*Bulletin_RefusedRun) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43, 0}
 }
 
 func (x *Bulletin_RefusedRun) GetRun() string {
@@ -5593,7 +5801,7 @@ type Bulletin_ChangedLimit struct {
 
 func (x *Bulletin_ChangedLimit) Reset() {
 	*x = Bulletin_ChangedLimit{}
-	mi := &file_tieline_v1_border_proto_msgTypes[55]
+	mi := &file_tieline_v1_border_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5605,7 +5813,7 @@ func (x *Bulletin_ChangedLimit) String() string {
 func (*Bulletin_ChangedLimit) ProtoMessage() {}
 
 func (x *Bulletin_ChangedLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[55]
+	mi := &file_tieline_v1_border_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5618,7 +5826,7 @@ func (x *Bulletin_ChangedLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin_ChangedLimit.ProtoReflect.Descriptor instead.
 func (*Bulletin_ChangedLimit) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43, 1}
 }
 
 func (x *Bulletin_ChangedLimit) GetLimit() string {
@@ -5654,7 +5862,7 @@ type ReachedLimits_Reached struct {
 
 func (x *ReachedLimits_Reached) Reset() {
 	*x = ReachedLimits_Reached{}
-	mi := &file_tieline_v1_border_proto_msgTypes[56]
+	mi := &file_tieline_v1_border_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5666,7 +5874,7 @@ func (x *ReachedLimits_Reached) String() string {
 func (*ReachedLimits_Reached) ProtoMessage() {}
 
 func (x *ReachedLimits_Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[56]
+	mi := &file_tieline_v1_border_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5679,7 +5887,7 @@ func (x *ReachedLimits_Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachedLimits_Reached.ProtoReflect.Descriptor instead.
 func (*ReachedLimits_Reached) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44, 0}
 }
 
 func (x *ReachedLimits_Reached) GetLimit() string {
@@ -5715,7 +5923,7 @@ type ReachedLimits_Period struct {
 
 func (x *ReachedLimits_Period) Reset() {
 	*x = ReachedLimits_Period{}
-	mi := &file_tieline_v1_border_proto_msgTypes[57]
+	mi := &file_tieline_v1_border_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5727,7 +5935,7 @@ func (x *ReachedLimits_Period) String() string {
 func (*ReachedLimits_Period) ProtoMessage() {}
 
 func (x *ReachedLimits_Period) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[57]
+	mi := &file_tieline_v1_border_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5740,7 +5948,7 @@ func (x *ReachedLimits_Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachedLimits_Period.ProtoReflect.Descriptor instead.
 func (*ReachedLimits_Period) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44, 1}
 }
 
 func (x *ReachedLimits_Period) GetReached() []*ReachedLimits_Reached {
@@ -5824,14 +6032,15 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"needsPatch\x126\n" +
 	"\x17unplanned_until_unix_ms\x18\x84\x01 \x01(\x03R\x14unplannedUntilUnixMs\x12+\n" +
 	"\x06charge\x18\xce\x04 \x01(\v2\x12.tieline.v1.ChargeR\x06charge\x128\n" +
-	"\aoutside\x18\x84\a \x01(\v2\x1d.tieline.v1.OutsideEquivalentR\aoutside\"\xe4\a\n" +
+	"\aoutside\x18\x84\a \x01(\v2\x1d.tieline.v1.OutsideEquivalentR\aoutside\"\xef\b\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +
 	"\rtypical_price\x18\a \x01(\x01R\ftypicalPrice\x12%\n" +
 	"\x0esearch_seconds\x18\x0f \x01(\x01R\rsearchSeconds\x12'\n" +
 	"\x0fproposed_prices\x18< \x03(\x01R\x0eproposedPrices\x12!\n" +
-	"\fwithout_twin\x18P \x01(\bR\vwithoutTwin\x12-\n" +
+	"\fwithout_twin\x18P \x01(\bR\vwithoutTwin\x121\n" +
+	"\x11expected_residual\x18\x98\a \x01(\x01H\x01R\x10expectedResidual\x88\x01\x01\x12-\n" +
 	"\x05quote\x18\x10 \x01(\v2\x15.tieline.v1.QuoteTaskH\x00R\x05quote\x12-\n" +
 	"\x05price\x18\x11 \x01(\v2\x15.tieline.v1.PriceTaskH\x00R\x05price\x12-\n" +
 	"\x05bound\x18\x12 \x01(\v2\x15.tieline.v1.BoundTaskH\x00R\x05bound\x123\n" +
@@ -5847,8 +6056,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x05offer\x182 \x01(\v2\x15.tieline.v1.OfferTaskH\x00R\x05offer\x126\n" +
 	"\bappraise\x18= \x01(\v2\x18.tieline.v1.AppraiseTaskH\x00R\bappraise\x127\n" +
 	"\bdispatch\x18\xf0\x06 \x01(\v2\x18.tieline.v1.DispatchTaskH\x00R\bdispatch\x12+\n" +
-	"\x04note\x18\xf1\x06 \x01(\v2\x14.tieline.v1.NoteTaskH\x00R\x04noteB\x06\n" +
-	"\x04kindJ\x04\b\x01\x10\x02J\x04\b\x03\x10\aJ\x04\b\b\x10\x0f\"\x8a\x01\n" +
+	"\x04note\x18\xf1\x06 \x01(\v2\x14.tieline.v1.NoteTaskH\x00R\x04note\x12@\n" +
+	"\valternative\x18\x99\a \x01(\v2\x1b.tieline.v1.AlternativeTaskH\x00R\valternativeB\x06\n" +
+	"\x04kindB\x14\n" +
+	"\x12_expected_residualJ\x04\b\x01\x10\x02J\x04\b\x03\x10\aJ\x04\b\b\x10\x0f\"\x8a\x01\n" +
 	"\x05Terms\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
@@ -5907,7 +6118,17 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\tfrom_base\x18( \x01(\bR\bfromBase\x12+\n" +
 	"\x11bound_multipliers\x18) \x03(\x01R\x10boundMultipliers\x12%\n" +
 	"\x0etrial_premiums\x18* \x03(\x01R\rtrialPremiums\x12\x16\n" +
-	"\x06afresh\x18+ \x01(\bR\x06afresh\"z\n" +
+	"\x06afresh\x18+ \x01(\bR\x06afresh\"\x97\x02\n" +
+	"\x0fAlternativeTask\x12 \n" +
+	"\vmultipliers\x18\x01 \x03(\x01R\vmultipliers\x12\x15\n" +
+	"\x06low_mw\x18\x02 \x03(\x01R\x05lowMw\x12\x17\n" +
+	"\ahigh_mw\x18\x03 \x03(\x01R\x06highMw\x12)\n" +
+	"\x10draw_multipliers\x18\x04 \x03(\x01R\x0fdrawMultipliers\x12\x1e\n" +
+	"\vlow_draw_mw\x18\x05 \x03(\x01R\tlowDrawMw\x12 \n" +
+	"\fhigh_draw_mw\x18\x06 \x03(\x01R\n" +
+	"highDrawMw\x12\x18\n" +
+	"\apremium\x18\a \x01(\x01R\apremium\x12+\n" +
+	"\x11bound_multipliers\x18\b \x03(\x01R\x10boundMultipliers\"z\n" +
 	"\bKeepTask\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
@@ -5933,7 +6154,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"exports_mw\x18\x01 \x03(\x01R\texportsMw\x12\x1d\n" +
 	"\n" +
-	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\x93\t\n" +
+	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\x8f\v\n" +
 	"\x06Answer\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
@@ -5957,11 +6178,13 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\bbase_mva\x18\x86\a \x01(\x01H\x00R\abaseMva\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"offered_mw\x182 \x03(\x01R\tofferedMw\x12,\n" +
-	"\x0fresidual_change\x184 \x01(\x01H\x01R\x0eresidualChange\x88\x01\x01\x12\x1d\n" +
+	"\x0fresidual_change\x184 \x01(\x01H\x01R\x0eresidualChange\x88\x01\x01\x12'\n" +
+	"\fleast_change\x18\x98\a \x01(\x01H\x02R\vleastChange\x88\x01\x01\x12D\n" +
+	"\falternatives\x18\x99\a \x01(\x0e2\x1f.tieline.v1.Answer.AlternativesR\falternatives\x12\x1d\n" +
 	"\n" +
 	"end_prices\x18< \x03(\x01R\tendPrices\x12(\n" +
 	"\x10prices_kept_back\x18= \x01(\bR\x0epricesKeptBack\x121\n" +
-	"\x06source\x18P \x01(\x0e2\x19.tieline.v1.Answer.SourceR\x06source\"\xef\x01\n" +
+	"\x06source\x18P \x01(\x0e2\x19.tieline.v1.Answer.SourceR\x06source\"\x8a\x02\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATUS_SOLVED\x10\x01\x12\x14\n" +
@@ -5972,14 +6195,21 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x11STATUS_INFEASIBLE\x10\x06\x12\x15\n" +
 	"\x11STATUS_PLANS_ONLY\x10\a\x12\x13\n" +
 	"\x0fSTATUS_HAS_TWIN\x10\b\x12\x16\n" +
-	"\x12STATUS_TWIN_FAILED\x10\t\"[\n" +
+	"\x12STATUS_TWIN_FAILED\x10\t\x12\x19\n" +
+	"\x15STATUS_NO_ALTERNATIVE\x10\n" +
+	"\"_\n" +
+	"\fAlternatives\x12\x1c\n" +
+	"\x18ALTERNATIVES_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13ALTERNATIVES_BY_TIE\x10\x01\x12\x18\n" +
+	"\x14ALTERNATIVES_BY_DRAW\x10\x02\"[\n" +
 	"\x06Source\x12\x16\n" +
 	"\x12SOURCE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vSOURCE_TWIN\x10\x01\x12\x15\n" +
 	"\x11SOURCE_REDISPATCH\x10\x02\x12\x11\n" +
 	"\rSOURCE_ENGINE\x10\x03B\v\n" +
 	"\t_base_mvaB\x12\n" +
-	"\x10_residual_changeJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
+	"\x10_residual_changeB\x0f\n" +
+	"\r_least_changeJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
 	"J\x04\b\x18\x10\x19\"\x81\x02\n" +
 	"\aPlanKey\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
@@ -6274,180 +6504,184 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_border_proto_rawDescData
 }
 
-var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                     // 0: tieline.v1.Vote
 	(Tie_Kind)(0),                 // 1: tieline.v1.Tie.Kind
 	(FixTask_Rounding)(0),         // 2: tieline.v1.FixTask.Rounding
 	(Answer_Status)(0),            // 3: tieline.v1.Answer.Status
-	(Answer_Source)(0),            // 4: tieline.v1.Answer.Source
-	(Decline_Cause)(0),            // 5: tieline.v1.Decline.Cause
-	(Receipt_Upgrade)(0),          // 6: tieline.v1.Receipt.Upgrade
-	(Inquiry_Archived)(0),         // 7: tieline.v1.Inquiry.Archived
-	(*Tie)(nil),                   // 8: tieline.v1.Tie
-	(*OutsideEquivalent)(nil),     // 9: tieline.v1.OutsideEquivalent
-	(*Flow)(nil),                  // 10: tieline.v1.Flow
-	(*EndPrices)(nil),             // 11: tieline.v1.EndPrices
-	(*Brief)(nil),                 // 12: tieline.v1.Brief
-	(*Task)(nil),                  // 13: tieline.v1.Task
-	(*Terms)(nil),                 // 14: tieline.v1.Terms
-	(*QuoteTask)(nil),             // 15: tieline.v1.QuoteTask
-	(*PriceTask)(nil),             // 16: tieline.v1.PriceTask
-	(*BoundTask)(nil),             // 17: tieline.v1.BoundTask
-	(*CertifyTask)(nil),           // 18: tieline.v1.CertifyTask
-	(*FixTask)(nil),               // 19: tieline.v1.FixTask
-	(*OfferTask)(nil),             // 20: tieline.v1.OfferTask
-	(*NetBids)(nil),               // 21: tieline.v1.NetBids
-	(*SettleTask)(nil),            // 22: tieline.v1.SettleTask
-	(*ConfirmTask)(nil),           // 23: tieline.v1.ConfirmTask
-	(*KeepTask)(nil),              // 24: tieline.v1.KeepTask
-	(*PlanTask)(nil),              // 25: tieline.v1.PlanTask
-	(*TransitTask)(nil),           // 26: tieline.v1.TransitTask
-	(*AppraiseTask)(nil),          // 27: tieline.v1.AppraiseTask
-	(*DispatchTask)(nil),          // 28: tieline.v1.DispatchTask
-	(*NoteTask)(nil),              // 29: tieline.v1.NoteTask
-	(*SurveyTask)(nil),            // 30: tieline.v1.SurveyTask
-	(*CheckTask)(nil),             // 31: tieline.v1.CheckTask
-	(*Answer)(nil),                // 32: tieline.v1.Answer
-	(*PlanKey)(nil),               // 33: tieline.v1.PlanKey
-	(*Instruction)(nil),           // 34: tieline.v1.Instruction
-	(*GridQuestion)(nil),          // 35: tieline.v1.GridQuestion
-	(*GridVerdict)(nil),           // 36: tieline.v1.GridVerdict
-	(*Agenda)(nil),                // 37: tieline.v1.Agenda
-	(*Order)(nil),                 // 38: tieline.v1.Order
-	(*HoldQuestion)(nil),          // 39: tieline.v1.HoldQuestion
-	(*Prepare)(nil),               // 40: tieline.v1.Prepare
-	(*Token)(nil),                 // 41: tieline.v1.Token
-	(*Report)(nil),                // 42: tieline.v1.Report
-	(*Decline)(nil),               // 43: tieline.v1.Decline
-	(*Receipt)(nil),               // 44: tieline.v1.Receipt
-	(*LocateRequest)(nil),         // 45: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),        // 46: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),               // 47: tieline.v1.Inquiry
-	(*Decisions)(nil),             // 48: tieline.v1.Decisions
-	(*VersionQuery)(nil),          // 49: tieline.v1.VersionQuery
-	(*Bulletin)(nil),              // 50: tieline.v1.Bulletin
-	(*ReachedLimits)(nil),         // 51: tieline.v1.ReachedLimits
-	(*Version)(nil),               // 52: tieline.v1.Version
-	(*Certificate)(nil),           // 53: tieline.v1.Certificate
-	(*Origin)(nil),                // 54: tieline.v1.Origin
-	(*Recall)(nil),                // 55: tieline.v1.Recall
-	(*Recollection)(nil),          // 56: tieline.v1.Recollection
-	(*Holding)(nil),               // 57: tieline.v1.Holding
-	(*Charge)(nil),                // 58: tieline.v1.Charge
-	(*Agenda_OpenOrder)(nil),      // 59: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil),      // 60: tieline.v1.Decisions.Ending
-	(*Decisions_WhatIf)(nil),      // 61: tieline.v1.Decisions.WhatIf
-	(*Bulletin_RefusedRun)(nil),   // 62: tieline.v1.Bulletin.RefusedRun
-	(*Bulletin_ChangedLimit)(nil), // 63: tieline.v1.Bulletin.ChangedLimit
-	(*ReachedLimits_Reached)(nil), // 64: tieline.v1.ReachedLimits.Reached
-	(*ReachedLimits_Period)(nil),  // 65: tieline.v1.ReachedLimits.Period
+	(Answer_Alternatives)(0),      // 4: tieline.v1.Answer.Alternatives
+	(Answer_Source)(0),            // 5: tieline.v1.Answer.Source
+	(Decline_Cause)(0),            // 6: tieline.v1.Decline.Cause
+	(Receipt_Upgrade)(0),          // 7: tieline.v1.Receipt.Upgrade
+	(Inquiry_Archived)(0),         // 8: tieline.v1.Inquiry.Archived
+	(*Tie)(nil),                   // 9: tieline.v1.Tie
+	(*OutsideEquivalent)(nil),     // 10: tieline.v1.OutsideEquivalent
+	(*Flow)(nil),                  // 11: tieline.v1.Flow
+	(*EndPrices)(nil),             // 12: tieline.v1.EndPrices
+	(*Brief)(nil),                 // 13: tieline.v1.Brief
+	(*Task)(nil),                  // 14: tieline.v1.Task
+	(*Terms)(nil),                 // 15: tieline.v1.Terms
+	(*QuoteTask)(nil),             // 16: tieline.v1.QuoteTask
+	(*PriceTask)(nil),             // 17: tieline.v1.PriceTask
+	(*BoundTask)(nil),             // 18: tieline.v1.BoundTask
+	(*CertifyTask)(nil),           // 19: tieline.v1.CertifyTask
+	(*FixTask)(nil),               // 20: tieline.v1.FixTask
+	(*OfferTask)(nil),             // 21: tieline.v1.OfferTask
+	(*NetBids)(nil),               // 22: tieline.v1.NetBids
+	(*SettleTask)(nil),            // 23: tieline.v1.SettleTask
+	(*ConfirmTask)(nil),           // 24: tieline.v1.ConfirmTask
+	(*AlternativeTask)(nil),       // 25: tieline.v1.AlternativeTask
+	(*KeepTask)(nil),              // 26: tieline.v1.KeepTask
+	(*PlanTask)(nil),              // 27: tieline.v1.PlanTask
+	(*TransitTask)(nil),           // 28: tieline.v1.TransitTask
+	(*AppraiseTask)(nil),          // 29: tieline.v1.AppraiseTask
+	(*DispatchTask)(nil),          // 30: tieline.v1.DispatchTask
+	(*NoteTask)(nil),              // 31: tieline.v1.NoteTask
+	(*SurveyTask)(nil),            // 32: tieline.v1.SurveyTask
+	(*CheckTask)(nil),             // 33: tieline.v1.CheckTask
+	(*Answer)(nil),                // 34: tieline.v1.Answer
+	(*PlanKey)(nil),               // 35: tieline.v1.PlanKey
+	(*Instruction)(nil),           // 36: tieline.v1.Instruction
+	(*GridQuestion)(nil),          // 37: tieline.v1.GridQuestion
+	(*GridVerdict)(nil),           // 38: tieline.v1.GridVerdict
+	(*Agenda)(nil),                // 39: tieline.v1.Agenda
+	(*Order)(nil),                 // 40: tieline.v1.Order
+	(*HoldQuestion)(nil),          // 41: tieline.v1.HoldQuestion
+	(*Prepare)(nil),               // 42: tieline.v1.Prepare
+	(*Token)(nil),                 // 43: tieline.v1.Token
+	(*Report)(nil),                // 44: tieline.v1.Report
+	(*Decline)(nil),               // 45: tieline.v1.Decline
+	(*Receipt)(nil),               // 46: tieline.v1.Receipt
+	(*LocateRequest)(nil),         // 47: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),        // 48: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),               // 49: tieline.v1.Inquiry
+	(*Decisions)(nil),             // 50: tieline.v1.Decisions
+	(*VersionQuery)(nil),          // 51: tieline.v1.VersionQuery
+	(*Bulletin)(nil),              // 52: tieline.v1.Bulletin
+	(*ReachedLimits)(nil),         // 53: tieline.v1.ReachedLimits
+	(*Version)(nil),               // 54: tieline.v1.Version
+	(*Certificate)(nil),           // 55: tieline.v1.Certificate
+	(*Origin)(nil),                // 56: tieline.v1.Origin
+	(*Recall)(nil),                // 57: tieline.v1.Recall
+	(*Recollection)(nil),          // 58: tieline.v1.Recollection
+	(*Holding)(nil),               // 59: tieline.v1.Holding
+	(*Charge)(nil),                // 60: tieline.v1.Charge
+	(*Agenda_OpenOrder)(nil),      // 61: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil),      // 62: tieline.v1.Decisions.Ending
+	(*Decisions_WhatIf)(nil),      // 63: tieline.v1.Decisions.WhatIf
+	(*Bulletin_RefusedRun)(nil),   // 64: tieline.v1.Bulletin.RefusedRun
+	(*Bulletin_ChangedLimit)(nil), // 65: tieline.v1.Bulletin.ChangedLimit
+	(*ReachedLimits_Reached)(nil), // 66: tieline.v1.ReachedLimits.Reached
+	(*ReachedLimits_Period)(nil),  // 67: tieline.v1.ReachedLimits.Period
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
-	11, // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
-	8,  // 2: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
-	10, // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
-	58, // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
-	9,  // 5: tieline.v1.Brief.outside:type_name -> tieline.v1.OutsideEquivalent
-	15, // 6: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
-	16, // 7: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
-	17, // 8: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
-	18, // 9: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
-	19, // 10: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
-	22, // 11: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
-	23, // 12: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
-	24, // 13: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
-	25, // 14: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
-	26, // 15: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
-	30, // 16: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
-	31, // 17: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
-	20, // 18: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
-	27, // 19: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
-	28, // 20: tieline.v1.Task.dispatch:type_name -> tieline.v1.DispatchTask
-	29, // 21: tieline.v1.Task.note:type_name -> tieline.v1.NoteTask
-	14, // 22: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	14, // 23: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
-	2,  // 24: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	21, // 25: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
-	14, // 26: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	14, // 27: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
-	14, // 28: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
-	14, // 29: tieline.v1.DispatchTask.terms:type_name -> tieline.v1.Terms
-	3,  // 30: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	4,  // 31: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
-	37, // 32: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	38, // 33: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	48, // 34: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	55, // 35: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	35, // 36: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
-	8,  // 37: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
-	43, // 38: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
-	59, // 39: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	41, // 40: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
-	12, // 41: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	13, // 42: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	40, // 43: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	39, // 44: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	33, // 45: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	10, // 46: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	41, // 47: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
-	44, // 48: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	32, // 49: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 50: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	56, // 51: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	43, // 52: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	36, // 53: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
-	5,  // 54: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	6,  // 55: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	7,  // 56: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	52, // 57: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	60, // 58: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	41, // 59: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
-	61, // 60: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
-	8,  // 61: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
-	62, // 62: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
-	35, // 63: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
-	63, // 64: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
-	65, // 65: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
-	33, // 66: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	10, // 67: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	54, // 68: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	8,  // 69: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
-	41, // 70: tieline.v1.Version.salts:type_name -> tieline.v1.Token
-	53, // 71: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
-	41, // 72: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
-	41, // 73: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
-	41, // 74: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
-	41, // 75: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
-	57, // 76: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	57, // 77: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	52, // 78: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	41, // 79: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
-	52, // 80: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
-	58, // 81: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
-	52, // 82: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	8,  // 83: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	33, // 84: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	64, // 85: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
-	42, // 86: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	42, // 87: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	45, // 88: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	47, // 89: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	49, // 90: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
-	49, // 91: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
-	34, // 92: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	34, // 93: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	46, // 94: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	48, // 95: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	50, // 96: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
-	51, // 97: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
-	92, // [92:98] is the sub-list for method output_type
-	86, // [86:92] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	12, // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
+	9,  // 2: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
+	11, // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
+	60, // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
+	10, // 5: tieline.v1.Brief.outside:type_name -> tieline.v1.OutsideEquivalent
+	16, // 6: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
+	17, // 7: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
+	18, // 8: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
+	19, // 9: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
+	20, // 10: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
+	23, // 11: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
+	24, // 12: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
+	26, // 13: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
+	27, // 14: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
+	28, // 15: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
+	32, // 16: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
+	33, // 17: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
+	21, // 18: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
+	29, // 19: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
+	30, // 20: tieline.v1.Task.dispatch:type_name -> tieline.v1.DispatchTask
+	31, // 21: tieline.v1.Task.note:type_name -> tieline.v1.NoteTask
+	25, // 22: tieline.v1.Task.alternative:type_name -> tieline.v1.AlternativeTask
+	15, // 23: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	15, // 24: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	2,  // 25: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
+	22, // 26: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
+	15, // 27: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	15, // 28: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	15, // 29: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	15, // 30: tieline.v1.DispatchTask.terms:type_name -> tieline.v1.Terms
+	3,  // 31: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	4,  // 32: tieline.v1.Answer.alternatives:type_name -> tieline.v1.Answer.Alternatives
+	5,  // 33: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
+	39, // 34: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	40, // 35: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	50, // 36: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	57, // 37: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	37, // 38: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
+	9,  // 39: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
+	45, // 40: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
+	61, // 41: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	43, // 42: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
+	13, // 43: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	14, // 44: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	42, // 45: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	41, // 46: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	35, // 47: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	11, // 48: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	43, // 49: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
+	46, // 50: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	34, // 51: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 52: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	58, // 53: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	45, // 54: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	38, // 55: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
+	6,  // 56: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	7,  // 57: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	8,  // 58: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	54, // 59: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	62, // 60: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	43, // 61: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
+	63, // 62: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
+	9,  // 63: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
+	64, // 64: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
+	37, // 65: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
+	65, // 66: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
+	67, // 67: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
+	35, // 68: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	11, // 69: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	56, // 70: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	9,  // 71: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
+	43, // 72: tieline.v1.Version.salts:type_name -> tieline.v1.Token
+	55, // 73: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
+	43, // 74: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
+	43, // 75: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
+	43, // 76: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
+	43, // 77: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
+	59, // 78: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	59, // 79: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	54, // 80: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	43, // 81: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
+	54, // 82: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
+	60, // 83: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
+	54, // 84: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	9,  // 85: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	35, // 86: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	66, // 87: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
+	44, // 88: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	44, // 89: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	47, // 90: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	49, // 91: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	51, // 92: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
+	51, // 93: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
+	36, // 94: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	36, // 95: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	48, // 96: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	50, // 97: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	52, // 98: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
+	53, // 99: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
+	94, // [94:100] is the sub-list for method output_type
+	88, // [88:94] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -6473,21 +6707,22 @@ func file_tieline_v1_border_proto_init() {
 		(*Task_Appraise)(nil),
 		(*Task_Dispatch)(nil),
 		(*Task_Note)(nil),
+		(*Task_Alternative)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[24].OneofWrappers = []any{}
-	file_tieline_v1_border_proto_msgTypes[26].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[25].OneofWrappers = []any{}
+	file_tieline_v1_border_proto_msgTypes[27].OneofWrappers = []any{
 		(*Instruction_Agenda)(nil),
 		(*Instruction_Order)(nil),
 		(*Instruction_Decisions)(nil),
 		(*Instruction_Recall)(nil),
 		(*Instruction_GridQuestion)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[30].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[31].OneofWrappers = []any{
 		(*Order_Task)(nil),
 		(*Order_Prepare)(nil),
 		(*Order_Hold)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[34].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[35].OneofWrappers = []any{
 		(*Report_Receipt)(nil),
 		(*Report_Answer)(nil),
 		(*Report_Vote)(nil),
@@ -6500,8 +6735,8 @@ func file_tieline_v1_border_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
-			NumEnums:      8,
-			NumMessages:   58,
+			NumEnums:      9,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

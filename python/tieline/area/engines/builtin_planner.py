@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from tieline.area.engines.alternatives import alternatives_of
 from tieline.area.engines.bidding import without_ramps
 from tieline.area.engines.dive import Diver, Node
 from tieline.area.engines.engine import NOISE_MW
@@ -35,6 +36,7 @@ class DivingPlanner:
         self._inputs, self._settings, problem = inputs, settings, build_problem(inputs)
         self.ties: Sequence[TieEnd] = problem.ties
         self.has_network = problem.has_branches
+        self.alternatives = alternatives_of(problem, settings)
         self.terms = TermsReader.of(problem, settings)
         self._problem = replace(problem, ties=tuple(map(without_ramps, problem.ties)))
         self._solver = BackedRelaxation(self._problem)
@@ -52,7 +54,7 @@ class DivingPlanner:
 
     def redispatch(self, bids: Bids, time_limit_s: float, start: WholePlan) -> WholePlan:
         found = self._whole_plan(self._terms_of(bids), self._commitment(start) > 0)
-        return replace(found, redispatched=True)
+        return replace(found, redispatched=True, timed_out=False)
 
     def _diver(self, bids: Bids, time_limit_s: float) -> Diver:
         terms = self._terms_of(bids)

@@ -62,6 +62,9 @@ class MeshedTasks:
         if job.task.HasField("note"):
             do = partial(noted, self._inputs, zlib.decompress(job.state[end:]))
         job, size = Job(task=job.task, state=job.state[_LENGTH_BYTES:end]), len(self._shifted_mw)
+        if (asked := job.task.alternative).multipliers:  # Its residual counts their part too.
+            change = np.subtract(asked.multipliers, asked.bound_multipliers)
+            job.task.expected_residual -= float(change @ self._shifted_mw)
         _shift(job.task, -self._shifted_mw)
         _resize(job.task, size, self._engines_size)
         reply = do(job)

@@ -5,8 +5,10 @@ from dataclasses import dataclass, field, replace
 
 import numpy as np
 
+from tieline.area.engines.alternatives import as_bids, ranges_of, value_of
 from tieline.area.engines.bidding import Bidding, limits_mw, without_ramps
 from tieline.area.engines.builtin_engine import BuiltinEngine
+from tieline.area.engines.engine import Alternative
 from tieline.area.engines.own.model import NoSolutionError
 from tieline.area.engines.patience import Attempt, gap_of, until_good
 from tieline.area.engines.planner import Bids, Planner, WholePlan
@@ -14,10 +16,12 @@ from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.tasks.answers import (
+    alternative,
     confirmed,
     kept,
     round_up,
     solved,
+    with_change,
     with_end_prices,
     with_typical_price,
 )
@@ -82,6 +86,7 @@ class PlansOnlyTasks:
             "keep": self._keep,
             "appraise": self._appraise,
             "dispatch": self._dispatch,
+            "alternative": self._alternative,
         }.get(job.task.WhichOneof("kind") or "")
         blank = PlanState.blank(0, *self._reader.shape)
         if answer is None or (job.task.HasField("keep") and not job.state):
@@ -90,6 +95,9 @@ class PlansOnlyTasks:
             reply = answer(job.task, blank.or_from(job.state))
         reply.answer.plans_only = True
         return reply
+
+    def alternatives(self, task: Task) -> Answer.Alternatives.ValueType:
+        return self._planner.alternatives
 
     def beside_twin(self, job: Job, twin: State) -> FinishJobRequest:
         """Probe, keep or confirm, with a residual against the twin's bound."""
@@ -101,6 +109,8 @@ class PlansOnlyTasks:
         if task.HasField("keep"):
             return self._keep(task, state)
         start = None
+        if twin.plan.size:  # The twin has chosen the units.
+            state = replace(state, plan=twin.plan, planned_mw=twin.planned_mw)
         if state.plan.size and not (task.confirm.exact or task.confirm.afresh):
             start = self._prices.as_start(self._remembered(state), state.planned_mw)
         return self._planned(task, self._reader.exact(task), state, start)
@@ -120,6 +130,21 @@ class PlansOnlyTasks:
 
     def _confirm(self, task: Task, state: PlanState) -> FinishJobRequest:
         return self._planned(task, self._reader.exact(task), state)
+
+    def _alternative(self, task: Task, state: PlanState) -> FinishJobRequest:
+        """The coordinator keeps the ties' ramps, so a plan that breaks only those will do."""
+        ranges, ties = ranges_of(task.alternative, self._reader), self._prover.ties
+        bids, offset = as_bids(ranges, ties, state.exports_mw)
+        try:
+            found = self._prover.plan(bids, _limit_s(self._prover, task))
+        except (NoSolutionError, OutOfTimeError):
+            return alternative(task, state, None)
+        verdict = validate(self._inputs, found.plan)
+        if verdict.cost is None or any(each.rule != "tie_ramp" for each in verdict.violations):
+            return alternative(task, state, None)
+        value = verdict.cost + value_of(ranges, ties, found.exports_mw)
+        bound = None if found.bound is None else found.bound + offset
+        return alternative(task, state, Alternative(found.exports_mw, state.on, value, bound))
 
     def _planned(
         self, task: Task, terms: Terms, state: PlanState, kept: WholePlan | None = None
@@ -142,7 +167,8 @@ class PlansOnlyTasks:
             rough = shown.rough if shown and found.prices is None else NO_PRICES
             state = replace(state, planned_mw=found.exports_mw, rough_prices=rough)
             plan = with_typical_price(self._inputs, found.plan, verdict, task)
-            return confirmed(state, answer, plan, remember=not task.plan.exploring)
+            reply = confirmed(state, answer, plan, remember=not task.plan.exploring)
+            return with_change(reply, task, state)
         if task.HasField("confirm"):  # Its unit commitment may yet be redispatched.
             state = replace(state, plan=np.frombuffer(found.plan.to_json(), np.uint8))
         reply = solved(state, answer)

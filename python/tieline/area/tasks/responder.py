@@ -127,8 +127,15 @@ class Responder:
         if job.task.HasField("survey"):
             return survey(self._inputs)
         if meshed_ties(self._inputs.brief):
-            return MeshedTasks(self._inputs, lambda job: self._tasks.do(job)).do(job)
-        return self._tasks.do(job)
+            return MeshedTasks(self._inputs, self._do_task).do(job)
+        return self._do_task(job)
+
+    def _do_task(self, job: Job) -> FinishJobRequest:
+        reply = self._tasks.do(job)
+        has_answered = reply.answer.status in (Answer.STATUS_SOLVED, Answer.STATUS_NOT_CONFIRMED)
+        if has_answered and job.task.WhichOneof("kind") in ("price", "plan"):
+            reply.answer.alternatives = self._tasks.alternatives(job.task)
+        return reply
 
     @cached_property
     def _inputs(self) -> AreaInputs:

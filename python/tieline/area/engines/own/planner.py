@@ -6,6 +6,7 @@ from functools import partial
 
 import numpy as np
 
+from tieline.area.engines.alternatives import alternatives_of, alternatives_of_own
 from tieline.area.engines.own.losses import Losses
 from tieline.area.engines.own.model import (
     DEAREST_IN_TYPICAL_PRICES,
@@ -18,8 +19,9 @@ from tieline.area.engines.own.model import (
 )
 from tieline.area.engines.own.pglib_view import PglibView
 from tieline.area.engines.planner import Bids, Planner, WholePlan
+from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.engines.terms import TermsReader
-from tieline.area.model.build import tie_end
+from tieline.area.model.build import build_problem, tie_end
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.validator.findings import TOLERANCE_MW
@@ -48,10 +50,12 @@ class OwnPlanner:
             self._engine = inputs.own_solver()
             self._to_plan = partial(plan_of_series, inputs)
             self._overcharge = 0.0
+            self.alternatives = alternatives_of_own(self._engine, inputs.brief)
         else:
             view = PglibView(inputs)
             self._engine, self._to_plan = ProgramEngine(view.area(), inputs.program), view.plan
             self._overcharge = view.overcharge()
+            self.alternatives = alternatives_of(build_problem(inputs), DEFAULT_SETTINGS)
         self._periods = inputs.brief.periods - inputs.brief.from_period
         self.ties: Sequence[TieEnd] = [tie_end(inputs, tie) for tie in inputs.brief.ties]
         price, self.has_network = self._engine.typical_price, self._engine.has_network
