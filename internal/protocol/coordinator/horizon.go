@@ -74,8 +74,8 @@ func checkHorizon(h publish.Horizon, from int, base publish.Base) error {
 	case shift < 0 || !h.Timed() && !leadsIn:
 		return fmt.Errorf("start: %w: version %d begins at %s", errHorizonMoved,
 			base.Version.Number, publish.StartOf(base.Version.Key).AsTime().Format(time.RFC3339))
-	case from > 0 && (!leadsIn || shift+from > h.Periods):
-		return fmt.Errorf("from_period: version %d does not have all the periods before %d to keep", base.Version.Number, from)
+	case from > 0 && !leadsIn && shift == 0: // That version has no times.
+		return errLacksPeriods(base, from)
 	}
 	return nil
 }

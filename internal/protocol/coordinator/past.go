@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -10,38 +9,23 @@ import (
 	"tieline/internal/protocol/publish"
 )
 
-// begun counts the periods of a horizon that a version has planned, and that begin before a time.
+// begun counts the periods of a horizon that begin before a time, if it follows a version. That includes any after the
+// version's end, unless both lie wholly in the past and so are a study.
 func begun(h publish.Horizon, version publish.Base, by time.Time) int {
 	shift, leadsIn := version.Shift(h)
-	if !h.Timed() || !leadsIn {
+	if !h.Timed() || !leadsIn && shift <= 0 {
 		return 0
 	}
-	return max(0, min(h.Periods-shift, h.PeriodAt(by)))
+	ended := h.Start.Add(time.Duration(h.Periods-shift) * h.Period)
+	if decided := version.Version.GetOrigin().GetDecidedUnixMs(); h.PeriodAt(by) >= h.Periods && (decided == 0 || decided >= ended.UnixMilli()) {
+		return max(0, h.Periods-shift)
+	}
+	return max(0, min(h.Periods, h.PeriodAt(by)))
 }
 
 // leavesItsPastOpen reports whether it was the coordinator that chose which periods a run keeps.
 func leavesItsPastOpen(run *pb.Run) bool {
 	return (run.Slot != nil || run.FromPeriodChosen) && run.Request.BackToVersion == 0
-}
-
-// scheduledBase is 0 for a run that makes the first schedule, even if a restore has used numbers up.
-func (r *run) scheduledBase() uint64 {
-	if past := r.past.Version; past != nil && past.Key == nil {
-		return 0
-	}
-	return r.base
-}
-
-// unplannedUntilUnixMS is Brief's field of that name. The first version has no past, and a horizon with no future is a study.
-func unplannedUntilUnixMS(run *pb.Run, h publish.Horizon, base uint64) int64 {
-	if base == 0 || !h.Timed() || run.Slot == nil && !run.FromPeriodChosen {
-		return 0
-	}
-	passed := h.PeriodAt(cmp.Or(run.Slot.GetCloses(), run.Submitted).AsTime())
-	if passed <= int(run.Request.GetFromPeriod()) || passed >= h.Periods {
-		return 0
-	}
-	return h.Start.Add(time.Duration(passed) * h.Period).UnixMilli()
 }
 
 // warnOfDroppedScenario notes that a run would undo a scenario, which may stand for a real event.

@@ -8,12 +8,16 @@ import (
 	"tieline/internal/protocol/publish"
 )
 
-func TestOnlyHoursThatAVersionHasPlannedCanBeKept(t *testing.T) {
+func TestHoursThatHaveBegunAreKeptUnlessAStudyHasYetToPlanThem(t *testing.T) {
 	version := publish.Base{Version: &pb.Version{Key: &pb.PlanKey{StartUnixMs: midnight.UnixMilli()}}}
 	for _, test := range []struct {
-		start, now float64
-		want       int
-	}{{0, -1, 0}, {0, 2, 2}, {0, 2.1, 3}, {0, 9, 6}, {4, 4.5, 1}, {4, 9, 2}, {7, 9, 0}} {
+		decided, start, now float64
+		want                int
+	}{
+		{-2, 0, -1, 0}, {-2, 0, 2, 2}, {-2, 0, 2.1, 3}, {-2, 0, 9, 6}, {-2, 4, 4.5, 1}, {-2, 4, 9, 5}, {-2, 7, 9, 2}, {-2, 4, 20, 6},
+		{19, 0, 20, 6}, {19, 4, 20, 2}, {19, 7, 20, 0}, {19, 18, 20, 2},
+	} {
+		version.Version.Origin = &pb.Origin{DecidedUnixMs: hour(test.decided).AsTime().UnixMilli()}
 		h := publish.HorizonOf(rampedGrid(nil), hour(test.start))
 		if got := begun(h, version, hour(test.now).AsTime()); got != test.want {
 			t.Errorf("%+v: got %d", test, got)

@@ -37,7 +37,7 @@ func isWhatIf(r *run) bool { return r.Request.WhatIf }
 func rolledPast(run *pb.Run, grid *pb.Grid, version publish.Base) bool {
 	h := publish.HorizonOf(grid, run.Start)
 	shift, _ := version.Shift(h)
-	return run.Request.WhatIf && shift != 0 && checkHorizon(h, int(run.Request.FromPeriod), version) != nil
+	return run.Request.WhatIf && (shift < 0 || run.Request.FromPeriod > 0 && shift+int(run.Request.FromPeriod) > h.Periods)
 }
 
 // byTurn orders the agenda, and with it the what-ifs in every area's pool.

@@ -176,6 +176,16 @@ func continuedPlan(ctx context.Context, area publish.Area, brief *pb.Brief, depa
 	return plan, err
 }
 
+// keptFlows returns the published flows in the periods that a run keeps, as far as its base version has them.
+func keptFlows(ctx context.Context, area publish.Area, brief *pb.Brief) (flows []*pb.Flow, err error) {
+	base, err := area.Continued(ctx, brief)
+	shift := max(frozen.ShiftBetween(base.GetKey(), brief), 0)
+	for _, flow := range base.GetFlows() {
+		flows = append(flows, &pb.Flow{Tie: flow.Tie, Mw: flow.Mw[min(shift, len(flow.Mw)):min(shift+int(brief.FromPeriod), len(flow.Mw))]})
+	}
+	return flows, err
+}
+
 // asFollowed unpacks a plan as the area follows it, and reports whether it was published with another past.
 func asFollowed(planGzip []byte) (planJSON []byte, stated bool, err error) {
 	if planJSON, err = decompress(planGzip); err != nil {

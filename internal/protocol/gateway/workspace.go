@@ -109,7 +109,10 @@ func readInputs(ctx context.Context, area publish.Area, name string, brief *pb.B
 	}
 	response, err := unpack(ctx, area, name, brief, inputs, basePlan)
 	if err == nil {
-		response.FollowedTailJson, err = decompress(tail)
+		response.AdoptedTailJson, err = decompress(tail)
+	}
+	if err == nil && basePlan == nil && brief.FromPeriod > 0 {
+		response.KeptFlows, err = keptFlows(ctx, area, brief)
 	}
 	if err == nil && len(brief.Held) > 0 {
 		err = fixHeldTies(ctx, area, response, departed)

@@ -61,12 +61,30 @@ func Meets(area string, brief *pb.Brief, exportsMW []float64, planJSON []byte, a
 	return true
 }
 
-// Carries reports whether a plan is within ToleranceMW of the agreed flows, on every tie of a brief.
+// Carries reports whether a plan is within ToleranceMW of the agreed flows, on every tie of a brief. In an unscheduled
+// period nothing was agreed.
 func Carries(brief *pb.Brief, planJSON []byte, agreed []*pb.Flow) bool {
 	planned := PlannedFlows(planJSON)
+	for _, flow := range agreed {
+		for _, period := range Unscheduled(brief) {
+			if own := planned[flow.Tie]; int(period) < min(len(own), len(flow.Mw), int(brief.FromPeriod)) {
+				own[period] = flow.Mw[period]
+			}
+		}
+	}
 	return planned != nil && slices.EqualFunc(brief.Ties, agreed, func(tie *pb.Tie, flow *pb.Flow) bool {
 		return flow.Tie == tie.Name && len(flow.Mw) == int(brief.Periods) && within(1, planned[tie.Name], flow.Mw)
 	})
+}
+
+// Unscheduled returns the periods of a Brief or a PlanKey that passed with no version in force.
+func Unscheduled(of interface{ GetUnscheduled() []int32 }) (periods []uint32) {
+	for _, period := range of.GetUnscheduled() {
+		if period >= 0 {
+			periods = append(periods, uint32(period))
+		}
+	}
+	return periods
 }
 
 // PlannedFlows returns a plan's own flows by tie, or nil if it cannot be read. It stops once it has

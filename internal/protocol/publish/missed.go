@@ -81,7 +81,7 @@ func (a Area) Settle(ctx context.Context, s Settlement) error {
 	first := min(max(version.Origin.GetFromPeriod(), s.Plans.Vote.FromPeriod), s.Plans.Brief.Periods-1)
 	made := sources{brief: FrozenTask(s.Plans, 0, int(first)).Brief}
 	made.brief.Run, made.brief.BaseVersion, made.brief.Ties = version.Key.Run, version.Key.BaseVersion, version.Ties
-	made.brief.StartingFlows = FlowsOn(version.Ties, made.brief.StartingFlows)
+	made.brief.StartingFlows, made.brief.Unscheduled = FlowsOn(version.Ties, made.brief.StartingFlows), version.Key.Unscheduled
 	if err := store.Read(ctx, a.Store, store.One(from, &made.inputs)); err != nil {
 		return err
 	}

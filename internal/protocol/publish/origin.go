@@ -60,7 +60,7 @@ func hasValidTimes(origin *pb.Origin) bool {
 // standIn is what a version itself says of its run.
 func standIn(version *pb.Version) *pb.Run {
 	run, origin := &pb.Run{Version: version.Number, Held: version.Key.GetHeld(), Absent: version.Key.GetAbsent()}, version.Origin
-	run.GapBound, run.NoGapBound = math.Inf(1), lostInRestore
+	run.GapBound, run.NoGapBound, run.Unscheduled = math.Inf(1), lostInRestore, Unscheduled(version.Key)
 	if origin == nil && version.Key.GetBackToVersion() == 0 {
 		return run
 	}
@@ -118,7 +118,7 @@ func (s Secret) asCommitted(run *pb.Run, base Base) {
 	told := standIn(base.Version)
 	run.Flows, run.Start = WithoutTails(base.Version.Flows), base.Basis.Grid.Start
 	run.Held, run.Absent, run.GapBound, run.NoGapBound = told.Held, told.Absent, told.GapBound, told.NoGapBound
-	run.GridRevision, run.Progress = 0, &pb.Progress{Stage: pb.Progress_STAGE_PUBLISH}
+	run.GridRevision, run.Progress, run.Unscheduled = 0, &pb.Progress{Stage: pb.Progress_STAGE_PUBLISH}, told.Unscheduled
 	s.restoreFigures(run, base.Version)
 	if run.Request.GetStart() != nil {
 		run.Request.Start = run.Start

@@ -203,6 +203,12 @@ func FrozenTask(plan *records.StandingPlan, shift, from int) *pb.FrozenTask {
 	brief, flows := proto.CloneOf(plan.Brief), FrozenFlows(plan.Flows, shift)
 	brief.StartUnixMs += int64(shift) * brief.PeriodMs
 	brief.FromPeriod, brief.BaseVersion, brief.BackToVersion, brief.Held = uint32(from), plan.Vote.Version, 0, nil
+	brief.Unscheduled = nil
+	for _, period := range plan.Brief.Unscheduled {
+		if period -= int32(shift); period >= -1 {
+			brief.Unscheduled = append(brief.Unscheduled, period)
+		}
+	}
 	if shift > 0 {
 		brief.Rolled, brief.RolledFromVersion = true, 0
 	}

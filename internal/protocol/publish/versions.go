@@ -123,7 +123,7 @@ func scheduleOf(asked, number uint64, version *pb.Version) (*pb.Schedule, error)
 	}
 	return &pb.Schedule{
 		Version: number, Flows: WithoutTails(version.Flows), Start: StartOf(version.Key), PeriodMinutes: periodMinutes(version.Key),
-		Absent: version.Absent, Held: version.Key.GetHeld(), AbsentAreas: version.Key.GetAbsent(),
+		Absent: version.Absent, Held: version.Key.GetHeld(), AbsentAreas: version.Key.GetAbsent(), Unscheduled: Unscheduled(version.Key),
 	}, nil
 }
 

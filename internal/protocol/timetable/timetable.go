@@ -150,17 +150,17 @@ func (t Timetable) Plan(s *pb.Slot, latest publish.Horizon) (start time.Time, fr
 		start = rolled
 	}
 	start = t.withThePresent(start, s, first, latest)
-	if !latest.Timed() || end.Before(start) {
+	if !latest.Timed() {
 		return start, 0 // There is no past to keep.
+	}
+	if end.Before(start) {
+		return start, max(0, int(first.Sub(start)/latest.Period))
 	}
 	if start.Before(latest.Start) || first.Before(end) && !t.rolls(s, latest) {
 		start = latest.Start
 	}
 	if today := floor(s.Opens.AsTime(), t.day); start.Before(today) && t.endsInNextGate(s, start.Add(end.Sub(latest.Start))) {
 		start = today
-	}
-	if end.Before(first) {
-		first = end // Nothing was planned for the periods in between.
 	}
 	return start, max(0, int(first.Sub(start)/latest.Period))
 }

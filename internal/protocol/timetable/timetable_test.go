@@ -60,8 +60,8 @@ func TestWhatEachSlotPlans(t *testing.T) {
 		{"today goes on after a failed day-ahead run", "Mon 12:00", "Sun", "Sun 37"},
 		{"and the roll is tried again each hour", "Mon 12:45", "Sun", "Mon 13"},
 		{"and always once today is over", "Mon 23:00", "Sun", "Mon 24"},
-		{"hours that were never planned are not kept", "Tue 03:00", "Sun", "Mon 24"},
-		{"a long outage leaves nothing to continue", "Thu 09:00", "Sun", "Thu 0"},
+		{"hours that passed in a lapse are kept too", "Tue 03:00", "Sun", "Mon 28"},
+		{"a long outage leaves only the rest of the day to plan", "Thu 09:00", "Sun", "Thu 10"},
 		{"a dispatcher has rolled ahead", "Mon 09:00", "Tue", "Tue 0"},
 	} {
 		latest := publish.Horizon{Period: time.Hour, Periods: 48}

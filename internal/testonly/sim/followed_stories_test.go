@@ -38,7 +38,7 @@ func solveWithAUnit(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequ
 		output := slices.Repeat([]int{file.Output}, int(brief.Periods))
 		if brief.FromPeriod > 0 && json.Unmarshal(baseJSON, &base) == nil {
 			var tail unitPlan
-			_ = json.Unmarshal(inputs.FollowedTailJson, &tail)
+			_ = json.Unmarshal(inputs.AdoptedTailJson, &tail)
 			for period := range output[:brief.FromPeriod] {
 				output[period] = outputAt(brief.StartUnixMs+int64(period)*brief.PeriodMs, brief.PeriodMs, base, tail)
 			}

@@ -39,7 +39,7 @@ func TestARunIsGivenATailOnlyIfItWasAdopted(t *testing.T) {
 		s := newStory(t, 1)
 		var tail unitPlan
 		s.solver = func(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
-			_ = json.Unmarshal(inputs.FollowedTailJson, &tail)
+			_ = json.Unmarshal(inputs.AdoptedTailJson, &tail)
 			return solveWithAUnit(inputs, job)
 		}
 		s.optIn(s.areas...)
@@ -203,7 +203,7 @@ func TestARunAfterAGapIsGivenWhatWasAdopted(t *testing.T) {
 	var base, tail unitPlan
 	s.solver = func(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
 		if inputs.Area == "north" {
-			_, _ = json.Unmarshal(inputs.BasePlanJson, &base), json.Unmarshal(inputs.FollowedTailJson, &tail)
+			_, _ = json.Unmarshal(inputs.BasePlanJson, &base), json.Unmarshal(inputs.AdoptedTailJson, &tail)
 		}
 		return solveWithAUnit(inputs, job)
 	}

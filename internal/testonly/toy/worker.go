@@ -82,7 +82,7 @@ func Solve(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
 		for row, tie := range brief.Ties {
 			mw := make([]float64, brief.FromPeriod)
 			if past := base.FlowsMW[tie.Name]; len(mw) > 0 && past != nil {
-				copy(mw, past[(brief.StartUnixMs-base.StartUnixMS)/brief.PeriodMs:])
+				copy(mw, past[min(int((brief.StartUnixMs-base.StartUnixMS)/brief.PeriodMs), len(past)):])
 			}
 			for _, export := range targetsMW[row*width:][:width] {
 				mw = append(mw, sign(inputs.Area, tie)*export)

@@ -128,9 +128,11 @@ def _joined(parts: _Parts) -> Schedule:
     last, own = parts[-1]
     periods, ends = sum(len(ks) for _, ks in parts), {end: at_end(end) for end in ("from", "to")}
     ties = {name: tie for schedule, _ in parts for name, tie in schedule.ties.items()}
+    lapsed = [k in schedule.unscheduled for schedule, ks in parts for k in ks]
     return replace(
         last,
         periods=periods,
+        unscheduled=tuple(period for period in range(periods) if lapsed[period]),
         from_period=periods - sum(k >= last.from_period for k in own),
         areas=_areas_in_sight(parts),
         ties=dict(sorted(ties.items())),

@@ -88,6 +88,9 @@ class Explanations:
     def _as_planned(self, kept: Explanation) -> Explanation:
         """A kept period has the prices and the limits of the version that last planned it."""
         brief = self._published.inputs.brief
+        if kept.period in brief.unscheduled:
+            notes = ["Nothing was scheduled in this period, since no version was in force."]
+            return replace(kept, ties=[], changes=None, notes=notes)
         with suppress(BadRequestError):
             while number := brief.back_to_version or brief.base_version:
                 if number not in self._earlier:

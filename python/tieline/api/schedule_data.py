@@ -6,6 +6,7 @@ import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from datetime import UTC, date, datetime, timedelta
+from itertools import product
 from typing import TYPE_CHECKING, Self
 
 from tieline.client import BadRequestError
@@ -49,6 +50,8 @@ class ScheduleData:
     # The ties that only earlier revisions of that day have had.
     former_ties: Sequence[Tie] = field(default=(), compare=False)
     limits_lost: bool = False  # a restore has lost any shared limits and their shadow prices
+    # The periods that passed with no version in force. Tables have NaN there, and exports nothing.
+    unscheduled: Sequence[int] = ()
     only_area: str | None = field(default=None, compare=False)  # as given to `of_area`
     unknown_areas: frozenset[str] = field(default=frozenset(), compare=False)  # with hidden ties
 
@@ -57,6 +60,8 @@ class ScheduleData:
         run, grid = detail.run, detail.grid
         _check(detail)
         flows_mw = {flow.tie: list(flow.mw) for flow in detail.flows}
+        for flow_mw, period in product(flows_mw.values(), run.unscheduled):
+            flow_mw[period] = 0.0  # A frozen tie has its tail there.
         # An area is shown its own ties only, and so knows no net export that depends on others.
         hidden = [tie for tie in grid.ties if tie.name not in flows_mw]
         unknown = {area for tie in hidden for area in (tie.from_area, tie.to_area)}
@@ -70,6 +75,7 @@ class ScheduleData:
             limits_lost=detail.limits_lost,
             held=tuple(run.held),
             absent=tuple(run.absent),
+            unscheduled=tuple(run.unscheduled),
             frozen_gap_bound=frozen_gap_bound_of(run),
             start=grid.start.ToDatetime(UTC) if grid.HasField("start") else None,
             periods=grid.periods,
@@ -180,7 +186,10 @@ class ScheduleData:
         index: pd.Index = pd.RangeIndex(self.periods, name="period")
         if self.start:
             index = pd.DatetimeIndex([self.time_of(k) for k in range(self.periods)], name="start")
-        return pd.DataFrame(dict(columns), index).rename_axis(columns=heading)
+        table = pd.DataFrame(dict(columns), index).rename_axis(columns=heading)
+        if self.unscheduled:
+            table.loc[index[[*self.unscheduled]], table.select_dtypes("number").columns] = math.nan
+        return table
 
 
 def _check(detail: GetDetailResponse) -> None:

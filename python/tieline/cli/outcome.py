@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 
 from tieline.client.coordinator import seconds_taken, what_is_in_force
 from tieline.client.improving import frozen_gap_bound_of, gap_bound_of, gap_note_of
+from tieline.client.shortages import periods_text
 from tieline.v1.coordinator_pb2 import Progress, Run
 
 
@@ -70,7 +71,8 @@ def summary_of(run: Run) -> str:
         gap_note_of(run),
         _bound_note(frozen_gap_bound_of(run), "the best one that keeps those areas' plans"),
     ]
-    return "\n".join(filter(None, [headline, *frozen_notes(run.held, run.absent), *gap, effort]))
+    notes = [*frozen_notes(run.held, run.absent), lapse_note(run.unscheduled)]
+    return "\n".join(filter(None, [headline, *notes, *gap, effort]))
 
 
 def _bound_note(bound: float | None, best: str) -> str | None:
@@ -79,6 +81,12 @@ def _bound_note(bound: float | None, best: str) -> str | None:
         return None
     most = math.ceil(round(100 * bound, 6)) / 100
     return f"The schedule costs at most {most:,.2f} more than {best}."
+
+
+def lapse_note(unscheduled: Sequence[int]) -> str | None:
+    if not unscheduled:
+        return None
+    return f"Nothing was scheduled in {periods_text(unscheduled)}: no version was in force."
 
 
 def frozen_notes(held: Sequence[str], absent: Sequence[str]) -> Iterator[str]:

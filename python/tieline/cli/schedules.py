@@ -12,7 +12,7 @@ from typing import Annotated
 from typer import Option
 
 from tieline.cli import options, votes
-from tieline.cli.outcome import frozen_notes
+from tieline.cli.outcome import frozen_notes, lapse_note
 from tieline.client import (
     Access,
     BadRequestError,
@@ -157,16 +157,17 @@ def _show(
     if as_json or not sys.stdout.isatty():
         start = {"start": found.start.ToJsonString()} if found.HasField("start") else {}
         flows = results.flows_by_tie(found.flows)
-        lists = {"held": list(found.held), "absent": list(found.absent_areas)}
-        frozen = {key: areas for key, areas in lists.items() if areas}
+        lists = {"held": found.held, "absent": found.absent_areas, "unscheduled": found.unscheduled}
+        listed = {key: list(items) for key, items in lists.items() if items}
         prices = results.price_fields(found) if found.version else {}
-        print(json.dumps({"version": found.version, **start, **frozen, "flows": flows, **prices}))
+        print(json.dumps({"version": found.version, **start, **listed, "flows": flows, **prices}))
     else:
         from tieline.cli import screen
 
         screen.show_schedule(found)
         gap_note = None if area else _gap_note(access.endpoint(), found.version)
-        for note in filter(None, [*frozen_notes(found.held, found.absent_areas), gap_note]):
+        notes = [*frozen_notes(found.held, found.absent_areas), lapse_note(found.unscheduled)]
+        for note in filter(None, [*notes, gap_note]):
             print(note)
 
 

@@ -97,9 +97,10 @@ def show_schedule(schedule: Schedule) -> None:
         table.add_column(heading, justify="right")
     table.add_column("over time", no_wrap=True)
     for flow in schedule.flows:
-        figures = min(flow.mw), sum(flow.mw) / len(flow.mw), max(flow.mw)
+        flow_mw = [mw for period, mw in enumerate(flow.mw) if period not in schedule.unscheduled]
+        figures = min(flow_mw), sum(flow_mw) / len(flow_mw), max(flow_mw)
         cells = (f"{round(mw):,}" for mw in figures)
-        table.add_row(Text(flow.tie), *cells, _sparkline(flow.mw, bars))
+        table.add_row(Text(flow.tie), *cells, _sparkline(flow_mw, bars))
     console.print(table)
     show_shadow_prices({price.limit: price.per_mwh for price in schedule.shadow_prices})
 

@@ -114,6 +114,7 @@ def save_run(access: Access, run: Run, out: Path) -> None:
     start = run.start if start_of(run) else None
     schedule = Schedule(version=run.version, flows=run.flows, start=start, held=run.held)
     schedule.absent_areas.extend(run.absent)
+    schedule.unscheduled.extend(run.unscheduled)
     schedule.shadow_prices.extend(run.shadow_prices)
     if run.version:
         save_version(access, schedule, areas_in(access, run.version), out, run.request.from_period)
@@ -229,6 +230,7 @@ def _write(
     flows_mw = flows_by_tie(schedule.flows)
     fields = {} if version == 0 else price_fields(schedule)
     fields |= {"held": tuple(schedule.held), "absent": tuple(schedule.absent_areas)}
+    fields |= {"unscheduled": tuple(schedule.unscheduled)}
     write_result(out, Result(version, flows_mw, plans, start_of(schedule), **fields))
     for area, plan_json in plans.items():
         shortages.warn(area, shortages.of_document(plan_json, from_period))

@@ -37,6 +37,7 @@ class Result:
     prices_agreed: Mapping[str, Sequence[bool]] | None = None  # by tie
     shadow_prices: Mapping[str, Sequence[float | None]] | None = None  # by limit, for a MWh
     absent: Sequence[str] = ()  # the areas whose standing votes counted. It may lack their plans.
+    unscheduled: Sequence[int] = ()  # the periods that passed with no version in force
 
 
 class _Versioned(Model):
@@ -48,6 +49,7 @@ class _Schedule(_Versioned):
     start: Time | None = None
     held: list[str] = Field(default_factory=list)
     absent: list[str] = Field(default_factory=list)
+    unscheduled: list[Count] = Field(default_factory=list)
     end_prices: dict[str, dict[str, list[float | None]]] | None = None
     prices_agreed: dict[str, list[bool]] | None = None
     shadow_prices: dict[str, list[float | None]] | None = None
@@ -59,9 +61,9 @@ def write_result(folder: Path, result: Result) -> None:
     documents = {plan.name: _with_version(plan, result.version) for plan in plans}
     flows = {tie: [float(mw) for mw in flow] for tie, flow in result.flows_mw.items()}
     start = {"start": time_text(result.start)} if result.start else {}
-    lists = {"held": list(result.held), "absent": list(result.absent)}
-    frozen = {key: areas for key, areas in lists.items() if areas}
-    schedule: dict[str, object] = {"version": result.version, **start, **frozen, "flows": flows}
+    lists = {"held": result.held, "absent": result.absent, "unscheduled": result.unscheduled}
+    listed = {key: list(items) for key, items in lists.items() if items}
+    schedule: dict[str, object] = {"version": result.version, **start, **listed, "flows": flows}
     prices = {
         "end_prices": result.end_prices,
         "prices_agreed": result.prices_agreed,
@@ -131,6 +133,5 @@ def read_result(folder: Path) -> Result:
     plan_json = {area: plan.content for area, plan in plans.items()}
     held, absent = tuple(schedule.held), tuple(schedule.absent)
     prices = schedule.end_prices, schedule.prices_agreed, schedule.shadow_prices
-    return Result(
-        schedule.version, schedule.flows, plan_json, schedule.start, held, *prices, absent
-    )
+    rest = held, *prices, absent, tuple(schedule.unscheduled)
+    return Result(schedule.version, schedule.flows, plan_json, schedule.start, *rest)

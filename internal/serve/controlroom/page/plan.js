@@ -1,6 +1,6 @@
 // An area's own plan for one version: its balance over the horizon, and its units and ties in one period.
 
-import { limitOf } from "./detail.js";
+import { limitOf, scheduled } from "./detail.js";
 import { axis, line } from "./elements.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { periodAxis, periodBars, periodMark, shownPeriod, span, stretches } from "./periods.js";
@@ -53,7 +53,7 @@ export function readPlan(area, schedule, { json, inputs }) {
       ...store,
       mw: store.discharge_mw.map((mw, t) => mw - store.charge_mw[t]),
     })),
-  ];
+  ].map((unit) => ({ ...unit, mw: scheduled(unit.mw, schedule.unscheduled) }));
   const fromPeriod = inputs?.brief.fromPeriod ?? 0;
   // Without the inputs, which way a tie runs is not known, and so neither are exports and demand.
   const ties = Object.entries(plan.flows).map(([name, flowMw]) => {
@@ -68,7 +68,7 @@ export function readPlan(area, schedule, { json, inputs }) {
       name,
       neighbour,
       lossMw,
-      exportMw: flowMw.map((mw) => sign * mw),
+      exportMw: scheduled(flowMw, schedule.unscheduled).map((mw) => sign * mw),
       limitMw: (t) => tie && limitOf({ fromPeriod }, { ...tie, flowMw }, t),
       /** The area's own, and its neighbour's. */
       prices: (t) => ends.map((series) => Number(tie && series?.[t])),
@@ -96,6 +96,7 @@ export function readPlan(area, schedule, { json, inputs }) {
     ...horizonOf(schedule),
     periods,
     fromPeriod,
+    unscheduled: schedule.unscheduled ?? [],
     scenario: inputs?.brief.scenario,
     units,
     components: pypsaComponents(plan.series ?? {}),

@@ -8,7 +8,7 @@ import { remembering } from "./elements.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { limitTable } from "./limits.js";
 import { legend, map } from "./map.js";
-import { FOLLOW_THE_CLOCK, periods, shownPeriod } from "./periods.js";
+import { FOLLOW_THE_CLOCK, periods, shownPeriod, stretches } from "./periods.js";
 import { latestVersion, state, update } from "./state.js";
 import { tieChart, tieTable } from "./ties.js";
 import { frozenAreas } from "./votes.js";
@@ -87,6 +87,7 @@ function heading(scene) {
     <span class="tag ${standing === "in force" ? "" : "aside"}">${standing}</span>
     ${run.version && run.request?.scenario ? html`<span class="tag">scenario ${run.request.scenario}</span>` : nothing}
     ${frozenAreas(run, 1).map((text) => html`<span class="tag caution">${text}</span>`)}
+    ${run.unscheduled ? html`<span class="tag caution">nothing scheduled for ${stretches(scene.shown, run.unscheduled)}</span>` : nothing}
     ${run.wideGap && !run.noGapBound ? html`<span class="tag caution">wide gap</span>` : nothing}
     ${run.noGapBound ? html`<span class="tag caution">no gap bound</span>` : nothing}
     <span class="muted summary">${summary(scene)}</span>

@@ -37,6 +37,8 @@ function asPlanned(plan, shown) {
 }
 
 export function whyView(plan, shown) {
+  if (plan.unscheduled.includes(shown))
+    return html`<section class="card empty why" aria-label="Why">Nothing was scheduled in this period, since no version was in force.</section>`;
   const { version, answer, facts } = asPlanned(plan, shown);
   if (!facts)
     return html`<section class="card empty why" aria-label="Why">${pending(answer)}</section>`;

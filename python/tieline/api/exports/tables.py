@@ -48,7 +48,7 @@ def limits_csv(schedule: ScheduleData) -> str:
         raise BadRequestError(f"{lost}: not found")
     starts, prices = _starts(schedule), schedule.shadow_prices_per_mwh
     rows = (
-        (schedule.version, limit, period, starts[period], price)
+        (schedule.version, limit, period, starts[period], *_if_scheduled(schedule, period, price))
         for limit in prices
         for period, price in enumerate(prices[limit])
     )
@@ -60,8 +60,9 @@ def congestion_csv(by_tie: Mapping[str, Congestion], schedule: ScheduleData) -> 
     for name, congestion in by_tie.items():
         tie, ends = schedule.ties[name], schedule.end_prices_per_mwh.get(name, {})
         prices = (ends.get(end, [None] * schedule.periods) for end in ("from", "to"))
-        for period, figures in enumerate(zip(starts, *prices, *congestion, strict=True)):
-            rows.append((schedule.version, name, tie.from_area, tie.to_area, period, *figures))
+        for period, (start, *figures) in enumerate(zip(starts, *prices, *congestion, strict=True)):
+            row = schedule.version, name, tie.from_area, tie.to_area, period, start
+            rows.append((*row, *_if_scheduled(schedule, period, *figures)))
     return _csv(CONGESTION_COLUMNS, rows)
 
 
@@ -78,7 +79,8 @@ def _schedule_rows(schedule: ScheduleData) -> Iterator[Row]:
         columns = schedule.prices_per_mwh.get(name), ends.get("from"), ends.get("to"), agreed
         for period, mw in enumerate(schedule.flows_mw[name]):
             when, prices = (period, starts[period]), (c[period] if c else None for c in columns)
-            yield schedule.version, name, tie.from_area, tie.to_area, *when, mw, *prices
+            figures = _if_scheduled(schedule, period, mw, *prices)
+            yield schedule.version, name, tie.from_area, tie.to_area, *when, *figures
 
 
 def _plan_rows(plan: Plan, schedule: ScheduleData) -> Iterator[Row]:
@@ -104,7 +106,12 @@ def _plan_rows(plan: Plan, schedule: ScheduleData) -> Iterator[Row]:
     starts = _starts(schedule)
     for kind, name, *series in items:
         for period, values in enumerate(zip(*series, strict=True)):
-            yield schedule.version, kind, name, period, starts[period], *values
+            figures = _if_scheduled(schedule, period, *values)
+            yield schedule.version, kind, name, period, starts[period], *figures
+
+
+def _if_scheduled(schedule: ScheduleData, period: int, *figures: object) -> Row:
+    return () if period in schedule.unscheduled else figures
 
 
 def _starts(schedule: ScheduleData) -> list[str]:

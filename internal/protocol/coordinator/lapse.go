@@ -1,0 +1,66 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/publish"
+)
+
+// In a lapse, periods pass after the latest version has ended. No run plans them. The next version keeps them as
+// unscheduled, and no tie's ramp reaches across. See journal/the-record.md.
+
+// unscheduled lists those among the periods that a run keeps. It has -1 if its base had such a period just before the horizon.
+func unscheduled(h publish.Horizon, from int, base publish.Base) (periods []int32) {
+	shift, _ := base.Shift(h)
+	for period := -1; period < from; period++ {
+		if period >= 0 && shift+period >= h.Periods || slices.Contains(base.Version.GetKey().GetUnscheduled(), int32(shift+period)) {
+			periods = append(periods, int32(period))
+		}
+	}
+	return periods
+}
+
+func (r *run) unscheduled() []int32 {
+	return unscheduled(r.horizon(), int(r.Request.FromPeriod), r.past)
+}
+
+// checkLapsed checks that a request which says what to keep leaves no period unscheduled that could still be planned.
+func checkLapsed(run *pb.Run, h publish.Horizon, past publish.Base, now time.Time) error {
+	shift, _ := past.Shift(h)
+	from, isChosen := int(run.Request.FromPeriod), run.FromPeriodChosen || run.SubmittedBy == theTimetable
+	if !isChosen && from > max(h.Periods-shift, closedAt(h, past, now)) {
+		return errLacksPeriods(past, from)
+	}
+	return nil
+}
+
+func errLacksPeriods(past publish.Base, from int) error {
+	return fmt.Errorf("from_period: version %d does not have all the periods before %d to keep", past.Version.GetNumber(), from)
+}
+
+// freeFirstStep lets each tie begin anywhere within its limits, if the period before the first open one is unscheduled.
+func freeFirstStep(grid *pb.Grid, from int, base publish.Base) {
+	if !slices.Contains(unscheduled(publish.HorizonOf(grid, grid.Start), from, base), int32(from-1)) {
+		return
+	}
+	for _, tie := range grid.Ties {
+		if hasRamp(tie) {
+			largestMW := max(slices.Max(tie.LimitMw), slices.Max(tie.ReverseLimitMw))
+			tie.RampMw[from] = max(tie.RampMw[from], min(2*largestMW+1, largestNumber))
+		}
+	}
+}
+
+// keptFlows is the base's FlowsIn, with zeros from its end up to a run's first open period.
+func keptFlows(base publish.Base, grid *pb.Grid, from int) (flows []*pb.Flow) {
+	for _, flow := range base.FlowsIn(grid) {
+		if lacking := from - len(flow.Mw); lacking > 0 {
+			flow = &pb.Flow{Tie: flow.Tie, Mw: slices.Concat(flow.Mw, make([]float64, lacking))}
+		}
+		flows = append(flows, flow)
+	}
+	return flows
+}
