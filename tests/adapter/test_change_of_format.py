@@ -8,7 +8,7 @@ from tieline.study import InputError
 from tieline.v1.worker_pb2 import GetInputsResponse
 
 from tests.adapter.price_taker import by_built_in_solver, by_own_model, inputs
-from tests.adapter.test_passed_periods import model_file, pglib, storage_unit
+from tests.adapter.test_lapses import model_file, pglib, storage_unit
 
 
 def version(file, base=None, first=0, hour=0):

@@ -40,8 +40,8 @@ func ReadPlan(ctx context.Context, area publish.Area, name string, request *pb.G
 	if err != nil {
 		return response, err
 	}
-	basePlan := plan // One that states its own past continues that.
-	if _, stated, _ := frozen.Followed(response.Json); !stated {
+	basePlan := plan // One that states its own past continues that, and so does one whose base had run out.
+	if _, stated, _ := frozen.Followed(response.Json); !stated && len(publish.Unscheduled(sources.Brief)) == 0 {
 		basePlan, err = continuedPlan(ctx, area, sources.Brief, nil)
 	}
 	if err == nil {

@@ -157,8 +157,9 @@ def _show(
     if as_json or not sys.stdout.isatty():
         start = {"start": found.start.ToJsonString()} if found.HasField("start") else {}
         flows = results.flows_by_tie(found.flows)
-        lists = {"held": found.held, "absent": found.absent_areas, "unscheduled": found.unscheduled}
-        listed = {key: list(items) for key, items in lists.items() if items}
+        lists = {"held": list(found.held), "absent": list(found.absent_areas)}
+        lapse = {"unscheduled": list(found.unscheduled)}
+        listed = {key: items for key, items in (lists | lapse).items() if items}
         prices = results.price_fields(found) if found.version else {}
         print(json.dumps({"version": found.version, **start, **listed, "flows": flows, **prices}))
     else:

@@ -43,9 +43,3 @@ def time_text(time: datetime) -> str:
 def hours(brief: border_pb2.Brief) -> float:
     """The length of a period."""
     return brief.period_ms / 3_600_000
-
-
-def passed_periods(brief: border_pb2.Brief) -> int:
-    """How many of a run's open periods have passed with no schedule."""
-    since_start_ms = brief.unplanned_until_unix_ms - brief.start_unix_ms
-    return max(min(since_start_ms // max(brief.period_ms, 1), brief.periods) - brief.from_period, 0)

@@ -9,11 +9,10 @@ import os
 import sys
 from collections.abc import Iterator
 from dataclasses import replace
-from datetime import datetime, timedelta
+from datetime import datetime
 from functools import cache, lru_cache, partial
 from hashlib import sha256
 from itertools import product
-from math import ceil
 from multiprocessing import Pool
 from pathlib import Path
 from typing import Any
@@ -42,7 +41,8 @@ RIVAL_EFFORT = Effort(time_limit_s=30, gap=1e-4)
 
 def as_result(read: Read) -> Result:
     plans = {area: json.dumps(plan).encode() for area, plan in read["plans"].items()}
-    return Result(read["version"] or None, read["flows"], plans, start_of(read))
+    lapse = read.get("unscheduled", ())
+    return Result(read["version"] or None, read["flows"], plans, start_of(read), unscheduled=lapse)
 
 
 @cache
@@ -92,17 +92,6 @@ def closed_for_outages(study: Study, read: Read) -> Study:
     return replace(study, grid=grid.model_copy(update={"ties": ties}))
 
 
-def unplanned_until_unix_ms(study: Study, read: Read) -> int:
-    """Stores gain nothing by charging in open periods that have begun, so a rival's must not."""
-    if "passed_until" not in read or not read["base"] or not (start := start_of(read)):
-        return 0
-    period = timedelta(milliseconds=study.grid.period_ms)
-    passed = ceil((datetime.fromisoformat(read["passed_until"]) - start) / period)
-    if not read["from_period"] < passed < study.grid.periods:
-        return 0
-    return round((start + passed * period).timestamp() * 1000)
-
-
 def rival_cost(study: Study, read: Read, base: Result | None) -> float | None:
     """The cost of a valid schedule from the same past, if a central solve finds one."""
     study, from_period = closed_for_outages(study, read), read["from_period"]
@@ -113,7 +102,7 @@ def rival_cost(study: Study, read: Read, base: Result | None) -> float | None:
             from_period,
             Plan.from_json(area, study.grid.periods, base.plan_json[area]) if base else None,
             day_ms=day_of(read),
-            unplanned_until_unix_ms=unplanned_until_unix_ms(study, read),
+            unscheduled=read.get("unscheduled", ()),
         )
         for area in study.areas
     }
@@ -130,9 +119,12 @@ def rival_cost(study: Study, read: Read, base: Result | None) -> float | None:
     if base and from_period:  # The published past may differ a little from either end's.
         shift = periods_between(study, base.start, study.grid.start)
         for name, mw in flows_mw.items():
-            flows_mw[name] = np.append(base.flows_mw[name][shift:][:from_period], mw[from_period:])
+            kept_mw = base.flows_mw[name][shift:][:from_period]
+            flows_mw[name] = np.append(kept_mw, mw[len(kept_mw) :])
     plan_json = {area: plan.to_json() for area, plan in plans.items()}
-    rival = Result(None, flows_mw, plan_json, study.grid.start)
+    rival = Result(
+        None, flows_mw, plan_json, study.grid.start, unscheduled=read.get("unscheduled", ())
+    )
     verdict = audit(study, rival, from_period, base, day_ms=day_of(read))
     return verdict.cost if verdict.valid else None
 
@@ -237,12 +229,10 @@ def has_no_cause_to_move(study: Study, read: Read, before: Read) -> bool:
         return False
     if "start" not in read:
         return True
-    has_stores = any(plan.get("storage") for plan in read["plans"].values())
     return (
         before["start"] == read["start"]
         and problem_of(before) == problem_of(read)
         and (not read.get("closed") or ties_out(before) == ties_out(read))
-        and not (has_stores and unplanned_until_unix_ms(study, read))
     )
 
 

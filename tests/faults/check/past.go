@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"tieline/tests/faults/record"
 )
@@ -43,6 +44,32 @@ func (h *history) shift(earlier, later *run) int {
 		return 0
 	}
 	return min(max(int(later.Start.Sub(earlier.Start)/h.period()), 0), h.Setup.Periods)
+}
+
+// unscheduled lists the periods that a run keeps, and that no version before it has planned.
+func (h *history) unscheduled(r *run) (periods []uint32) {
+	if h.Setup.Day == nil {
+		return nil
+	}
+	for period := range r.FromPeriod {
+		begins, planned := r.Start.Add(time.Duration(period)*h.period()), false
+		for version, earlier := range h.byVersion {
+			planned = planned || version <= r.Latest && !begins.Before(h.plansFrom(earlier)) && begins.Before(earlier.Start.Add(2*h.Setup.Day.Length))
+		}
+		if !planned {
+			periods = append(periods, period)
+		}
+	}
+	return periods
+}
+
+func scheduledPart(mw []float64, unscheduled []uint32) (rest []float64) {
+	for period, each := range mw {
+		if !slices.Contains(unscheduled, uint32(period)) {
+			rest = append(rest, each)
+		}
+	}
+	return rest
 }
 
 // fileOf is the digest of the file that an area says it used in a run.

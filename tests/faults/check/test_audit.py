@@ -70,29 +70,6 @@ def test_the_bound_of_a_timed_intraday_version_is_judged(spool: Spool) -> None:
     assert spool.broken("", without_trade | {"closed": {tie: [2, 3] for tie in spool.ties}}) == []
 
 
-@pytest.mark.parametrize(
-    ("base", "passed_until", "saved"),
-    [
-        pytest.param(1, None, 400, id="the caller chose the first period"),
-        pytest.param(1, "04:00", 400, id="no period has begun"),
-        pytest.param(1, "04:01", 0, id="the cheap period has begun"),
-        pytest.param(1, "05:00", 0, id="the cheap period is just over"),
-        pytest.param(1, "05:01", 400, id="a dear period has begun too"),
-        pytest.param(1, "09:00", 400, id="the whole horizon is over"),
-        pytest.param(0, "05:00", 400, id="the first version has no past"),
-    ],
-)
-def test_a_rivals_store_keeps_nothing_from_periods_that_have_begun(
-    spool: Spool, base: int, passed_until: str | None, saved: float
-) -> None:
-    """Only the first hour leaves the tie room to charge: 20 MWh at 10, which are worth 30."""
-    read = {"base": base, "from_period": 0, "start": "2030-01-01T04:00:00Z"}
-    if passed_until:
-        read["passed_until"] = f"2030-01-01T{passed_until}:00Z"
-    without_store = TINY["pair"].optimal_cost
-    assert spool.rival_cost("store", read) == pytest.approx(without_store - saved, abs=1)
-
-
 def test_a_day_begins_as_the_files_say_after_a_rehearsals_short_day_without_a_plan(spool):
     """The north's unit ran last, but each day begins with the second hour of its rest."""
     resting = {"scenario": "resting"}

@@ -41,8 +41,8 @@ type Result struct {
 	Files map[string]json.RawMessage `json:"files,omitempty"`
 	// DayMS is the length of the rehearsal's day, which no plan records.
 	DayMS int64 `json:"day_ms,omitempty"`
-	// PassedUntil is the time before which nobody can act on a run whose first open period the service has chosen.
-	PassedUntil time.Time `json:"passed_until,omitzero"`
+	// Unscheduled has the kept periods that passed with no version in force.
+	Unscheduled []uint32 `json:"unscheduled,omitempty"`
 	// Standing has the scenario on which each absent area confirmed its plan.
 	Standing map[string]string `json:"standing,omitempty"`
 	// Closed has the periods in which each tie may have had an outage.
@@ -114,10 +114,7 @@ func (h *history) results() []Result {
 			Submitted: r.Submitted,
 		}
 		result.Unbounded, result.Closed = h.explainsNoBound(r) || lost, h.mayBeClosed(r)
-		result.Standing, result.PassedUntil = h.standingScenarios(r), r.request.Slot.End
-		if r.request.Plain {
-			result.PassedUntil = r.Submitted
-		}
+		result.Standing, result.Unscheduled = h.standingScenarios(r), h.unscheduled(r)
 		for _, call := range r.calls {
 			if call.Op == record.ReadInputs && call.Code == "" {
 				result.Base, result.Files[h.group(call)] = call.Base, h.Bodies[call.Body]

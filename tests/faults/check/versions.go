@@ -131,14 +131,14 @@ func (h *history) share(flows record.Flows, group string) record.Flows {
 // consistent: the two ends of every tie agree with each other, and with the schedule.
 func consistent(h *history, complain complain) {
 	for _, r := range h.scheduled() {
-		agreed, planned := h.flows(r.Flows), map[string]record.Flows{}
+		agreed, planned, lapse := h.flows(r.Flows), map[string]record.Flows{}, h.unscheduled(r)
 		for _, area := range h.areas {
 			planned[area] = h.plannedFlows(r, area)
 		}
 		for _, name := range slices.Sorted(maps.Keys(h.Setup.Ties)) {
 			tie := h.Setup.Ties[name]
 			export, imported := planned[tie.From][name], planned[tie.To][name]
-			if !near(export, agreed[name]) || !near(imported, agreed[name]) {
+			if want := scheduledPart(agreed[name], lapse); !near(scheduledPart(export, lapse), want) || !near(scheduledPart(imported, lapse), want) {
 				complain("%s, tie %s: %s has %v, %s has %v, and the schedule %v",
 					r, name, tie.From, export, tie.To, imported, agreed[name])
 			}

@@ -5,18 +5,16 @@ from collections.abc import Mapping
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.level_price import write_off_price
 from tieline.area.model.plan import StorePlan
 from tieline.area.model.store_account import ledgers
 from tieline.common.arrays import Floats
 from tieline.solvers.problem import Component, InfeasibleAreaError, Quantity, Rule
 from tieline.study.series import at_periods
-from tieline.study.times import hours, passed_periods
+from tieline.study.times import hours
 
 CHARGE, DISCHARGE, RESERVE, LEVEL = StorePlan._fields
 # What the final level lacks. A solver's LEVEL includes it, so that it needs no rule of its own.
 MISSED = "missed_mwh"
-WRITTEN_OFF = "written_off_mwh"  # see unplanned.py
 
 
 def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
@@ -46,11 +44,6 @@ def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
         quantities[CHARGE] = Quantity(zeros, most_in, supply_mw=-1, bus=bus)
     if (price := inputs.level_prices.get(name)) and least_mwh[-1] > store.minimum_mwh[-1]:
         quantities[MISSED] = Quantity(zeros, least_mwh - store.minimum_mwh, price)
-    has_passed = np.arange(len(zeros)) < passed_periods(brief)
-    if has_passed.any() and most_in.any():
-        most_mwh = gain * most_in * has_passed
-        price = write_off_price(inputs.past.typical_per_mwh)
-        quantities[WRITTEN_OFF] = Quantity(zeros, most_mwh, price)
 
     def present(weights: dict[str, float]) -> dict[str, float]:
         return {key: weight for key, weight in weights.items() if key in quantities}
@@ -58,7 +51,6 @@ def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
     # In MW, like the balance. Its range is the inflow that need not be spilled.
     carried_mw = np.append(store.initial_mwh / h, zeros[1:])
     change = present({LEVEL: 1 / h, MISSED: -1 / h, DISCHARGE: drain / h, CHARGE: -gain / h})
-    change |= present({WRITTEN_OFF: 1 / h})
     rules = [Rule(change, {LEVEL: -1 / h}, carried_mw, carried_mw + store.inflow_mw)]
     if most_in.any():
         larger = np.maximum(most_in, most_out).clip(min=1e-9)
@@ -68,8 +60,7 @@ def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
         quantities[RESERVE] = Quantity(zeros, most_in + most_out, reserve_mw=1)
         rules.append(Rule(present({RESERVE: 1, DISCHARGE: 1, CHARGE: -1}), maximum=most_out))
         backing = present({LEVEL: 1 / drain, MISSED: -1 / drain, RESERVE: -1})
-        # Where a known level is the minimum of a period that has passed, it still backs reserve.
-        rules.append(Rule(backing, minimum=~has_passed * store.minimum_mwh / drain))
+        rules.append(Rule(backing, minimum=store.minimum_mwh / drain))
     return Component(name, quantities, tuple(rules))
 
 

@@ -7,6 +7,8 @@ measurement.
 
 from copy import deepcopy
 
+import numpy as np
+
 from tieline.area.model.gap_rules import SKIPPED_DAY, Standing, across_gap, in_gap
 from tieline.area.model.plan import Initial, Plan, UnitState
 from tieline.area.model.real_state import (
@@ -15,6 +17,7 @@ from tieline.area.model.real_state import (
     with_accounts_across_a_gap,
 )
 from tieline.area.model.rolling import roll
+from tieline.common.arrays import Floats, Ints
 from tieline.common.pypsa_plans import PERIODS_ON
 from tieline.common.solver_interface import GAP
 from tieline.study import AreaFile, OwnFile
@@ -41,14 +44,12 @@ def after_a_gap(plan: Plan, file: AreaFile | OwnFile, brief: Brief) -> Initial:
     assert left and left.initial
     known = min(gap, brief.periods)
 
-    def held(name: str, row: list[float]) -> list[float]:
-        sign = (row[-1] > 0) - (row[-1] < 0)
-        last = row[-1] + sign * gap * name.startswith(PERIODS_ON)
-        return [*row, *[last] * known][-brief.periods :]
+    def extended(name: str, row: list[float]) -> list[float]:
+        return [*row, *[float(held(name, row[-1], gap))] * known][-brief.periods :]
 
     skips_a_day = gap * brief.period_ms >= (brief.day_ms or DAY_MS)
     restates = skips_a_day and not (file.start or since_midnight_ms(brief))
-    series = {name: held(name, row) for name, row in left.initial.series.items()}
+    series = {name: extended(name, row) for name, row in left.initial.series.items()}
     for name, value in ((GAP, gap), (SKIPPED_DAY, restates)) if series else ():
         if value:
             series[name] = [0.0] * (brief.periods - 1) + [float(value)]
@@ -61,8 +62,7 @@ def after_a_gap(plan: Plan, file: AreaFile | OwnFile, brief: Brief) -> Initial:
         accounts = accounts_after_a_gap(plan, file, brief, known)
         for name in units.keys() & file.thermal_generators.keys():
             unit = file.thermal_generators[name]
-            outages = outages_before(plan.area, name, file, brief, gap)
-            outages += _unavailable(unit, file, brief, gap)
+            outages = outages_in_gap(plan.area, name, file, brief, gap)
             stated = _stated(unit) if restates else None
             units[name] = across_gap(units[name], limits_of(unit), gap, outages, stated)
     after = Initial(
@@ -76,8 +76,21 @@ def after_a_gap(plan: Plan, file: AreaFile | OwnFile, brief: Brief) -> Initial:
         storage=left.initial.storage,
         accounts=accounts if left.initial.storage else {},
         series=series,
+        gaps=[] if restates else [[-gap, 0]],
     )
     return with_accounts_across_a_gap(after, left.initial, gap, brief.periods)
+
+
+def held(name: str, value: float, periods: int | Ints) -> Floats:
+    """An own solver's series, so many periods into a gap. Only the counters of time move on."""
+    step = 1 if name == GAP else np.sign(value) * name.startswith(PERIODS_ON)
+    return np.asarray(value + step * periods, float)
+
+
+def outages_in_gap(area: str, unit: str, file: AreaFile, brief: Brief, gap: int) -> list[range]:
+    """For the gap that ends with the brief's start, counted from the gap's beginning."""
+    unavailable = _unavailable(file.thermal_generators[unit], file, brief, gap)
+    return outages_before(area, unit, file, brief, gap) + unavailable
 
 
 def _stated(unit: ThermalGenerator) -> Standing:

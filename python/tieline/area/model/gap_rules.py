@@ -2,7 +2,8 @@
 
 Nothing was committed in the gap. So the unit keeps the status that the last plan left it in, and
 the run may lead it in from any output that its limits let it reach meanwhile. A start or a stop in
-the gap counts as one in period 0: it is paid for there, and its minimum time runs from there.
+the gap counts as one in the first open period: it is paid for there, and its minimum time runs
+from there.
 
 A file without a start says how each day begins. After a whole day without a plan that counts again,
 as far as the unit can have come to it. journal/bugs/w476-gap-starts-a-cold-unit.md has the reasons.

@@ -17,7 +17,8 @@ from tieline.area.model.plan import IDLE_MW, Initial, Plan, StorePlan, UnitPlan,
 from tieline.area.model.real_state import limits_of, real_states
 from tieline.area.model.rolling import Row, roll, series_before, state_after
 from tieline.area.model.splicing import spliced
-from tieline.common.arrays import Bools, Floats
+from tieline.area.model.unit_account import State
+from tieline.common.arrays import Floats
 from tieline.common.solver_interface import GAP
 from tieline.study import AreaFile, OwnFile
 from tieline.study.outages import periods_out
@@ -30,8 +31,9 @@ _OWN_POWERS = "p", "p_dispatch", "p_store"
 
 def planned_periods(base: Plan | None, brief: Brief) -> int:
     """How many of a horizon's first periods a plan has."""
-    shift = (brief.start_unix_ms - unix_ms(base.start)) // brief.period_ms if base else 0
-    return max(brief.periods - shift, 0) if base else 0
+    if not (base and base.start and brief.start_unix_ms):
+        return brief.periods * bool(base)
+    return max(brief.periods - (brief.start_unix_ms - unix_ms(base.start)) // brief.period_ms, 0)
 
 
 def with_tail(base: Plan, tail: Plan, file: AreaFile | OwnFile, brief: Brief) -> Plan:
@@ -44,9 +46,10 @@ def with_tail(base: Plan, tail: Plan, file: AreaFile | OwnFile, brief: Brief) ->
         return base
     joined = spliced(rolled, tail, brief.periods, planned, lead) if lead else tail
     followed = range(planned, min(first, brief.periods))
-    for period in _contradicted(joined, file, horizon, followed)[:1]:
-        assert joined.initial
-        return _held(joined, joined.initial, range(period, brief.periods), brief.periods)
+    if (broken := _contradicted(joined, file, horizon, followed)) and joined.initial:
+        joined = _held(joined, joined.initial, file, range(broken[0], brief.periods), brief.periods)
+    if not brief.rolled:  # No version has those flows, so no tie ramps from them.
+        return replace(joined, flows_mw={})
     return joined
 
 
@@ -95,7 +98,7 @@ def through_a_lapse(
         begins = (unix_ms(file.start) - brief.start_unix_ms) // brief.period_ms
         planned = min(max(begins, 0), brief.from_period)
         plan, record = _leading_to(plan, record, planned, brief.periods)
-    return _held(plan, record, range(planned, brief.from_period), brief.periods)
+    return _held(plan, record, file, range(planned, brief.from_period), brief.periods)
 
 
 def _leading_to(plan: Plan, stated: Initial, begins: int, periods: int) -> tuple[Plan, Initial]:
@@ -110,10 +113,11 @@ def _leading_to(plan: Plan, stated: Initial, begins: int, periods: int) -> tuple
     return replace(plan, thermal=rows), stated.model_copy(update={"thermal": states})
 
 
-def _held(plan: Plan, record: Initial, gap: range, periods: int) -> Plan:
+def _held(plan: Plan, record: Initial, file: AreaFile | OwnFile, gap: range, periods: int) -> Plan:
+    """Nothing is held of a plan in another format."""
     last, zeros = gap.start - 1, np.zeros(periods)
 
-    def then(row: Row, values: object) -> Row:
+    def then(row: Row, values: float | Floats) -> Row:
         kept = row.copy()
         kept[gap.start :] = 0
         kept[gap.start : gap.stop] = values
@@ -133,58 +137,67 @@ def _held(plan: Plan, record: Initial, gap: range, periods: int) -> Plan:
     def idle(rows: Mapping[str, Floats]) -> dict[str, Floats]:
         return {name: then(mw, 0) for name, mw in rows.items()}
 
-    past = series_before(replace(plan, initial=record), gap.start)
+    begins = next((first for first, stop in record.gaps if first <= gap.start <= stop), gap.start)
+    gaps = [*(each for each in record.gaps if each[0] < begins), [begins, gap.stop]]
+    plan = replace(
+        plan,
+        initial=record.model_copy(update={"gaps": gaps}),
+        flows_mw=idle(plan.flows_mw),
+        renewable_mw=idle(plan.renewable_mw),
+        shortage_mw=idle(plan.shortage_mw),
+    )
+    if isinstance(file, AreaFile):
+        units = {name: unit(name) for name in {**plan.thermal, **record.thermal}}
+        return replace(
+            plan, thermal=units, storage={n: store(n, s) for n, s in plan.storage.items()}
+        )
+    past = series_before(plan, gap.start)
     lasts = {name: row[-1] for name, row in past.items() if len(row) and name != SKIPPED_DAY}
     series = {
         name: then(plan.series.get(name, zeros), held(name, value, np.arange(len(gap)) + 1))
         for name, value in (({GAP: 0.0} if lasts else {}) | lasts).items()
         if value or name == GAP or name in plan.series
     }
-    begins = next((first for first, stop in record.gaps if first <= gap.start <= stop), gap.start)
-    gaps = [*(each for each in record.gaps if each[0] < begins), [begins, gap.stop]]
-    return replace(
-        plan,
-        initial=record.model_copy(update={"gaps": gaps}),
-        thermal={name: unit(name) for name in {**plan.thermal, **record.thermal}},
-        storage={name: store(name, rows) for name, rows in plan.storage.items()},
-        series=series,
-        flows_mw=idle(plan.flows_mw),
-        renewable_mw=idle(plan.renewable_mw),
-        shortage_mw=idle(plan.shortage_mw),
-    )
+    return replace(plan, series=series)
 
 
 def with_flows(plan: Plan, kept: Iterable[Flow], periods: int) -> Plan:
     """For an area that has lost its own figures for them."""
     flows_mw = {flow.tie: np.pad(flow.mw, (0, periods - len(flow.mw))) for flow in kept}
-    return replace(plan, flows_mw=flows_mw)
+    return replace(plan, flows_mw=flows_mw | dict(plan.flows_mw))
 
 
 def reaches(
-    area: str, file: AreaFile, brief: Brief, record: Initial, base: Plan | None
+    area: str, file: AreaFile | OwnFile, brief: Brief, record: Initial, base: Plan | None
 ) -> dict[str, Standing]:
     """For each unit that a gap leaves any room, as the first open period begins.
 
     The file has not been placed in time. A unit that was measured has had only the time since.
     """
-    first, found = brief.from_period, {}
-    if not first and record.reach_mw:
-        states = {name: record.thermal[name] for name in record.reach_mw}
+    first, states = brief.from_period, record.thermal
+    if not first and record.reach_mw:  # gap.py has allowed for all that the file says.
         return {
-            name: Standing(state.on, state.periods, state.mw, (*record.reach_mw[name],))
-            for name, state in states.items()
+            name: _standing(states[name])._replace(reach_mw=(least_mw, most_mw))
+            for name, (least_mw, most_mw) in record.reach_mw.items()
         }
-    for begins in (begins for begins, stop in record.gaps if begins < first <= stop):
-        real = real_states(record, base, brief)
-        opens = _starting(brief, brief.start_unix_ms + first * brief.period_ms)
-        for name in record.thermal.keys() & file.thermal_generators.keys():
-            account, state = record.units.get(name), real.get(name) or record.thermal[name]
-            if first and base and name in base.thermal and name not in real:
-                state = state_after(record.thermal[name], base.thermal[name], first)
-            gap = first - max(begins, account.reading.period if account and account.reading else begins)
-            outages = outages_in_gap(area, name, file, opens, gap) if gap > 0 else []
+    begins = next((begins for begins, stop in record.gaps if stop == first), None)
+    if begins is None or isinstance(file, OwnFile):
+        return {}
+    real, found = real_states(record, base, brief), {}
+    opens = _starting(brief, brief.start_unix_ms + first * brief.period_ms)
+    for name in states.keys() & file.thermal_generators.keys():
+        state = _standing(real.get(name) or states[name])
+        if first and base and name in base.thermal and name not in real:
+            state = _standing(state_after(states[name], base.thermal[name], first))
+        reading = record.units[name].reading if name in record.units else None
+        if (gap := first - max(begins, reading.period if reading else begins)) > 0:
             limits = limits_of(file.thermal_generators[name])
-            after = across_gap(Standing(state.on, state.periods, state.mw), limits, gap, outages, None)
-            if gap > 0 and after.reach_mw and after.on == state.on:
-                found[name] = after
+            after = across_gap(
+                state, limits, gap, outages_in_gap(area, name, file, opens, gap), None
+            )
+            found[name] = after if after.on == state.on else state
     return found
+
+
+def _standing(state: State | UnitState) -> Standing:
+    return Standing(state.on, state.periods, state.mw)

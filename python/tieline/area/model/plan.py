@@ -143,8 +143,7 @@ _NOTES = {
         "accounts",
         "units",
         "day_began_after",
-        "unplanned_until_unix_ms",
-        "left_by_tail",
+        "gaps",
         "reach_mw",
     )
 }
@@ -172,9 +171,11 @@ class Initial(Model):
     # The horizon begins after midnight, and files without a start did not begin with it. A stored
     # plan of such a horizon may lack this, and is checked as it was made.
     aligned_to_day: bool = False
-    unplanned_until_unix_ms: int = Field(default=0, ge=0, lt=2**63)  # as in its run's brief
-    # If the area has followed its tail until then: each store's level, or each own series' value.
-    left_by_tail: dict[str, float] = Field(default_factory=dict)
+    # The first period, and the one after the last, of each stretch in which the area had no plan.
+    # The first may lie before the horizon. See lapse.py.
+    gaps: list[Annotated[list[int], Field(min_length=2, max_length=2)]] = Field(
+        default_factory=list
+    )
 
 
 @dataclass(frozen=True)

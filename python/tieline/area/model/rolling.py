@@ -21,7 +21,7 @@ from tieline.study import AreaFile, OwnFile
 from tieline.study.area_file import ThermalGenerator
 from tieline.study.fields import LARGEST_COUNT
 from tieline.study.timeline import since_midnight_ms
-from tieline.study.times import passed_periods, start_of, unix_ms
+from tieline.study.times import start_of, unix_ms
 from tieline.v1 import border_pb2
 
 Row = TypeVar("Row", Bools, Floats)
@@ -47,8 +47,11 @@ def roll(base: Plan, brief: border_pb2.Brief) -> Plan | None:
     stores = {} if base.series else ledgers(base.initial, base, brief.periods)
     initial = Initial(
         carried=True,
+        gaps=[
+            [begins - shift, stop - shift] for begins, stop in base.initial.gaps if stop >= shift
+        ],
         flows={name: float(mw[shift - 1]) for name, mw in base.flows_mw.items()},
-        thermal={n: _state_after(before.get(n), unit, shift) for n, unit in units.items()},
+        thermal={n: state_after(before.get(n), unit, shift) for n, unit in units.items()},
         storage={name: float(ledger.openings_mwh[shift]) for name, ledger in stores.items()},
         accounts={name: ledger.rolled(shift) for name, ledger in stores.items()},
         series={
@@ -99,7 +102,7 @@ def corrected(base: Plan, earlier: Plan, brief: border_pb2.Brief) -> Plan:
     return replace(base, initial=base.initial.model_copy(update={"thermal": units}))
 
 
-def _state_after(before: UnitState | None, unit: UnitPlan, periods: int) -> UnitState:
+def state_after(before: UnitState | None, unit: UnitPlan, periods: int) -> UnitState:
     last = periods - 1
     on = bool(unit.on[last])
     if (changes := np.flatnonzero(unit.on[:periods] != on)).size:
@@ -143,7 +146,8 @@ def initial_of(file: AreaFile | OwnFile, brief: border_pb2.Brief, base: Initial 
         for flow in brief.starting_flows:
             flows[flow.tie] = _own_mw(base.flows.get(flow.tie), flow.mw[0])
     record = {"thermal": units, "flows": flows, "aligned_to_day": bool(since_midnight_ms(brief))}
-    record["unplanned_until_unix_ms"] = brief.unplanned_until_unix_ms * bool(passed_periods(brief))
+    first = brief.from_period
+    record["gaps"] = [[begins, min(stop, first)] for begins, stop in base.gaps if begins < first]
     return base.model_copy(update=record | {"storage": levels, "accounts": accounts})
 
 

@@ -3,12 +3,12 @@
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.level_price import Miss, write_off_price
+from tieline.area.model.level_price import Miss
 from tieline.area.model.plan import Plan, StorePlan
 from tieline.area.validator.findings import Findings
 from tieline.common.arrays import Floats
 from tieline.study.store import Store
-from tieline.study.times import hours, passed_periods
+from tieline.study.times import hours
 
 
 def check_stores(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
@@ -26,10 +26,6 @@ def missed_levels(inputs: AreaInputs, plan: Plan) -> dict[str, Miss]:
     for name, price in inputs.level_prices.items():
         mwh = inputs.file.storage[name].least_final_mwh - float(plan.storage[name].level_mwh[-1])
         missed[name] = Miss(max(mwh, 0), price * max(mwh, 0))
-    for name, store in inputs.file.storage.items() if passed_periods(inputs.brief) else ():
-        lost_mwh = _written_off_mwh(inputs, store, plan.storage[name]).sum()
-        mwh, penalty = missed.get(name, Miss(0, 0))
-        missed[name] = Miss(mwh, penalty + lost_mwh * write_off_price(inputs.past.typical_per_mwh))
     return missed
 
 
@@ -64,21 +60,12 @@ def _kept_inflow_mwh(inputs: AreaInputs, store: Store, plan: StorePlan) -> Float
     return np.asarray(level - before - added)
 
 
-def _written_off_mwh(inputs: AreaInputs, store: Store, plan: StorePlan) -> Floats:
-    """In a period that has passed with no schedule, it need not keep what it could charge."""
-    ahead = np.arange(inputs.brief.periods) - inputs.brief.from_period
-    has_passed = (ahead >= 0) & (ahead < passed_periods(inputs.brief))
-    most_mwh = has_passed * hours(inputs.brief) * store.charge_efficiency * store.charge_mw
-    return np.asarray(np.clip(-_kept_inflow_mwh(inputs, store, plan), 0, most_mwh))
-
-
 def _levels(inputs: AreaInputs, store: Store, plan: StorePlan) -> list[tuple[str, Floats, str]]:
     h, reserve, level = hours(inputs.brief), plan.reserve_mw, plan.level_mwh
-    kept_inflow = _kept_inflow_mwh(inputs, store, plan) + _written_off_mwh(inputs, store, plan)
+    kept_inflow = _kept_inflow_mwh(inputs, store, plan)
     lacking = np.zeros_like(level)
     lacking[-1] = store.least_final_mwh - level[-1]
-    is_ahead = np.arange(len(level)) >= inputs.brief.from_period + passed_periods(inputs.brief)
-    usable_mwh = (level - is_ahead * store.minimum_mwh).clip(min=0)
+    usable_mwh = (level - store.minimum_mwh).clip(min=0)
     unbacked = h * reserve / store.discharge_efficiency - usable_mwh
     return [
         ("storage_balance", kept_inflow - h * store.inflow_mw, "its level exceeds what came in"),
