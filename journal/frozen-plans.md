@@ -1,5 +1,7 @@
 # One rule for frozen plans
 
+This is the design of protocol 6. [The record](the-record.md) has since replaced "What is followed" and "Which plan a missed version gets".
+
 **The problem.** Independent tests had versions commit a unit during its booked outage, 100 MW on a tie that was out, and a step of 90 MW
 against a ramp limit of 20. "May this frozen plan be published?" was answered in five places, and each left some check to another.
 

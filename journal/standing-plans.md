@@ -1,6 +1,6 @@
 # The plans behind a standing vote
 
-**The problem.** A [standing vote](../docs/daily-use.md#when-an-area-is-absent) rests on two plans that no run makes: one for the next roll, at the coordinator's tail, and
+**The problem.** A [standing vote](../docs/absence.md#standing-votes) rests on two plans that no run makes: one for the next roll, at the coordinator's tail, and
 one at the frozen flows after the area's files have changed. Every publishing run waits for the first, so it must be cheap. A wrong one would be
 followed for a day by an area that nobody can reach.
 

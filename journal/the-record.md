@@ -47,6 +47,8 @@ missed version, since a later roll on the unheard vote would have to return to t
 | Zeros in the plans | Minimum times and every own solver's past are read from those rows. |
 | **The last state held, and a list of the periods** | Chosen. Solvers are unchanged, and only the gap's reach had to move from period 0. |
 
+An adopted tail ends at an outage of something that it uses. To end it at any outage was rejected: a spare unit's would discard a plan that the area went on following, and spend its lake twice.
+
 A frozen tie keeps its tail's flows in those periods, because a restore and a later vote compare them. So plans and versions need not agree there.
 
 The same path takes an area that has lost its plan, which [needed a third day's data](bugs/h328-a-lost-plan-needs-a-third-day.md).
@@ -54,9 +56,10 @@ The same path takes an area that has lost its plan, which [needed a third day's 
 ## What it costs
 
 - A cut-off operator has one more command to run. If nobody runs it, a missed version shows a unit running that the area's files had out.
-- A reservoir's inflow during a lapse is not counted, as in any gap.
+- A reservoir's inflow during a lapse is not counted, as in any gap. Nor is what it gave meanwhile, which nobody planned.
 - An area's vote writes one more key.
 
 ## The check
 
 `TestEachVersionContinuesExactlyWhatWasAdopted` keeps the operator's own book, through rolls, lapses, cuts, failovers and restores.
+On the old gateway, with an operator who adopts nothing, 60 of 100 seeds broke it. Five bugs were planted in the new one, and it or the story about an adoption beside a vote caught each.

@@ -12,7 +12,7 @@ from tieline.v1.coordinator_pb2 import Schedule
 
 MISSED = Schedule(version=3, absent_areas=["a"])
 PLAN = json.dumps({"area": "a", "flows": {}}).encode()
-AWAITED = UnavailableError("the area missed that version, and has yet to plan")
+AWAITED = UnavailableError("the area missed that version, and has yet to store its plan")
 
 
 @pytest.fixture
@@ -30,9 +30,9 @@ def test_the_plan_of_an_area_that_is_still_absent_is_left_out(gateway, tmp_path:
     assert "a is absent" in caplog.text
 
 
-def test_no_result_is_written_while_an_area_that_is_back_still_plans(gateway, tmp_path: Path):
+def test_no_result_is_written_while_an_area_that_is_back_lacks_its_plan(gateway, tmp_path: Path):
     gateway.plan.side_effect = AWAITED
-    with pytest.raises(UnavailableError, match="yet to plan"):
+    with pytest.raises(UnavailableError, match="yet to store"):
         results.save_version(MagicMock(), MISSED, ["a"], tmp_path)
     assert not any(tmp_path.iterdir())
 
@@ -42,13 +42,3 @@ def test_a_follower_waits_for_its_own_plan_through_a_failover(gateway, tmp_path:
     gateway.plan.side_effect = [no_leader, AWAITED, PLAN]
     schedules._show_persistently(MagicMock(), "a", MISSED, tmp_path, 60, as_json=True)
     assert json.loads((tmp_path / "dispatch/a.json").read_bytes())["area"] == "a"
-
-
-def test_an_area_without_a_worker_does_not_hold_up_a_reader_of_all(gateway, tmp_path, caplog):
-    gateway.status.return_value.workers = []
-    gateway.plan.side_effect = [AWAITED, PLAN]
-    results.save_version(MagicMock(), MISSED, ["a"], tmp_path)
-    assert "has no worker" in caplog.text
-    assert not (tmp_path / "dispatch/a.json").exists()
-    results.save_version(MagicMock(), MISSED, ["a"], tmp_path)
-    assert (tmp_path / "dispatch/a.json").exists()

@@ -37,7 +37,9 @@ def test_a_run_after_a_lapse_continues_what_was_adopted_and_plans_no_passed_peri
         grid = {"periods": PERIODS, "areas": [NORTH, BASIN], "ties": ties}
         write_json(rig.study / "grid.json", grid | times)
         write_json(rig.study / f"areas/{BASIN}.json", area(start, demand_mw))
-        write_json(rig.study / f"areas/{NORTH}.json", area(start, demand_mw) | {"standing_vote": True})
+        write_json(
+            rig.study / f"areas/{NORTH}.json", area(start, demand_mw) | {"standing_vote": True}
+        )
 
     def revise(name: str, demand_mw: int) -> None:
         write_json(patch := tmp_path / "patch.json", {"demand": demand_mw})

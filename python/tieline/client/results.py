@@ -152,10 +152,8 @@ def save_version(
             try:
                 with Gateway(access.endpoint(area), _ABSENT_PATIENCE_S) as hasty:
                     hasty.schedule(schedule.version)
-                    if not hasty.status().workers:  # It has that plan, or cannot make it.
-                        return plan_if_any(hasty, area)
             except UnavailableError:
-                log.warning("%s is absent or has no worker, so the result lacks its plan", area)
+                log.warning("%s is absent, so the result lacks its plan", area)
                 return None
         return plan_if_any(gateway, area)
 

@@ -20,8 +20,8 @@ CHARGE_MW, IN_TAIL = [0] * 6 + [20, 0, 0], [0] * 6 + [1] * 3
 
 def built_in(demand_mw, _):
     units = {"gas": unit_document(0, 50, 80), "oil": unit_document(0, 300, 720)}
-    lake = {"capacity_mwh": 160, "initial_mwh": 160, "final_mwh": 0}
-    lake |= {"discharge_mw": [20 * share for share in IN_TAIL]}
+    most_mw = [20 * share for share in IN_TAIL]
+    lake = {"discharge_mw": most_mw, "capacity_mwh": 160, "initial_mwh": 160, "final_mwh": 0}
     return FILE | {"demand": demand_mw, "thermal_generators": units, "storage": {"lake": lake}}
 
 
