@@ -41,6 +41,7 @@ nav:
       - docs/tutorial.md
   - Use it:
       - docs/daily-use.md
+      - docs/absence.md
       - docs/real-state.md
       - docs/commands.md
   - Connect to it:

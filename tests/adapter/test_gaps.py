@@ -4,8 +4,8 @@ import pytest
 from tieline.study import InputError
 
 from tests.adapter.price_taker import PERIODS, START, by_built_in_solver, by_own_model, inputs
+from tests.adapter.test_lapses import network, storage_unit
 from tests.adapter.test_openings import model
-from tests.adapter.test_passed_periods import network, storage_unit
 from tests.catalogue.handmade import unit_document
 
 

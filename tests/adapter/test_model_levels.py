@@ -96,14 +96,3 @@ def test_a_lake_is_worth_what_the_plants_below_it_make_too(tmp_path, pond):
     file = packed(tmp_path, costs, rows, bounds, **STORES)
     plan = by_own_model(inputs(file, by_own_model(inputs(file)), 2))
     assert plan.series["lake_{t}"][-1] == pytest.approx(900)
-
-
-@pytest.mark.parametrize(("kept", "draw"), [(0.99, 0), (1, 30)])
-def test_a_store_at_its_floor_outlasts_hours_that_have_passed(tmp_path, kept, draw):
-    rows = hourly("gas_{t} + hydro_{t} - pump_{t} - out_{t} = 200")
-    for t in range(1, PERIODS + 1):
-        rows += [f"w{t}: lake_{t} - {kept} lake_{t - 1} + hydro_{t} - pump_{t} = {-draw}"]
-        rows += [f"f{t}: lake_{t} >= {60 if t in (2, 3) else 40}"]
-    costs = " + ".join(f"{20 + t} gas_{t + 1}" for t in range(PERIODS))
-    plan = by_own_model(inputs(packed(tmp_path, costs, rows, "lake_0 = 40"), hour=0, passed=3))
-    assert plan.series["lake_{t}"][2] == pytest.approx(40)

@@ -51,15 +51,6 @@ def test_both_turbines_run_before_load_is_shed(solve, bus, poor):
     assert series["stores/lake/e"][-1] == pytest.approx(3000 - 4 * 200)
 
 
-@pytest.mark.parametrize(("cost", "least_pu", "mwh"), [(0.01, 0, 15), (0.01, -1, 15), (20, 0, 0)])
-def test_a_river_flows_in_hours_that_have_passed_but_no_fuel_is_bought(solve, cost, least_pu, mwh):
-    file = valley([link("water", "x") | {"p_min_pu": least_pu, "p_max_pu": [0] * 3 + [1] * 5}])
-    file["stores"] = {"lake": {"bus": "water", "e_nom": 4000}}
-    file["generators"]["source"] = {"bus": "water", "p_nom": 5, "marginal_cost": cost}
-    plan = solve(inputs(file, hour=0, limit_mw=0, passed=3))
-    assert plan.series["stores/lake/e"][2] == pytest.approx(mwh, abs=1e-3)
-
-
 def test_a_closed_tie_does_not_put_a_lake_on_the_grid(solve):
     links = [link("water", "x", 0.8)]
     first: dict[str, object] = {"buses": {"water": {}, "x": {}}}

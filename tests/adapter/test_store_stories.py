@@ -125,19 +125,18 @@ def test_every_form_keeps_the_energy_balanced_at_the_same_cost(seed, tmp_path):
         gas_prices = [round(rng.uniform(20, 80), 3) for _ in range(HOURS)]
         story = Story(demand, gas_prices, rng.choice([10, 30]), outages, end := hour + PERIODS)
         prices = np.array([rng.uniform(1, 120) for _ in range(now, end)])
-        passed = min(rng.choice([0, 0, 1, 3]) * bool(run), end - now - 1)
         costs, first = [], now - hour
         for number, (form, solve) in enumerate(FORMS):
-            given = inputs(form(story, tmp_path), plans[number], first, hour, 20, passed)
+            given = inputs(form(story, tmp_path), plans[number], first, hour, 20)
             plans[number] = plan = solve(given, prices)
             costs.append(validate(given, plan).paid_cost - prices @ plan.flows_mw["t"][first:])
             rows = [plan.series[name] for name in SERIES.get(form, ())] or plan.storage["s"]
             charge_mw, discharge_mw, *_, level_mwh = (row[first:] for row in rows)
             assert (abs(charge_mw - discharge_mw) <= story.powers_mw()[now:end] + 1e-3).all()
             gains_mwh[number, now:end] = KEPT * charge_mw - discharge_mw
-            assert gains_mwh[number, now : now + passed].sum() <= 1e-3
             right_mwh = FULL_MWH + gains_mwh[number].cumsum()[now:end]
             assert level_mwh == pytest.approx(right_mwh, abs=1e-2)
         assert costs == pytest.approx([costs[0]] * len(FORMS), abs=0.05)
-        now += rng.randint(max(passed, 1), end - now)
+        now += rng.randint(1, end - now)
+        now += (now == end) * rng.choice([0, 1, 3])  # It may run out, and then nothing moves.
         hour = rng.randint(max(hour, now - 4), now)

@@ -40,13 +40,13 @@ func firstOpenPeriod(run *pb.Run, h publish.Horizon, past publish.Base, now time
 func keepClosedPeriods(run *pb.Run, grid *pb.Grid, past publish.Base, now time.Time) error {
 	h, request := publish.HorizonOf(grid, grid.Start), run.Request
 	if !h.Timed() || request.WhatIf && h.PeriodAt(now.Add(publish.SkewAllowance+h.GateClosure)) >= h.Periods {
-		return nil // A what-if with no future can only be a study of the past.
+		return checkLapsed(run, h, past, now) // A what-if with no future can only be a study of the past.
 	}
 	if from := int(request.FromPeriod); from > 0 || request.RewritePast {
 		if passed := begun(h, past, now.Add(-h.Period)); from < passed && !request.WhatIf {
 			warn(run, "the run plans periods %d to %d anew, although they have passed", from, passed-1)
 		}
-		return nil
+		return checkLapsed(run, h, past, now)
 	}
 	from := firstOpenPeriod(run, h, past, now)
 	if from == h.Periods {
@@ -139,10 +139,10 @@ func (l *Leader) followClosure(r *run) {
 
 // keepClosed moves a run's first open period on, before a negotiation.
 func (l *Leader) keepClosed(r *run) error {
-	if !obeysGateClosure(r.Run) || l.left(r) <= 0 { // What closes after the deadline is no reason for a refusal: the deadline is.
-		return nil
-	}
 	h, past := r.horizon(), l.pastOf(r)
+	if !obeysGateClosure(r.Run) || l.left(r) <= 0 { // What closes after the deadline is no reason for a refusal: the deadline is.
+		return checkLapsed(r.Run, h, past, l.timeOfDay())
+	}
 	from := firstOpenPeriod(r.Run, h, past, l.timeOfDay())
 	if from == h.Periods {
 		return fmt.Errorf("%w: %s", errHorizonMoved, allClosed(h, past))

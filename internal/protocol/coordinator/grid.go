@@ -168,14 +168,17 @@ func gridAfter(grid *pb.Grid, from int, base publish.Base) (*pb.Grid, error) {
 	if err := checkOutagesKnown(grid, horizon, from); err != nil {
 		return grid, err
 	}
-	grid = withOutages(withStartingFlows(grid, base), from, base)
+	grid = withStartingFlows(grid, base)
+	freeFirstStep(grid, from, base)
+	grid = withOutages(grid, from, base)
 	if grid.TiesBefore, grid.Day, grid.Rolled = nil, nil, nil; from == 0 { // They are no part of a version.
 		return grid, nil
 	}
 	grid = proto.CloneOf(grid)
 	shift, _ := base.Shift(horizon)
 	for _, old := range base.Basis.GetGrid().GetTies() {
-		past := publish.FlowsOn([]*pb.Tie{old}, base.Version.Flows)[0].Mw[shift:][:from]
+		past := publish.FlowsOn([]*pb.Tie{old}, base.Version.Flows)[0].Mw
+		past = past[min(shift, len(past)):min(shift+from, len(past))]
 		if !slices.ContainsFunc(past, func(mw float64) bool { return mw != 0 }) {
 			continue
 		}

@@ -42,6 +42,7 @@ func place(grid *pb.Grid, request *pb.SubmitRunRequest, latest publish.Base) (*p
 		return nil, err
 	}
 	placed := gridOver(grid, start)
+	dropStaleFlows(placed, grid, latest)
 	if start != nil && !request.WhatIf {
 		placed.Rolled = rolledGrid(grid, placed)
 	}

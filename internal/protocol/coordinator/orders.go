@@ -63,7 +63,7 @@ func (l *Leader) order(r *run, area string, want *pb.Order) {
 		Periods: r.grid.Periods, FromPeriod: r.Request.FromPeriod, Ties: ties, StartingFlows: publish.FlowsOn(ties, r.startingFlows),
 		StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(), Held: heldAt(area, ties, r.held),
 		RolledFromVersion: r.past.Basis.GetCarried().GetVersion(), Rolled: r.past.RollsInto(r.horizon()),
-		DayMs: dayOf(r.submittedGrid).Milliseconds(), UnplannedUntilUnixMs: unplannedUntilUnixMS(r.Run, r.horizon(), r.scheduledBase()),
+		DayMs: dayOf(r.submittedGrid).Milliseconds(), Unscheduled: r.unscheduled(),
 	}
 	if surveyor, surveys := r.negotiation.(Surveyor); surveys {
 		want.Brief.Outside = surveyor.Outside(area)

@@ -37,6 +37,7 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 		key := &pb.PlanKey{
 			Run: r.Id, Epoch: l.Epoch + r.proposals*proposalStride, BaseVersion: l.latest.Version.Number,
 			StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(), BackToVersion: r.Request.BackToVersion,
+			Unscheduled: r.unscheduled(),
 		}
 		r.proposals++
 		recorded := withKeptLimits(r.grid, int(r.Request.FromPeriod), past)

@@ -64,6 +64,7 @@ func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Prop
 	}
 	run.Decided, run.Flows, run.GapBound = timestamppb.New(durable), WithoutTails(proposal.Flows), proposal.GapBound
 	run.NoGapBound, run.WideGap, run.Held = proposal.NoGapBound, proposal.WideGap, proposal.Key.Held
+	run.Unscheduled = Unscheduled(proposal.Key)
 	run.Absent, run.FrozenGapBound, run.ShadowPrices = proposal.Key.Absent, proposal.FrozenGapBound, proposal.Basis.GetShadowPrices()
 	if run.Request.WhatIf {
 		run.Outcome = pb.Run_OUTCOME_EVALUATED

@@ -50,7 +50,7 @@ var shown = fieldsOf(map[string]string{
 	"Run": `id request submitted deadline decided progress outcome refusal reason areas_at_fault version latest_version
 		latest_version_unconfirmed gap_bound no_gap_bound wide_gap held absent frozen_gap_bound flows start
 		period_minutes slot from_period_chosen warnings submitted_by cancelled_by grid_revision operator_of
-		private_scenario shadow_prices`,
+		private_scenario shadow_prices unscheduled`,
 	"SeriesEnd":         `scenario series end`,
 	"ShadowPrice":       `limit per_mwh`,
 	"Shortage":          `periods peak_mw`,

@@ -55,9 +55,12 @@ func (p *promises) watchGates(entry store.Entry) {
 	}
 }
 
-// keepsUntil checks the periods that two versions share, and that begin before a time.
+// keepsUntil checks the periods that begin before a time.
 func (p *promises) keepsUntil(closed time.Time, run, before *pb.Run) {
 	length, shift := periodOf(run), periodsAfter(before.Start, run)
+	if opens := run.Start.AsTime().Add(time.Duration(run.Request.FromPeriod) * length); opens.Before(closed) {
+		p.broken(closedPeriods, "version %d plans from %v, but the periods before %v had closed", run.Version, opens, closed)
+	}
 	for _, flow := range run.Flows {
 		i := slices.IndexFunc(before.Flows, func(old *pb.Flow) bool { return old.Tie == flow.Tie })
 		for t := 0; i >= 0 && shift+t < len(flow.Mw); t++ {

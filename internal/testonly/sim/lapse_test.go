@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/testonly/toy"
@@ -117,5 +119,27 @@ func TestNoRunPlansAHorizonThatHasPassedInALapse(t *testing.T) {
 	late := s.submit(byTheClockFrom(3 * time.Minute))
 	if s.await(late); late.err == nil || !strings.Contains(late.err.Error(), "has begun") {
 		t.Errorf("the request gives %v and %v", late.run, late.err)
+	}
+}
+
+func TestAfterAGapATieRampsOnlyFromAFlowThatIsStatedForThatHorizon(t *testing.T) {
+	for gridStart, ramps := range map[time.Duration]bool{0: false, 10 * time.Minute: true} {
+		s := newLapsed(t, 10*time.Second)
+		var tie *pb.Tie
+		s.solver = func(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
+			tie = inputs.Brief.Ties[0]
+			return toy.Solve(inputs, job)
+		}
+		s.changeGrid(func(grid *pb.Grid) {
+			grid.PeriodMinutes, grid.Start = 1, timestamppb.New(dawn.Add(gridStart))
+			for _, tie := range grid.Ties {
+				tie.RampMw, tie.FlowT0Mw = slices.Repeat([]float64{1500}, int(grid.Periods)), proto.Float64(27)
+			}
+		})
+		for version := range uint64(2) {
+			if s.wantCommitted(s.submit(byTheClockFrom(10*time.Minute)), 2+version); (tie.FlowT0Mw != nil) != ramps || tie.RampMw[0] != 1500 {
+				t.Errorf("with a grid from %v, version %d has %v", gridStart, 2+version, tie)
+			}
+		}
 	}
 }

@@ -263,7 +263,7 @@ func (p *promises) audit(submissions []*submission) {
 					continue
 				}
 				of := &pb.GetPlanRequest_WhatIfRun{WhatIfRun: run.Id}
-				p.auditPlan(g, &pb.GetPlanRequest{Of: of}, run.Flows, amnesia(g) || amnesia(w.coordinator))
+				p.auditPlan(g, &pb.GetPlanRequest{Of: of}, run.Flows, run.Unscheduled, amnesia(g) || amnesia(w.coordinator))
 			}
 		}
 	}
@@ -292,7 +292,7 @@ func (p *promises) auditVersion(version uint64, members map[string]bool) {
 			continue
 		}
 		members[g.area] = true
-		plan := p.auditPlan(g, ofVersion(version), whole.Flows, amnesia(g))
+		plan := p.auditPlan(g, ofVersion(version), whole.Flows, whole.Unscheduled, amnesia(g))
 		if plan == nil {
 			continue
 		}
@@ -320,7 +320,7 @@ func tiedIn(area string, flows []*pb.Flow) bool {
 	return slices.ContainsFunc(flows, func(flow *pb.Flow) bool { return strings.Contains(flow.Tie, area) })
 }
 
-func (p *promises) auditPlan(g *group, request *pb.GetPlanRequest, agreed []*pb.Flow, mayBeLost bool) *toy.Plan {
+func (p *promises) auditPlan(g *group, request *pb.GetPlanRequest, agreed []*pb.Flow, unscheduled []uint32, mayBeLost bool) *toy.Plan {
 	var plan toy.Plan
 	response, err := gateway.ReadPlan(ctx, p.world.gateway(g), g.area, request)
 	if err != nil {
@@ -334,7 +334,7 @@ func (p *promises) auditPlan(g *group, request *pb.GetPlanRequest, agreed []*pb.
 	}
 	near := func(a, b float64) bool { return math.Abs(a-b) <= 0.25 }
 	for _, flow := range agreed {
-		if strings.Contains(flow.Tie, g.area) && !slices.EqualFunc(plan.FlowsMW[flow.Tie], flow.Mw, near) {
+		if strings.Contains(flow.Tie, g.area) && !slices.EqualFunc(scheduled(plan.FlowsMW[flow.Tie], unscheduled), scheduled(flow.Mw, unscheduled), near) {
 			p.broken(consistent, "%v: %s plans %v, not %v", request, g.area, plan.FlowsMW, flow)
 		}
 	}
@@ -344,12 +344,14 @@ func (p *promises) auditPlan(g *group, request *pb.GetPlanRequest, agreed []*pb.
 func (p *promises) auditPast(run *pb.Run) {
 	from := run.Request.FromPeriod
 	past := cmp.Or(run.Request.BackToVersion, run.Version-1)
+	shift := periodsAfter(p.starts[past], run)
 	for _, flow := range run.Flows {
 		before := p.flows[versionTie{past, flow.Tie}]
-		if from > 0 && (before == nil || !slices.Equal(before[periodsAfter(p.starts[past], run):][:from], flow.Mw[:from])) {
+		if from > 0 && (before == nil || !slices.Equal(scheduled(before[min(shift, len(before)):min(shift+int(from), len(before))], run.Unscheduled), scheduled(flow.Mw[:from], run.Unscheduled))) {
 			p.broken(consistent, "version %d changed the past from %v to %v", run.Version, before, flow)
 		}
 	}
+	p.auditLapse(run, past, shift)
 }
 
 // leftOver returns a key that should have gone with its run, or "".

@@ -137,7 +137,8 @@ func (w *world) auditRolls() {
 		w.do(func() { before, _ = w.ledger().Schedule(ctx, run.Version-1) })
 		shift, from := run.Start.AsTime().Sub(before.GetStart().AsTime())/time.Duration(run.PeriodMinutes*float64(time.Minute)).Round(ms), run.Request.FromPeriod
 		for k, flow := range run.Flows {
-			if shift < 0 || !slices.Equal(before.Flows[k].Mw[shift:][:from], flow.Mw[:from]) {
+			planned := before.Flows[k].Mw[min(max(int(shift), 0), len(flow.Mw)):]
+			if shift < 0 || !slices.Equal(scheduled(planned[:min(int(from), len(planned))], run.Unscheduled), scheduled(flow.Mw[:from], run.Unscheduled)) {
 				w.promises.broken(consistent, "%v does not continue %v", run, before)
 			}
 		}

@@ -42,10 +42,8 @@ class Area:
     # Those of `ties` that can carry nothing. A tie that has been removed from the grid stays among
     # them while the horizon has its past flows, so the file need not know them.
     closed_ties: Sequence[str] = ()
-    # How many of the open periods have passed with no schedule, after the last one ran out. A plan
-    # for them is never carried out, so no store should gain by charging in them.
+    # Always 0 and empty: no run plans a period that has passed, and `past` has an adopted tail.
     passed_periods: int = 0
-    # If the area was cut off and followed its own plan meanwhile: each series' value in the last.
     left_by_tail: Mapping[str, float] = field(default_factory=dict)
 
     def series(self, value: ArrayLike) -> Floats:

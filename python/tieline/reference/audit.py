@@ -3,6 +3,7 @@
 import json
 from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import suppress
+from copy import deepcopy
 from dataclasses import dataclass, replace
 from itertools import combinations
 from typing import Any
@@ -10,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.lapse import planned_periods
 from tieline.area.model.outage_note import OutageNote
 from tieline.area.model.plan import FOLLOWED, OVERLOAD, RESERVE_SHORT, SHED, Plan
 from tieline.area.model.rolling import roll
@@ -23,6 +25,7 @@ from tieline.common.arrays import Floats
 from tieline.reference.outages import under_outages
 from tieline.reference.physics import Loaded, check_physics
 from tieline.study import InputError, OwnFile, Result, Study
+from tieline.study.fields import LARGEST_NUMBER
 from tieline.study.meshed import reactance_ties
 from tieline.study.times import DAY_MS, unix_ms
 from tieline.v1.border_pb2 import Flow
@@ -75,11 +78,15 @@ def audit(
     An intraday result needs `base`, the version that it continues. Without one, a rolled plan is
     judged from the state that it records, as a measured unit or store always is. The valid plans
     are `also` given to a check that needs a solver, such as that of their end prices.
-    A result does not record a rehearsal's shortened day, so that needs `day_ms`.
+    A result does not record a rehearsal's shortened day, so that needs `day_ms`. Judging begins
+    after the last unscheduled period.
     """
+    from_period = max([from_period, *(period + 1 for period in result.unscheduled)])
     day_ms, periods = day_ms or _day_ms(study, result), study.grid.periods
+    study = _without_stale_flows(study, result)
     study = replace(study, grid=study.grid.at(result.start, from_period, day_ms))
     study, out = under_outages(study, outages or {}, from_period)
+    study = _after_a_lapse(study, result, base, from_period)
     for tie, mw in base.flows_mw.items() if base else ():
         if len(mw) != periods:
             reason = f"has {len(mw)} periods in the base version, but the grid has {periods}"
@@ -99,8 +106,8 @@ def audit(
         except InputError as error:
             findings.violations.append(Violation("format", area, None, str(error)))
             continue
-        inputs = _inputs(study, area, from_period, base, day_ms, plan)
-        if plan.published or inputs.past.published:
+        inputs = _inputs(study, area, from_period, result, base, day_ms, plan)
+        if plan.published or inputs.past.published or _has_a_tail(inputs, plan):
             inputs = _after_an_absence(findings, study, inputs, plan, result, base)
         verdict = validate(inputs, plan)
         for each in verdict.violations:
@@ -145,14 +152,50 @@ def audit(
     return Audit(tuple(findings.violations), costs, *figures, unchecked, tuple(out), corrected)
 
 
+def _without_stale_flows(study: Study, result: Result) -> Study:
+    """After a gap no tie ramps from `flow_t0_mw`, unless the grid begins with the horizon. Only
+    the plans' records show that there was one."""
+    ties = dict(study.grid.ties)
+    if result.start in (None, study.grid.start) or all(t.flow_t0_mw is None for t in ties.values()):
+        return study
+    for area, text in result.plan_json.items():
+        with suppress(InputError):  # The audit reports that plan.
+            plan = Plan.from_json(area, study.grid.periods, text)
+            for name in plan.flows_mw.keys() & ties.keys():
+                if plan.initial and name not in plan.initial.flows:
+                    ties[name] = ties[name].model_copy(update={"flow_t0_mw": None})
+    return replace(study, grid=study.grid.model_copy(update={"ties": ties}))
+
+
+def _after_a_lapse(study: Study, result: Result, base: Result | None, from_period: int) -> Study:
+    """No tie ramps from an unscheduled period."""
+    earlier = [period - _shift(study, base) for period in base.unscheduled] if base else []
+    if from_period - 1 not in (*result.unscheduled, *earlier):
+        return study
+    ties = dict(study.grid.ties)
+    for name, tie in ties.items():
+        if tie.ramp_mw is not None:
+            ramp_mw = tie.ramp_mw.copy()
+            ramp_mw[from_period] = LARGEST_NUMBER
+            ties[name] = tie.model_copy(update={"ramp_mw": ramp_mw})
+    return replace(study, grid=study.grid.model_copy(update={"ties": ties}))
+
+
 def _inputs(
-    study: Study, area: str, from_period: int, base: Result | None, day_ms: int, plan: Plan
+    study: Study,
+    area: str,
+    from_period: int,
+    result: Result,
+    base: Result | None,
+    day_ms: int,
+    plan: Plan,
 ) -> AreaInputs:
-    """Only the plan itself says which of its periods had passed when it was made."""
-    passed_ms = plan.initial.unplanned_until_unix_ms if plan.initial else 0
-    before = _base_plan(base, area, study.grid.periods, from_period) if base else None
-    if not base and plan.initial and plan.initial.carried:
-        before = plan  # Its record has the state that it began with.
+    began = plan.initial
+    enters = bool(began and began.gaps) and not (base and area in base.plan_json)
+    if enters or (not base and (result.unscheduled or (began and began.carried))):
+        before: Plan | None = plan  # Its record has the state that it began with.
+    else:
+        before = _base_plan(base, area, study.grid.periods, from_period) if base else None
     starting = starting_flows(study, area, from_period, base) if base else []
     return AreaInputs.from_study(
         study,
@@ -161,10 +204,16 @@ def _inputs(
         before,
         starting,
         day_ms=day_ms,
-        unplanned_until_unix_ms=passed_ms,
-        left=plan.initial.left_by_tail if plan.initial else None,
+        unscheduled=result.unscheduled,
         made=plan,
     )
+
+
+def _has_a_tail(inputs: AreaInputs, plan: Plan) -> bool:
+    """Whether a plan goes on where the base version's has ended, as a frozen area's does."""
+    if not (inputs.initial and inputs.initial.gaps):
+        return False
+    return not (plan.initial and plan.initial.gaps[-1:] == inputs.initial.gaps[-1:])
 
 
 def _openings(plan: Plan) -> dict[str, Collection[int]]:
@@ -198,15 +247,18 @@ def _after_an_absence(
     which its open periods are judged."""
     area, start, brief = inputs.name, findings.from_period, inputs.brief
     own, published = Findings(area, start, findings.violations), plan.published or plan
-    if before := base and _base_plan(base, area, brief.periods, start):
-        check_past(own, replace(inputs, base=roll(before.published or before, brief)), published)
-    if not plan.published:
+    before = base and _base_plan(base, area, brief.periods, start)
+    if before and (kept := roll(before.published or before, brief)):
+        planned = deepcopy(brief)
+        planned.from_period = min(start, planned_periods(before, brief))
+        check_past(own, replace(inputs, base=kept, brief=planned), published)
+    if not (plan.published or _has_a_tail(inputs, plan)):
         return inputs
     # An absence in which no version was committed leaves no trace in a schedule.
     was_absent = area in result.absent or inputs.past.published or (base and area in base.absent)
     if not (was_absent or _gives_votes(inputs)):
         own.add("past", FOLLOWED, "is only for an area that was cut off with a standing vote")
-    if base and _longest(json.loads(result.plan_json[area])[FOLLOWED]) > start:
+    if base and _longest(json.loads(result.plan_json[area]).get(FOLLOWED, {})) > start:
         own.add("format", FOLLOWED, "goes beyond the periods that the run keeps")
     return AreaInputs.from_study(
         study, area, start, plan, brief.starting_flows, day_ms=brief.day_ms, made=plan
@@ -288,7 +340,7 @@ def _check_schedule(
     """Check the public flows, and return those that are well formed."""
     start, periods = findings.from_period, study.grid.periods
     before = _rolled_flows(study, base) if base and start > 0 else {}
-    schedule = {}
+    schedule, is_scheduled = {}, ~np.isin(np.arange(periods), result.unscheduled)
     for name in sorted({*study.grid.ties, *result.flows_mw, *before}):
         item, tie = f"flows/{name}", study.grid.ties.get(name)
         flow = np.array(result.flows_mw.get(name, np.zeros(periods)), dtype=float)
@@ -296,7 +348,7 @@ def _check_schedule(
             findings.add("missing", item, "is missing")
         elif flow.shape != (periods,) or not np.isfinite(flow).all():
             findings.add("format", item, f"must have a finite number for each of {periods} periods")
-        elif (flow != np.array(before.get(name, 0)))[:start].any():
+        elif base and ((flow != np.array(before.get(name, 0))) & is_scheduled)[:start].any():
             findings.add("past", item, "differs from the base version")
         elif tie:
             # What a rolled horizon ramps from is checked in the areas' plans, which carry it.

@@ -26,7 +26,7 @@ from tieline.study.errors import FieldError
 from tieline.study.events import Events
 from tieline.study.fields import Model, Time
 from tieline.study.timeline import Timeline, since_midnight_ms
-from tieline.study.times import MS, passed_periods, start_of, time_text
+from tieline.study.times import MS, start_of, time_text
 from tieline.study.usual_values import lengthened
 from tieline.v1 import border_pb2
 
@@ -182,8 +182,6 @@ class OwnFile:
         program: ExternalProgram | None = None,
         lengths: list[int] | None = None,
         skipped: int = 0,
-        *,
-        left_by_tail: Mapping[str, float] | None = None,
     ) -> Engine:
         """Have the solver read the file for one run, or raise what `validated` expects.
 
@@ -211,8 +209,6 @@ class OwnFile:
             past=past,
             start=start,
             closed_ties=closed_ties(brief),
-            passed_periods=passed_periods(brief),
-            left_by_tail=left_by_tail or {},
         )
         if timeline:
             area = _DailyArea(**vars(area), timeline=timeline)

@@ -305,7 +305,7 @@ class Brief(_message.Message):
     DAY_MS_FIELD_NUMBER: _builtins.int
     FOR_ANOTHER_OPERATOR_FIELD_NUMBER: _builtins.int
     NEEDS_PATCH_FIELD_NUMBER: _builtins.int
-    UNPLANNED_UNTIL_UNIX_MS_FIELD_NUMBER: _builtins.int
+    UNSCHEDULED_FIELD_NUMBER: _builtins.int
     CHARGE_FIELD_NUMBER: _builtins.int
     OUTSIDE_FIELD_NUMBER: _builtins.int
     run: _builtins.str
@@ -333,8 +333,6 @@ class Brief(_message.Message):
     """Another area's operator submitted this what-if."""
     needs_patch: _builtins.bool
     """The scenario is nothing but this area's own patch, so the area must have one."""
-    unplanned_until_unix_ms: _builtins.int
-    """Unless 0, the periods from `from_period` until this time have begun with no schedule. Nobody can act on a plan for them."""
     @_builtins.property
     def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]:
         """The area's own ties, sorted by name."""
@@ -348,6 +346,10 @@ class Brief(_message.Message):
         """For each tie, one number: its published flow in the period before `from_period`, where its ramp starts.
         There are none if no version covered that period.
         """
+
+    @_builtins.property
+    def unscheduled(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """As in the PlanKey. A plan's flows need not be the version's in these periods."""
 
     @_builtins.property
     def charge(self) -> Global___Charge:
@@ -378,13 +380,13 @@ class Brief(_message.Message):
         day_ms: _builtins.int = ...,
         for_another_operator: _builtins.bool = ...,
         needs_patch: _builtins.bool = ...,
-        unplanned_until_unix_ms: _builtins.int = ...,
+        unscheduled: _abc.Iterable[_builtins.int] | None = ...,
         charge: Global___Charge | None = ...,
         outside: Global___OutsideEquivalent | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["charge", b"charge", "outside", b"outside"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "back_to_version", b"back_to_version", "base_version", b"base_version", "charge", b"charge", "day_ms", b"day_ms", "for_another_operator", b"for_another_operator", "from_period", b"from_period", "held", b"held", "needs_patch", b"needs_patch", "outside", b"outside", "period_ms", b"period_ms", "periods", b"periods", "rolled", b"rolled", "rolled_from_version", b"rolled_from_version", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "starting_flows", b"starting_flows", "ties", b"ties", "unplanned_until_unix_ms", b"unplanned_until_unix_ms", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "back_to_version", b"back_to_version", "base_version", b"base_version", "charge", b"charge", "day_ms", b"day_ms", "for_another_operator", b"for_another_operator", "from_period", b"from_period", "held", b"held", "needs_patch", b"needs_patch", "outside", b"outside", "period_ms", b"period_ms", "periods", b"periods", "rolled", b"rolled", "rolled_from_version", b"rolled_from_version", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "starting_flows", b"starting_flows", "ties", b"ties", "unscheduled", b"unscheduled", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1467,6 +1469,7 @@ class PlanKey(_message.Message):
     HELD_FIELD_NUMBER: _builtins.int
     BACK_TO_VERSION_FIELD_NUMBER: _builtins.int
     ABSENT_FIELD_NUMBER: _builtins.int
+    UNSCHEDULED_FIELD_NUMBER: _builtins.int
     run: _builtins.str
     epoch: _builtins.int
     """The leader's epoch, plus 2^40 for each proposal that it has made for the run before. It only tells keys apart."""
@@ -1487,6 +1490,10 @@ class PlanKey(_message.Message):
     def absent(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """The areas that prepare nothing, because their standing votes count instead. They are sorted."""
 
+    @_builtins.property
+    def unscheduled(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """The kept periods that passed with no version in force. -1 stands for the one before the horizon."""
+
     def __init__(
         self,
         *,
@@ -1499,10 +1506,11 @@ class PlanKey(_message.Message):
         held: _abc.Iterable[_builtins.str] | None = ...,
         back_to_version: _builtins.int = ...,
         absent: _abc.Iterable[_builtins.str] | None = ...,
+        unscheduled: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "back_to_version", b"back_to_version", "base_version", b"base_version", "digest", b"digest", "epoch", b"epoch", "held", b"held", "period_ms", b"period_ms", "run", b"run", "start_unix_ms", b"start_unix_ms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "back_to_version", b"back_to_version", "base_version", b"base_version", "digest", b"digest", "epoch", b"epoch", "held", b"held", "period_ms", b"period_ms", "run", b"run", "start_unix_ms", b"start_unix_ms", "unscheduled", b"unscheduled"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -2713,7 +2721,6 @@ class Origin(_message.Message):
     SLOT_UNIX_MS_FIELD_NUMBER: _builtins.int
     DAY_AHEAD_SLOT_FIELD_NUMBER: _builtins.int
     ALLOW_HOLD_FIELD_NUMBER: _builtins.int
-    UNSCHEDULED_FIELD_NUMBER: _builtins.int
     key_digest_high: _builtins.int
     """The first 128 bits of the SHA-256 of the run's idempotency key, or 0 if it had none."""
     key_digest_low: _builtins.int
@@ -2726,10 +2733,6 @@ class Origin(_message.Message):
     day_ahead_slot: _builtins.bool
     allow_hold: _builtins.bool
     """As in the request. It depends on no area."""
-    @_builtins.property
-    def unscheduled(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
-        """The kept periods that passed with no version in force. -1 stands for the one before the horizon."""
-
     def __init__(
         self,
         *,
@@ -2742,11 +2745,10 @@ class Origin(_message.Message):
         slot_unix_ms: _builtins.int = ...,
         day_ahead_slot: _builtins.bool = ...,
         allow_hold: _builtins.bool = ...,
-        unscheduled: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["allow_hold", b"allow_hold", "day_ahead_slot", b"day_ahead_slot", "deadline_unix_ms", b"deadline_unix_ms", "decided_unix_ms", b"decided_unix_ms", "from_period", b"from_period", "key_digest_high", b"key_digest_high", "key_digest_low", b"key_digest_low", "slot_unix_ms", b"slot_unix_ms", "submitted_unix_ms", b"submitted_unix_ms", "unscheduled", b"unscheduled"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["allow_hold", b"allow_hold", "day_ahead_slot", b"day_ahead_slot", "deadline_unix_ms", b"deadline_unix_ms", "decided_unix_ms", b"decided_unix_ms", "from_period", b"from_period", "key_digest_high", b"key_digest_high", "key_digest_low", b"key_digest_low", "slot_unix_ms", b"slot_unix_ms", "submitted_unix_ms", b"submitted_unix_ms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -842,6 +842,7 @@ class Run(_message.Message):
     WIDE_GAP_FIELD_NUMBER: _builtins.int
     HELD_FIELD_NUMBER: _builtins.int
     ABSENT_FIELD_NUMBER: _builtins.int
+    UNSCHEDULED_FIELD_NUMBER: _builtins.int
     FROZEN_GAP_BOUND_FIELD_NUMBER: _builtins.int
     FLOWS_FIELD_NUMBER: _builtins.int
     START_FIELD_NUMBER: _builtins.int
@@ -913,6 +914,10 @@ class Run(_message.Message):
         """The areas that were out of reach, and whose standing votes counted. Empty unless the run has a schedule."""
 
     @_builtins.property
+    def unscheduled(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """As in a Schedule."""
+
+    @_builtins.property
     def flows(self) -> _containers.RepeatedCompositeFieldContainer[_border_pb2.Flow]:
         """The agreed flows of a committed or evaluated run. ListRuns leaves them out. An area gets those of
         its own ties only.
@@ -955,6 +960,7 @@ class Run(_message.Message):
         wide_gap: _builtins.bool = ...,
         held: _abc.Iterable[_builtins.str] | None = ...,
         absent: _abc.Iterable[_builtins.str] | None = ...,
+        unscheduled: _abc.Iterable[_builtins.int] | None = ...,
         frozen_gap_bound: _builtins.float | None = ...,
         flows: _abc.Iterable[_border_pb2.Flow] | None = ...,
         start: _timestamp_pb2.Timestamp | None = ...,
@@ -971,7 +977,7 @@ class Run(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_frozen_gap_bound", b"_frozen_gap_bound", "deadline", b"deadline", "decided", b"decided", "frozen_gap_bound", b"frozen_gap_bound", "progress", b"progress", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_frozen_gap_bound", b"_frozen_gap_bound", "absent", b"absent", "areas_at_fault", b"areas_at_fault", "cancelled_by", b"cancelled_by", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "from_period_chosen", b"from_period_chosen", "frozen_gap_bound", b"frozen_gap_bound", "gap_bound", b"gap_bound", "grid_revision", b"grid_revision", "held", b"held", "id", b"id", "latest_version", b"latest_version", "latest_version_unconfirmed", b"latest_version_unconfirmed", "no_gap_bound", b"no_gap_bound", "operator_of", b"operator_of", "outcome", b"outcome", "period_minutes", b"period_minutes", "private_scenario", b"private_scenario", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "shadow_prices", b"shadow_prices", "slot", b"slot", "start", b"start", "submitted", b"submitted", "submitted_by", b"submitted_by", "version", b"version", "warnings", b"warnings", "wide_gap", b"wide_gap"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_frozen_gap_bound", b"_frozen_gap_bound", "absent", b"absent", "areas_at_fault", b"areas_at_fault", "cancelled_by", b"cancelled_by", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "from_period_chosen", b"from_period_chosen", "frozen_gap_bound", b"frozen_gap_bound", "gap_bound", b"gap_bound", "grid_revision", b"grid_revision", "held", b"held", "id", b"id", "latest_version", b"latest_version", "latest_version_unconfirmed", b"latest_version_unconfirmed", "no_gap_bound", b"no_gap_bound", "operator_of", b"operator_of", "outcome", b"outcome", "period_minutes", b"period_minutes", "private_scenario", b"private_scenario", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "shadow_prices", b"shadow_prices", "slot", b"slot", "start", b"start", "submitted", b"submitted", "submitted_by", b"submitted_by", "unscheduled", b"unscheduled", "version", b"version", "warnings", b"warnings", "wide_gap", b"wide_gap"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__frozen_gap_bound: _TypeAlias = _typing.Literal["frozen_gap_bound"]  # noqa: Y015
     _WhichOneofArgType__frozen_gap_bound: _TypeAlias = _typing.Literal["_frozen_gap_bound", b"_frozen_gap_bound"]  # noqa: Y015

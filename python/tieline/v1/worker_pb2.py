@@ -26,7 +26,7 @@ from google.protobuf import duration_pb2 as google_dot_protobuf_dot_duration__pb
 from tieline.v1 import border_pb2 as tieline_dot_v1_dot_border__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17tieline/v1/worker.proto\x12\ntieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tieline/v1/border.proto\"\x85\x01\n\x03Job\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0b\n\x03run\x18\x02 \x01(\t\x12\x0e\n\x06inputs\x18\x03 \x01(\t\x12\x1e\n\x04task\x18\x04 \x01(\x0b\x32\x10.tieline.v1.Task\x12\r\n\x05state\x18\x05 \x01(\x0c\x12&\n\x06\x66rozen\x18( \x01(\x0b\x32\x16.tieline.v1.FrozenTask\"\xbb\x01\n\nFrozenTask\x12 \n\x05\x62rief\x18\x01 \x01(\x0b\x32\x11.tieline.v1.Brief\x12\x16\n\x0e\x62\x61se_plan_json\x18\x02 \x01(\x0c\x12\x1f\n\x05\x66lows\x18\x03 \x03(\x0b\x32\x10.tieline.v1.Flow\x12\x16\n\x0ehint_plan_json\x18\x04 \x01(\x0c\x12\x1a\n\x12periods_to_prepare\x18\x06 \x01(\r\x12\x18\n\x10\x65ve_of_plan_json\x18\x07 \x01(\x0cJ\x04\x08\x05\x10\x06\"\xa2\x01\n\x0eTakeJobRequest\x12\r\n\x05seats\x18\x01 \x01(\r\x12\x11\n\twarm_runs\x18\x02 \x03(\t\x12\x12\n\npaused_job\x18\x03 \x01(\t\x12\x0f\n\x07what_if\x18\x04 \x01(\x08\x12\x19\n\x11knows_of_what_ifs\x18\x05 \x01(\x08\x12.\n\x08\x66inished\x18\x06 \x01(\x0b\x32\x1c.tieline.v1.FinishJobRequest\"\x8c\x01\n\x0fTakeJobResponse\x12\x1c\n\x03job\x18\x01 \x01(\x0b\x32\x0f.tieline.v1.Job\x12\x12\n\nbackground\x18\x02 \x01(\x08\x12\x11\n\tkeep_warm\x18\x03 \x03(\t\x12\x17\n\x0f\x64rop_paused_job\x18\x04 \x01(\x08\x12\x15\n\rwhat_ifs_open\x18\x06 \x01(\x08J\x04\x08\x05\x10\x06\"/\n\x10GetInputsRequest\x12\x0b\n\x03run\x18\x01 \x01(\t\x12\x0e\n\x06inputs\x18\x02 \x01(\t\"\xcc\x01\n\x11GetInputsResponse\x12\x0c\n\x04\x61rea\x18\x01 \x01(\t\x12 \n\x05\x62rief\x18\x02 \x01(\x0b\x32\x11.tieline.v1.Brief\x12\x11\n\tarea_json\x18\x03 \x01(\x0c\x12\x12\n\npatch_json\x18\x04 \x01(\x0c\x12\x16\n\x0e\x62\x61se_plan_json\x18\x05 \x01(\x0c\x12\x1d\n\x15rolled_from_plan_json\x18\x14 \x01(\x0c\x12\x1b\n\x12\x66ollowed_tail_json\x18\x8c\x01 \x01(\x0c\x12\x0c\n\x04twin\x18P \x01(\x08\"W\n\x0eKeepJobRequest\x12\x0b\n\x03job\x18\x01 \x01(\t\x12\'\n\x04wait\x18\x02 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x0f\n\x07what_if\x18\x03 \x01(\x08\"!\n\x0fKeepJobResponse\x12\x0e\n\x06wanted\x18\x01 \x01(\x08\"\xdc\x01\n\x10\x46inishJobRequest\x12\x0b\n\x03job\x18\x01 \x01(\t\x12\"\n\x06\x61nswer\x18\x02 \x01(\x0b\x32\x12.tieline.v1.Answer\x12\r\n\x05state\x18\x03 \x01(\x0c\x12\x11\n\tplan_json\x18\x04 \x01(\x0c\x12\x0f\n\x07\x66\x61ilure\x18\x05 \x01(\t\x12\x0f\n\x07what_if\x18\x06 \x01(\x08\x12\x1e\n\x15\x63onfirmed_from_period\x18\x8c\x01 \x01(\r\x12\x1b\n\x12prepared_plan_json\x18\x8d\x01 \x01(\x0c\x12\x16\n\reve_plan_json\x18\x8e\x01 \x01(\x0c\"\x13\n\x11\x46inishJobResponse\":\n\x0cProbeRequest\x12\x15\n\rfollows_reply\x18\x01 \x01(\x08\x12\x13\n\x0bhas_program\x18\x02 \x01(\x08\"%\n\rProbeResponse\x12\x14\n\x0chas_question\x18\x01 \x01(\x08\x32\xe9\x02\n\rWorkerService\x12\x42\n\x07TakeJob\x12\x1a.tieline.v1.TakeJobRequest\x1a\x1b.tieline.v1.TakeJobResponse\x12H\n\tGetInputs\x12\x1c.tieline.v1.GetInputsRequest\x1a\x1d.tieline.v1.GetInputsResponse\x12\x42\n\x07KeepJob\x12\x1a.tieline.v1.KeepJobRequest\x1a\x1b.tieline.v1.KeepJobResponse\x12H\n\tFinishJob\x12\x1c.tieline.v1.FinishJobRequest\x1a\x1d.tieline.v1.FinishJobResponse\x12<\n\x05Probe\x12\x18.tieline.v1.ProbeRequest\x1a\x19.tieline.v1.ProbeResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17tieline/v1/worker.proto\x12\ntieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tieline/v1/border.proto\"\x85\x01\n\x03Job\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0b\n\x03run\x18\x02 \x01(\t\x12\x0e\n\x06inputs\x18\x03 \x01(\t\x12\x1e\n\x04task\x18\x04 \x01(\x0b\x32\x10.tieline.v1.Task\x12\r\n\x05state\x18\x05 \x01(\x0c\x12&\n\x06\x66rozen\x18( \x01(\x0b\x32\x16.tieline.v1.FrozenTask\"\xbb\x01\n\nFrozenTask\x12 \n\x05\x62rief\x18\x01 \x01(\x0b\x32\x11.tieline.v1.Brief\x12\x16\n\x0e\x62\x61se_plan_json\x18\x02 \x01(\x0c\x12\x1f\n\x05\x66lows\x18\x03 \x03(\x0b\x32\x10.tieline.v1.Flow\x12\x16\n\x0ehint_plan_json\x18\x04 \x01(\x0c\x12\x1a\n\x12periods_to_prepare\x18\x06 \x01(\r\x12\x18\n\x10\x65ve_of_plan_json\x18\x07 \x01(\x0cJ\x04\x08\x05\x10\x06\"\xa2\x01\n\x0eTakeJobRequest\x12\r\n\x05seats\x18\x01 \x01(\r\x12\x11\n\twarm_runs\x18\x02 \x03(\t\x12\x12\n\npaused_job\x18\x03 \x01(\t\x12\x0f\n\x07what_if\x18\x04 \x01(\x08\x12\x19\n\x11knows_of_what_ifs\x18\x05 \x01(\x08\x12.\n\x08\x66inished\x18\x06 \x01(\x0b\x32\x1c.tieline.v1.FinishJobRequest\"\x8c\x01\n\x0fTakeJobResponse\x12\x1c\n\x03job\x18\x01 \x01(\x0b\x32\x0f.tieline.v1.Job\x12\x12\n\nbackground\x18\x02 \x01(\x08\x12\x11\n\tkeep_warm\x18\x03 \x03(\t\x12\x17\n\x0f\x64rop_paused_job\x18\x04 \x01(\x08\x12\x15\n\rwhat_ifs_open\x18\x06 \x01(\x08J\x04\x08\x05\x10\x06\"/\n\x10GetInputsRequest\x12\x0b\n\x03run\x18\x01 \x01(\t\x12\x0e\n\x06inputs\x18\x02 \x01(\t\"\xf2\x01\n\x11GetInputsResponse\x12\x0c\n\x04\x61rea\x18\x01 \x01(\t\x12 \n\x05\x62rief\x18\x02 \x01(\x0b\x32\x11.tieline.v1.Brief\x12\x11\n\tarea_json\x18\x03 \x01(\x0c\x12\x12\n\npatch_json\x18\x04 \x01(\x0c\x12\x16\n\x0e\x62\x61se_plan_json\x18\x05 \x01(\x0c\x12\x1d\n\x15rolled_from_plan_json\x18\x14 \x01(\x0c\x12\x1a\n\x11\x61\x64opted_tail_json\x18\x8c\x01 \x01(\x0c\x12%\n\nkept_flows\x18\x8d\x01 \x03(\x0b\x32\x10.tieline.v1.Flow\x12\x0c\n\x04twin\x18P \x01(\x08\"W\n\x0eKeepJobRequest\x12\x0b\n\x03job\x18\x01 \x01(\t\x12\'\n\x04wait\x18\x02 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x0f\n\x07what_if\x18\x03 \x01(\x08\"!\n\x0fKeepJobResponse\x12\x0e\n\x06wanted\x18\x01 \x01(\x08\"\xdc\x01\n\x10\x46inishJobRequest\x12\x0b\n\x03job\x18\x01 \x01(\t\x12\"\n\x06\x61nswer\x18\x02 \x01(\x0b\x32\x12.tieline.v1.Answer\x12\r\n\x05state\x18\x03 \x01(\x0c\x12\x11\n\tplan_json\x18\x04 \x01(\x0c\x12\x0f\n\x07\x66\x61ilure\x18\x05 \x01(\t\x12\x0f\n\x07what_if\x18\x06 \x01(\x08\x12\x1e\n\x15\x63onfirmed_from_period\x18\x8c\x01 \x01(\r\x12\x1b\n\x12prepared_plan_json\x18\x8d\x01 \x01(\x0c\x12\x16\n\reve_plan_json\x18\x8e\x01 \x01(\x0c\"\x13\n\x11\x46inishJobResponse\":\n\x0cProbeRequest\x12\x15\n\rfollows_reply\x18\x01 \x01(\x08\x12\x13\n\x0bhas_program\x18\x02 \x01(\x08\"%\n\rProbeResponse\x12\x14\n\x0chas_question\x18\x01 \x01(\x08\x32\xe9\x02\n\rWorkerService\x12\x42\n\x07TakeJob\x12\x1a.tieline.v1.TakeJobRequest\x1a\x1b.tieline.v1.TakeJobResponse\x12H\n\tGetInputs\x12\x1c.tieline.v1.GetInputsRequest\x1a\x1d.tieline.v1.GetInputsResponse\x12\x42\n\x07KeepJob\x12\x1a.tieline.v1.KeepJobRequest\x1a\x1b.tieline.v1.KeepJobResponse\x12H\n\tFinishJob\x12\x1c.tieline.v1.FinishJobRequest\x1a\x1d.tieline.v1.FinishJobResponse\x12<\n\x05Probe\x12\x18.tieline.v1.ProbeRequest\x1a\x19.tieline.v1.ProbeResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -44,19 +44,19 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_GETINPUTSREQUEST']._serialized_start=730
   _globals['_GETINPUTSREQUEST']._serialized_end=777
   _globals['_GETINPUTSRESPONSE']._serialized_start=780
-  _globals['_GETINPUTSRESPONSE']._serialized_end=984
-  _globals['_KEEPJOBREQUEST']._serialized_start=986
-  _globals['_KEEPJOBREQUEST']._serialized_end=1073
-  _globals['_KEEPJOBRESPONSE']._serialized_start=1075
-  _globals['_KEEPJOBRESPONSE']._serialized_end=1108
-  _globals['_FINISHJOBREQUEST']._serialized_start=1111
-  _globals['_FINISHJOBREQUEST']._serialized_end=1331
-  _globals['_FINISHJOBRESPONSE']._serialized_start=1333
-  _globals['_FINISHJOBRESPONSE']._serialized_end=1352
-  _globals['_PROBEREQUEST']._serialized_start=1354
-  _globals['_PROBEREQUEST']._serialized_end=1412
-  _globals['_PROBERESPONSE']._serialized_start=1414
-  _globals['_PROBERESPONSE']._serialized_end=1451
-  _globals['_WORKERSERVICE']._serialized_start=1454
-  _globals['_WORKERSERVICE']._serialized_end=1815
+  _globals['_GETINPUTSRESPONSE']._serialized_end=1022
+  _globals['_KEEPJOBREQUEST']._serialized_start=1024
+  _globals['_KEEPJOBREQUEST']._serialized_end=1111
+  _globals['_KEEPJOBRESPONSE']._serialized_start=1113
+  _globals['_KEEPJOBRESPONSE']._serialized_end=1146
+  _globals['_FINISHJOBREQUEST']._serialized_start=1149
+  _globals['_FINISHJOBREQUEST']._serialized_end=1369
+  _globals['_FINISHJOBRESPONSE']._serialized_start=1371
+  _globals['_FINISHJOBRESPONSE']._serialized_end=1390
+  _globals['_PROBEREQUEST']._serialized_start=1392
+  _globals['_PROBEREQUEST']._serialized_end=1450
+  _globals['_PROBERESPONSE']._serialized_start=1452
+  _globals['_PROBERESPONSE']._serialized_end=1489
+  _globals['_WORKERSERVICE']._serialized_start=1492
+  _globals['_WORKERSERVICE']._serialized_end=1853
 # @@protoc_insertion_point(module_scope)

@@ -226,7 +226,8 @@ class GetInputsResponse(_message.Message):
     PATCH_JSON_FIELD_NUMBER: _builtins.int
     BASE_PLAN_JSON_FIELD_NUMBER: _builtins.int
     ROLLED_FROM_PLAN_JSON_FIELD_NUMBER: _builtins.int
-    FOLLOWED_TAIL_JSON_FIELD_NUMBER: _builtins.int
+    ADOPTED_TAIL_JSON_FIELD_NUMBER: _builtins.int
+    KEPT_FLOWS_FIELD_NUMBER: _builtins.int
     TWIN_FIELD_NUMBER: _builtins.int
     area: _builtins.str
     area_json: _builtins.bytes
@@ -236,12 +237,16 @@ class GetInputsResponse(_message.Message):
     """The area's plan for `brief.base_version`. Empty if that is 0."""
     rolled_from_plan_json: _builtins.bytes
     """Its plan for `brief.rolled_from_version`. Empty if there is none, or if it has been archived."""
-    followed_tail_json: _builtins.bytes
-    """The plan for the next roll, if the area has followed that in the periods before `brief.unplanned_until_unix_ms`."""
+    adopted_tail_json: _builtins.bytes
+    """The adopted plan for the periods after the base version's, if there is one and the run's horizon has moved."""
     twin: _builtins.bool
     """Set by the worker itself: unless the file names a twin, its own relaxation is one."""
     @_builtins.property
     def brief(self) -> _border_pb2.Brief: ...
+    @_builtins.property
+    def kept_flows(self) -> _containers.RepeatedCompositeFieldContainer[_border_pb2.Flow]:
+        """Only if the area has lost its plan for that version: the published flows in the periods that the run keeps."""
+
     def __init__(
         self,
         *,
@@ -251,12 +256,13 @@ class GetInputsResponse(_message.Message):
         patch_json: _builtins.bytes = ...,
         base_plan_json: _builtins.bytes = ...,
         rolled_from_plan_json: _builtins.bytes = ...,
-        followed_tail_json: _builtins.bytes = ...,
+        adopted_tail_json: _builtins.bytes = ...,
+        kept_flows: _abc.Iterable[_border_pb2.Flow] | None = ...,
         twin: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["brief", b"brief"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["area", b"area", "area_json", b"area_json", "base_plan_json", b"base_plan_json", "brief", b"brief", "followed_tail_json", b"followed_tail_json", "patch_json", b"patch_json", "rolled_from_plan_json", b"rolled_from_plan_json", "twin", b"twin"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["adopted_tail_json", b"adopted_tail_json", "area", b"area", "area_json", b"area_json", "base_plan_json", b"base_plan_json", "brief", b"brief", "kept_flows", b"kept_flows", "patch_json", b"patch_json", "rolled_from_plan_json", b"rolled_from_plan_json", "twin", b"twin"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

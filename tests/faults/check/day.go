@@ -121,9 +121,7 @@ func rolling(h *history, complain complain) {
 			continue
 		}
 		planned := h.plansFrom(r)
-		// Periods that no version has planned cannot be kept.
-		before := h.byVersion[r.Version-1]
-		if hasPast := before != nil && !before.Start.Add(2*day.Length).Before(slot.End); hasPast && planned.Before(slot.End) ||
+		if r.Version > 1 && planned.Before(slot.End) ||
 			planned.Sub(slot.End) >= h.period() || slot.DayAhead && slot.End.Sub(r.Start) != day.Length/2 {
 			complain("%s, for the slot of %s, plans from period %d of %s", r, clock(slot.Start), r.FromPeriod, clock(r.Start))
 		}

@@ -14,7 +14,7 @@ func withEvents(name string, check func(*history, complain)) promise {
 	return promise{name, check, func(h *history) bool { return h.Setup.Day != nil && h.Setup.Day.Events }}
 }
 
-// passedHours: a run that names no period keeps those that have begun by its decision and that a version has planned.
+// passedHours: a run that names no period keeps those that have begun by its decision.
 // It keeps no others, unless it has taken so long that it was late twice, and has allowed itself more time.
 func passedHours(h *history, complain complain) {
 	for _, r := range h.runs {
@@ -22,11 +22,11 @@ func passedHours(h *history, complain complain) {
 		if !r.request.Plain || r.Outcome != record.Committed || before == nil {
 			continue
 		}
-		opens, plannedUntil, lead := h.plansFrom(r), before.Start.Add(2*h.Setup.Day.Length), h.period()+2*skew
+		opens, lead := h.plansFrom(r), h.period()+2*skew
 		if took := r.Decided.Sub(r.Submitted); took > h.period() {
 			lead += took * 3 / 2
 		}
-		if opens.Before(r.Decided) && opens.Before(plannedUntil) || r.FromPeriod > 0 && opens.Sub(r.Decided) > lead {
+		if opens.Before(r.Decided) || r.FromPeriod > 0 && opens.Sub(r.Decided) > lead {
 			complain("%s, decided at %s, plans from %s", r, clock(r.Decided), clock(opens))
 		}
 	}

@@ -963,8 +963,8 @@ type Brief struct {
 	ForAnotherOperator bool `protobuf:"varint,110,opt,name=for_another_operator,json=forAnotherOperator,proto3" json:"for_another_operator,omitempty"`
 	// The scenario is nothing but this area's own patch, so the area must have one.
 	NeedsPatch bool `protobuf:"varint,111,opt,name=needs_patch,json=needsPatch,proto3" json:"needs_patch,omitempty"`
-	// Unless 0, the periods from `from_period` until this time have begun with no schedule. Nobody can act on a plan for them.
-	UnplannedUntilUnixMs int64 `protobuf:"varint,132,opt,name=unplanned_until_unix_ms,json=unplannedUntilUnixMs,proto3" json:"unplanned_until_unix_ms,omitempty"`
+	// As in the PlanKey. A plan's flows need not be the version's in these periods.
+	Unscheduled []int32 `protobuf:"varint,133,rep,packed,name=unscheduled,proto3" json:"unscheduled,omitempty"`
 	// Set in an operator's what-if.
 	Charge *Charge `protobuf:"bytes,590,opt,name=charge,proto3" json:"charge,omitempty"`
 	// Only for an area that has asked for it in this run's survey, and only from then on.
@@ -1129,11 +1129,11 @@ func (x *Brief) GetNeedsPatch() bool {
 	return false
 }
 
-func (x *Brief) GetUnplannedUntilUnixMs() int64 {
+func (x *Brief) GetUnscheduled() []int32 {
 	if x != nil {
-		return x.UnplannedUntilUnixMs
+		return x.Unscheduled
 	}
-	return 0
+	return nil
 }
 
 func (x *Brief) GetCharge() *Charge {
@@ -3051,7 +3051,9 @@ type PlanKey struct {
 	// As in the Brief.
 	BackToVersion uint64 `protobuf:"varint,21,opt,name=back_to_version,json=backToVersion,proto3" json:"back_to_version,omitempty"`
 	// The areas that prepare nothing, because their standing votes count instead. They are sorted.
-	Absent        []string `protobuf:"bytes,22,rep,name=absent,proto3" json:"absent,omitempty"`
+	Absent []string `protobuf:"bytes,22,rep,name=absent,proto3" json:"absent,omitempty"`
+	// The kept periods that passed with no version in force. -1 stands for the one before the horizon.
+	Unscheduled   []int32 `protobuf:"varint,23,rep,packed,name=unscheduled,proto3" json:"unscheduled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3145,6 +3147,13 @@ func (x *PlanKey) GetBackToVersion() uint64 {
 func (x *PlanKey) GetAbsent() []string {
 	if x != nil {
 		return x.Absent
+	}
+	return nil
+}
+
+func (x *PlanKey) GetUnscheduled() []int32 {
+	if x != nil {
+		return x.Unscheduled
 	}
 	return nil
 }
@@ -5109,9 +5118,7 @@ type Origin struct {
 	SlotUnixMs   int64 `protobuf:"varint,7,opt,name=slot_unix_ms,json=slotUnixMs,proto3" json:"slot_unix_ms,omitempty"`
 	DayAheadSlot bool  `protobuf:"varint,8,opt,name=day_ahead_slot,json=dayAheadSlot,proto3" json:"day_ahead_slot,omitempty"`
 	// As in the request. It depends on no area.
-	AllowHold bool `protobuf:"varint,9,opt,name=allow_hold,json=allowHold,proto3" json:"allow_hold,omitempty"`
-	// The kept periods that passed with no version in force. -1 stands for the one before the horizon.
-	Unscheduled   []int32 `protobuf:"zigzag32,20,rep,packed,name=unscheduled,proto3" json:"unscheduled,omitempty"`
+	AllowHold     bool `protobuf:"varint,9,opt,name=allow_hold,json=allowHold,proto3" json:"allow_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5207,13 +5214,6 @@ func (x *Origin) GetAllowHold() bool {
 		return x.AllowHold
 	}
 	return false
-}
-
-func (x *Origin) GetUnscheduled() []int32 {
-	if x != nil {
-		return x.Unscheduled
-	}
-	return nil
 }
 
 // Recall asks, for a coordinator restored from a backup, what the area has after a version.
@@ -6008,7 +6008,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"fromPerMwh\x12\x1c\n" +
 	"\n" +
 	"to_per_mwh\x18\x02 \x03(\x01R\btoPerMwh\x12\x16\n" +
-	"\x06agreed\x18\x03 \x03(\bR\x06agreed\"\xfe\x05\n" +
+	"\x06agreed\x18\x03 \x03(\bR\x06agreed\"\xf1\x05\n" +
 	"\x05Brief\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1a\n" +
 	"\bscenario\x18\x02 \x01(\tR\bscenario\x12\x18\n" +
@@ -6029,10 +6029,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06day_ms\x18F \x01(\x03R\x05dayMs\x120\n" +
 	"\x14for_another_operator\x18n \x01(\bR\x12forAnotherOperator\x12\x1f\n" +
 	"\vneeds_patch\x18o \x01(\bR\n" +
-	"needsPatch\x126\n" +
-	"\x17unplanned_until_unix_ms\x18\x84\x01 \x01(\x03R\x14unplannedUntilUnixMs\x12+\n" +
+	"needsPatch\x12!\n" +
+	"\vunscheduled\x18\x85\x01 \x03(\x05R\vunscheduled\x12+\n" +
 	"\x06charge\x18\xce\x04 \x01(\v2\x12.tieline.v1.ChargeR\x06charge\x128\n" +
-	"\aoutside\x18\x84\a \x01(\v2\x1d.tieline.v1.OutsideEquivalentR\aoutside\"\xef\b\n" +
+	"\aoutside\x18\x84\a \x01(\v2\x1d.tieline.v1.OutsideEquivalentR\aoutsideJ\x06\b\x84\x01\x10\x85\x01\"\xef\b\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +
@@ -6210,7 +6210,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\t_base_mvaB\x12\n" +
 	"\x10_residual_changeB\x0f\n" +
 	"\r_least_changeJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
-	"J\x04\b\x18\x10\x19\"\x81\x02\n" +
+	"J\x04\b\x18\x10\x19\"\xa3\x02\n" +
 	"\aPlanKey\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -6220,7 +6220,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\tperiod_ms\x18\x06 \x01(\x03R\bperiodMs\x12\x12\n" +
 	"\x04held\x18\x14 \x03(\tR\x04held\x12&\n" +
 	"\x0fback_to_version\x18\x15 \x01(\x04R\rbackToVersion\x12\x16\n" +
-	"\x06absent\x18\x16 \x03(\tR\x06absent\"\xc6\x02\n" +
+	"\x06absent\x18\x16 \x03(\tR\x06absent\x12 \n" +
+	"\vunscheduled\x18\x17 \x03(\x05R\vunscheduled\"\xc6\x02\n" +
 	"\vInstruction\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12,\n" +
@@ -6428,7 +6429,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"tie_hashes\x18\x06 \x03(\v2\x11.tieline.v1.TokenR\ttieHashes\x12'\n" +
 	"\x05nonce\x18\a \x01(\v2\x11.tieline.v1.TokenR\x05nonce\x12\x16\n" +
 	"\x06signer\x18\b \x03(\x06R\x06signer\x12\x1c\n" +
-	"\tsignature\x18\t \x03(\x06R\tsignature\"\xfe\x02\n" +
+	"\tsignature\x18\t \x03(\x06R\tsignature\"\xdc\x02\n" +
 	"\x06Origin\x12&\n" +
 	"\x0fkey_digest_high\x18\x01 \x01(\x06R\rkeyDigestHigh\x12$\n" +
 	"\x0ekey_digest_low\x18\x02 \x01(\x06R\fkeyDigestLow\x12\x1f\n" +
@@ -6441,8 +6442,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"slotUnixMs\x12$\n" +
 	"\x0eday_ahead_slot\x18\b \x01(\bR\fdayAheadSlot\x12\x1d\n" +
 	"\n" +
-	"allow_hold\x18\t \x01(\bR\tallowHold\x12 \n" +
-	"\vunscheduled\x18\x14 \x03(\x11R\vunscheduled\"q\n" +
+	"allow_hold\x18\t \x01(\bR\tallowHold\"q\n" +
 	"\x06Recall\x12#\n" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\x12$\n" +
 	"\rwants_charges\x18\xce\x04 \x01(\bR\fwantsCharges\x12\x1c\n" +

@@ -1494,6 +1494,8 @@ type Run struct {
 	Held []string `protobuf:"bytes,32,rep,name=held,proto3" json:"held,omitempty"`
 	// The areas that were out of reach, and whose standing votes counted. Empty unless the run has a schedule.
 	Absent []string `protobuf:"bytes,33,rep,name=absent,proto3" json:"absent,omitempty"`
+	// As in a Schedule.
+	Unscheduled []uint32 `protobuf:"varint,133,rep,packed,name=unscheduled,proto3" json:"unscheduled,omitempty"`
 	// With held or absent areas: the schedule costs at most this much more than the best one in which those areas keep
 	// their plans, and their ties their flows. Unset if nothing is proven.
 	FrozenGapBound *float64 `protobuf:"fixed64,34,opt,name=frozen_gap_bound,json=frozenGapBound,proto3,oneof" json:"frozen_gap_bound,omitempty"`
@@ -1677,6 +1679,13 @@ func (x *Run) GetHeld() []string {
 func (x *Run) GetAbsent() []string {
 	if x != nil {
 		return x.Absent
+	}
+	return nil
+}
+
+func (x *Run) GetUnscheduled() []uint32 {
+	if x != nil {
+		return x.Unscheduled
 	}
 	return nil
 }
@@ -4947,7 +4956,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\tSTAGE_FIX\x10\x03\x12\x10\n" +
 	"\fSTAGE_SETTLE\x10\x04\x12\x11\n" +
 	"\rSTAGE_CONFIRM\x10\x05\x12\x11\n" +
-	"\rSTAGE_PUBLISH\x10\x06\"\x89\r\n" +
+	"\rSTAGE_PUBLISH\x10\x06\"\xac\r\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.tieline.v1.SubmitRunRequestR\arequest\x128\n" +
@@ -4968,7 +4977,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"noGapBound\x12\x19\n" +
 	"\bwide_gap\x18\x1f \x01(\bR\awideGap\x12\x12\n" +
 	"\x04held\x18  \x03(\tR\x04held\x12\x16\n" +
-	"\x06absent\x18! \x03(\tR\x06absent\x12-\n" +
+	"\x06absent\x18! \x03(\tR\x06absent\x12!\n" +
+	"\vunscheduled\x18\x85\x01 \x03(\rR\vunscheduled\x12-\n" +
 	"\x10frozen_gap_bound\x18\" \x01(\x01H\x00R\x0efrozenGapBound\x88\x01\x01\x12&\n" +
 	"\x05flows\x18\x0e \x03(\v2\x10.tieline.v1.FlowR\x05flows\x120\n" +
 	"\x05start\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +

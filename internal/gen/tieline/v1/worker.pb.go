@@ -438,8 +438,10 @@ type GetInputsResponse struct {
 	BasePlanJson []byte `protobuf:"bytes,5,opt,name=base_plan_json,json=basePlanJson,proto3" json:"base_plan_json,omitempty"`
 	// Its plan for `brief.rolled_from_version`. Empty if there is none, or if it has been archived.
 	RolledFromPlanJson []byte `protobuf:"bytes,20,opt,name=rolled_from_plan_json,json=rolledFromPlanJson,proto3" json:"rolled_from_plan_json,omitempty"`
-	// The plan for the next roll, if the area has followed that in the periods before `brief.unplanned_until_unix_ms`.
-	FollowedTailJson []byte `protobuf:"bytes,140,opt,name=followed_tail_json,json=followedTailJson,proto3" json:"followed_tail_json,omitempty"`
+	// The adopted plan for the periods after the base version's, if there is one and the run's horizon has moved.
+	AdoptedTailJson []byte `protobuf:"bytes,140,opt,name=adopted_tail_json,json=adoptedTailJson,proto3" json:"adopted_tail_json,omitempty"`
+	// Only if the area has lost its plan for that version: the published flows in the periods that the run keeps.
+	KeptFlows []*Flow `protobuf:"bytes,141,rep,name=kept_flows,json=keptFlows,proto3" json:"kept_flows,omitempty"`
 	// Set by the worker itself: unless the file names a twin, its own relaxation is one.
 	Twin          bool `protobuf:"varint,80,opt,name=twin,proto3" json:"twin,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -518,9 +520,16 @@ func (x *GetInputsResponse) GetRolledFromPlanJson() []byte {
 	return nil
 }
 
-func (x *GetInputsResponse) GetFollowedTailJson() []byte {
+func (x *GetInputsResponse) GetAdoptedTailJson() []byte {
 	if x != nil {
-		return x.FollowedTailJson
+		return x.AdoptedTailJson
+	}
+	return nil
+}
+
+func (x *GetInputsResponse) GetKeptFlows() []*Flow {
+	if x != nil {
+		return x.KeptFlows
 	}
 	return nil
 }
@@ -928,7 +937,7 @@ const file_tieline_v1_worker_proto_rawDesc = "" +
 	"\rwhat_ifs_open\x18\x06 \x01(\bR\vwhatIfsOpenJ\x04\b\x05\x10\x06\"<\n" +
 	"\x10GetInputsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
-	"\x06inputs\x18\x02 \x01(\tR\x06inputs\"\xa8\x02\n" +
+	"\x06inputs\x18\x02 \x01(\tR\x06inputs\"\xd8\x02\n" +
 	"\x11GetInputsResponse\x12\x12\n" +
 	"\x04area\x18\x01 \x01(\tR\x04area\x12'\n" +
 	"\x05brief\x18\x02 \x01(\v2\x11.tieline.v1.BriefR\x05brief\x12\x1b\n" +
@@ -936,8 +945,10 @@ const file_tieline_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"patch_json\x18\x04 \x01(\fR\tpatchJson\x12$\n" +
 	"\x0ebase_plan_json\x18\x05 \x01(\fR\fbasePlanJson\x121\n" +
-	"\x15rolled_from_plan_json\x18\x14 \x01(\fR\x12rolledFromPlanJson\x12-\n" +
-	"\x12followed_tail_json\x18\x8c\x01 \x01(\fR\x10followedTailJson\x12\x12\n" +
+	"\x15rolled_from_plan_json\x18\x14 \x01(\fR\x12rolledFromPlanJson\x12+\n" +
+	"\x11adopted_tail_json\x18\x8c\x01 \x01(\fR\x0fadoptedTailJson\x120\n" +
+	"\n" +
+	"kept_flows\x18\x8d\x01 \x03(\v2\x10.tieline.v1.FlowR\tkeptFlows\x12\x12\n" +
 	"\x04twin\x18P \x01(\bR\x04twin\"j\n" +
 	"\x0eKeepJobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12-\n" +
@@ -1012,23 +1023,24 @@ var file_tieline_v1_worker_proto_depIdxs = []int32{
 	8,  // 4: tieline.v1.TakeJobRequest.finished:type_name -> tieline.v1.FinishJobRequest
 	0,  // 5: tieline.v1.TakeJobResponse.job:type_name -> tieline.v1.Job
 	13, // 6: tieline.v1.GetInputsResponse.brief:type_name -> tieline.v1.Brief
-	15, // 7: tieline.v1.KeepJobRequest.wait:type_name -> google.protobuf.Duration
-	16, // 8: tieline.v1.FinishJobRequest.answer:type_name -> tieline.v1.Answer
-	2,  // 9: tieline.v1.WorkerService.TakeJob:input_type -> tieline.v1.TakeJobRequest
-	4,  // 10: tieline.v1.WorkerService.GetInputs:input_type -> tieline.v1.GetInputsRequest
-	6,  // 11: tieline.v1.WorkerService.KeepJob:input_type -> tieline.v1.KeepJobRequest
-	8,  // 12: tieline.v1.WorkerService.FinishJob:input_type -> tieline.v1.FinishJobRequest
-	10, // 13: tieline.v1.WorkerService.Probe:input_type -> tieline.v1.ProbeRequest
-	3,  // 14: tieline.v1.WorkerService.TakeJob:output_type -> tieline.v1.TakeJobResponse
-	5,  // 15: tieline.v1.WorkerService.GetInputs:output_type -> tieline.v1.GetInputsResponse
-	7,  // 16: tieline.v1.WorkerService.KeepJob:output_type -> tieline.v1.KeepJobResponse
-	9,  // 17: tieline.v1.WorkerService.FinishJob:output_type -> tieline.v1.FinishJobResponse
-	11, // 18: tieline.v1.WorkerService.Probe:output_type -> tieline.v1.ProbeResponse
-	14, // [14:19] is the sub-list for method output_type
-	9,  // [9:14] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	14, // 7: tieline.v1.GetInputsResponse.kept_flows:type_name -> tieline.v1.Flow
+	15, // 8: tieline.v1.KeepJobRequest.wait:type_name -> google.protobuf.Duration
+	16, // 9: tieline.v1.FinishJobRequest.answer:type_name -> tieline.v1.Answer
+	2,  // 10: tieline.v1.WorkerService.TakeJob:input_type -> tieline.v1.TakeJobRequest
+	4,  // 11: tieline.v1.WorkerService.GetInputs:input_type -> tieline.v1.GetInputsRequest
+	6,  // 12: tieline.v1.WorkerService.KeepJob:input_type -> tieline.v1.KeepJobRequest
+	8,  // 13: tieline.v1.WorkerService.FinishJob:input_type -> tieline.v1.FinishJobRequest
+	10, // 14: tieline.v1.WorkerService.Probe:input_type -> tieline.v1.ProbeRequest
+	3,  // 15: tieline.v1.WorkerService.TakeJob:output_type -> tieline.v1.TakeJobResponse
+	5,  // 16: tieline.v1.WorkerService.GetInputs:output_type -> tieline.v1.GetInputsResponse
+	7,  // 17: tieline.v1.WorkerService.KeepJob:output_type -> tieline.v1.KeepJobResponse
+	9,  // 18: tieline.v1.WorkerService.FinishJob:output_type -> tieline.v1.FinishJobResponse
+	11, // 19: tieline.v1.WorkerService.Probe:output_type -> tieline.v1.ProbeResponse
+	15, // [15:20] is the sub-list for method output_type
+	10, // [10:15] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_worker_proto_init() }

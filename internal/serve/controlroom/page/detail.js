@@ -5,9 +5,13 @@ const CONGESTED_LOADING = 0.99;
 /** The two ends of a tie may differ by this much, so less is no flow and no change. */
 export const TOLERANCE_MW = 0.5;
 
+/** A series with NaN in the periods that passed with no version in force. */
+export const scheduled = (mw, unscheduled) =>
+  unscheduled ? mw.map((each, t) => (unscheduled.includes(t) ? Number.NaN : each)) : mw;
+
 /** Reads a GetDetailResponse. Protobuf's JSON leaves out zeros, and writes NaN as a string. */
 export function readDetail({ run, grid, flows = [], prices = [], physicalFlows = [] }) {
-  const flowsByTie = new Map(flows.map((flow) => [flow.tie, flow.mw]));
+  const flowsByTie = new Map(flows.map((flow) => [flow.tie, scheduled(flow.mw, run?.unscheduled)]));
   const physicalByTie = new Map(physicalFlows.map((flow) => [flow.tie, flow.mw.map(Number)]));
   const pricesByTie = new Map(prices.map((price) => [price.tie, price]));
   const shadowPrices = new Map(run?.shadowPrices?.map(({ limit, perMwh }) => [limit, perMwh]));

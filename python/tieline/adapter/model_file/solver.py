@@ -24,7 +24,7 @@ from tieline.adapter.model_file.stores import LACKED, Unfollowed, vanished
 from tieline.area.engines.own.model import INTEGER_TOLERANCE
 from tieline.area.explain.rows import PricedRow
 from tieline.area.model.assemble import DECIMALS
-from tieline.area.model.level_price import Miss, write_off_price
+from tieline.area.model.level_price import Miss
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.common.engine_error import EngineError
@@ -177,7 +177,7 @@ class ModelFileSolver(Solver):
         prices = np.array([end_prices[tie] for tie in self._exports])
         # Only a final level that has given way leaves its row without a price.
         misses = any(miss.mwh > TOLERANCE_MW for miss in self.missed_levels(dispatch).values())
-        gave_way = self._levels if misses or self._area.passed_periods else None
+        gave_way = self._levels if misses else None
         solved, values = gave_way.priced() if gave_way else matrix, self._values(dispatch)
         duals = row_duals(solved, values, exports, prices, self.typical_price)
         duals = duals[: len(matrix.row_lower)]
@@ -343,21 +343,17 @@ class ModelFileSolver(Solver):
 
     @cached_property
     def _levels(self) -> Levels | None:
-        """None if nothing gives way. Only a lapse reaches the stores that are not declared."""
+        """None if nothing gives way."""
         area, shape, typical = self._area, self._shape, self._typical_per_mwh
-        if not (area.passed_periods or (typical and self._file.stores)):
+        if not (typical and self._file.stores):
             return None
         hours, past = area.period_hours, np.flatnonzero(self._periods < area.from_period).tolist()
         levels = Levels(shape, self._matrix, {*past, *self._carried.values})
         direct = direct_costs(self._named)
         costs = costs_of(shape, direct, self._shedding, typical, hours) if typical else None
-        lost = write_off_price(self.typical_price / hours)
-        passed = shape.numbers[area.from_period :][: area.passed_periods]
         for store in self.stores:
-            if mwh := shape.worth_mw(store) * hours:
-                if costs:
-                    levels.let_give_way(store, costs, hours)
-                levels.pass_unplanned(store, passed, lost * mwh, area.left_by_tail.get(store))
+            if costs and shape.worth_mw(store):
+                levels.let_give_way(store, costs, hours)
         return levels
 
     @cached_property

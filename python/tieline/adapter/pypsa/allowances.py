@@ -30,6 +30,3 @@ class Allowances:
     courses: Mapping[str, Course]  # by committable generator
     limits: Mapping[str, Range]  # by the series of every level, in place of its attributes
     aims: Mapping[str, Aim]  # by the series of each level that may give way
-    # So many of the first periods have passed. In them a store may write energy off, at this price.
-    passed_periods: int
-    write_off_price: float

@@ -174,13 +174,6 @@ class ComponentDraft:
     ) -> None:
         hours, kept = self._hours, (1 - store.standing_loss) ** self._hours
         now: Weights = {level: 1 / hours} | drains
-        if passed := self._allowances.passed_periods:
-            lost, has_passed = f"{level} written off", np.arange(len(self._zeros)) < passed
-            most_mwh = hours * sum(self._most(name, weight) for name, weight in drains.items())
-            most_mwh += abs(self._history.level_before(level, store))
-            price = self._allowances.write_off_price / hours
-            self._add(lost, 0, np.where(has_passed, most_mwh, 0), price)
-            now[lost] = 1 / hours
         if store.is_cyclic:  # A constant quantity brings the last level round to the first period.
             final, is_later = f"final {level}", np.where(self._first, np.nan, 0)
             limits = self._quantities[level]

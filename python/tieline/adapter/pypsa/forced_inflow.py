@@ -66,7 +66,7 @@ def _off_grid(
             high = np.fmin(high, store.set_mwh)
         limits[series] = Range(np.full(periods, floor), np.full(periods, ceiling))
         aims[series] = Aim(none, high, _OVERFILLING)
-    allowances = Allowances({}, limits, aims, passed_periods=0, write_off_price=0)
+    allowances = Allowances({}, limits, aims)
     draft = ComponentDraft(file, history, allowances, dict.fromkeys(grid, 0), periods)
     loads_mw = {bus: np.zeros(periods) for bus in file.buses}
     for load in file.loads.values():

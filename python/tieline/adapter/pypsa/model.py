@@ -19,7 +19,6 @@ _LEVEL_LIMITS = [
     for level in ("StorageUnit-fix-state_of_charge", "Store-fix-e")
     for side in ("lower", "upper")
 ]
-_ENERGY_BALANCES = ["StorageUnit-energy_balance", "Store-energy_balance"]
 
 
 def matrix_area(
@@ -50,7 +49,7 @@ def matrix_area(
         lower[status[outage.must_be_on]], upper[status[outage.must_be_off]] = 1, 0
     for level, limits in allowances.limits.items():
         lower[series[level]], upper[series[level]] = limits
-    replaced = [*_ramps_at_trips(model, allowances), *_labels(model, _LEVEL_LIMITS, area.periods)]
+    replaced = [*_ramps_at_trips(model, allowances), *_labels(model, _LEVEL_LIMITS)]
     lifted = np.isin(matrices.clabels, replaced)
     by_row = dict(_first_rises(model, history))
     leeway_mw = [by_row.get(label, 0) for label in matrices.clabels.tolist()]
@@ -68,20 +67,13 @@ def matrix_area(
         levels = sparse.eye_array(len(matrices.c), format="csr")[series[level][has_aim]]
         low, high = np.fmax(low, -np.inf)[has_aim], np.fmin(high, np.inf)[has_aim]
         matrix = matrix.with_aims(levels, low, high, price)
-    if passed := list(_labels(model, _ENERGY_BALANCES, allowances.passed_periods)):
-        # PyPSA writes what comes in less what is kept, so a write-off passes the upper limit.
-        rows, most = np.flatnonzero(np.isin(matrices.clabels, passed)), matrix.row_upper
-        price = allowances.write_off_price
-        matrix = matrix.with_aims(matrix.rows[rows], matrix.row_lower[rows], most[rows], price)
-        matrix.row_upper[rows] = np.inf
     return MatrixArea(matrix, exports, series, typical_price, file.mip_gap, bool(area.past))
 
 
-def _labels(model: Any, constraints: list[str], periods: int) -> Iterator[int]:
-    """Those of the constraints' rows in the first periods."""
+def _labels(model: Any, constraints: list[str]) -> Iterator[int]:
     for name in constraints:
         if name in model.constraints:
-            yield from model.constraints[name].labels.isel(snapshot=slice(periods)).values.flat
+            yield from model.constraints[name].labels.values.flat
 
 
 def _ramps_at_trips(model: Any, allowances: Allowances) -> Iterator[int]:

@@ -8,33 +8,19 @@ from tieline.adapter.pypsa.file import Generator, Link, NetworkFile, StorageUnit
 from tieline.adapter.pypsa.history import History
 from tieline.adapter.pypsa.outage_periods import out_periods
 from tieline.area.model.level_reach import Powers, within_reach
-from tieline.common.arrays import Bools, Floats
-
-# Models give free sources a token cost, to break ties. It is at most so much a MWh, and, since the
-# unit of money may be large, at most this share of the cost of the grid's dearest generator.
-_TOKEN_PER_MWH, _TOKEN_SHARE = 0.5, 0.01
+from tieline.common.arrays import Floats
 
 
 def level_limits(file: NetworkFile, area: Area, history: History) -> dict[str, Range]:
     """By series. After an event, a store comes as near to its stated limits as it can."""
-    limits, passed = {}, area.passed_periods
+    limits = {}
     for series, store in file.levels().items():
         least, most = store.range_mwh
         links = (name for name, link in file.links.items() if store.bus in (link.bus0, link.bus1))
         is_out = any(out_periods(file, area, name).any() for name in (_name(series), *links))
-        if not store.is_cyclic and (series in history.latest or passed or is_out):
-            before_mwh = idle_mwh = history.level_before(series, store)
+        if not store.is_cyclic and (series in history.latest or is_out):
+            before_mwh = history.level_before(series, store)
             powers = _powers(series, store, file, history)
-            # It gains nothing by charging in those that have passed: see area/model/unplanned.py.
-            if passed and (series in area.left_by_tail or store.bus in _chargeable_buses(file)):
-                kept = np.broadcast_to(powers.kept, area.periods)
-                inflow_mw = _inflow_mw(store, file)
-                for period in range(passed):
-                    idle_mwh = kept[period] * idle_mwh + file.snapshot_hours * inflow_mw[period]
-                idle_mwh = area.left_by_tail.get(series, idle_mwh)
-                most[passed - 1] = min(most[passed - 1], idle_mwh)
-                least[:passed] = np.minimum(least[:passed], idle_mwh)
-                powers.falls_mwh[:passed] = np.inf
             least, most, _ = within_reach(before_mwh, least, most, powers)
         limits[series] = Range(least, most)
     return limits
@@ -56,43 +42,6 @@ def with_reachable_set_points(file: NetworkFile, area: Area, history: History) -
                     low = high = set_mwh[period] = np.clip(set_mwh[period], low, high)
             units[name] = unit.model_copy(update={"state_of_charge_set": set_mwh})
     return file.model_copy(update={"storage_units": units})
-
-
-def _is_paid_for(generator: Generator, file: NetworkFile) -> Bools:
-    """By period, whether its output has more than a token cost."""
-    cost = generator.marginal_cost
-    if generator.committable or not ((cost > 0) & (cost <= _TOKEN_PER_MWH)).any():
-        return cost > 0
-    grid = file.grid_buses()
-    costs = (float(g.marginal_cost.max()) for g in file.generators.values() if g.bus in grid)
-    dearest = max((each for each in costs if each > 0), default=np.inf)
-    return cost > min(_TOKEN_PER_MWH, _TOKEN_SHARE * dearest)
-
-
-def _chargeable_buses(file: NetworkFile) -> set[str]:
-    """Those that power can reach which had to be planned: the grid's, or any that has a cost."""
-    buses = file.grid_buses()
-    off_grid = [g for g in file.generators.values() if g.bus not in buses]
-    buses |= {g.bus for g in off_grid if _is_paid_for(g, file).any()}
-    ways = [(link.bus0, link.bus1) for link in file.links.values()]
-    ways += [(link.bus1, link.bus0) for link in file.links.values() if link.p_min_pu.min() < 0]
-    while further := {to for origin, to in ways if origin in buses} - buses:
-        buses |= further
-    return buses
-
-
-def _inflow_mw(store: StorageUnit | Store, file: NetworkFile) -> Floats:
-    """A store's river is a generator on a bus of its own, which is free or has no choice."""
-    if isinstance(store, StorageUnit):
-        return store.inflow
-    inflow_mw = np.zeros_like(store.p_set)
-    for each in file.generators.values() if store.bus not in file.grid_buses() else ():
-        if each.bus == store.bus:
-            least_mw = np.fmax(each.p_nom * each.p_min_pu * (not each.committable), each.p_set)
-            inflow_mw += np.where(
-                _is_paid_for(each, file), least_mw, each.p_nom * each.p_max_pu
-            ).clip(0)
-    return inflow_mw
 
 
 def _name(series: str) -> str:

@@ -80,13 +80,10 @@ class Rules:
 
     def missed_levels(self) -> dict[str, Miss]:
         allowed, missed = self._allowances, {}
-        for series, store in self._file.levels().items():
-            if series in allowed.aims or allowed.passed_periods:
-                low, high, price = allowed.aims.get(series, (np.nan, np.nan, 0))
-                off_mwh = np.fmax(np.fmax(low - self._plan[series], self._plan[series] - high), 0)
-                lost_mwh = self._lost_mwh(series, store)[: allowed.passed_periods].clip(min=0)
-                penalty = price * off_mwh.sum() + allowed.write_off_price * lost_mwh.sum()
-                missed[series.rpartition("/")[0]] = Miss(float(off_mwh.max()), float(penalty))
+        for series, (low, high, price) in allowed.aims.items():
+            off_mwh = np.fmax(np.fmax(low - self._plan[series], self._plan[series] - high), 0)
+            penalty = price * off_mwh.sum()
+            missed[series.rpartition("/")[0]] = Miss(float(off_mwh.max()), float(penalty))
         return missed
 
     def _excesses(self) -> Excesses:
@@ -208,9 +205,7 @@ class Rules:
 
     def _energy(self, level: str, store: Store | StorageUnit) -> Excesses:
         yield from self._within(level, *self._allowances.limits[level], 1)
-        lost_mwh = self._lost_mwh(level, store)
-        has_passed = np.arange(self._area.periods) < self._allowances.passed_periods
-        error_mwh = np.where(has_passed, -lost_mwh, np.abs(lost_mwh))
+        error_mwh = np.abs(self._lost_mwh(level, store))
         yield f"{level} does not follow from the period before", error_mwh
 
     def _lost_mwh(self, level: str, store: Store | StorageUnit) -> Floats:

@@ -18,7 +18,7 @@ from tieline.adapter.pypsa.plant import own_store, own_unit
 from tieline.adapter.pypsa.reach import level_limits, with_reachable_set_points
 from tieline.adapter.pypsa.rules import Rules
 from tieline.adapter.pypsa.translation import PypsaTranslation
-from tieline.area.model.level_price import Miss, write_off_price
+from tieline.area.model.level_price import Miss
 from tieline.area.model.real_state import OwnStore, OwnUnit
 from tieline.common.arrays import Floats
 from tieline.study.errors import FieldError
@@ -59,8 +59,6 @@ class PypsaSolver(Solver):
             courses,
             level_limits(self._file, area, self._history),
             aims={},
-            passed_periods=area.passed_periods,
-            write_off_price=write_off_price(self.typical_price / area.period_hours),
         )
 
     def solve(self, request: Request) -> Solution | None:

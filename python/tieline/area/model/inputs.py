@@ -1,15 +1,15 @@
 """All that an area knows about one run."""
 
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property, lru_cache
 from typing import Self
 
-from tieline.area.model import real_state
+from tieline.area.model import lapse, real_state
 from tieline.area.model.border import border_of
 from tieline.area.model.change_of_format import check_format_of_past
-from tieline.area.model.followed_tail import left_by_tail
 from tieline.area.model.gap import after_a_gap, is_gap_after
+from tieline.area.model.gap_rules import Standing
 from tieline.area.model.level_price import HasLevels, PutsSheddingFirst
 from tieline.area.model.mesh import Mesh, shifters_flows_mw
 from tieline.area.model.overhead import overhead
@@ -28,9 +28,9 @@ from tieline.area.model.store_levels import (
     check_levels_known,
     check_own_levels_known,
     final_level_prices,
+    has_scheduled_past,
 )
 from tieline.area.model.unit_account import State
-from tieline.area.model.unplanned import through_unplanned_periods
 from tieline.common.arrays import Floats
 from tieline.common.border import Border
 from tieline.common.solver_interface import Engine
@@ -43,7 +43,7 @@ from tieline.study.network import Network
 from tieline.study.own_file import ChecksPast
 from tieline.study.own_network import own_network
 from tieline.study.placing import place
-from tieline.study.times import DAY_MS, passed_periods
+from tieline.study.times import DAY_MS
 from tieline.v1 import border_pb2, worker_pb2
 
 # Every run that follows a version reads the same two plans, of a hundred thousand numbers each.
@@ -66,6 +66,7 @@ class AreaInputs:
     ignores_levels: bool = False
     most_shed: Mapping[str, Floats] | None = None
     stored: bool = False  # They only serve to read a plan that has been published.
+    reaches: Mapping[str, Standing] = field(default_factory=dict)  # by unit, after a gap
 
     def __post_init__(self) -> None:
         if self.brief.from_period > 0 and self.base is None:
@@ -73,7 +74,7 @@ class AreaInputs:
             if version := self.brief.back_to_version or self.brief.base_version:
                 reason = (
                     f"the area has no plan of version {version} to keep, as after a restore: run "
-                    "from period 0 or, with a start time, start the horizon at the next period"
+                    "from period 0"
                 )
             raise InputError("", "from_period", reason)
 
@@ -86,21 +87,27 @@ class AreaInputs:
         base: Plan | None = None,
         *,
         stored: bool = False,
-        left: Mapping[str, float] | None = None,
         made: Plan | None = None,
+        tail: Plan | None = None,
+        kept_flows: Iterable[border_pb2.Flow] = (),
     ) -> Self:
         """Bring a file and a base plan to the run's horizon, or raise InputError.
 
         A plan that was `made` in that run says from which measured states it began. If it is
-        `stored`, nothing else counts.
+        `stored`, nothing else counts. An adopted `tail` continues the base plan, and the published
+        `kept_flows` stand in for those of one that is lost.
         """
         if stored and made:
             file = file.with_events(Events())
+        if base and tail:
+            base = lapse.with_tail(base, tail, file, brief)
         if base:
             real_state.check_levels_stated(name, file.events, brief, base)
             base = real_state.with_open_accounts(base, file.events)
         stated, earlier = file, base if base and is_gap_after(base, file, brief) else None
+        planned = lapse.planned_periods(base, brief)
         base = roll(base, brief) if base else None
+        has_plan = base is not None
         initial = base.initial if base else None
         if earlier:
             initial = after_a_gap(earlier, file, brief)
@@ -112,8 +119,10 @@ class AreaInputs:
         if not (brief.start_unix_ms or brief.from_period):
             initial = None  # Without times, a run from period 0 takes nothing from the past.
         record = initial_of(file, brief, initial)
-        if left or not initial or initial.unplanned_until_unix_ms != record.unplanned_until_unix_ms:
-            record = record.model_copy(update={"left_by_tail": dict(left or {})})
+        if brief.start_unix_ms and planned * has_plan < brief.from_period:
+            base = lapse.through_a_lapse(name, stated, brief, base, record, planned * has_plan)
+            base = lapse.with_flows(base, kept_flows, brief.periods)
+            record = base.initial or record
         record = cls(name, file, brief, base, record, stored=True)._real_record(stated, initial)
         if made:
             record = real_state.as_it_began(record, made, file, brief, stored=stored)
@@ -121,15 +130,16 @@ class AreaInputs:
             file = carry_units(file, record, brief.from_period)
         file = real_state.in_real_state(file, record, base, brief)
         if isinstance(file, AreaFile) and isinstance(stated, AreaFile) and record.storage:
-            file, record = through_unplanned_periods(name, stated, file, brief, record, base)
-            if brief.rolled and not base:
+            if not (has_plan or earlier) and has_scheduled_past(brief):
                 check_levels_known(name, stated, brief, record)
             follows_on = rolled or brief.from_period > 0
             known = initial.storage if initial and follows_on else {}
             file = carry_stores(file, brief, record, base, known, follows_on=follows_on)
-        if isinstance(file, OwnFile) and not (base or stored) and (brief.rolled or earlier):
+        if isinstance(file, OwnFile) and not (has_plan or stored):
             check_own_levels_known(name, file, brief, has_past=bool(earlier))
-        return cls(name, file, carry_ties(brief, record), base, record, stored=stored)
+        reaches = lapse.reaches(name, stated, brief, record, base)
+        brief = carry_ties(brief, record)
+        return cls(name, file, brief, base, record, stored=stored, reaches=reaches)
 
     def _real_record(self, stated: AreaFile | OwnFile, earlier: Initial | None) -> Initial:
         """Corrects a record that follows from the plans alone. `earlier` is the base plan's."""
@@ -174,10 +184,18 @@ class AreaInputs:
         program = ExternalProgram.from_solver(only_solver or "")
         if base and plan and plan.initial and is_gap_after(base, file, brief):
             base = base if plan.initial.carried else None  # Earlier builds began afresh.
-        left = plan.initial.left_by_tail if plan and plan.initial else None
-        if held := inputs.followed_tail_json:
-            left = left_by_tail(file, brief, Plan.from_json(name, brief.periods, held))
-        read = cls.over_horizon(name, file, brief, base, stored=stored, left=left, made=plan)
+        held = inputs.adopted_tail_json
+        tail = Plan.from_json(name, brief.periods, held) if held else None
+        read = cls.over_horizon(
+            name,
+            file,
+            brief,
+            base,
+            stored=stored,
+            made=plan,
+            tail=tail,
+            kept_flows=inputs.kept_flows,
+        )
         if base and read.initial and (read.base or read.rolled) and not stored:
             past = read.base or replace(base, initial=read.initial)
             check_format_of_past(file, brief, past, read.initial)
@@ -193,16 +211,15 @@ class AreaInputs:
         starting_flows: Iterable[border_pb2.Flow] = (),
         *,
         day_ms: int = DAY_MS,
-        unplanned_until_unix_ms: int = 0,
-        left: Mapping[str, float] | None = None,
+        unscheduled: Iterable[int] = (),
         made: Plan | None = None,
     ) -> Self:
         brief = study.brief(name, from_period)
-        brief.day_ms, brief.unplanned_until_unix_ms = day_ms, unplanned_until_unix_ms
+        brief.day_ms, brief.unscheduled[:] = day_ms, unscheduled
         brief.starting_flows.extend(starting_flows)
         brief.rolled = from_period == 0 and bool(brief.starting_flows)
         study.add_outside(name, brief)
-        inputs = cls.over_horizon(name, study.areas[name], brief, base, left=left, made=made)
+        inputs = cls.over_horizon(name, study.areas[name], brief, base, made=made)
         return replace(inputs, program=study.programs.get(name))
 
     @property
@@ -224,8 +241,7 @@ class AreaInputs:
         file, past = self.content, self.own_past()
 
         def opened(_: object) -> Engine:
-            left = self.initial.left_by_tail if self.initial else None
-            engine = file.open(self.brief, past, self.program, left_by_tail=left)
+            engine = file.open(self.brief, past, self.program)
             if not self.stored and isinstance(engine, ChecksPast):
                 engine.check_follows_past()
             return engine
@@ -248,8 +264,7 @@ class AreaInputs:
 
     @property
     def levels_give_way(self) -> bool:
-        has_events = self.follows_on or passed_periods(self.brief) > 0
-        return has_events and not self.insists_on_levels
+        return self.follows_on and not self.insists_on_levels
 
     def own_past(self) -> dict[str, Floats]:
         """What was committed of each of the own solver's series, up to the first open period."""
@@ -318,13 +333,13 @@ class AreaInputs:
         """After a gap, the least and the most that a unit may give before the first open period."""
         generator = self.file.thermal_generators[unit]
         low, high = generator.power_output_minimum, generator.power_output_maximum
-        reach_mw = self.initial.reach_mw.get(unit) if self.initial else None
-        if self.brief.from_period or not (reach_mw and high):
+        state = self.reaches.get(unit)
+        if not (state and (reach_mw := state.reach_mw) and high):
             return None
         # Today's data may contradict the record, as they may a known output.
         lowest, highest = low - generator.ramp_up_limit, high + generator.ramp_down_limit
         least, most = (min(max(mw, lowest), highest) for mw in reach_mw)
-        if generator.unit_on_t0:
+        if state.on:
             return min(max(low, least), most), min(max(high, least), most)
         return (low, min(most, high)) if min(most, generator.ramp_startup_limit) >= low else None
 

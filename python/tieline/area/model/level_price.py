@@ -75,14 +75,6 @@ def _apart_from_shedding(
     return ordinary, shedding
 
 
-def write_off_price(typical: float | None) -> float:
-    """For a MWh that a store takes in hours that have passed, and cannot keep: see unplanned.py.
-
-    Without a price a solver could as well write off what the store really has.
-    """
-    return _IN_TYPICAL_PRICES * typical if typical else _USUAL_PER_MWH
-
-
 def without_peaks(least: Floats) -> Floats:
     """A store's floor, given its least levels. One that is above both neighbours is a final one."""
     if least.size < 2:

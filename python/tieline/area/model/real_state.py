@@ -98,7 +98,8 @@ def _unit(
     kept = range(-brief.periods * record.carried, brief.from_period)
     out = periods_out(events.outages.get(name, ()), events.file_start, brief, kept)
     recent = [each for each in measured if each.period >= -brief.periods]
-    return unit_account.Unit(limits, past, recent, out)
+    gaps = {period for period in kept for begins, stop in record.gaps if begins <= period < stop}
+    return unit_account.Unit(limits, past, recent, out, gaps)
 
 
 def _with_openings(record: Initial, accounts: dict[str, UnitAccount], first: int) -> Initial:

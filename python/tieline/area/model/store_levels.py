@@ -6,6 +6,7 @@ down as the horizon rolls.
 
 import math
 from collections.abc import Collection
+from copy import deepcopy
 
 from tieline.area.model.level_price import level_price
 from tieline.area.model.level_reach import SLACK_MWH, Powers, within_reach
@@ -14,19 +15,31 @@ from tieline.area.model.store_account import Ledger
 from tieline.study import AreaFile, InputError, OwnFile
 from tieline.study.documents import validated
 from tieline.study.store import Store
-from tieline.study.times import hours, passed_periods, unix_ms
+from tieline.study.times import hours, unix_ms
 from tieline.v1.border_pb2 import Brief
+
+
+def has_scheduled_past(brief: Brief) -> bool:
+    """Whether a version planned the period before the horizon, or any that the run keeps."""
+    return brief.rolled or not {*range(brief.from_period)} <= {*brief.unscheduled}
+
+
+def _opens_ms(brief: Brief) -> int:
+    return brief.start_unix_ms + brief.from_period * brief.period_ms
 
 
 def check_levels_known(name: str, file: AreaFile, brief: Brief, record: Initial) -> None:
     """For an area without a plan to roll from. `initial_mwh` is the level at the file's own start,
     and to take it for a later one would sell energy that has been used since."""
-    if unix_ms(file.start) == brief.start_unix_ms:
+    if unix_ms(file.start) == _opens_ms(brief):
         return
-    for store in sorted(store for store in file.storage if not record.accounts[store].readings):
+    scheduled = [*{*range(brief.from_period)} - {*brief.unscheduled}]
+    known_from = max(scheduled) + 1 if scheduled else -math.inf
+    readings = {store: record.accounts[store].readings for store in file.storage}
+    for store in sorted(s for s, own in readings.items() if not own or own[-1].period < known_from):
         reason = (
-            "must give the level at the start of the run's horizon, since the area has no plan "
-            "that leads there, as after a restore or a change of format, or when it joins"
+            "must give the level at the start of the run's first open period, since the area has "
+            "no plan that leads there, as after a restore or a change of format, or when it joins"
         )
         raise InputError(f"areas/{name}.json", f"storage.{store}.measured", reason)
 
@@ -36,19 +49,24 @@ def check_own_levels_known(name: str, file: OwnFile, brief: Brief, *, has_past: 
 
     Across a gap an area `has_past` levels, but not the periods from its file's start on.
     """
-    if unix_ms(file.start) == brief.start_unix_ms or brief.from_period:
+    is_lost = not has_past and has_scheduled_past(brief)
+    known_at = deepcopy(brief)
+    if has_past:  # From the horizon's start on, its series are held.
+        known_at.from_period = 0
+    if not (has_past or is_lost or brief.from_period) or unix_ms(file.start) == _opens_ms(known_at):
         return
     source = f"areas/{name}.json"
-    is_begun = validated(lambda _: file.first_period(brief), {}, source) > 0
-    unknown = [f"what is left of {budget}" for budget in file.budgets() if is_begun]
+    is_begun = validated(lambda _: file.first_period(known_at), {}, source) > 0
+    unknown = [f"what is left of {b}" for b in file.budgets() if is_begun and (has_past or is_lost)]
     if file.solver == "model-file" and is_begun:
         unknown += ["the state of the model"]
-    elif not has_past:
+    elif is_lost:
         stores = validated(lambda _: file.stores_with_stated_levels(brief), {}, source)
         unknown = [*(f"the level of {store}" for store in stores), *unknown]
     for what in unknown:
+        begins = "first open period" if known_at.from_period else "horizon"
         reason = (
-            f"must be the start of the run's horizon, and the file must give {what} at that time, "
+            f"must be the start of the run's {begins}, and the file must give {what} at that time, "
             "since the area has no plan that leads there"
         )
         raise InputError(source, "start", reason)
@@ -75,7 +93,7 @@ def carry_stores(
         levels = {"initial_mwh": level_mwh, "final_mwh": store.least_final_mwh}
         stores[name] = store.model_copy(update=levels)
         is_credible = name in known or store.could_hold(level_mwh)
-        has_events = follows_on or passed_periods(brief) or file.out(name).any()
+        has_events = follows_on or file.out(name).any()
         if ledger.account.readings or (is_credible and has_events):
             stores[name] = _within_reach(stores[name], brief)
     return file.model_copy(update={"storage": stores})

@@ -44,16 +44,17 @@ def check_units(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
         _allow_for_events(fleet, start)
     reaches = [inputs.reach_mw(name) for name in inputs.file.thermal_generators]
     for row, reach_mw in enumerate(reaches):  # In a gap it may have come down so as to stop.
-        if reach_mw and fleet.was_on[row, 0]:
-            fleet.was_output_mw[row, 0] = reach_mw[0]
+        if reach_mw and fleet.was_on[row, start]:
+            fleet.was_output_mw[row, start] = reach_mw[0]
     tripped = _tripped_by_outage(fleet, start)
     follows_on = inputs.follows_on or bool(inputs.real_states)
     _check_commitment(findings, fleet, start, tripped, follows_on=follows_on)
     fleet.was_on[tripped], fleet.was_output_mw[tripped] = False, 0
-    for row, reach_mw in enumerate(reaches):  # Or it has started, and gone where suits period 0.
-        if reach_mw and fleet.on[row, 0]:
-            suits_mw = fleet.output_mw[row, 0] + fleet.generators[row].ramp_down_limit
-            fleet.was_on[row, 0], fleet.was_output_mw[row, 0] = True, np.clip(suits_mw, *reach_mw)
+    for row, reach_mw in enumerate(reaches):  # Or it has started, and gone where suits it.
+        if reach_mw and fleet.on[row, start]:
+            suits_mw = fleet.output_mw[row, start] + fleet.generators[row].ramp_down_limit
+            fleet.was_on[row, start] = True
+            fleet.was_output_mw[row, start] = np.clip(suits_mw, *reach_mw)
     _check_output(findings, fleet)
     _check_availability(findings, fleet)
     _check_ramps(findings, fleet)
