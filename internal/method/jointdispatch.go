@@ -27,8 +27,11 @@ const (
 	exactShare, exactlyMW = 0.001, 0.01
 	// The last few prices take the longest. So once this share is known, the rounds go on for only a third as long again.
 	enoughKnown = 0.97
-	// The rounds may take this share of the run's time.
-	dispatchShare = 1.0 / 3
+	// Units ramp for a period that is short, so the prices this near to it rest on how the shortfall is counted.
+	rampingPeriods = 2
+	// The rounds may take this share of the run's time. They are given up if an operator's own solver could not answer
+	// so many of them in that time. Its first call may have to set up a model, and so counts as several.
+	dispatchShare, leastRounds, firstCallRounds = 0.5, 60, 4
 )
 
 // A jointDispatch is the first part of the appraisal in a grid with reactances.
@@ -38,15 +41,17 @@ type jointDispatch struct {
 	// ClearingMW is, by period, how far the flows still moved in the last pass of a clearing.
 	ClearingMW []float64
 	Rounds     int
-	// LastRound is set once enough prices are known, and Ends is the time that will be left when it must end.
+	// LastRound is set once enough prices are known.
 	LastRound int
-	Ends      time.Duration
-	// Failures counts those of the areas' solvers. Halted says that some area cannot take the rounds.
+	// Began is the time that was left when the first round was opened, and Asked when the latest was.
+	Began, Asked time.Duration
+	// Failures counts those of the areas' solvers in this round. Halted says that some area cannot take the rounds.
 	Failures     int
 	Halted, Over bool
-	// Known is, by period, whether the areas agree in it. It is as of the last judgement, and so are the LimitPrices.
-	Known       []bool
-	LimitPrices table.Table
+	// These are as of the last judgement. Agreed is, by period, whether the areas meet their terms. Short is whether one
+	// falls short in or near it, as when the schedule has used the tolerance of the loop law. No price exists then.
+	Agreed, Short []bool
+	LimitPrices   table.Table
 }
 
 // isJoined reports whether the area's prices are those of the joint dispatch.
@@ -60,7 +65,7 @@ func startJointDispatch(b *branch) *jointDispatch {
 	if !m.some(m.isJoined) {
 		return nil
 	}
-	d := &jointDispatch{FlowsMW: r.Best.FlowsMW, Ends: r.Budget.Left - r.Budget.part(dispatchShare)}
+	d := &jointDispatch{FlowsMW: r.Best.FlowsMW, Began: r.Budget.Left}
 	for _, a := range m.Areas {
 		prices := b.convergedPrices(a)
 		start := point{r.Coupling.Exports(a.Index, d.FlowsMW), prices.Map(func(i, t int) float64 { return -prices[i][t] })}
@@ -74,7 +79,7 @@ func (d *jointDispatch) goesOn(b *branch) bool {
 	if d == nil || d.Over {
 		return false
 	}
-	if !d.Halted && d.some(func(own *dispatchedArea) bool { return own.Awaited }) {
+	if !d.Halted && slices.ContainsFunc(d.Areas, func(own *dispatchedArea) bool { return own.Awaited }) {
 		d.ask(b) // A solver has failed.
 		return true
 	}
@@ -86,7 +91,7 @@ func (d *jointDispatch) goesOn(b *branch) bool {
 		return d.conclude(b)
 	}
 	d.clear(b.run.Coupling)
-	d.Rounds++
+	d.Rounds, d.Failures, d.Asked = d.Rounds+1, 0, b.run.Budget.Left
 	for _, own := range d.Areas {
 		own.Awaited = own.Called
 	}
@@ -94,8 +99,8 @@ func (d *jointDispatch) goesOn(b *branch) bool {
 	return true
 }
 
-func (d *jointDispatch) some(holds func(*dispatchedArea) bool) bool {
-	return slices.ContainsFunc(d.Areas, func(own *dispatchedArea) bool { return own.Called && holds(own) })
+func (d *jointDispatch) called() []*dispatchedArea {
+	return slices.DeleteFunc(slices.Clone(d.Areas), func(own *dispatchedArea) bool { return !own.Called })
 }
 
 func (d *jointDispatch) ask(b *branch) {
@@ -133,7 +138,7 @@ func (d *jointDispatch) learn(b *branch, a *area, task *pb.Task, answer *pb.Answ
 		if solved { // Otherwise its plan is as good, and only explains less.
 			r.Best.States[a.Index], a.State = answer.GetState(), answer.GetState()
 		}
-	case solved && (answer.GetNoSolverCall() || !r.Budget.slowToAppraise(a.Index)):
+	case solved && (answer.GetNoSolverCall() || d.keepsUp(r.Budget)) && table.Table{answer.GetMultipliers()}.Largest() <= mostPrices*cmp.Or(b.Market.TypicalPrice, 1):
 		own.note(b.Market.readPoint(a, answer.GetExportsMw(), answer.GetMultipliers()), b.Market.readEndPrices(a, answer), answer)
 	case answer.GetStatus() == pb.Answer_STATUS_SOLVER_FAILED && d.Failures+1 < mostFailures:
 		d.Failures++
@@ -142,53 +147,69 @@ func (d *jointDispatch) learn(b *branch, a *area, task *pb.Task, answer *pb.Answ
 	}
 }
 
+// keepsUp judges a call that has just ended. Later ones are not judged, since a failover may have held them up.
+func (d *jointDispatch) keepsUp(b *budget) bool {
+	taken, allowed := d.Asked-b.Left, b.part(dispatchShare/leastRounds)
+	return d.Rounds > 2 || taken <= allowed || d.Rounds == 1 && taken <= firstCallRounds*allowed
+}
+
 // absorb takes in a whole round, and judges the prices at the end of a window or if the answers meet their terms.
 func (d *jointDispatch) absorb(b *branch) {
-	typical := cmp.Or(b.Market.TypicalPrice, 1)
-	each := func(do func(*dispatchedArea)) {
-		d.some(func(own *dispatchedArea) bool { do(own); return false })
+	typical, areas := cmp.Or(b.Market.TypicalPrice, 1), d.called()
+	for _, own := range areas {
+		own.step()
 	}
-	each((*dispatchedArea).step)
-	agreeing := func(withinMW float64, apart func(own *dispatchedArea, t int) bool) []bool {
-		known := make([]bool, len(d.ClearingMW))
-		for t, mw := range d.ClearingMW {
-			known[t] = mw <= withinMW && !d.some(func(own *dispatchedArea) bool { return apart(own, t) })
-		}
-		return known
-	}
-	exact := agreeing(exactlyMW, func(own *dispatchedArea, t int) bool {
-		return own.Window.Short[t] || own.apart(own.Latest.minus(own.Terms), t, exactlyMW, exactShare, leastShare*typical)
+	agreed := d.periodsIn(exactlyMW, func(own *dispatchedArea, t int) bool {
+		return own.meets(own.Off, t, exactlyMW, exactShare, leastShare*typical)
 	})
-	switch {
-	case !slices.Contains(exact, false):
-		d.Known = exact
-		each(func(own *dispatchedArea) { own.state(func(int, int) bool { return true }) })
-	case d.Rounds%windowRounds == 0:
-		d.Known = agreeing(balancedMW/10, func(own *dispatchedArea, t int) bool {
-			return own.Window.Short[t] || own.apart(own.Window.Off, t, balancedMW, steadyShare/2, typical)
-		})
-		each(func(own *dispatchedArea) {
-			own.state(func(i, t int) bool { return d.Known[t] && own.isSteady(i, t, leastShare*typical) })
-			own.restart(typical)
-		})
-	default:
+	isExact := !slices.Contains(agreed, false)
+	if !isExact && d.Rounds%windowRounds != 0 {
 		return
 	}
-	d.LimitPrices = b.run.Coupling.LimitPrices(d.Rents)
+	if !isExact {
+		agreed = d.periodsIn(balancedMW/10, func(own *dispatchedArea, t int) bool {
+			return own.meets(own.Window.Off, t, balancedMW, steadyShare/2, typical)
+		})
+	}
+	d.Agreed, d.LimitPrices = agreed, b.run.Coupling.LimitPrices(d.Rents)
+	served := d.periodsIn(math.Inf(1), (*dispatchedArea).isServed)
+	d.Short = make([]bool, len(served))
+	for t := range served {
+		d.Short[t] = slices.Contains(served[max(t-rampingPeriods, 0):min(t+rampingPeriods+1, len(served))], false)
+	}
+	for _, own := range areas {
+		own.state(typical, func(i, t int) bool { return d.isKnown(t) && (isExact || own.isSteady(i, t, leastShare*typical)) })
+		if d.Rounds%windowRounds == 0 {
+			own.restart(typical)
+		}
+	}
 }
+
+// periodsIn says in which of them something holds for every area, and the clearing is accurate to some MW.
+func (d *jointDispatch) periodsIn(clearingMW float64, holds func(own *dispatchedArea, t int) bool) []bool {
+	periods := make([]bool, len(d.ClearingMW))
+	for t, mw := range d.ClearingMW {
+		periods[t] = mw <= clearingMW && !slices.ContainsFunc(d.called(), func(own *dispatchedArea) bool { return !holds(own, t) })
+	}
+	return periods
+}
+
+func (d *jointDispatch) isKnown(t int) bool { return d.Agreed[t] && !d.Short[t] }
 
 func (d *jointDispatch) isDone(b *branch) bool {
 	unknown, all, budget := 0, 0, b.run.Budget
-	for _, a := range b.Market.Areas {
-		if own := d.Areas[a.Index]; own.Called && b.Market.isJoined(a) {
-			unknown, all = unknown+unknownIn(own.Stated), all+a.Ties*b.run.Coupling.Periods
+	for _, a := range b.Market.chosen(b.Market.isJoined) {
+		for t := 0; d.Areas[a.Index].Called && t < b.run.Coupling.Periods; t++ {
+			if d.Agreed == nil || !d.Agreed[t] || !d.Short[t] {
+				unknown, all = unknown+unknownIn(table.Table{d.Areas[a.Index].Stated.Column(t)}), all+a.Ties
+			}
 		}
 	}
 	if d.LastRound == 0 && float64(unknown) <= (1-enoughKnown)*float64(all) {
 		d.LastRound = d.Rounds + max(d.Rounds/3, 2*windowRounds)
 	}
 	isLast := d.Rounds%windowRounds == 0 && d.Rounds >= min(cmp.Or(d.LastRound, math.MaxInt), mostWindows*windowRounds)
-	return unknown == 0 || isLast || budget.Left < d.Ends || budget.spare() < budget.roundTime()
+	return unknown == 0 || isLast || d.Began-budget.Left > budget.part(dispatchShare) || budget.spare() < budget.roundTime()
 }
 
 // conclude publishes the prices of the last judgement, and reports whether it has opened a round for the areas to note them.
@@ -198,7 +219,7 @@ func (d *jointDispatch) conclude(b *branch) bool {
 		r.Best.EndPrices[a.Index] = d.Areas[a.Index].Stated
 	}
 	if d.LimitPrices != nil {
-		r.Best.LimitPrices = d.LimitPrices.Map(func(l, t int) float64 { return knownIf(d.Known[t], d.LimitPrices[l][t]) })
+		r.Best.LimitPrices = d.LimitPrices.Map(func(l, t int) float64 { return knownIf(d.isKnown(t), d.LimitPrices[l][t]) })
 	}
 	b.askAside(func(a *area) *pb.Task {
 		if !a.meshed() || !r.Best.hasPrices(a.Index) {

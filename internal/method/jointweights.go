@@ -32,9 +32,13 @@ type dispatchedArea struct {
 	Weights      table.Table
 	NetWeights   []float64
 
-	Curve, Terms, Latest point
-	Prices               table.Table // from its latest answer
-	Window, Earlier      window
+	Curve, Terms point
+	// These are from its latest answer. Off is the distance from its terms, and Short is by period or empty.
+	Latest, Off point
+	Prices      table.Table
+	Short       []bool
+
+	Window, Earlier window
 	// Stated has its prices as of the last judgement, with NaN for any that is not known.
 	Stated, StatedMultipliers table.Table
 }
@@ -43,7 +47,6 @@ type dispatchedArea struct {
 type window struct {
 	Curve, Off      point
 	Lowest, Highest table.Table
-	Short           []bool // by period, in the latest answer
 }
 
 func newDispatchedArea(m *market, a *area, start point, called bool) *dispatchedArea {
@@ -71,7 +74,7 @@ func newDispatchedArea(m *market, a *area, start point, called bool) *dispatched
 func (own *dispatchedArea) emptyWindow() window {
 	rows, periods := len(own.Weights), len(own.NetWeights)
 	none := point{table.Zeros(rows, periods), table.Zeros(rows, periods)}
-	return window{none, none, everywhere(own.Ties, periods, math.Inf(1)), everywhere(own.Ties, periods, math.Inf(-1)), make([]bool, periods)}
+	return window{none, none, everywhere(own.Ties, periods, math.Inf(1)), everywhere(own.Ties, periods, math.Inf(-1))}
 }
 
 func (own *dispatchedArea) curve() coupling.Curve {
@@ -90,9 +93,8 @@ func (own *dispatchedArea) terms() *pb.Terms {
 // note takes an answer. Any multipliers fit market flows that cannot change, so those are the ones that were sent.
 func (own *dispatchedArea) note(latest point, prices table.Table, answer *pb.Answer) {
 	latest.Multipliers = slices.Concat(latest.Multipliers[:own.Moving], own.Terms.Multipliers[own.Moving:])
-	own.Latest, own.Prices, own.Awaited = latest, prices, false
-	own.Window.Short = make([]bool, len(own.NetWeights))
-	if copy(own.Window.Short, answer.GetShortfall()); answer.GetPlansOnly() && !answer.GetNoSolverCall() {
+	own.Latest, own.Off, own.Prices, own.Short, own.Awaited = latest, latest.minus(own.Terms), prices, answer.GetShortfall(), false
+	if answer.GetPlansOnly() && !answer.GetNoSolverCall() {
 		own.NetWeights = make([]float64, len(own.NetWeights)) // No bid can state them.
 	}
 }
@@ -102,7 +104,7 @@ func (own *dispatchedArea) step() {
 	w, share := &own.Window, 1.0/windowRounds
 	own.Curve = own.Terms.toward(own.Latest, dispatchStep)
 	copy(own.Curve.ExportsMW[own.Moving:], own.Latest.ExportsMW[own.Moving:])
-	w.Curve, w.Off = w.Curve.plus(share, own.Curve), w.Off.plus(share, own.Latest.minus(own.Terms))
+	w.Curve, w.Off = w.Curve.plus(share, own.Curve), w.Off.plus(share, own.Off)
 	w.Lowest = w.Lowest.Map(func(i, t int) float64 { return min(w.Lowest[i][t], own.Prices[i][t]) })
 	w.Highest = w.Highest.Map(func(i, t int) float64 { return max(w.Highest[i][t], own.Prices[i][t]) })
 }
@@ -116,24 +118,32 @@ func (p point) plus(share float64, other point) point {
 
 func (p point) minus(other point) point { return p.plus(-1, other) }
 
-// apart reports whether a distance from the area's terms is over some MW, or over a share of a multiplier or of a least price.
-func (own *dispatchedArea) apart(off point, t int, mw, share, leastPrice float64) bool {
+// meets reports whether a distance from the area's terms is within some MW, and within a share of each multiplier or of a least price.
+func (own *dispatchedArea) meets(off point, t int, mw, share, leastPrice float64) bool {
 	leastPrice = max(leastPrice, slices.Min(table.Each(own.Prices.Column(t), math.Abs)))
 	for i, row := range off.Multipliers {
 		if !(math.Abs(row[t]) <= share*max(math.Abs(own.Terms.Multipliers[i][t]), leastPrice) && math.Abs(off.ExportsMW[i][t]) <= mw) {
-			return true
+			return false
 		}
 	}
-	return false
+	return true
 }
+
+func (own *dispatchedArea) isServed(t int) bool { return len(own.Short) == 0 || !own.Short[t] }
 
 func (own *dispatchedArea) isSteady(i, t int, leastPrice float64) bool {
 	now, before := own.Window, own.Earlier
 	return max(now.Highest[i][t], before.Highest[i][t])-min(now.Lowest[i][t], before.Lowest[i][t]) <= steadyShare*max(math.Abs(own.Prices[i][t]), leastPrice)
 }
 
-func (own *dispatchedArea) state(known func(i, t int) bool) {
-	own.Stated = own.Prices.Map(func(i, t int) float64 { return knownIf(known(i, t), own.Prices[i][t]) })
+func (own *dispatchedArea) state(typical float64, known func(i, t int) bool) {
+	const zeroShare = 1e-5 // of the typical price. A smaller one is what the rounds have left of zero.
+	own.Stated = own.Prices.Map(func(i, t int) float64 {
+		if math.Abs(own.Prices[i][t]) < zeroShare*typical {
+			return knownIf(known(i, t), 0)
+		}
+		return knownIf(known(i, t), own.Prices[i][t])
+	})
 	own.StatedMultipliers = own.Latest.Multipliers
 }
 

@@ -77,7 +77,7 @@ def meshed_trial(
 ) -> Iterator[Finding]:
     """A call takes a quarter of a simulated second, so a seed repeats."""
     draw = MeshedDraw(seed)
-    setting = Setting(negotiator, floor=lambda *_: 0.25, floors_only=True, processor_limit_s=8)
+    setting = Setting(negotiator, floor=lambda *_: 0.25, floors_only=True, processor_limit_s=30)
     setting = replace(setting, improve_for_s=improve_for_s)
     for place in folder / "cold", folder / "intraday":
         draw.write(place / "study")

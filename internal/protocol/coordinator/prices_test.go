@@ -55,3 +55,14 @@ func TestPhysicalFlowsKeepTheirPast(t *testing.T) {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
+
+func TestAHeldAreaWithAReactanceKeepsOnlyItsPast(t *testing.T) {
+	grid := &pb.Grid{Periods: 2, PeriodMinutes: 60, Ties: []*pb.Tie{{Name: "ac", FromArea: "held", ToArea: "b", Reactance: new(0.1)}}}
+	base := []*pb.Price{{Tie: "ac", FromPerMwh: []float64{1, 10}, ToPerMwh: []float64{3, 30}, PerMwh: []float64{2, 20}, SpreadPerMwh: []float64{2, 20}}}
+	stated := method.TiePrices{From: []float64{math.NaN()}, To: []float64{50}, Agreed: []bool{false}}
+	prices := borderPrices(grid, map[string]method.TiePrices{"ac": stated}, base)
+	keepHeldEnds(prices, base, grid, []string{"held"}, 1)
+	if got, want := describePrice(prices[0]), "[1 NaN] [3 50] [2 NaN] [2 NaN] [false false]"; got != want {
+		t.Errorf("it has %s, want %s", got, want)
+	}
+}

@@ -15,11 +15,12 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.model.translation import Translates, Translation, UntranslatableError
 from tieline.area.validator import Violation
+from tieline.common.arrays import Floats
 from tieline.reference.central.solve import joint_limits
 from tieline.solvers.money import typical_price
 from tieline.solvers.plain.joint import JointLimit, JointModel
 from tieline.solvers.problem import AreaProblem
-from tieline.solvers.program import InfeasibleError, Optimum
+from tieline.solvers.program import InfeasibleError, as_highs_indices
 from tieline.solvers.relaxation import Fixings
 from tieline.study import Result, Study
 from tieline.study.meshed import reactance_ties
@@ -27,8 +28,8 @@ from tieline.study.meshed import reactance_ties
 STEP_MW, TOLERANCE = 1.0, 0.05
 LEAST_PRICE_SHARE = 0.2  # of the typical price. A smaller one has that one's tolerance.
 # A schedule keeps Kirchhoff's laws only within a tolerance, so its units may need a little too.
-_SLACKS_MW = (0.0, 0.01, 0.1)
-_ROOM_MW = 1e-3  # A tie whose limits are both 0 would be open.
+_MOST_SLACK_MW, _SLACK_IN_PRICES = 0.1, 1e6
+_ROOM_MW = 1e-3
 
 Plans = Mapping[str, tuple[AreaInputs, Plan]]
 
@@ -44,7 +45,12 @@ class CentralDispatch(JointModel):
         units = (unit for problem in problems.values() for unit in problem.units)
         self.least_price = LEAST_PRICE_SHARE * (typical_price(units) or 1.0)
         self._switching.fix(self._program, on)
-        self.optimum = self._with_least_slack()
+        self._slack_mw = np.zeros(on.shape[1])
+        try:
+            self.optimum = self._program.solve()
+        except InfeasibleError:
+            self._slack_mw = self._ease(_SLACK_IN_PRICES * self.least_price)
+            self.optimum = self._program.solve()
 
     @classmethod
     def of(cls, study: Study, plans: Plans, frozen: Collection[str] = ()) -> "CentralDispatch":
@@ -62,7 +68,6 @@ class CentralDispatch(JointModel):
 
     def price_range(self, area: str, bus: int, period: int) -> tuple[float, float]:
         """What a MW less saves, and what a MW more costs. One that cannot be served is infinite."""
-        assert self.optimum
         row = self._systems[area].balances[bus, period : period + 1]
         _, lower, upper, _ = self._program.highs.getRow(int(row[0]))
         ends = []
@@ -79,7 +84,7 @@ class CentralDispatch(JointModel):
         self, area: str, bus: int, period: int, price: float, factors: Sequence[float] = (1,)
     ) -> str | None:
         """Say how a price is wrong. It may be that of the bus times any of the factors."""
-        if self.optimum is None:
+        if self._slack_mw[period] > _MOST_SLACK_MW:
             return "is stated, but no dispatch of these units obeys Kirchhoff's laws exactly"
 
         def side(*ends: float) -> str | None:
@@ -93,26 +98,37 @@ class CentralDispatch(JointModel):
         wrong = side(dual) and side(*self.price_range(area, bus, period))
         return wrong and f"is {wrong} the cost of more demand there in the joined network"
 
-    def _with_least_slack(self) -> Optimum | None:
-        for slack_mw in _SLACKS_MW:
-            for system in self._systems.values():
-                problem = system.problem
-                buses = [tie.bus for tie in problem.ties if tie.reactance]
-                mw = (problem.load_shares * problem.demand_mw)[buses]
-                self._program.set_row_bounds(system.balances[buses], mw - slack_mw, mw + slack_mw)
-            with suppress(InfeasibleError):
-                return self._program.solve()
-        return None
+    def _ease(self, price: float) -> Floats:
+        """Give the ties' buses the least slack that leaves a solution, and return it by period."""
+        at_ties = [
+            system.balances[[tie.bus for tie in system.problem.ties if tie.reactance]]
+            for system in self._systems.values()
+        ]
+        rows = np.unique(np.vstack(at_ties), axis=0)
+        highs, count = self._program.highs, 2 * rows.size
+        slacks = (highs.getNumCol() + np.arange(count)).reshape(2, *rows.shape)
+        zeros, signs = np.zeros(count), np.repeat([1.0, -1.0], rows.size)
+        places = as_highs_indices(np.arange(count)), as_highs_indices(np.array([rows, rows]))
+        highs.addCols(count, zeros, zeros, zeros + np.inf, count, *places, signs)
+        self._program.set_costs(slacks, price)
+        slack_mw = self._program.solve().values[slacks]
+        self._program.set_costs(slacks, 0)
+        self._program.set_bounds(slacks, 0, np.where(slack_mw > 0, slack_mw + _ROOM_MW, 0))
+        return np.asarray(slack_mw.sum(axis=(0, 1)))
 
 
-def wrong_joined_prices(study: Study, plans: Plans, result: Result) -> Iterator[Violation]:
-    """Judge the areas that have a tie with a reactance. That takes every area's model and plan."""
+def wrong_joined_prices(
+    study: Study, plans: Plans, result: Result, unjudged: list[str]
+) -> Iterator[Violation]:
+    """Judge the areas that have a tie with a reactance. That takes every area's model and plan,
+    without which they are added to `unjudged`."""
     joined = {area: inputs for area, (inputs, _) in plans.items() if is_joined(inputs)}
-    if not joined or plans.keys() != study.areas.keys():
-        return
-    try:
-        central = CentralDispatch.of(study, plans, {*result.held, *result.absent})
-    except UntranslatableError:
+    central = None
+    if joined and plans.keys() == study.areas.keys():
+        with suppress(UntranslatableError):
+            central = CentralDispatch.of(study, plans, {*result.held, *result.absent})
+    if central is None:
+        unjudged += joined
         return
     for area, inputs in joined.items():
         first, hours = inputs.brief.from_period, inputs.brief.period_ms / 3_600_000
@@ -137,6 +153,7 @@ def _at_planned_flows(problem: AreaProblem, inputs: AreaInputs, plan: Plan) -> A
     for tie, end in zip(inputs.brief.ties, problem.ties, strict=True):
         sign = 1 if tie.from_area == inputs.name else -1
         mw = sign * plan.flows_mw[tie.name][-problem.periods :]
+        # A tie whose limits are both 0 would be open.
         ties.append(replace(end, minimum_mw=mw - _ROOM_MW, maximum_mw=mw + _ROOM_MW))
     return replace(problem, ties=tuple(ties))
 

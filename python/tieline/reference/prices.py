@@ -32,12 +32,14 @@ _BEYOND_MW, _NOISE_MW = 1.0, 1e-3
 _SHORTFALL_IN_PRICES = 1000
 
 
-def wrong_prices(study: Study, plans: Plans, result: Result) -> Iterator[Violation]:
+def wrong_prices(
+    study: Study, plans: Plans, result: Result, unjudged: list[str] | None = None
+) -> Iterator[Violation]:
     """The prices of an area that has a tie with a reactance depend on all the others too."""
     for inputs, plan in plans.values():
         if not is_joined(inputs):
             yield from _wrong_in_area(inputs, plan, result)
-    yield from wrong_joined_prices(study, plans, result)
+    yield from wrong_joined_prices(study, plans, result, [] if unjudged is None else unjudged)
 
 
 def _wrong_in_area(inputs: AreaInputs, plan: Plan, result: Result) -> Iterator[Violation]:

@@ -1,0 +1,56 @@
+# Prices where ties have reactances
+
+**Problem.** Each area stated the marginal cost of its own dispatch, with its ties treated as controllable. With reactances that is not what
+demand costs. In the smallest case the price was 10 and the cost 35, and `check --prices` passed it, because it used the same definition.
+The true price is a dual of one linear programme over all areas, which nobody holds.
+
+**The check came first.** It solves that programme centrally with the published unit commitment, and again with 1 MW more and less at the bus.
+A price within 5% of the programme's own dual passes at once, so a right result takes one solve.
+
+**Decision.** After the last agreement, ADMM solves the programme again with the units fixed, and only its prices are kept. It sends exports, market flows and
+multipliers, as the other rounds do. It goes through the ordinary clearing and the areas' ordinary models, so phase shifters, border contingencies, shared limits and ramps need no case of their own.
+
+## Designs not built
+
+| Design | Why not |
+|---|---|
+| Add the loop law's price to each area's own marginal cost | The schedule is not the cheapest dispatch of its units, so no set of multipliers fits all the plans. |
+| An interior-point or critical-region method across areas | Each area would send a Hessian or its binding rows, which no consent covers. |
+| Dantzig-Wolfe by period | It needs each answer's cost, period by period. |
+| Publish the loop law's price beside the end prices, for `explain` | A contingency row weighs on a tie's flow as well as on its bus, so that is not enough. The area notes its own multipliers in its plan. |
+
+## Making ADMM accurate enough
+
+A prototype in Python ran on published commitments of `case588_sdet` (12 hours, 8 areas), `case793_goc` (24 hours, 11 areas) and `case2312_goc` (8 hours, 18 areas).
+The figures are the shares of prices that were over 5% off. All are single runs. Those marked * compare with one central dual, and not with the range.
+
+| Variant | Rounds | `case588_sdet` | `case793_goc` | `case2312_goc` |
+|---|---|---|---|---|
+| Fixed weights | 200 | 19%* | 64%* | |
+| Fixed weights, Anderson acceleration by period | 200 | 26%* | 77%* | |
+| A weight for each row and period, up to 100 typical prices a MW | 200 | 49%* | 42%* | |
+| The same, up to one typical price | 200 | 0 | 0 | 4.1% |
+| | 400 | 0 | 0 | 0.3% |
+| With Anderson acceleration as well | 400 | | 0 | 4.9% |
+| **Restarts from the mean of 20 rounds, step 0.9** | 200 | 0 | 0.1% | 5.0% |
+| | 400 | 0 | 0 | 0 |
+
+- **A wrong guess:** that the adaptive weights diverged. The solvers' squares are kinks out to the first breakpoint of 0.004 MW, so a weight of 100 typical prices blurs a price by a fifth of one.
+  The same blur later left 5.4% and 6.6% of two grids' prices unknown after 1,000 rounds. With the breakpoint 64 times nearer, 0% and 0.2% were unknown after 341 and 480.
+- Without restarts, soft rows of `case2312_goc` still swung by about 1 MW after 400 rounds. Fading the adaptation or narrowing the weights' range helped less.
+
+## When a price is known
+
+| Test | Result |
+|---|---|
+| One round's residuals under 0.1 MW and 1% | It passed prices that were 12% off, and only a quarter of `case2312_goc`'s periods. |
+| Mean residuals under 0.1 MW, and a price within 2% for 20 rounds | 5 wrong prices in `case793_goc` |
+| Mean residuals under 0.3 MW, and within 2% for 40 rounds | None wrong, the worst 4.0% off |
+| **The same, within 1%** | None wrong, the worst 2.9% off, for about 20 to 40 more rounds |
+
+A proof would need the duality gap to about one unit of money in each period, and residuals cross with two digits for the whole horizon.
+
+In one of about 190 small studies the schedule used the loop law's tolerance, and no exact dispatch existed in one period. The period before it then had prices that depended on
+where the shortfall was put, through the units' ramps. So two periods on either side are withheld too. A store could carry that further, which has not been seen.
+
+## Results
