@@ -43,6 +43,7 @@ nav:
       - docs/daily-use.md
       - docs/absence.md
       - docs/real-state.md
+      - docs/prices.md
       - docs/commands.md
   - Connect to it:
       - docs/formats.md

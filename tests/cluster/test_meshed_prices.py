@@ -55,9 +55,9 @@ def play(tmp_path, seed):
         assert_sound(rig, intraday, first, cold)
 
         ends = json.loads((intraday / "schedule.json").read_bytes())["end_prices"]
-        for name, area in draw.areas.items():
+        for name, file in draw.areas.items():
             found = rig("explain", "--area", name, "--period", first, "--json").json()
-            for tie, bus in area.get("network", {}).get("tie_bus", {}).items():
+            for tie, bus in file.get("network", {}).get("tie_bus", {}).items():
                 if "reactance" in draw.grid["ties"][tie]:
                     end = "from" if draw.grid["ties"][tie]["from"] == name else "to"
                     price = found["bus_prices"][bus]

@@ -2,6 +2,7 @@
 
 import json
 import time
+from functools import partial
 from itertools import chain
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
@@ -253,7 +254,8 @@ def check(
     found = read_result(result)
     if prices and found.end_prices is None:
         raise BadRequestError(f"--prices: {result / 'schedule.json'} has no end_prices")
-    also = wrong_prices if prices else None
+    unjudged: list[str] = []
+    also = partial(wrong_prices, unjudged=unjudged) if prices else None
     verdict = audit(loaded, found, from_period, earlier, also=also, outages=noted_outages(found))
     if verdict.violations and (first := last_corrected_period(loaded, found)) > from_period:
         raise BadRequestError(
@@ -264,6 +266,11 @@ def check(
         print(f"The plans began from the real state of {', '.join(verdict.corrected)}.")
     if verdict.outages and not as_json:
         print(f"The plans were made under recorded outages of {', '.join(verdict.outages)}.")
+    if unjudged and not as_json:
+        print(
+            f"The prices of {', '.join(unjudged)} were not checked. Ties with a reactance need "
+            "every area's valid plan, and a model that the built-in solver can express."
+        )
     violations = [str(violation) for violation in verdict.violations]
     if as_json:
         figures = {"cost": verdict.cost, "mismatch_mw": verdict.mismatch_mw}
@@ -273,7 +280,11 @@ def check(
             "physical_error_mw": verdict.physical_error_mw,
         }
         lists = {"violations": violations, "unchecked": verdict.unchecked}
-        lists |= {"outages": verdict.outages, "corrected": verdict.corrected}
+        lists |= {
+            "unchecked_prices": unjudged,
+            "outages": verdict.outages,
+            "corrected": verdict.corrected,
+        }
         print(json.dumps({"valid": verdict.valid, **figures, **lists}))
     elif violations:
         print(*violations[:_SHOWN_VIOLATIONS], f"Violations: {len(violations)}.", sep="\n")
