@@ -38,7 +38,7 @@ def area(folder: Path, rows: str, per_mw: int = 1) -> AreaInputs:
 def faults(engine: Engine, **values: float) -> str:
     values = {"gas": 100, "oil": 0, "x": 0, "off": 1, "spare": 0} | values
     plan = {f"{name}_{{t}}": np.array([value]) for name, value in values.items()}
-    plan = {name: row for name, row in plan.items() if name in engine._open}  # type: ignore[attr-defined]
+    plan = {name: row for name, row in plan.items() if name in engine._horizon.open}  # type: ignore[attr-defined]
     return "\n".join(engine.violations(Dispatch({"t": np.zeros(1)}, plan)))
 
 

@@ -9,9 +9,8 @@ from tests.adapter.test_openings import model
 from tests.catalogue.handmade import unit_document
 
 
-@pytest.mark.parametrize("stores", [None, ["lake_{t}"]])
-def test_a_model_files_lake_is_not_refilled(tmp_path, stores):
-    file = model(tmp_path, "- lake_0 = 0", "lake_0 = 2000", stores=stores)
+def test_a_model_files_lake_is_not_refilled(tmp_path):
+    file = model(tmp_path, "- lake_0 = 0", "lake_0 = 2000")
     plan = by_own_model(inputs(file, hour=0))
     for first in 0, 0, 3:
         plan = by_own_model(inputs(file, plan, first, hour=3 * PERIODS))
@@ -74,8 +73,9 @@ def test_no_ramp_reaches_across_a_gap_of_days(solve, committable, before, after,
     )
 
 
-def test_a_model_files_units_begin_as_it_states(tmp_path):
+def test_a_model_files_units_begin_as_it_states_if_its_file_says_so(tmp_path):
     ramps = [f"r{t}: gas_{t} - gas_{t - 1} <= 10" for t in range(1, 9)]
     file = model(tmp_path, "- lake_0 = 0", "lake_0 = 1600\ngas_0 = 200", more=ramps)
+    file["carried"] = {"gas_0": {"from": "gas_{t}", "in_a_gap": "as_stated"}}
     plan = by_own_model(inputs(file, by_own_model(inputs(file, hour=0)), hour=3 * PERIODS))
     assert plan.series["gas_{t}"] == pytest.approx(200)

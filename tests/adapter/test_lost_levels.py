@@ -71,8 +71,7 @@ def test_a_store_that_no_plan_has_followed_is_not_taken_for_empty(
         assert plan.series["water_{t}"].sum() == pytest.approx(200)
 
 
-def test_a_store_that_is_added_empty_or_has_run_dry_is_accepted(tmp_path: Path) -> None:
-    run(tmp_path, lake(mwh=0), 3, run(tmp_path, ""))
+def test_a_store_that_has_run_dry_is_accepted(tmp_path: Path) -> None:
     plan = run(tmp_path, dry := lake() + " flood: water_0 + water_1 = 200\n")
     assert run(tmp_path, dry, 4, plan).series["lake_{t}"].tolist() == [100, 0, 0, 0, 0, 0]
 
@@ -102,20 +101,17 @@ def test_however_the_model_gives_the_level(tmp_path: Path, rows: str, comes_back
 
 
 def test_a_store_may_stand_in_the_balance_of_power(tmp_path: Path) -> None:
-    def balances(mwh: int, second_mw: int = 100) -> str:
-        demand = [100 - mwh, second_mw, 100, 100, 100, 100]
+    def balances(mwh: int) -> str:
+        demand = [100 - mwh, 100, 100, 100, 100, 100]
         change = [f"- lake_{t}" + f" + lake_{t - 1}" * (t > 0) for t in HOURS]
         return "".join(f" b{t}: gas_{t} {change[t]} - link_{t} = {demand[t]}\n" for t in HOURS)
 
     without = run(tmp_path, "", 1, run(tmp_path, "", balances=balances(200)))
     with pytest.raises(InputError, match="lake_2"):
         run(tmp_path, "", 3, without, balances(200))
-    run(tmp_path, "", 3, run(tmp_path, ""), balances(0, second_mw=101))  # Only demand is revised.
 
 
-def test_a_unit_whose_ramp_is_an_equation_may_come_back(
-    tmp_path: Path, caplog: pytest.LogCaptureFixture
-) -> None:
+def test_a_unit_whose_ramp_is_an_equation_may_come_back(tmp_path: Path) -> None:
     ramps = " r0: water_0 = 60\n" + "".join(
         f" r{t}: water_{t} - water_{t - 1} - up_{t} + down_{t} = 0\n" for t in HOURS[1:]
     )
@@ -123,7 +119,6 @@ def test_a_unit_whose_ramp_is_an_equation_may_come_back(
     with pytest.raises(InputError, match=r"water_2.*`stores`"):
         run(tmp_path, ramps, 3, without)
     run(tmp_path, ramps, 3, without, stores=[])
-    assert "water_2 looks like a store" in caplog.text
 
 
 def test_a_store_that_inequalities_carry_is_not_taken_for_empty(tmp_path: Path) -> None:
@@ -140,7 +135,7 @@ def test_a_declared_store_must_have_been_followed(tmp_path: Path, rows: str) -> 
             run(tmp_path, rows, 3, earlier, stores=stores)
     if first.series["lake_{t}"].any():  # It was left out only of periods that are open again.
         run(tmp_path, rows, 3, run(tmp_path, "", 3, first), stores=stores)
-    with pytest.raises(InputError, match=r"stores.*'laek_\{t\}' is no series"):
+    with pytest.raises(InputError, match=r"stores.laek_\{t\}: is no series"):
         run(tmp_path, rows, stores=["laek_{t}"])
 
 
@@ -154,7 +149,7 @@ def test_a_unit_with_a_minimum_may_be_added_with_a_count_of_its_fuel(tmp_path: P
         f" c{t}: burnt_{t} - water_{t}{f' - burnt_{t - 1}' * (t > 0)} = 0\n" for t in HOURS
     )
     bounds = "".join(f" water_{t} >= 20\n" for t in HOURS)
-    run(tmp_path, f"{counts}Bounds\n{bounds}", 3, run(tmp_path, ""))
+    run(tmp_path, f"{counts}Bounds\n{bounds}", 3, run(tmp_path, ""), stores=[])
 
 
 def test_a_store_may_come_back_to_a_plant_that_ran_on_its_river(tmp_path: Path) -> None:
@@ -177,8 +172,9 @@ def test_a_store_that_comes_back_with_a_revised_inflow_is_not_taken_for_empty(
         run(tmp_path, dammed.replace("lake_0 = 10", "lake_0 = 11"), 3, without)
 
 
-@pytest.mark.parametrize("stores", [None, ["lake_{t}"]])
-def test_a_store_that_returns_after_a_plan_without_marks_is_not_taken_for_empty(tmp_path, stores):
+def test_a_store_that_returns_after_a_plan_without_marks_is_not_taken_for_empty(tmp_path):
+    stores = ["lake_{t}"]
+
     def unmarked(plan):
         return replace(plan, series={n: x for n, x in plan.series.items() if "history/" not in n})
 

@@ -101,7 +101,7 @@ def test_a_longer_model_serves_every_horizon_though_it_pairs_stops_with_starts(
         rows += [f"start_{t} - stop_{t} - on_{t} + on_{t - 1} = 0"]
         rows += [f"start_{t}{starts} >= 0", f"stop_{t}{stops} >= 0"]
     added = "".join(f" pairs{number}: {row}\n" for number, row in enumerate(rows))
-    engines_study(tmp_path, "valley", start=(start := "2030-01-01T00:00:00Z"))
+    engines_study(tmp_path, "valley", start=(start := "2030-01-01T00:00:00Z"), stores=[])
     patch_file(tmp_path / "grid.json", {"start": start, "periods": periods})
     (tmp_path / "areas/valley.lp").write_text(MODEL.replace("Bounds", added + "Bounds"))
     assert cost_alone(load_study(tmp_path, only=["valley"])) is not None

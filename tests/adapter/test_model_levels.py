@@ -7,7 +7,7 @@ from tieline.area.engines.own.model import NoSolutionError
 from tieline.area.validator import validate
 
 from tests.adapter.price_taker import PERIODS, by_own_model, inputs
-from tests.adapter.test_openings import hourly, model, packed
+from tests.adapter.test_openings import hourly, lake, model, packed
 
 STORES = {"stores": ["lake_{t}"]}
 
@@ -78,7 +78,7 @@ def test_in_any_unit_a_lake_gets_all_spare_power_and_no_load_is_shed(
             ]
         costs = " + ".join(f"200 gas_{t} + {shedding} shed_{t}" for t in range(PERIODS))
         free = "".join(f"line_{t} free\n" for t in range(PERIODS))
-        return packed(tmp_path, costs, rows, f"{free}lake_7 >= {full}", **STORES)
+        return packed(tmp_path, costs, rows, f"{free}lake_7 >= {full}", **lake(mwh=mwh_a_unit))
 
     series = by_own_model(inputs(file(150), by_own_model(inputs(file(300))), 4)).series
     assert series["lake_{t}"][-1] * mwh_a_unit == pytest.approx(4 * 50)
@@ -93,6 +93,6 @@ def test_a_lake_is_worth_what_the_plants_below_it_make_too(tmp_path, pond):
         rows += [f"l{t}: plant_{t} - dam_{t} {pond.format(t=t, before=t - 1)} = 0"]
     costs = " + ".join(f"80 gas_{t + 1}" for t in range(PERIODS))
     bounds = "lake_0 = 900\nlake_8 >= 900" + "\npond_0 = 0" * bool(pond)
-    file = packed(tmp_path, costs, rows, bounds, **STORES)
+    file = packed(tmp_path, costs, rows, bounds, **lake(mwh=1.05))
     plan = by_own_model(inputs(file, by_own_model(inputs(file)), 2))
     assert plan.series["lake_{t}"][-1] == pytest.approx(900)

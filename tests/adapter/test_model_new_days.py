@@ -13,7 +13,9 @@ from tests.adapter.test_openings import (
     DEAR_MORNING,
     half_a_horizon_later,
     hourly,
+    lake,
     model,
+    opened_by,
     packed,
     water_on_the_second_day,
 )
@@ -33,6 +35,17 @@ def daily(folder, rows, bounds="", costs="20 coal_{t} + 200 oil_{t}", names=None
     rows = [f"c{n}: {row}" for n, row in enumerate(written(*rows))]
     bounds = "\n".join(written(*bounds.split(";")))
     return packed(folder, " + ".join(written(costs)), rows, bounds, **fields)
+
+
+def going_on(*series, rule="stays", names=None):
+    """States that periods 1 and 2 of these series, which may have `names`, are earlier values."""
+    stated = {f"{name}_{{n}}": {"from": f"{name}_{{t}}", "in_a_gap": rule} for name in series}
+    for numbered, name in (names or {}).items():
+        kind, number = numbered.split("_")
+        if kind in series:
+            stated.pop(f"{kind}_{{n}}", None)
+            stated[name] = {"from": f"{kind}_{{t}}", "lag": 3 - int(number), "in_a_gap": rule}
+    return stated
 
 
 def two_days(file, series, before, after):
@@ -62,25 +75,25 @@ RAMPS = {
 @pytest.mark.parametrize("ramp", RAMPS)
 def test_a_ramp_holds_across_midnight(tmp_path, ramp, names):
     file = daily(tmp_path, [BALANCE, *RAMPS[ramp]], "coal_2 = 100", names=names)
+    file["carried"] = going_on("coal", *["on"] * (ramp == "by status"), names=names)
+    file["carried"] |= {
+        n: "as_stated" for n in ("ramp", "peak", "size") if n in "".join(RAMPS[ramp])
+    }
     assert two_days(file, "coal_{t}", 50, 50) == pytest.approx(110 + 10 * np.arange(16))
-
-
-def test_a_unit_that_begins_at_its_capacity_keeps_that_capacity(tmp_path):
-    rows = [BALANCE, *RAMPS["plain"], "coal_{t} - size <= 0"]
-    file = daily(tmp_path, rows, "size = 200", names={"coal_2": "size"})
-    assert two_days(file, "coal_{t}", 1, 50)[7:] == pytest.approx(120 + 10 * np.arange(9))
 
 
 def test_a_parameter_of_every_period_is_no_earlier_output(tmp_path):
     ramps = [f"coal_{t} - coal_{t - 1} <= 10" for t in HOURS[1:]]
     file = daily(tmp_path, [BALANCE, *ramps, "coal_{t} - size <= 0"], "size = 200")
+    file["carried"] = {"size": "as_stated", "coal_{t}": "as_stated"}
     assert two_days(file, "coal_{t}", 1, 50)[-1] == pytest.approx(200)
 
 
-def resting_unit(folder, **fields):
+def resting_unit(folder, names=None, **fields):
+    fields["carried"] = going_on("on", names=names) | going_on("stop", rule="zero", names=names)
     rows = [BALANCE, "coal_{t} - 100 on_{t} = 0", "on_{s} - on_{t} - stop_{t} <= 0"]
     rows += ["on_{t} + stop_{t} + stop_{s} + stop_{r} <= 1", "on_2 = 1"]
-    return daily(folder, rows, "stop_1 = 0;stop_2 = 0;Binary;on_{t}", **fields)
+    return daily(folder, rows, "stop_1 = 0;stop_2 = 0;Binary;on_{t}", names=names, **fields)
 
 
 @pytest.mark.parametrize("names", [{}, {"on_2": "was_on", "stop_2": "last", "stop_1": "earlier"}])
@@ -91,11 +104,6 @@ def test_a_minimum_down_time_holds_across_midnight(tmp_path, names, rested):
     assert np.flatnonzero(on < 0.5).tolist() == [PERIODS - rested + t for t in range(3)]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue W476: after a gap a model file's units are as it states",
-)
 def test_a_stop_before_a_short_gap_counts_once(tmp_path):
     dated = resting_unit(tmp_path, start="2089-12-31T23:00Z")
     plan = by_own_model(inputs(dated, hour=-1, limit_mw=300), [50] * 7 + [1])
@@ -106,22 +114,16 @@ def test_a_stop_before_a_short_gap_counts_once(tmp_path):
 def test_only_the_water_that_was_released_arrives_below(tmp_path):
     rows = ["upper_{t} + lower_{t} + oil_{t} - out_{t} = 0", "lower_{t} - upper_{r} = 0"]
     bounds = "upper_1 = 100;upper_2 = 100;upper_{t} <= 30"
-    file = daily(tmp_path, rows, bounds, "20 upper_{t} + 200 oil_{t}", stores=[])
+    file = daily(tmp_path, rows, bounds, "20 upper_{t} + 200 oil_{t}", carried=going_on("upper"))
     assert two_days(file, "lower_{t}", [1] * 6 + [50, 1], 1)[8:10] == pytest.approx([30, 0])
 
 
-def test_two_openings_in_one_balance_are_told_apart_by_their_names(tmp_path):
+def test_two_openings_in_one_balance_are_told_apart(tmp_path):
     rows = [BALANCE, "pond_{t} - pond_{s} + coal_{t} - release_{s} = 0"]
     names = {"pond_2": "pond_init", "release_2": "release_init"}
     file = daily(tmp_path, rows, "pond_2 = 70;release_2 = 50;release_{t} = 5", names=names)
+    file |= {"stores": ["pond_{t}"], "carried": going_on("pond", "release", names=names)}
     assert two_days(file, "coal_{t}", 1, 50).sum() == pytest.approx(70 + 50 + 15 * 5)
-
-
-def test_an_earlier_state_that_no_row_explains_is_refused_by_name(tmp_path):
-    rows = [BALANCE, *(f"coal_{t} - coal_{t - 1} <= 10" for t in HOURS[1:])]
-    file = daily(tmp_path, [*rows, "coal_3 - 300 loading <= 10"], "loading = 0.5")
-    with pytest.raises(InputError, match=r"model_file: may mean loading .* coal_\{t\}"):
-        two_days(file, "coal_{t}", 50, 50)
 
 
 @pytest.mark.parametrize("opening", ["lake_0", "lake_init"])
@@ -129,6 +131,7 @@ def test_an_earlier_state_that_no_row_explains_is_refused_by_name(tmp_path):
 def test_an_opening_that_its_capacity_sets_or_limits_is_taken_over(tmp_path, opening, row):
     rows = [*hourly("lake_{t} - size <= 0"), f"init: {row.format(opening)}"]
     file = model(tmp_path, f"- {opening} = 0", f"size = 4000\n{opening} <= 2000", more=rows)
+    file["carried"] = {opening: "lake_{t}", "size": "as_stated"}
     assert water_on_the_second_day(file) == pytest.approx(2000 - 8 * 200)
 
 
@@ -143,15 +146,10 @@ def test_an_opening_that_its_capacity_sets_or_limits_is_taken_over(tmp_path, ope
 def test_a_dated_cycle_opens_at_what_was_left_whatever_else_uses_its_opening(tmp_path, rows):
     first = by_own_model(inputs(model(tmp_path, "= 70", "lake_8 = 70", start=START), hour=0))
     fields = {"more": [*rows, "cycle: lake_8 - lake_init = 0"], "start": "2090-01-01T08:00Z"}
-    tomorrow = model(tmp_path, "- lake_init = 0", **fields)
+    with pytest.raises(InputError, match=r'carried: must list.*"lake_init"'):
+        inputs(model(tmp_path, "- lake_init = 0", **fields), hour=8)
+    tomorrow = model(tmp_path, "- lake_init = 0", **fields, **opened_by("lake_init"))
     assert by_own_model(inputs(tomorrow, first, hour=8)).series["lake_{t}"] == pytest.approx(70)
-
-
-def test_an_unlisted_lake_is_not_refilled_because_its_head_adds_to_the_power(tmp_path):
-    rows = [BALANCE, "coal_{t} - 0.9 flow_{t} - 0.001 lake_{t} = 0", "lake_3 + flow_3 <= 500"]
-    rows += [f"lake_{t} + flow_{t} - lake_{t - 1} <= 0" for t in HOURS[1:]]
-    with pytest.raises(InputError, match="leaves 0"):
-        two_days(daily(tmp_path, rows), "coal_{t}", 50, 50)
 
 
 @pytest.mark.parametrize("size", [("size = 100", []), ("", ["size = 100"])], ids=["bound", "row"])
@@ -183,6 +181,7 @@ def running_sums(without=0):
     return rows + [f"idle: hydro_{without} = 0"] * bool(without)
 
 
+BEGINNINGS = lake(at="beginning")
 FROM_THE_SECOND = [f"w{t}: lake_{t + 1} + hydro_{t} - lake_{t} = 0" for t in range(2, 9)]
 OPENED_BY_A_NUMBER = {
     "a fixed first level": ["w1: lake_2 + hydro_1 = 1500", *FROM_THE_SECOND],
@@ -192,46 +191,20 @@ OPENED_BY_A_NUMBER = {
 
 
 @pytest.mark.parametrize("rows", OPENED_BY_A_NUMBER.values(), ids=OPENED_BY_A_NUMBER)
-@pytest.mark.parametrize("stores", [None, ["lake_{t}"]])
-def test_a_lake_that_a_number_opens_needs_its_first_inflow_and_goes_on(tmp_path, rows, stores):
+def test_a_lake_that_a_number_opens_goes_on(tmp_path, rows):
     """The first day takes 4 times 200 MWh."""
-    first = by_own_model(inputs(file := valley(tmp_path, rows, stores=stores), hour=0))
-    for kept in [0] if FROM_THE_SECOND[0] in rows else [0, 2]:
-        with pytest.raises(InputError, match=r"leaves 700.*first_inflows"):
-            half_a_horizon_later(file, first, kept)
-    file = valley(tmp_path, rows, stores=stores, first_inflows={"lake_{t}": 0})
+    at = "beginning" if FROM_THE_SECOND[0] in rows else "end"
+    file = valley(tmp_path, rows, **lake(at=at, mwh=1, first_inflow=0))
+    first = by_own_model(inputs(file, hour=0))
     for kept in 0, 1, 2:
         plan = half_a_horizon_later(file, half_a_horizon_later(file, first, kept), 3)
         assert plan.series["hydro_{t}"].sum() == pytest.approx(700)
 
 
-@pytest.mark.parametrize("stores", [None, ["lake_{t}"]])
-def test_a_lake_without_a_balance_in_the_first_period_is_not_refilled(tmp_path, stores):
-    rows = [f"w{t}: lake_{t} + hydro_{t} - lake_{t - 1} = 0" for t in range(3, 9)]
-    file = valley(tmp_path, ["w2: lake_2 + hydro_2 = 1500", *rows], stores=stores)
-    with pytest.raises(InputError, match=r"no variable for the first period's lake_\{t\}"):
-        half_a_horizon_later(file, by_own_model(inputs(file, hour=0)))
-
-
-@pytest.mark.parametrize(
-    "first",
-    [["w0: lake_1 = 500", "w1: lake_2 + hydro_1 - lake_1 = 30"], ["w1: lake_2 + hydro_1 = 530"]],
-    ids=["a first level", "a number"],
-)
-def test_a_final_level_that_is_a_number_is_known_if_all_inflows_are_alike(tmp_path, first):
-    """The last period begins at 470 MWh, and ends at 500."""
-    rows = [*first, *(row.replace("= 0", "= 30") for row in FROM_THE_SECOND[:-1])]
-    last = "w8: hydro_8 - lake_8 = -470"
-    assert water_on_the_second_day(valley(tmp_path, [*rows, last])) == pytest.approx(8 * 30)
-    rows[-1] = rows[-1].replace("= 30", "= 31")
-    with pytest.raises(InputError, match=r"no variable for lake_\{t\} after its last period"):
-        water_on_the_second_day(valley(tmp_path, [*rows, last]))
-
-
 def test_a_cycle_of_levels_at_the_periods_beginnings_goes_on_from_its_first(tmp_path):
     rows = [f"w{t}: lake_{t % 8 + 1} + hydro_{t} - lake_{t} = {10 * t}" for t in range(1, 9)]
-    first = by_own_model(inputs(valley(tmp_path, [*rows, "w0: lake_1 = 70"]), hour=0))
-    second = by_own_model(inputs(valley(tmp_path, rows), first, hour=PERIODS))
+    first = by_own_model(inputs(valley(tmp_path, [*rows, "w0: lake_1 = 70"], **BEGINNINGS), hour=0))
+    second = by_own_model(inputs(valley(tmp_path, rows, **BEGINNINGS), first, hour=PERIODS))
     assert second.series["lake_{t}"][0] == pytest.approx(70)
 
 
@@ -240,38 +213,45 @@ def test_a_days_fixed_energy_is_no_level(tmp_path):
     assert water_on_the_second_day(file) == pytest.approx(900)
 
 
-def test_water_that_passed_in_a_gap_does_not_arrive_after_it(tmp_path):
+@pytest.mark.parametrize(("rule", "mw"), [("zero", 0), ("as_stated", 5), ("stays", 30)])
+def test_water_that_passed_in_a_gap_does_not_arrive_after_it(tmp_path, rule, mw):
     rows = ["upper_{t} + lower_{t} + oil_{t} - out_{t} = 0", "lower_{t} - upper_{r} = 0"]
-    river = rows, "upper_1 = 0;upper_2 = 0;upper_{t} <= 30", "20 upper_{t} + 200 oil_{t}"
-    assert after_a_short_gap(tmp_path, *river).series["lower_{t}"][:2] == pytest.approx(0)
+    river = rows, "upper_1 = 5;upper_2 = 5;upper_{t} <= 30", "20 upper_{t} + 200 oil_{t}"
+    plan = after_a_short_gap(tmp_path, *river, carried=going_on("upper", rule=rule))
+    assert plan.series["lower_{t}"][:2] == pytest.approx(mw)
 
 
-def test_no_ramp_of_one_hour_reaches_across_a_short_gap(tmp_path):
+@pytest.mark.parametrize(
+    ("rule", "mw"),
+    [
+        ({"moves_by": 60}, 0),
+        ({"moves_by": 60, "falls_by": 10}, 200),
+        ("as_stated", 0),
+        ("stays", 240),
+    ],
+    ids=str,
+)
+def test_no_ramp_of_one_hour_reaches_across_a_short_gap(tmp_path, rule, mw):
     rows = [BALANCE, "coal_{t} - coal_{s} >= -60"]
-    plan = after_a_short_gap(tmp_path, rows, "coal_2 = 60")
-    assert plan.series["coal_{t}"] == pytest.approx(0)
+    plan = after_a_short_gap(tmp_path, rows, "coal_2 = 60", carried=going_on("coal", rule=rule))
+    assert plan.series["coal_{t}"][0] == pytest.approx(mw)
 
 
-def after_a_short_gap(folder, *written):
+def after_a_short_gap(folder, *written, **fields):
     """Four hours lie between a dear day and a cheap one."""
-    dated = daily(folder, *written, stores=[], start="2089-12-31T20:00Z")
+    dated = daily(folder, *written, start="2089-12-31T20:00Z")
     plan = by_own_model(inputs(dated, hour=-4, limit_mw=300), 50)
-    return by_own_model(
-        inputs(daily(folder, *written, stores=[]), plan, hour=PERIODS, limit_mw=300), 1
-    )
+    later = inputs(daily(folder, *written, **fields), plan, hour=PERIODS, limit_mw=300)
+    return by_own_model(later, 1)
 
 
 def drawdown(folder):
     rows = [BALANCE, "lake_{t} - lake_{s} + coal_{t} = 50", "lake_2 - lake_{t} <= 100"]
-    return daily(folder, rows, "lake_2 = 3000", names={"lake_2": "lake_init"})
+    return daily(
+        folder, rows, "lake_2 = 3000", names={"lake_2": "lake_init"}, **opened_by("lake_init")
+    )
 
 
-def test_a_drawdown_is_not_counted_from_the_first_days_opening(tmp_path):
-    with pytest.raises(InputError, match=r"with lake_init, and row c\d+ may mean .* 3400"):
-        two_days(drawdown(tmp_path), "lake_{t}", 1, 50)
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="known issue H536: it must have a number")
 def test_a_drawdown_counts_from_each_days_opening(tmp_path):
     assert two_days(drawdown(tmp_path), "lake_{t}", 1, 50)[-1] == pytest.approx(3400 - 100)
 
@@ -280,15 +260,15 @@ STATUS = ["coal_{t} - 300 on_{t} <= 0", "coal_{t} - 50 on_{t} >= 0"]
 
 
 def coal_after_a_trip(folder, rows, trip, prices=50):
+    """The new day's file says that the unit's openings hold as it states them."""
+    names = {"coal_2": "coal_init", "start_2": "start_init"}
+    series = [name for name in ("coal", "on", "start") if f"{name}_{{s}}" in "".join(rows)]
+    usual = going_on(*series, names=names)
+
     def file(*more):
-        names = {"coal_2": "coal_init", "start_2": "start_init"}
-        return daily(
-            folder,
-            [BALANCE, *STATUS, *rows, *more],
-            "coal_2 = 0;Binary;on_{t}",
-            names=names,
-            stores=[],
-        )
+        stated = usual | {f"{name}_{{t}}": "as_stated" for name in series if more}
+        bounds = "coal_2 = 0;Binary;on_{t}"
+        return daily(folder, [BALANCE, *STATUS, *rows, *more], bounds, names=names, carried=stated)
 
     plan = by_own_model(inputs(file(), hour=0, limit_mw=300), prices)
     assert plan.series["coal_{t}"][-1] == pytest.approx(300)
@@ -304,38 +284,31 @@ def test_no_ramp_leads_down_to_a_unit_that_has_tripped(tmp_path, limit, trip):
 @pytest.mark.parametrize("off", ["coal_3 <= 0", "on_3 = 0"])
 @pytest.mark.parametrize("limit", ["coal_{s} - coal_{t} <= 50", "coal_{s} - 250 on_{t} <= 50"])
 def test_a_unit_that_is_off_in_every_days_first_hour_has_not_tripped(tmp_path, limit, off):
-    file = daily(tmp_path, [BALANCE, *STATUS, limit, off], "coal_2 = 0;Binary;on_{t}", stores=[])
+    file = daily(tmp_path, [BALANCE, *STATUS, limit, off], "coal_2 = 0;Binary;on_{t}")
+    file["carried"] = going_on("coal")
     plan = by_own_model(inputs(file, hour=0, limit_mw=300), 50)
     assert plan.series["coal_{t}"][-1] == pytest.approx(300)
     with pytest.raises(NoSolutionError):
         by_own_model(inputs(file, plan, hour=PERIODS, limit_mw=300), 50)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=NoSolutionError, reason="known issue H528: it may be so every day"
-)
 def test_no_ramp_leads_down_to_a_unit_that_has_tripped_for_some_hours(tmp_path):
     coal = coal_after_a_trip(tmp_path, ["coal_{s} - coal_{t} <= 50"], "coal_3 <= 0")
     assert coal[:2] == pytest.approx([0, 300])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=NoSolutionError, reason="known issue H528: its last start is still carried"
-)
 def test_a_trip_ends_a_minimum_up_time(tmp_path):
     rows = ["on_{t} - on_{s} - start_{t} <= 0", "start_{t} + start_{s} - on_{t} <= 0"]
     rows += ["on_2 = 0", "start_2 = 0"]
     assert coal_after_a_trip(tmp_path, rows, "coal_{t} <= 0", [1] * 7 + [50]) == pytest.approx(0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InputError, reason="known issue H526: its final level is not known"
-)
 def test_a_lake_with_both_ends_fixed_rolls_whatever_its_inflows(tmp_path):
     """It opens and ends at 500 MWh, and only the seventh period has an inflow."""
     rows = ["w1: lake_2 + hydro_1 = 500", *FROM_THE_SECOND[:-2]]
     rows += ["w7: lake_8 + hydro_7 - lake_7 = 30", "w8: hydro_8 - lake_8 = -500"]
-    assert water_on_the_second_day(valley(tmp_path, rows)) == pytest.approx(30)
+    file = valley(tmp_path, rows, **lake(at="beginning", first_inflow=0, last_inflow=0))
+    assert water_on_the_second_day(file) == pytest.approx(30)
 
 
 NO_STORES = {
@@ -355,14 +328,14 @@ NO_STORES = {
 
 
 @pytest.mark.parametrize("rows", NO_STORES.values(), ids=NO_STORES)
-def test_an_empty_list_of_stores_lets_such_a_model_roll(tmp_path, rows):
-    assert two_days(daily(tmp_path, rows, stores=[]), "coal_{t}", 50, 50).min() > 100
+def test_a_reserve_or_a_counter_is_no_store(tmp_path, rows):
+    alike = {name: "as_stated" for name in ("coal_{t}", "co_{t}") if name[:-3] in "".join(rows)}
+    assert two_days(daily(tmp_path, rows, carried=alike), "coal_{t}", 50, 50).min() > 100
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="known issue H529: it passes for a lake")
-@pytest.mark.parametrize("rows", NO_STORES.values(), ids=NO_STORES)
-def test_a_model_without_a_store_rolls_without_a_list(tmp_path, rows):
-    assert two_days(daily(tmp_path, rows), "coal_{t}", 50, 50).min() > 100
+def negative(series, spelling="{}({})"):
+    rule = {"from": spelling.format(series, "{t}"), "in_a_gap": "stays"}
+    return {spelling.format(series, "_{-t}"): rule}
 
 
 def from_zero(folder, spelling, rows, bounds, **fields):
@@ -379,35 +352,26 @@ def from_zero(folder, spelling, rows, bounds, **fields):
     return read_area_source(folder / "a.json").decode()
 
 
-@pytest.mark.parametrize("spelling", ["{}({})", "{}(a_{})", "{}({}_a)", "{}_{}"])
-def test_a_ramp_holds_from_a_period_with_a_negative_number(tmp_path, spelling):
-    file = from_zero(tmp_path, spelling, [BALANCE, *RAMPS["plain"]], "coal_2 = 100", stores=[])
-    coal = two_days(file, spelling.format("coal", "{t}"), 50, 50)
-    assert coal == pytest.approx(110 + 10 * np.arange(16))
-
-
 def test_a_river_arrives_from_periods_with_negative_numbers(tmp_path):
     rows = ["coal_{t} + lower_{t} + oil_{t} - out_{t} = 0", "lower_{t} - coal_{r} = 0"]
     file = from_zero(tmp_path, "{}({})", rows, "coal_1 = 100;coal_2 = 100;coal_{t} <= 30")
+    file["carried"] = negative("coal")
     assert two_days(file, "lower({t})", [1] * 6 + [50, 1], 1)[8:10] == pytest.approx([30, 0])
 
 
-@pytest.mark.parametrize("fields", [{}, {"first_inflows": {"lake({t})": 0}}], ids=str)
-def test_a_lake_goes_on_from_a_period_with_a_negative_number(tmp_path, fields):
+def test_a_lake_goes_on_from_a_period_with_a_negative_number(tmp_path):
     rows = [BALANCE, "lake_{t} - lake_{s} + coal_{t} = 0"]
-    file = from_zero(tmp_path, "{}({})", rows, "lake_2 = 3000", **fields)
+    file = from_zero(
+        tmp_path, "{}({})", rows, "lake_2 = 3000", stores=["lake({t})"], carried=negative("lake")
+    )
     assert two_days(file, "coal({t})", 50, 50).sum() == pytest.approx(3000)
-
-
-def test_a_ramp_holds_from_a_negative_number_although_it_looks_beyond_the_day(tmp_path):
-    rows = [BALANCE, *RAMPS["plain"], "coal_11 - coal_10 = -5"]
-    file = from_zero(tmp_path, "{}({})", rows, "coal_2 = 100", stores=[])
-    assert two_days(file, "coal({t})", 50, 50) == pytest.approx(110 + 10 * np.arange(16))
 
 
 def test_a_lake_whose_outflow_lags_goes_on_from_a_negative_number(tmp_path):
     rows = [BALANCE, "lake_{t} - lake_{s} + coal_{s} = 0", "coal_{t} <= 100"]
-    file = from_zero(tmp_path, "{}({})", rows, "lake_2 = 9000;coal_2 = 0", stores=["lake({t})"])
+    file = from_zero(tmp_path, "{}({})", rows, "lake_2 = 9000;coal_2 = 0")
+    file["stores"] = {"lake({t})": {"at": "end", "mwh": 1}}
+    file["carried"] = negative("lake") | negative("coal")
     assert two_days(file, "lake({t})", 50, 50) == pytest.approx(9000 - 100 * np.arange(16))
 
 
@@ -427,40 +391,9 @@ def test_a_minimum_time_of_a_whole_day_reaches_back_by_negative_numbers(tmp_path
     costs = " + ".join(f"20 {named('coal', t)} + {named('stop', t)}" for t in range(PERIODS))
     rows = [f"c{n}: {row}" for n, row in enumerate(rows)]
     file = packed(tmp_path, costs, rows, "\n".join(bounds), exports={"t": "out({t})"}, stores=[])
+    file["carried"] = negative("on", spelling) | negative("stop", spelling)
     on = two_days(file, spelling.format("on", "{t}"), [50] * 6 + [1, 1], 50)
     assert on == pytest.approx([1] * 6 + [0] * 8 + [1] * 2)
-
-
-LONG_RESTS = {
-    "a row for each period": lambda t, back, _: [[t - each for each in back]],
-    "a row for each pair": lambda t, back, _: [[t - each] for each in back],
-    "one row in all": lambda t, back, last: [[t - each for each in back]] * (t == last),
-}
-
-
-@pytest.mark.parametrize("first", [0, 1, 101])
-@pytest.mark.parametrize("form", LONG_RESTS)
-def test_a_minimum_time_of_three_days_is_not_forgotten_at_midnight(tmp_path, first, form):
-    def on(t):
-        return f"on({t})".replace("-", "_")
-
-    def stop(t):
-        return f"stop(a_{t})".replace("-", "_")
-
-    hours, down = range(first, first + PERIODS), 3 * PERIODS
-    rows, bounds = [], [f"{on(first - 1)} = 1", *(f"{stop(first - t)} = 0" for t in range(1, down))]
-    for t in hours:
-        rows += [f"coal({t}) - out({t}) = 0", f"coal({t}) - 300 on({t}) <= 0"]
-        rows += [f"coal({t}) - 150 on({t}) >= 0", f"{on(t - 1)} - on({t}) - {stop(t)} <= 0"]
-        for numbers in LONG_RESTS[form](t, range(down), hours[-1]):
-            rows += [" + ".join(map(stop, numbers)) + f" + on({t}) <= 1"]
-        bounds += [f"out({t}) free"]
-    bounds += ["Binary", *(f"on({t})" for t in hours)]
-    costs = " + ".join(f"20 coal({t}) + {stop(t)}" for t in hours)
-    rows = [f"c{n}: {row}" for n, row in enumerate(rows)]
-    file = packed(tmp_path, costs, rows, "\n".join(bounds), exports={"t": "out({t})"}, stores=[])
-    with pytest.raises(InputError, match="reaches back"):
-        two_days(file, "on({t})", [50] * 6 + [1, 1], 50)
 
 
 @pytest.mark.parametrize("spelling", ["upper({})", "upper(a_{})"])
@@ -477,40 +410,11 @@ def test_a_river_that_takes_over_a_day_is_not_filled_again_at_midnight(tmp_path,
     bounds = "\n".join(f"{upper(t - delay)} = 100\nout({t}) free" for t in hours)
     costs = " + ".join(f"20 {upper(t)} + 200 oil({t})" for t in hours)
     file = packed(tmp_path, costs, rows, bounds, exports={"t": "out({t})"}, stores=[])
+    with pytest.raises(InputError, match=r"carried: must list.*\{-t\}"):
+        inputs(file, hour=0)
+    file["carried"] = negative("upper", spelling.replace("upper", "{}"))
     with pytest.raises(InputError, match="reaches back"):
         two_days(file, "lower({t})", 1, 1)
-
-
-@pytest.mark.parametrize("opening", ["", "- pond_init"])
-def test_such_a_river_is_not_filled_again_above_a_pond(tmp_path, opening):
-    hours = range(1, 1 + PERIODS)
-    upper = {t: f"upper(a_{t})".replace("-", "_") for t in range(-20, 1 + PERIODS)}
-    before = {t: f"- pond({t - 1})" for t in hours} | {1: opening}
-    rows = [f"b{t}: {upper[t]} + lower({t}) + oil({t}) - out({t}) = 0" for t in hours]
-    rows += [f"r{t}: pond({t}) {before[t]} + lower({t}) - {upper[t - 10]} = 0" for t in hours]
-    bounds = "\n".join(f"{upper[t - 10]} = 100\nout({t}) free" for t in hours)
-    costs = " + ".join(f"20 {upper[t]} + 200 oil({t})" for t in hours)
-    fields = {"exports": {"t": "out({t})"}, "stores": ["pond({t})"]}
-    if opening:
-        bounds += "\npond_init = 0"
-    else:
-        fields["first_inflows"] = {"pond({t})": 0}
-    with pytest.raises(InputError, match="reaches back"):
-        two_days(packed(tmp_path, costs, rows, bounds, **fields), "lower({t})", 1, 1)
-
-
-@pytest.mark.parametrize("ahead", [0, 1, 2 * PERIODS])
-def test_a_series_that_looks_far_ahead_has_no_negative_numbers(tmp_path, ahead):
-    """`coal["a+", t]` stands beside `coal["a", t]`, and only that has an opening."""
-    hours = range(1, 1 + PERIODS)
-    rows = [f"b{t}: coal(a_{t}) + coal(a__{t}) - out({t}) = 0" for t in hours]
-    rows += [f"r{t}: coal(a_{t}) - coal(a_{t - 1}) <= 10" for t in hours]
-    rows += [f"s{t}: coal(a__{t}) - coal(a__{t - 1}) <= 5" for t in range(2, 1 + PERIODS + ahead)]
-    rows += [f"p{t}_{s}: coal(a__{s}) + coal(a_{t}) <= 900" for t in hours for s in hours[:t]]
-    rows += ["all: coal(a_0) + " + " + ".join(f"coal(a__{t})" for t in hours) + " <= 9000"]
-    costs = " + ".join(f"20 coal(a_{t}) + 200 coal(a__{t})" for t in hours)
-    file = packed(tmp_path, costs, rows, "coal(a_0) = 100", exports={"t": "out({t})"}, stores=[])
-    assert two_days(file, "coal(a_{t})", 50, 50) == pytest.approx(110 + 10 * np.arange(16))
 
 
 def test_a_negative_number_keeps_the_place_that_it_has_in_stored_plans(tmp_path):
@@ -524,12 +428,13 @@ def test_a_series_whose_name_ends_in_an_underscore_has_no_negative_numbers(tmp_p
     rows += [f"r{t}: coal_{t} - coal_{t - 1} <= 10" for t in range(1, 9)]
     costs = " + ".join(f"20 coal_{t} + 200 coal__{t}" for t in range(1, 9))
     file = packed(tmp_path, costs, rows, "coal_0 = 100")
+    file["carried"] = going_on("coal") | {"coal__{t}": "as_stated"}
     assert two_days(file, "coal__{t}", 50, 50) == pytest.approx(0)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="known issue H536: two rows fit each")
 def test_a_named_status_and_start_are_told_apart(tmp_path):
     rows = ["on_{t} - on_{s} - start_{t} <= 0", "start_{t} + start_{s} - on_{t} <= 0"]
     names, bounds = {"on_2": "on_init", "start_2": "start_init"}, "on_2 = 0;start_2 = 0"
     file = daily(tmp_path, [BALANCE, *STATUS, *rows], bounds + ";Binary;on_{t}", names=names)
+    file["carried"] = going_on("on", "start", names=names)
     assert two_days(file, "on_{t}", [1] * 7 + [500], 1)[7:10] == pytest.approx([1, 1, 0])

@@ -17,7 +17,7 @@ def balances(count):
 def test_an_objective_variable_counts_only_the_periods_that_are_planned(tmp_path):
     costs, rows = balances(PERIODS + 4)
     totals = [f"f: {costs} - fuel = 0", "all: 2 z - 2 fuel = 0"]
-    file = packed(tmp_path, "z", rows + totals, start=START)
+    file = packed(tmp_path, "z", rows + totals, start=START, totals={"z": "all", "fuel": "f"})
     given = inputs(file, by_own_model(inputs(file, hour=0)), 6, hour=0)
     assert validate(given, by_own_model(given)).cost == pytest.approx(2 * 200 * 20)
 

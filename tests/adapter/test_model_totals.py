@@ -34,14 +34,10 @@ End
 """
 
 
-W423 = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue W423: totals and slacks look alike"
-)
-
-
-def cost_of_the_second_period(folder, model, series):
+def cost_of_the_second_period(folder, model, series, totals=None):
     (folder / "a.lp").write_text(model)
     file = {"solver": "model-file", "model_file": "a.lp", "exports": {"t": "export_{t}"}}
+    file["totals"] = totals or ({"z": "total"} if "z" in series else {})
     (folder / "a.json").write_text(json.dumps(file | {"stores": [], "typical_price": 80}))
     plan = {"area": "a", "flows": {"t": [0, 0]}, "series": series | {"export_{t}": [0, 0]}}
     link = tie("t", limit_mw=[10] * 2, reverse_limit_mw=[10] * 2)
@@ -51,7 +47,6 @@ def cost_of_the_second_period(folder, model, series):
     return Account(version).cost
 
 
-@W423
 def test_a_total_beside_other_terms_counts_only_the_planned_periods(tmp_path):
     series = {"gas_{t}": [100] * 2, "shed_{t}": [0] * 2, "z": [16_000] * 2, "over": [50] * 2}
     assert cost_of_the_second_period(tmp_path, MODEL, series) == pytest.approx(8000 + 5 * 50)
@@ -67,7 +62,6 @@ def test_a_priced_slack_is_not_taken_for_a_total(tmp_path):
     [("z + 1000 short", ""), ("z", "+ 1000 short")],
     ids=["beside a total", "in a total"],
 )
-@W423
 def test_nor_where_all_other_costs_are_in_a_total(tmp_path, objective, total):
     rows = f"{objective}\nSubject To\n total: - z + 20 gas_1 + 80 gas_2 {total} = 0"
     model = SOFT_BALANCE.replace("20 gas_1 + 80 gas_2 + 1000 short\nSubject To", rows)
@@ -75,23 +69,18 @@ def test_nor_where_all_other_costs_are_in_a_total(tmp_path, objective, total):
     assert cost_of_the_second_period(tmp_path, model, series) == pytest.approx(80 * 50)
 
 
-@W423
 def test_nor_is_what_a_contract_lacks(tmp_path):
     model = MODEL.replace("gas_1 + gas_2 - over = 150", "gas_1 + gas_2 + over = 230")
     series = {"gas_{t}": [100] * 2, "shed_{t}": [0] * 2, "z": [16_000] * 2, "over": [30] * 2}
     assert cost_of_the_second_period(tmp_path, model, series) == pytest.approx(8000 + 5 * 30)
 
 
-@W423
 def test_a_free_total_may_have_earnings_in_it(tmp_path):
     model = MODEL.replace("+ 80 gas_1", "- 10 gas_1").replace("End", "Bounds\n z free\nEnd")
     series = {"gas_{t}": [100] * 2, "shed_{t}": [0] * 2, "z": [7000] * 2, "over": [50] * 2}
     assert cost_of_the_second_period(tmp_path, model, series) == pytest.approx(8000 + 5 * 50)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue W423: it has the form of a slack"
-)
 def test_a_total_with_a_bound_of_zero_may_have_earnings_too(tmp_path):
     model = MODEL.replace("+ 80 gas_1", "- 10 gas_1")
     series = {"gas_{t}": [100] * 2, "shed_{t}": [0] * 2, "z": [7000] * 2, "over": [50] * 2}
@@ -107,7 +96,9 @@ def test_two_totals_of_free_costs_count_only_the_planned_periods(tmp_path):
         series |= {name: [200 * price] * 2, name + "_{t}": [100 * price] * 2}
     free = [f"{name}_{t} free" for name in ("fuel", "wear") for t in (1, 2)]
     model = "\n".join(["Min", "fuel + wear", "st", *rows, "Bounds", *free, "End"])
-    assert cost_of_the_second_period(tmp_path, model, series) == pytest.approx(70 * 100)
+    assert cost_of_the_second_period(
+        tmp_path, model, series, {"{cost}": "all_{cost}"}
+    ) == pytest.approx(70 * 100)
 
 
 def test_a_model_that_is_longer_than_the_horizon_keeps_its_water_value(tmp_path):
@@ -116,6 +107,11 @@ def test_a_model_that_is_longer_than_the_horizon_keeps_its_water_value(tmp_path)
     rows += [f"w{t}: lake_{t} - lake_{t - 1} + hydro_{t} = 0" for t in hours]
     costs = " + ".join(f"40 gas_{t}" for t in hours) + " - 100 lake_end"
     file = packed(
-        tmp_path, costs, [*rows, "e: lake_end - lake_16 = 0"], "lake_0 = 900", start=START
+        tmp_path,
+        costs,
+        [*rows, "e: lake_end - lake_16 = 0"],
+        "lake_0 = 900",
+        start=START,
+        totals={},
     )
     assert by_own_model(inputs(file, hour=0)).series["hydro_{t}"] == pytest.approx(0)

@@ -6,11 +6,18 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.validator import validate
 from tieline.study import InputError
 from tieline.study.model_file import read_area_source
 
 from tests.adapter.price_taker import HOUR_MS, PERIODS, START, by_own_model, inputs
+
+
+def lake(**fields):
+    return {"stores": {"lake_{t}": fields}}
+
+
+def opened_by(name):
+    return {"carried": {name: "lake_{t}"}}
 
 
 def model(folder, first_row, bounds="", inflow=0, more=(), sense="=", **fields):
@@ -32,6 +39,7 @@ def packed(folder, costs, rows, bounds="", **fields):
     (folder / "a.lp").write_text("\n".join(["Min", costs, "st", *rows, "Bounds", bounds, "End"]))
     file = {"solver": "model-file", "model_file": "a.lp", "exports": {"t": "out_{t}"}}
     file["shedding"] = {"shed_{t}": 1} if "shed_" in costs else {}
+    file["stores"] = ["lake_{t}"] if any("lake_" in row for row in rows) else []
     (path := folder / "a.json").write_text(json.dumps(file | {"typical_price": 60} | fields))
     return read_area_source(path).decode()
 
@@ -42,15 +50,17 @@ def water_on_the_second_day(file):
     return by_own_model(inputs(file, second, 3, hour=PERIODS)).series["hydro_{t}"].sum()
 
 
-@pytest.mark.parametrize("stores", [None, ["lake_{t}"]])
-def test_a_new_day_is_refused_if_its_constant_would_refill_a_store(tmp_path, stores):
-    with pytest.raises(InputError, match=r"start: is missing.*lake_\{t\}.*leaves 0"):
-        water_on_the_second_day(model(tmp_path, "= 500", stores=stores))
-
-
-def test_a_day_that_ends_at_its_opening_level_can_be_repeated(tmp_path):
-    file = model(tmp_path, "= 510", "lake_8 >= 500", inflow=10)
-    assert water_on_the_second_day(file) == pytest.approx(80)
+@pytest.mark.parametrize("sense", ["=", "<="])
+@pytest.mark.parametrize(
+    "limit", ["lake_{t} >= 0", "reserve_{t} - lake_{t} <= 0", "hydro_{t} - 9 lake_{t} <= 200"]
+)
+def test_a_lake_that_a_number_opens_is_not_refilled(tmp_path, sense, limit):
+    written = f"{sense} 2000", "", 0, hourly(limit), sense
+    with pytest.raises(InputError, match=r'stores.lake_\{t\}: .*\{"first_inflow": '):
+        inputs(model(tmp_path, *written), hour=0)
+    file = model(tmp_path, *written, **lake(first_inflow=0))
+    left = by_own_model(inputs(file, hour=0)).series["lake_{t}"][-1]
+    assert water_on_the_second_day(file) == pytest.approx(left)
 
 
 def test_an_opening_variable_takes_over_the_level_that_the_day_before_left(tmp_path):
@@ -80,7 +90,9 @@ def test_an_opening_variable_takes_over_although_a_row_sets_it(tmp_path):
 def test_a_level_at_the_beginning_of_its_period_takes_over_although_a_row_sets_it(tmp_path):
     rows = [*hourly("gas_{t} + hydro_{t} - out_{t} = 200"), "init: lake_1 = 2000"]
     rows += [f"w{t}: lake_{t + 1} + hydro_{t} - lake_{t} = 0" for t in range(1, 9)]
-    file = packed(tmp_path, " + ".join(f"80 gas_{t}" for t in range(1, 9)), rows)
+    file = packed(
+        tmp_path, " + ".join(f"80 gas_{t}" for t in range(1, 9)), rows, **lake(at="beginning")
+    )
     assert water_on_the_second_day(file) == pytest.approx(2000 - 8 * 200)
 
 
@@ -96,67 +108,22 @@ def test_a_declared_first_inflow_lets_a_new_day_go_on_from_what_was_left(
 ):
     """The constant is their sum, so without that word it could be any level with any inflow."""
     numbers = f"= {1000 + first}", f"lake_8 >= {left}", later
-    with pytest.raises(InputError, match=f"leaves {left}.*first_inflows"):
-        water_on_the_second_day(model(tmp_path, *numbers))
     declared = model(tmp_path, *numbers, first_inflows={"lake_{t}": first})
     assert water_on_the_second_day(declared) == pytest.approx(first + sum(later))
 
 
-def test_a_first_inflow_must_be_that_of_a_level(tmp_path):
-    with pytest.raises(InputError, match=r"first_inflows.gas_\{t\}: is no level"):
-        inputs(model(tmp_path, "= 500", first_inflows={"gas_{t}": 0}))
-
-
-def test_a_stored_plan_that_refilled_its_lake_can_still_be_read(tmp_path):
-    first = by_own_model(inputs(file := model(tmp_path, "= 500"), hour=0))
-    assert validate(replace(inputs(file, first, hour=PERIODS), stored=True), first).valid
-
-
-def test_an_unlisted_lake_that_may_spill_and_backs_a_reserve_is_not_refilled(tmp_path):
-    file = model(tmp_path, "<= 500", sense="<=", more=hourly("reserve_{t} - lake_{t} <= 0"))
-    with pytest.raises(InputError, match="leaves 0"):
-        water_on_the_second_day(file)
-
-
-def test_an_unlisted_lake_with_a_pump_of_fixed_speed_is_not_refilled(tmp_path):
-    rows = hourly("gas_{t} + hydro_{t} - 100 on_{t} - out_{t} = 200")
-    rows += ["w1: lake_1 + hydro_1 - 70 on_1 = 500"]
-    rows += [f"w{t}: lake_{t} + hydro_{t} - 70 on_{t} - lake_{t - 1} = 0" for t in range(2, 9)]
-    binaries = "Binary\n" + " ".join(f"on_{t}" for t in range(1, 9))
-    file = packed(tmp_path, " + ".join(f"80 gas_{t}" for t in range(1, 9)), rows, binaries)
-    with pytest.raises(InputError, match="leaves 0"):
-        water_on_the_second_day(file)
-
-
-def test_a_flood_in_another_hour_does_not_excuse_a_refill(tmp_path):
-    with pytest.raises(InputError, match="leaves 0"):
-        water_on_the_second_day(model(tmp_path, "= 120", inflow=[20, 500, 20, 20, 20, 20, 20]))
-
-
-@pytest.mark.parametrize(
-    ("limit", "left"), [("lake_{t} >= 200", 200), ("reserve_{t} - lake_{t} <= 0", 0)]
-)
-def test_a_limit_on_the_level_does_not_pass_for_the_opening(tmp_path, limit, left):
-    with pytest.raises(InputError, match=f"leaves {left}"):
-        water_on_the_second_day(model(tmp_path, "= 500", more=hourly(limit), stores=["lake_{t}"]))
-
-
-def test_a_lake_that_may_spill_is_not_refilled(tmp_path):
-    with pytest.raises(InputError, match="leaves 0"):
-        water_on_the_second_day(model(tmp_path, "<= 500", sense="<="))
-
-
-def test_a_ramp_with_a_reserve_does_not_pass_for_a_lake_that_may_spill(tmp_path):
-    ramps = [f"r{t}: gas_{t} + reserve_{t} - gas_{t - 1} <= 300" for t in range(2, 9)]
-    file = model(tmp_path, "= 510", "lake_8 >= 500", 10, ["r1: gas_1 + reserve_1 <= 333", *ramps])
-    assert water_on_the_second_day(file) == pytest.approx(80)
-
-
 @pytest.mark.parametrize(("bound", "rows"), [("opening = 500", []), ("", ["init: opening = 500"])])
 def test_a_fixed_variable_without_a_period_is_an_opening_too(tmp_path, bound, rows):
-    closed = model(tmp_path, "- opening = 10", bound, 10, [*rows, "final: lake_8 >= 500"])
+    closed = model(
+        tmp_path,
+        "- opening = 10",
+        bound,
+        10,
+        [*rows, "final: lake_8 >= 500"],
+        **opened_by("opening"),
+    )
     assert water_on_the_second_day(closed) == pytest.approx(80)
-    emptied = model(tmp_path, "- opening = 10", bound, 10, rows)
+    emptied = model(tmp_path, "- opening = 10", bound, 10, rows, **opened_by("opening"))
     assert water_on_the_second_day(emptied) == pytest.approx(80)
 
 
@@ -178,7 +145,7 @@ def test_levels_at_the_periods_beginnings_go_on_from_where_the_horizon_rolls_to(
 ):
     rows = hourly("gas_{t} + hydro_{t} - out_{t} = 200")
     rows += [f"w{t}: lake_{t + 1} + hydro_{t} - lake_{t} = 0" for t in range(1, 9)]
-    file = packed(tmp_path, DEAR_MORNING, rows, f"lake_1 = {mwh}")
+    file = packed(tmp_path, DEAR_MORNING, rows, f"lake_1 = {mwh}", **lake(at="beginning"))
     plan = by_own_model(inputs(file, hour=0))
     series = {n: row for n, row in plan.series.items() if not (is_old and "history/" in n)}
     later = half_a_horizon_later(file, replace(plan, series=series))
@@ -187,20 +154,20 @@ def test_levels_at_the_periods_beginnings_go_on_from_where_the_horizon_rolls_to(
 
 @pytest.mark.parametrize("opening", ["lake_0", "lake_init"])
 def test_a_running_sum_keeps_its_carried_opening_while_periods_pass(tmp_path, opening):
-    def file(start, bounds=""):
+    def file(start, bounds="", **fields):
         rows = hourly("gas_{t} + hydro_{t} - out_{t} = 200")
         for t in range(1, 9):
             rows += [f"w{t}: lake_{t} {''.join(f'+ hydro_{s + 1} ' for s in range(t))} {start}"]
-        return packed(tmp_path, DEAR_MORNING, rows, bounds, stores=["lake_{t}"])
+        return packed(tmp_path, DEAR_MORNING, rows, bounds, **fields)
 
-    carried = file(f"- {opening} = 0", f"{opening} = 1300")
+    carried = file(f"- {opening} = 0", f"{opening} = 1300", **opened_by(opening), **lake(mwh=1))
     first = by_own_model(inputs(carried, hour=0))
     for base in first, half_a_horizon_later(carried, first):
         assert half_a_horizon_later(carried, base, 2).series["hydro_{t}"].sum() == pytest.approx(
             500
         )
-    with pytest.raises(InputError, match="leaves 500"):
-        half_a_horizon_later(file("= 1300"), first, 2)
+    by_number = half_a_horizon_later(file("= 1300", **lake(mwh=1, first_inflow=0)), first, 2)
+    assert by_number.series["hydro_{t}"].sum() == pytest.approx(500)
 
 
 @pytest.mark.parametrize(
@@ -230,33 +197,6 @@ def test_a_row_still_sets_a_constant_in_an_intraday_run(tmp_path, is_new):
     assert by_own_model(inputs(file(50), first, 4)).series["hydro_{t}"][4:] == pytest.approx(50)
 
 
-@pytest.mark.parametrize(("share", "left"), [(0.5, 500), (1, 1000)])
-def test_a_capacity_is_not_taken_for_the_opening(tmp_path, share, left):
-    def file(final):
-        bounds = f"size = 1000\nlake_8 >= {final}"
-        return model(tmp_path, f"- {share} size = 0", bounds, more=hourly("lake_{t} - size <= 0"))
-
-    assert water_on_the_second_day(file(left)) == pytest.approx(0)
-    if share < 1:
-        with pytest.raises(InputError, match="leaves 100"):
-            water_on_the_second_day(file(100))
-    else:  # The first balance takes over what was left, and the capacity stays.
-        plan = by_own_model(inputs(file(100), hour=0))
-        for first in 0, 3:
-            plan = by_own_model(inputs(file(40), plan, first, hour=PERIODS))
-            assert plan.series["hydro_{t}"].sum() == pytest.approx(100 - 40)
-            assert plan.series["size"] == pytest.approx(1000)
-
-
-def test_an_output_behind_an_angle_is_no_level(tmp_path):
-    rows = [*hourly("gas_{t} + 10 angle_{t} - out_{t} = 100"), "r1: coal_1 + reserve_1 <= 300"]
-    rows += [f"s{t}: coal_{t} - spill_{t} - 10 angle_{t} = 100" for t in range(1, 9)]
-    rows += [f"r{t}: coal_{t} + reserve_{t} - coal_{t - 1} <= 70" for t in range(2, 9)]
-    file = packed(tmp_path, DEAR_MORNING, rows)
-    plan = by_own_model(inputs(file, by_own_model(inputs(file, hour=0)), hour=PERIODS))
-    assert plan.series["gas_{t}"] == pytest.approx(0)
-
-
 def test_a_model_with_a_start_has_the_last_word_on_its_units(tmp_path):
     def file(start):
         return model(
@@ -266,3 +206,17 @@ def test_a_model_with_a_start_has_the_last_word_on_its_units(tmp_path):
     first = by_own_model(inputs(file(START), hour=0))
     plan = by_own_model(inputs(file("2090-01-01T08:00Z"), first, hour=PERIODS))
     assert plan.series["gas_0"] == pytest.approx(0)
+
+
+@pytest.mark.parametrize("share", [0.5, 1])
+def test_a_capacity_that_opens_a_lake_stays_if_the_file_says_so(tmp_path, share):
+    def file(final):
+        stated = lake(first_inflow=0) | {"carried": {"size": "as_stated"}}
+        bounds, rows = f"size = 1000\nlake_8 >= {final}", hourly("lake_{t} - size <= 0")
+        return model(tmp_path, f"- {share} size = 0", bounds, more=rows, **stated)
+
+    plan = by_own_model(inputs(file(100), hour=0))
+    for first in 0, 3:
+        plan = by_own_model(inputs(file(40), plan, first, hour=PERIODS))
+        assert plan.series["hydro_{t}"].sum() == pytest.approx(100 - 40)
+        assert plan.series["size"] == pytest.approx(1000)

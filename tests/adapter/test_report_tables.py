@@ -11,6 +11,7 @@ from tieline.v1.worker_pb2 import GetInputsResponse
 
 from tests.adapter.price_taker import PERIODS, by_own_model, inputs
 from tests.adapter.test_model_new_days import FROM_THE_SECOND, valley
+from tests.adapter.test_openings import lake
 
 pytest.importorskip("pypsa", reason="`make test` installs it")
 
@@ -44,7 +45,7 @@ def test_a_networks_levels_are_listed_and_its_counters_are_not():
 
 def test_levels_that_are_numbered_by_beginnings_are_shown_at_the_ends(tmp_path):
     rows = ["w1: lake_2 + hydro_1 = 1500", *FROM_THE_SECOND]
-    report = report_of(valley(tmp_path, rows, stores=["lake_{t}"]))
+    report = report_of(valley(tmp_path, rows, **lake(at="beginning")))
     assert report.levels["lake_{t}"] == pytest.approx(
         1500 - report.plan.series["hydro_{t}"].cumsum()
     )
@@ -52,7 +53,7 @@ def test_levels_that_are_numbered_by_beginnings_are_shown_at_the_ends(tmp_path):
 
 def test_a_final_level_that_is_a_number_is_shown(tmp_path):
     rows = ["w1: lake_2 + hydro_1 = 1500", *FROM_THE_SECOND[:-1], "w8: hydro_8 - lake_8 = -700"]
-    report = report_of(valley(tmp_path, rows, stores=["lake_{t}"]))
+    report = report_of(valley(tmp_path, rows, **lake(at="beginning", last_inflow=0)))
     assert report.levels["lake_{t}"][-1] == pytest.approx(700)
 
 
@@ -63,16 +64,16 @@ def lake_by_its_ends(inflows, final):
 
 
 @pytest.mark.parametrize("final", [0, 900])
-def test_such_a_level_is_told_from_an_inflow_that_all_periods_share(tmp_path, final):
+def test_such_a_level_is_told_from_the_stated_inflow(tmp_path, final):
     rows = lake_by_its_ends([10] * PERIODS, final)
-    report = report_of(valley(tmp_path, rows, stores=["lake_{t}"]))
+    report = report_of(valley(tmp_path, rows, **lake(last_inflow=10)))
     drawn = report.plan.series["hydro_{t}"].cumsum() - 10 * np.arange(1, 9)
     assert report.levels["lake_{t}"] == pytest.approx([*(1500 - drawn[:-1]), final])
 
 
-def test_such_a_level_is_not_known_beside_inflows_that_vary(tmp_path):
+def test_such_a_level_is_not_known_unless_the_inflow_is_stated(tmp_path):
     rows = lake_by_its_ends(range(PERIODS), 900)
-    levels = report_of(valley(tmp_path, rows, stores=["lake_{t}"])).levels["lake_{t}"]
+    levels = report_of(valley(tmp_path, rows, **lake())).levels["lake_{t}"]
     assert np.isnan(levels).tolist() == [False] * 7 + [True]
 
 
@@ -93,34 +94,16 @@ def test_such_a_level_is_found_by_the_last_periods_own_coefficients(tmp_path, ba
         level, rest = (f"{new} lake_{t + 1}", 10) if t < 8 else ("", 10 - 700)
         rows += [f"w{t}: {level} - {old} lake_{t} + {flow} hydro_{t} = {new * rest}"]
         rows += [f"head{t}: hydro_{t} - 0.5 lake_{t} <= 0"]
-    file = valley(tmp_path, rows, stores=["lake_{t}"])
+    file = valley(tmp_path, rows, **lake(at="beginning", last_inflow=10, mwh=1))
     assert report_of(file).levels["lake_{t}"][-1] == pytest.approx(700)
     second = by_own_model(inputs(file, by_own_model(inputs(file, hour=0)), hour=PERIODS))
     assert second.series["lake_{t}"][0] == pytest.approx(700)
 
 
-@pytest.mark.parametrize("capacity", ["<= 1500", "- size <= 0", "- size_{t} <= 0"])
-@pytest.mark.parametrize("final", [1500, 700])
-def test_what_a_full_lake_spills_is_not_in_such_a_level(tmp_path, final, capacity):
-    """It is full as the last period begins, and gets 300 MWh of which it can use 150 at most."""
-    rows = [f"w{t}: lake_{t + 1} - lake_{t} + hydro_{t} <= 300" for t in range(1, 8)]
-    rows += [
-        f"w8: hydro_8 - lake_8 <= {300 - final}",
-        "open: lake_1 = 1500",
-        "full: lake_8 >= 1500",
-    ]
-    rows += [f"size{t}: lake_{t} {capacity.format(t=t)}" for t in range(2, 9)]
-    rows += [f"built{t}: size_{t} = 1500" for t in range(1, 9)]
-    rows += ["late: hydro_8 <= 150", "built: size = 1500"]
-    file = valley(tmp_path, rows, stores=["lake_{t}"])
-    assert report_of(file).levels["lake_{t}"][-1] == pytest.approx(1500)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue B532: no plan has that level"
-)
 def test_such_a_level_is_shown_where_a_day_has_ended_within_the_kept_periods(tmp_path):
     rows = ["open: lake_1 = 1500", "w1: lake_2 + hydro_1 - lake_1 = 0", *FROM_THE_SECOND[:-1]]
-    file = valley(tmp_path, [*rows, "w8: hydro_8 - lake_8 = -700"], stores=["lake_{t}"])
+    file = valley(
+        tmp_path, [*rows, "w8: hydro_8 - lake_8 = -700"], **lake(at="beginning", last_inflow=0)
+    )
     report = report_of(file, by_own_model(inputs(file, hour=0)), 4, hour=4)
     assert report.levels["lake_{t}"][3] == pytest.approx(700)

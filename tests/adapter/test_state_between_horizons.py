@@ -1,11 +1,10 @@
 """A new horizon must begin from a state that the plant can have reached."""
 
 import pytest
-from tieline.study import InputError
 
 from tests.adapter.price_taker import PERIODS, START, by_built_in_solver, by_own_model, inputs
 from tests.adapter.test_lapses import network
-from tests.adapter.test_openings import hourly, model, water_on_the_second_day
+from tests.adapter.test_openings import hourly, model
 from tests.catalogue.handmade import unit_document
 
 GAP_HOURS = 1
@@ -60,19 +59,11 @@ def test_a_cold_unit_gives_no_more_than_it_can_reach_in_a_gap(file):
     assert after <= 2 + 1 * GAP_HOURS + 1e-3
 
 
-def test_unlisted_lakes_are_not_refilled_because_a_row_adds_them_up(tmp_path):
-    rows = ["u1: tarn_1 + feed_1 <= 300"]
-    rows += [f"u{t}: tarn_{t} + feed_{t} - tarn_{t - 1} <= 0" for t in range(2, PERIODS + 1)]
-    rows += hourly("stored_{t} - lake_{t} - tarn_{t} = 0")
-    with pytest.raises(InputError, match="leaves 0"):
-        water_on_the_second_day(model(tmp_path, "<= 500", sense="<=", more=rows))
-
-
 def test_a_dated_cycle_takes_over_an_opening_that_its_capacity_limits(tmp_path):
     first = by_own_model(inputs(model(tmp_path, "= 70", "lake_8 = 70", start=START), hour=0))
     rows = [*hourly("lake_{t} - size <= 0"), "cycle: lake_8 - lake_init = 0"]
     rows += ["full: lake_init - size <= 0"]
-    fields = {"start": "2090-01-01T08:00Z", "stores": ["lake_{t}"]}
+    fields = {"start": "2090-01-01T08:00Z", "carried": {"lake_init": "lake_{t}"}}
     tomorrow = model(tmp_path, "- lake_init = 0", "size = 1000", more=rows, **fields)
     series = by_own_model(inputs(tomorrow, first, hour=PERIODS)).series
     assert series["lake_{t}"][0] + series["hydro_{t}"][0] == pytest.approx(70)

@@ -163,15 +163,11 @@ def test_what_has_no_status_rises_from_zero_after_an_outage_in_the_gap(solve, ba
     assert solve(later, price).flows_mw["t"][0] == pytest.approx(mw)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue W476: after a gap a model file's units are as it states",
-)
 def test_a_model_files_unit_stays_as_it_was_through_a_short_gap(tmp_path):
     ramps = [f"r{t}: gas_{t - 1} - gas_{t} <= 25" for t in range(1, 9)]
 
     def file(**fields):
+        fields["carried"] = {"gas_0": {"from": "gas_{t}", "in_a_gap": {"moves_by": 25}}}
         return model(tmp_path, "- lake_0 = 0", "lake_0 = 9000\ngas_0 = 200", more=ramps, **fields)
 
     first = by_own_model(inputs(file(start="2089-12-31T23:00Z"), hour=-1))

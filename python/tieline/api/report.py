@@ -15,9 +15,9 @@ from tieline.area.explain.account import Account
 from tieline.area.explain.congestion import Congestion, congestion
 from tieline.area.explain.published import Published
 from tieline.area.validator.cost import shortage_cost
-from tieline.common.solver_interface import CLOSING, HISTORY
+from tieline.common.solver_interface import HISTORY
 from tieline.study import AreaFile, model_file, parse_area
-from tieline.study.own_file import HasFinalNumbers, OwnFile
+from tieline.study.own_file import ListsStores, OwnFile
 from tieline.v1.border_pb2 import EndPrices
 from tieline.v1.explanation_pb2 import OwnVersion
 from tieline.v1.gateway_pb2 import GetPlanResponse
@@ -67,14 +67,11 @@ class Report(Account):
         if isinstance(file, OwnFile):
             for name, series in file.level_series().items():
                 if series in plan.series:
-                    levels[name] = plan.series.get(CLOSING + series, plan.series[series])
+                    levels[name] = plan.series[series]
+            if file.solver == model_file.SOLVER:
+                engine = self._inputs.own_solver()
+                levels |= engine.levels(plan.series) if isinstance(engine, ListsStores) else {}
         columns = {name: mwh.tolist() for name, mwh in levels.items()}
-        if columns and isinstance(file, OwnFile) and file.solver == model_file.SOLVER:
-            engine = self._inputs.own_solver()
-            assert isinstance(engine, HasFinalNumbers)
-            for name, mwh in columns.items():
-                if (final_mwh := engine.final_number(name, plan.series)) is not None:
-                    mwh[-1] = final_mwh
         return self.schedule.table(columns, "store")
 
     @cached_property

@@ -79,6 +79,7 @@ def _possible(verdict: Verdict, bound: float | None, most_penalty: float) -> Alo
     least_cost = (
         bound - max(most_penalty, verdict.penalty) if bound is not None and is_of_use else None
     )
+    least_cost = None if least_cost is None else least_cost + verdict.constant
     return Alone(Finding.POSSIBLE, verdict.paid_cost, least_cost)
 
 
@@ -93,7 +94,8 @@ def _ask_own_solver(inputs: AreaInputs, most_penalty: float) -> Alone:
         return Alone(Finding.UNKNOWN)
     verdict = validate(inputs, answer.plan)
     if not _serves(verdict, most_penalty):
-        return Alone(Finding.UNKNOWN, None, answer.bound)
+        bound = None if answer.bound is None else answer.bound + verdict.constant
+        return Alone(Finding.UNKNOWN, None, bound)
     return _possible(verdict, answer.bound, most_penalty)
 
 

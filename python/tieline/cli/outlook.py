@@ -208,8 +208,8 @@ def _periods_of(name: str, file: OwnFile) -> int:
     if file.solver != model_file.SOLVER:
         lengths = filter(None, list_lengths(usual_values.without_them(file.document)))
         return (min if file.solver == "pypsa" else max)(lengths, default=0)
+    from tieline.adapter.model_file.file import ModelFile
     from tieline.adapter.model_file.reading import read_model
-    from tieline.adapter.model_file.solver import ModelFile
 
     def count(document: dict[str, Any]) -> int:
         model = ModelFile.from_document(document)

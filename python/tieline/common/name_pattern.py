@@ -4,25 +4,28 @@ import re
 from collections.abc import Iterable, Iterator
 
 PERIOD = "{t}"  # takes the place of the period's number in the name of a model file's series
-_PLACEHOLDER = re.compile(r"\{(?!t\})([A-Za-z]\w*)\}", re.ASCII)
+NEGATIVE = "{-t}"  # and this that of a number whose minus sign the name has lost
+_PLACEHOLDER = re.compile(r"(\{(?!t\})(?:[A-Za-z]\w*|-t)\})", re.ASCII)
 
 
 def matches(pattern: str, names: Iterable[str]) -> Iterator[tuple[str, dict[str, str]]]:
     """Each name that fits, with the text for which each placeholder stands."""
-    expression, seen = "", set()
-    for place, part in enumerate(_PLACEHOLDER.split(pattern)):
-        if place % 2 == 0:
-            expression += re.escape(part)
+    parts = _PLACEHOLDER.split(pattern)
+    expression, seen = re.escape(parts[0]), list[str]()
+    for placeholder, text in zip(parts[1::2], parts[2::2], strict=True):
+        if placeholder in seen:
+            expression += f"(?:\\{seen.index(placeholder) + 1})"
         else:
-            expression += f"(?P={part})" if part in seen else f"(?P<{part}>[^{{}}]+)"
-            seen.add(part)
-    found = map(re.compile(expression).fullmatch, names)
-    return ((match[0], match.groupdict()) for match in found if match)
+            expression += "([0-9]+)" if placeholder == NEGATIVE else "([^{}]+)"
+            seen.append(placeholder)
+        expression += re.escape(text)
+    for match in filter(None, map(re.compile(expression).fullmatch, names)):
+        yield match[0], dict(zip(seen, match.groups(), strict=True))
 
 
-def has_placeholder(pattern: str) -> bool:
-    return bool(_PLACEHOLDER.search(pattern))
+def placeholders(pattern: str) -> int:
+    return len(_PLACEHOLDER.findall(pattern))
 
 
 def filled(pattern: str, texts: dict[str, str]) -> str:
-    return _PLACEHOLDER.sub(lambda match: texts.get(match[1], match[0]), pattern)
+    return _PLACEHOLDER.sub(lambda match: texts.get(match[0], match[0]), pattern)

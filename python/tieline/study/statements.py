@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple, Protocol, TypeVar, runtime_checkable
 
 from tieline.common.known_fields import suggestion
-from tieline.common.name_pattern import has_placeholder, matches
+from tieline.common.name_pattern import matches, placeholders
 from tieline.study.errors import FieldError
 from tieline.study.fields import Model, Positive
 
@@ -82,14 +82,14 @@ def check_fits(
 def expanded(
     stated: Mapping[str, Value], names: Collection[str], key: str
 ) -> dict[str, tuple[Value, dict[str, str]]]:
-    """A statement by name, with its placeholders' texts. A plain name overrules a pattern."""
+    """A statement by name, with its placeholders' texts. That with the fewest of them counts."""
     found: dict[str, tuple[Value, dict[str, str]]] = {}
-    for pattern, value in stated.items():
-        if pattern in names:
-            found[pattern] = value, {}
-        elif has_placeholder(pattern):
-            fitting = {n: (value, texts) for n, texts in matches(pattern, names) if n not in stated}
-            for name in sorted(fitting.keys() & found.keys()):
+    counts: dict[str, int] = {}
+    for pattern in sorted(stated, key=placeholders):
+        count = 0 if pattern in names else placeholders(pattern)
+        for name, texts in matches(pattern, names if count else [pattern] * (pattern in names)):
+            if counts.get(name) == count:
                 raise FieldError(f"fits {name}, as another pattern does", key, pattern)
-            found |= fitting
+            found.setdefault(name, (stated[pattern], texts))
+            counts.setdefault(name, count)
     return found

@@ -31,6 +31,7 @@ class Draft:
     """Every method that can fail is told the line that it is for."""
 
     maximise: bool = False
+    constant: float = 0.0  # of the objective
     variables: dict[str, int] = field(default_factory=dict)
     rows: list[str] = field(default_factory=list)
     integers: set[int] = field(default_factory=set)
@@ -61,6 +62,11 @@ class Draft:
             values.append(coefficient)
             rows.append(row)
             variables.append(variable)
+
+    def add_constant(self, line: int, constant: float) -> None:
+        if not abs(constant) < _INFINITE:
+            raise LineError(line, f"the objective's constant {constant:g} is too large")
+        self.constant += constant
 
     def limit(self, line: int, row: int, lower: float, upper: float) -> None:
         lower, upper = _or_infinite(lower), _or_infinite(upper)

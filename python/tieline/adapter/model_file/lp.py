@@ -71,7 +71,7 @@ class _Reader:
             raise self._unexpected("Minimize or Maximize")
         self._draft.maximise = self._take().text == "maximise"
         self._skip("label")
-        self._sum(None)
+        self._draft.add_constant(self._next.line, self._sum(None)[0])
         statements: dict[str, Callable[[], None]] = {
             "constraints": self._constraint,
             "bounds": self._bound,

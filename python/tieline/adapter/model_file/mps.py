@@ -75,6 +75,8 @@ class _Reader:
         if self._objective and self._kinds.get(self._objective) != "N":
             raise self._error(f"OBJNAME names {self._objective}, which is no row of kind N")
         draft.maximise = bool(self._maximise)
+        side, line = self._sides["RHS"].get(self._objective, (0, 0))
+        draft.add_constant(line, -side)
         for name, row in self._rows.items():
             kind, (side, line) = self._kinds[name], self._sides["RHS"].get(name, (0, 0))
             width, line = self._sides["RANGES"].get(name, (0 if kind == "E" else inf, line))

@@ -23,6 +23,7 @@ class NamedMatrix:
     rows: list[str]
     # The variables of each series by the number in their names, such as 3 in `gas_mw(3)`.
     numbered: dict[str, dict[int, int]]
+    constant: float  # of the costs
 
 
 @lru_cache(maxsize=4)  # every check of a plan reads the area's file again
@@ -32,7 +33,8 @@ def read_model(name: str, packed: str, period_pattern: str) -> NamedMatrix:
     names = [re.sub(r"(?<=\))#\d+$", "", variable) for variable in draft.variables]
     if len(set(names)) < len(names):
         raise FieldError(f"{name} must give each variable a name of its own", "model_file")
-    return NamedMatrix(matrix, names, draft.rows, _numbered(names, period_pattern))
+    constant = -draft.constant if draft.maximise else draft.constant
+    return NamedMatrix(matrix, names, draft.rows, _numbered(names, period_pattern), constant)
 
 
 def _read(name: str, packed: str) -> tuple[Draft, Matrix]:

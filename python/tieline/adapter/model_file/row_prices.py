@@ -1,5 +1,7 @@
 """The duals of a model's rows at a published plan."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from tieline.adapter.matrix import ABSENT, Matrix
@@ -10,6 +12,17 @@ from tieline.solvers.money import money_unit
 from tieline.solvers.program import Program
 
 _NOISE_IN_PRICES = 1e-7
+
+
+def as_planned(matrix: Matrix, values: Floats, tolerances: Floats) -> Matrix:
+    """A stored file may not say what its plan took over from the day before. The plan shows it."""
+    is_moved = (values < matrix.lower - tolerances) | (values > matrix.upper + tolerances)
+    lower, upper = (np.where(is_moved, values, x) for x in (matrix.lower, matrix.upper))
+    sums = matrix.rows @ values
+    off = sums - sums.clip(matrix.row_lower, matrix.row_upper)
+    off *= abs(off) > abs(matrix.rows) @ tolerances
+    limits = {"row_lower": matrix.row_lower + off, "row_upper": matrix.row_upper + off}
+    return replace(matrix, lower=lower, upper=upper, **limits)
 
 
 def row_duals(

@@ -29,11 +29,12 @@ class Verdict:
     violations: tuple[Violation, ...]
     cost: float | None  # of the periods from `from_period` on; None if the plan is malformed
     missed: Mapping[str, Miss] = field(default_factory=dict)  # `cost` includes their penalties
+    constant: float = 0.0  # what every plan pays besides. It must not widen a relative gap.
 
     @property
     def paid_cost(self) -> float | None:
         """What people are shown: the cost without the penalties, which nobody pays."""
-        return None if self.cost is None else self.cost - self.penalty
+        return None if self.cost is None else self.cost - self.penalty + self.constant
 
     @property
     def penalty(self) -> float:
@@ -57,8 +58,8 @@ def validate(inputs: AreaInputs, plan: Plan) -> Verdict:
         return Verdict(tuple(findings.violations), None)
     check_past(findings, inputs, plan)
     if inputs.own:
-        cost, missed = check_own(findings, inputs, plan)
-        return Verdict(tuple(findings.violations), cost, missed)
+        cost, missed, constant = check_own(findings, inputs, plan)
+        return Verdict(tuple(findings.violations), cost, missed, constant)
     check_units(findings, inputs, plan)
     check_stores(findings, inputs, plan)
     check_system(findings, inputs, plan)

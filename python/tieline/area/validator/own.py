@@ -5,6 +5,7 @@ The ties and the past are checked here, and the area's own rules by the operator
 
 from collections.abc import Mapping
 from copy import deepcopy
+from typing import Protocol, runtime_checkable
 
 import numpy as np
 
@@ -18,10 +19,18 @@ from tieline.common.time_limit import interrupted_if_hung
 from tieline.external.engine import NoProgramError
 
 
+@runtime_checkable
+class HasConstantCost(Protocol):
+    """An own solver whose `cost` leaves out what every plan pays alike."""
+
+    def constant_cost(self) -> float: ...
+
+
 def check_own(
     findings: Findings, inputs: AreaInputs, plan: Plan
-) -> tuple[float | None, Mapping[str, Miss]]:
-    """Return the plan's cost, unless it is not a plan for this file at all, and its misses."""
+) -> tuple[float | None, Mapping[str, Miss], float]:
+    """Return the plan's cost, unless it is not a plan for this file at all, its misses, and
+    the constant that comes on top."""
     solver, start = inputs.own_solver(), inputs.brief.from_period
     check_flows(findings, inputs, plan)
     exports_mw = {}
@@ -41,10 +50,11 @@ def check_own(
             cost = float(solver.cost(deepcopy(dispatch)))
         if not np.isfinite(cost):
             findings.add("own", "", f"its cost is {cost}")
-        return cost, solver.missed_levels(dispatch) if isinstance(solver, HasLevels) else {}
+        missed = solver.missed_levels(dispatch) if isinstance(solver, HasLevels) else {}
+        return cost, missed, solver.constant_cost() if isinstance(solver, HasConstantCost) else 0.0
     except NoProgramError:
         findings.add("own", "", "only its external program can check this plan")
-        return None, {}
+        return None, {}, 0.0
     except KeyError as error:  # as when the file has gained a unit since the plan was made
         findings.add("missing", f"series/{error.args[0]}", "is missing")
-        return None, {}
+        return None, {}, 0.0
