@@ -34,13 +34,10 @@ class System(NamedTuple):
     def random(cls, rng):
         units = {}
         for name in "ab":
-            low, ramp, times = (
-                rng.choice([20, 50]),
-                rng.choice([15, 40]),
-                rng.choices([1, 2, 4], k=2),
-            )
+            low, ramp = rng.choice([20, 50]), rng.choice([15, 40])
+            up, down = rng.choices([1, 2, 4], k=2)
             before = rng.choice([0, rng.randint(low, 200)])
-            units[name] = Unit(low, 200, ramp, low + 10, *times, rng.uniform(35, 65), before)
+            units[name] = Unit(low, 200, ramp, low + 10, up, down, rng.uniform(35, 65), before)
         return cls(units, *([rng.randint(5, most) for _ in range(PERIODS)] for most in (200, 40)))
 
 

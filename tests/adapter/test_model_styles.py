@@ -29,7 +29,8 @@ def story(rng):
 
 def run_through(seed, file_of, solve):
     """The net cost, exports and shed load of each run."""
-    plan, outages = None, {"a": [], "b": []}
+    plan = None
+    outages: dict[str, list[dict[str, int]]] = {"a": [], "b": []}
     system, runs = System.random(Random(seed)), [*story(Random(seed))]
     start = (datetime.fromisoformat(START) + timedelta(hours=runs[0][0])).isoformat()
     for hour, first, prices, tripped in runs:

@@ -15,6 +15,7 @@ from tieline.study.grid_file import path_of
 from tieline.study.own_file import Start
 from tieline.study.patch_start import check_same_start, is_dated_by_its_file
 from tieline.study.placing import place
+from tieline.study.statements import check_stated
 from tieline.study.times import DAY_MS, MS, time_text, unix_ms
 from tieline.v1.border_pb2 import Brief, Tie
 from tieline.v1.coordinator_pb2 import ListTieOutagesResponse, TieSeries
@@ -82,6 +83,8 @@ class Outlook:
                 self._add_file(source.name, file, horizon)
             if horizon.from_period < horizon.periods:
                 _check_reach(area, file, horizon)
+            if isinstance(file, OwnFile):
+                _check_stated(source.name, file, horizon, _ties_of(area, listed))
         except InputError as error:
             self.obstacles.append(f"a run would be refused: {error}")
             return
@@ -151,6 +154,17 @@ def _check_for_program(name: str, document: dict[str, Any], horizon: Brief) -> N
     check_for_program(
         name, validated(partial(AreaFile.over, periods=horizon.periods), document, name)
     )
+
+
+def _check_stated(name: str, file: OwnFile, horizon: Brief, ties: list[Tie]) -> None:
+    """A file that was loaded by an earlier release may lack what runs now need."""
+    undated = Brief(periods=horizon.periods, period_ms=horizon.period_ms, ties=ties)
+
+    def check(document: dict[str, Any]) -> None:
+        engine = file.check(undated) if file.solver == model_file.SOLVER and ties else None
+        check_stated(document, engine, has_times=bool(horizon.start_unix_ms))
+
+    validated(check, file.document, name)
 
 
 def _check_reach(area: str, file: AreaFile | OwnFile, horizon: Brief) -> None:

@@ -212,7 +212,8 @@ def _facts(found: Report, *, with_alone: bool) -> dict[str, object]:
         "from_period": found.from_period,
         "cost": _known(found.cost),
         "shed_mwh": shed_mwh,
-        "reserve_short_mwh": found.shortage_mwh("reserve_short_mw"),
+        # An own solver's series do not say which of them is a lack of reserve.
+        "reserve_short_mwh": None if found.plan.series else found.shortage_mwh("reserve_short_mw"),
         "overload_mwh": found.shortage_mwh("overload_mw"),
         "shortage_cost": None if sheds_at_own_price else found.shortage_cost,
         "income": _known(found.income),

@@ -32,6 +32,8 @@ class Carried:
         self, shape: Shape, stated: Mapping[str, Carry], levels: Mapping[str, Level]
     ) -> None:
         self._shape, self._levels = shape, levels
+        numbered = shape.named.numbered.items()
+        self._whole_series = {name for name, each in numbered if {*shape.numbers} <= each.keys()}
         series = {key: carry for key, carry in stated.items() if PERIOD in key}
         check_fits(series, shape.named.numbered, _KEY)
         whole = {n: c for n, (c, _) in expanded(series, shape.named.numbered, _KEY).items()}
@@ -77,6 +79,8 @@ class Carried:
             lag = first + shift - shape.number_of.get(variable, first)
         elif NEGATIVE in texts:
             lag = first + shift + int(texts[NEGATIVE])
+        elif shape.names[variable] in self._whole_series:
+            raise FieldError(f"belongs to the series {shape.names[variable]}", _KEY, name)
         if lag < 1 or lag != (carry.lag or lag):
             raise FieldError(f"is {lag} periods before the first, by its number", _KEY, name)
         members = [*shape.named.numbered.get(series, {}).values()] or [shape.index[series]]

@@ -45,8 +45,8 @@ class Level:
 
     @cached_property
     def chain(self) -> dict[int, int]:
-        """By period, a row that leads from the level before to its own."""
-        return {n: rows[0] for n in self._shape.numbers if (rows := self.balances(n))}
+        """By period after the first, a row that leads from the level before to its own."""
+        return {n: rows[0] for n in self._shape.numbers[1:] if (rows := self.balances(n))}
 
     @cached_property
     def cycle(self) -> list[int]:
@@ -113,8 +113,6 @@ class Level:
         # A level at the end may have flows that lag, and an opening that only `carried` shows.
         if self.shift and self._by_flows() == "end":
             raise FieldError("is contradicted by the balances, which show the end", *path, "at")
-        if stated.mwh and (best := max(self._outlets(), default=0)) > 1.01 * stated.mwh:
-            raise FieldError(f"is below the {best:g} that an outlet gives", *path, "mwh")
 
     def doubts(self) -> Iterator[tuple[str, str]]:
         """Each field whose default is not shown to fit, with a value or what it stands for."""
