@@ -79,7 +79,7 @@ class Carried:
             lag = first + shift - shape.number_of.get(variable, first)
         elif NEGATIVE in texts:
             lag = first + shift + int(texts[NEGATIVE])
-        elif shape.names[variable] in self._whole_series:
+        elif shape.names[variable] in self._whole_series and shape.number_of[variable] != first:
             raise FieldError(f"belongs to the series {shape.names[variable]}", _KEY, name)
         if lag < 1 or lag != (carry.lag or lag):
             raise FieldError(f"is {lag} periods before the first, by its number", _KEY, name)

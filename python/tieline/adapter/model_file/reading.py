@@ -16,7 +16,7 @@ from tieline.study.errors import FieldError
 from tieline.study.model_file import unpack
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class NamedMatrix:
     matrix: Matrix
     variables: list[str]

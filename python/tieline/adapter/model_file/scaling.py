@@ -5,6 +5,7 @@ beside flows in watts would never empty. See journal/stated-meaning.md.
 """
 
 from dataclasses import replace
+from functools import lru_cache
 
 import numpy as np
 from scipy import sparse
@@ -12,6 +13,7 @@ from scipy.sparse.linalg import lsqr
 
 from tieline.adapter.matrix import Matrix
 from tieline.adapter.model_file.shape import Shape
+from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Floats
 from tieline.study.errors import FieldError
 
@@ -22,6 +24,7 @@ _NEGLIGIBLE_MW = 1e-3
 _REWEIGHTINGS = 4
 
 
+@lru_cache(maxsize=4)
 def units_of(shape: Shape) -> Floats:
     """For each variable, how much of it goes with a MW. Exports and whole numbers have 1.
 
@@ -62,6 +65,11 @@ def scaled(matrix: Matrix, units: Floats) -> tuple[Matrix, Floats]:
     rows = sparse.csr_array(sparse.diags_array(1 / divisors) @ rows)
     lower, upper = matrix.row_lower / divisors, matrix.row_upper / divisors
     return replace(matrix, rows=rows, row_lower=lower, row_upper=upper), divisors
+
+
+def tolerances_for(units: Floats) -> Floats:
+    """A large unit may have been rounded up, and that must not loosen the check."""
+    return TOLERANCE_MW * np.where(units > 1, units / np.sqrt(_STEP), units)
 
 
 def check_small_coefficients(shape: Shape, units: Floats) -> None:

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 from dataclasses import replace
-from functools import cached_property
+from functools import cached_property, lru_cache
 
 import numpy as np
 
@@ -25,7 +25,12 @@ from tieline.adapter.model_file.objective import (
 from tieline.adapter.model_file.questions import questions
 from tieline.adapter.model_file.reading import read_model
 from tieline.adapter.model_file.row_prices import as_planned, row_duals
-from tieline.adapter.model_file.scaling import check_small_coefficients, scaled, units_of
+from tieline.adapter.model_file.scaling import (
+    check_small_coefficients,
+    scaled,
+    tolerances_for,
+    units_of,
+)
 from tieline.adapter.model_file.shape import Shape
 from tieline.adapter.model_file.stores import Level, stated_stores
 from tieline.area.engines.own.model import INTEGER_TOLERANCE
@@ -38,6 +43,8 @@ from tieline.common.engine_error import EngineError
 from tieline.common.solver_interface import CLOSING, HISTORY
 from tieline.study.errors import FieldError
 from tieline.study.statements import Question, shedding_among
+
+_shape_of = lru_cache(maxsize=4)(Shape)  # Every check of a plan opens the model again.
 
 
 class ModelFileSolver(Solver):
@@ -62,6 +69,7 @@ class ModelFileSolver(Solver):
         )
         self._check_big_ms()
         self._typical_per_mwh: float | None = None  # set if final levels give way
+        self._ignores_levels, self._most = False, dict[str, Floats]()
 
         matrix = shape.matrix
         binaries = {v for v in shape.integers if matrix.lower[v] >= 0 and matrix.upper[v] <= 1}
@@ -81,7 +89,7 @@ class ModelFileSolver(Solver):
 
     def violations(self, dispatch: Dispatch) -> Iterator[str]:
         matrix, values, named = self._hard, self._values(dispatch), self._shape.named
-        horizon, tolerances = self._horizon, TOLERANCE_MW * self._units
+        horizon, tolerances = self._horizon, tolerances_for(self._units)
         # Each was a series of its own while it lay beyond the horizon, as before a roll.
         now_placed = {*named.variables} - horizon.open.keys()
         for name, series in dispatch.plan.items():  # It may have been made for an earlier model.
@@ -102,7 +110,7 @@ class ModelFileSolver(Solver):
         values[matrix.integers] = values[matrix.integers].round()
         sums, (in_mw, divisors) = matrix.rows @ values, scaled(matrix, self._units)
         off_rows = np.maximum(matrix.row_lower - sums, sums - matrix.row_upper)
-        for row in np.flatnonzero(off_rows > TOLERANCE_MW * divisors * in_mw.scales().clip(max=1)):
+        for row in np.flatnonzero(off_rows > tolerances_for(divisors) * in_mw.scales().clip(max=1)):
             period = horizon.periods[matrix.rows[[row]].indices].max(initial=0)
             yield f"row {named.rows[row]} is broken by {off_rows[row]:.4g} in period {period}"
 
@@ -117,6 +125,12 @@ class ModelFileSolver(Solver):
     def let_levels_give_way(self, typical_per_mwh: float | None) -> None:
         self._typical_per_mwh = typical_per_mwh or self.typical_price / self._area.period_hours
 
+    def ignore_levels(self) -> None:
+        self._ignores_levels = True
+
+    def cap_series(self, most: Mapping[str, Floats]) -> None:
+        self._most = {**most}
+
     def missed_levels(self, dispatch: Dispatch) -> dict[str, Miss]:
         return self._levels.missed(self._values(dispatch)) if self._levels else {}
 
@@ -127,7 +141,7 @@ class ModelFileSolver(Solver):
         # Only a final level that has given way leaves its row without a price.
         misses = any(miss.mwh > TOLERANCE_MW for miss in self.missed_levels(dispatch).values())
         matrix = self._hard if misses else self._matrix
-        solved, divisors = scaled(as_planned(matrix, values, TOLERANCE_MW * units), units)
+        solved, divisors = scaled(as_planned(matrix, values, tolerances_for(units)), units)
         solved = self._levels.priced(solved, units) if misses and self._levels else solved
         duals = row_duals(solved, values / units, exports, prices, self.typical_price)
         duals = duals[: len(divisors)] / divisors
@@ -237,8 +251,12 @@ class ModelFileSolver(Solver):
         horizon, hard = self._horizon, self._hard
         if reason := self._unbounded(hard, horizon.whole_exports):
             raise EngineError(f"the model {reason}")
-        matrix = scaled(replace(hard, costs=hard.costs * ~self._is_constant), self._units)[0]
-        matrix = self._levels.priced(matrix, self._units) if self._levels else matrix
+        costs, upper = hard.costs * ~self._is_constant, np.append(hard.upper, 0)
+        for name, most in self._most.items():
+            upper[horizon.open[name]] = np.minimum(upper[horizon.open[name]], most)
+        matrix = scaled(replace(hard, costs=costs, upper=upper[:-1]), self._units)[0]
+        if self._levels and not self._ignores_levels:
+            matrix = self._levels.priced(matrix, self._units)
         prices = self.typical_price, self._file.mip_gap
         has_past = self._area.from_period > 0
         return MatrixModel(MatrixArea(matrix, horizon.exports, horizon.series, *prices, has_past))
@@ -262,8 +280,8 @@ class ModelFileSolver(Solver):
 
 def _read(file: ModelFile, area: Area) -> tuple[Shape, dict[str, Level]]:
     named = read_model(file.model_file, file.packed_model, file.period_pattern)
-    numbers, exports = period_numbers(file, named, area), [*file.exports.values()]
-    shape = Shape(named, numbers, exports, area.period_hours)
+    numbers, exports = period_numbers(file, named, area), (*file.exports.values(),)
+    shape = _shape_of(named, numbers, exports, area.period_hours)
     stores = stated_stores(file, shape)
     for name, store in stores.items():
         if store.last_inflow is not None:
