@@ -5,6 +5,7 @@ import pytest
 from tieline.adapter import Dispatch
 from tieline.area.engines.own.model import NoSolutionError
 from tieline.area.validator import validate
+from tieline.study import InputError
 
 from tests.adapter.price_taker import PERIODS, by_own_model, inputs
 from tests.adapter.test_openings import hourly, lake, model, packed
@@ -93,6 +94,8 @@ def test_a_lake_is_worth_what_the_plants_below_it_make_too(tmp_path, pond):
         rows += [f"l{t}: plant_{t} - dam_{t} {pond.format(t=t, before=t - 1)} = 0"]
     costs = " + ".join(f"80 gas_{t + 1}" for t in range(PERIODS))
     bounds = "lake_0 = 900\nlake_8 >= 900" + "\npond_0 = 0" * bool(pond)
+    with pytest.raises(InputError, match='"mwh"'):
+        inputs(packed(tmp_path, costs, [row.replace("0.05", "0.9") for row in rows], bounds))
     file = packed(tmp_path, costs, rows, bounds, **lake(mwh=1.05))
     plan = by_own_model(inputs(file, by_own_model(inputs(file)), 2))
     assert plan.series["lake_{t}"][-1] == pytest.approx(900)

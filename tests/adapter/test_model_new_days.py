@@ -443,7 +443,7 @@ def test_a_named_status_and_start_are_told_apart(tmp_path):
 def test_a_lake_with_two_levels_in_each_period_goes_on(tmp_path):
     rows = [BALANCE, "closing_{t} - opening_{t} + coal_{t} = 0", "opening_3 = 3000"]
     rows += [f"opening_{t} - closing_{t - 1} = 0" for t in HOURS[1:]]
-    file = daily(tmp_path, rows, stores=["closing_{t}"])
+    file = daily(tmp_path, rows, stores={"closing_{t}": {"mwh": 1}})
     with pytest.raises(InputError, match="closing"):
         inputs(file, hour=0)
     file["carried"] = {"opening_3": "closing_{t}"}

@@ -12,6 +12,7 @@ from tieline.study.model_file import read_area_source
 
 from tests.adapter.price_taker import PERIODS, START, by_own_model, inputs
 from tests.adapter.test_openings import hourly, lake, packed
+from tests.cluster.rig import write_json
 
 HOURS = range(1, PERIODS + 1)
 GAS = " + ".join(f"50 gas_{t}" for t in HOURS)
@@ -99,3 +100,11 @@ def test_an_mps_file_has_the_constant_with_the_other_sign(tmp_path, sense, sign)
     packed(tmp_path, GAS, BALANCES, model_file="a.mps")
     given = inputs(read_area_source(tmp_path / "a.json").decode())
     assert validate(given, by_own_model(given)).paid_cost == pytest.approx(700 + PERIODS * 5000)
+
+
+def test_a_models_suffix_may_be_in_capitals(tmp_path):
+    file = packed(tmp_path, GAS, BALANCES)
+    (tmp_path / "a.lp").rename(tmp_path / "A.LP")
+    stated = {key: value for key, value in file.items() if key != "packed_model"}
+    write_json(tmp_path / "a.json", stated | {"model_file": "A.LP"})
+    by_own_model(inputs(read_area_source(tmp_path / "a.json").decode()))

@@ -120,10 +120,11 @@ def test_a_stored_version_reads_without_them(tmp_path, style, kept):
     base = by_own_model(inputs(file, hour=0, limit_mw=900), 70)
     base = by_own_model(inputs(file, base, hour=PERIODS, limit_mw=900), 70) if kept else base
     plan = by_own_model(given := inputs(file, base, kept, hour=PERIODS, limit_mw=900), 70)
-    message = OwnVersion()
+    lake, message = style.series("lake"), OwnVersion()
+    listed = {"stores": [lake], "first_inflows": {lake: 9} if "first" in style.numbers else {}}
     message.plan.json, sources = as_stored(plan, style).to_json(), message.plan.inputs
     sources.area, sources.base_plan_json = "a", as_stored(base, style).to_json()
-    sources.area_json = json.dumps(without(file, *KEYS)).encode()
+    sources.area_json = json.dumps(without(file, *KEYS) | listed).encode()
     sources.brief.CopyFrom(given.brief)
     message.schedule.flows.add(tie="t", mw=plan.flows_mw["t"])
     assert Account(Published(message)).cost == pytest.approx(validate(given, plan).paid_cost)

@@ -6,6 +6,7 @@ from tieline.study import InputError
 from tieline.study.documents import Source
 
 from tests.adapter.price_taker import by_own_model, inputs
+from tests.cluster.rig import tieline, write_json
 
 pypsa = pytest.importorskip("pypsa", reason="`make test` installs it")
 pytestmark = pytest.mark.xdist_group("pypsa")
@@ -70,3 +71,12 @@ def test_write_area_goes_by_the_carrier_or_its_argument_and_asks_if_in_doubt(tmp
     assert written(shedding=[]) == {}
     network.generators.loc["slack", "carrier"] = "load"
     assert written() == {"generators/slack/p": 1}
+
+
+def test_validate_names_every_file_that_lacks_a_line(tmp_path):
+    write_json(tmp_path / "grid.json", {"periods": 8, "areas": ["a", "b", "c"], "ties": {}})
+    for name, file in {"a": PROGRAM | VOTE, "b": PROGRAM, "c": PROGRAM | VOTE}.items():
+        write_json(tmp_path / f"areas/{name}.json", file)
+    done = tieline("validate", tmp_path)
+    done.assert_bad_input("a.json: shedding", "c.json: shedding")
+    assert "b.json" not in done.stderr

@@ -25,7 +25,7 @@ def read_area_source(path: Path, *, is_patch: bool = False) -> Source:
     if document.get("solver", SOLVER) != SOLVER or "model_file" not in document:
         return source
     name = document["model_file"]
-    if not (isinstance(name, str) and name.endswith(SUFFIXES) and Path(name).name == name):
+    if not (isinstance(name, str) and name.lower().endswith(SUFFIXES) and Path(name).name == name):
         raise InputError(source.name, "model_file", "must name an .lp or .mps file in its folder")
     if "packed_model" in document:  # It is a copy of what a gateway had.
         _check_same_model(source, document["packed_model"], path.with_name(name))

@@ -66,7 +66,7 @@ class Continuation:
             for row in level.cycle:
                 self._shifts[row] -= self._shape.terms(row)[last] * left
                 self._opened.append((row, last))
-        elif level.stated.first_inflow is not None and self._repeats:
+        elif level.stated.first_inflow is not None and self._repeats and level.first_balances():
             for row, shift in level.shifts(left).items():
                 self._shifts[row] += shift
 

@@ -4,7 +4,7 @@ Each limit that may give way is taken out of the matrix, and becomes an aim with
 """
 
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -14,7 +14,7 @@ from scipy import sparse
 from tieline.adapter.matrix import Matrix
 from tieline.adapter.model_file.shape import Shape
 from tieline.adapter.model_file.stores import Level
-from tieline.area.model.level_price import Miss, level_price, without_peaks
+from tieline.area.model.level_price import Miss, stored_price, without_peaks
 from tieline.common.arrays import Floats
 
 
@@ -27,10 +27,14 @@ class _Aim(NamedTuple):
     high: float
 
 
-def price_per_mwh(
-    shape: Shape, costs: Floats, shedding: Mapping[str, float], typical_per_mwh: float
-) -> float:
-    """That of a level which is missed."""
+def level_prices(
+    shape: Shape,
+    costs: Floats,
+    shedding: Mapping[str, float],
+    stores: Iterable[Level],
+    typical_per_mwh: float,
+) -> dict[Level, float]:
+    """For a unit of each store's level that is missed."""
     per_mwh = {
         name: abs(costs[[*shape.named.numbered[name].values()]]).max() / (mw * shape.period_hours)
         for name, mw in {**shape.powers, **shedding}.items()
@@ -39,38 +43,46 @@ def price_per_mwh(
     sources = [cost for name, cost in per_mwh.items() if name not in shedding]
     # A piecewise curve may have the cost of shedding on another variable.
     lowest = min(filter(None, map(per_mwh.__getitem__, shedding)), default=math.inf)
-    return level_price(sources, typical_per_mwh, lowest) or typical_per_mwh
+    prices = {}
+    for store in stores:
+        poorer = (mwh for mwh in store.outlets.values() if mwh < store.mwh)
+        prices[store] = stored_price([store.mwh, *poorer], sources, typical_per_mwh, lowest)
+    return prices
 
 
 class Levels:
     """Eases the matrix of one run. `hard` has all that a plan must still keep."""
 
     def __init__(
-        self, shape: Shape, matrix: Matrix, settled: Collection[int], per_mwh: float
+        self, shape: Shape, matrix: Matrix, settled: Collection[int], prices: Mapping[Level, float]
     ) -> None:
         """The `settled` variables have their values from the past."""
         self._shape, self._stated, self._settled = shape, matrix, settled
-        self._per_mwh, self._aims = per_mwh, list[_Aim]()
+        self._prices, self._aims = prices, list[_Aim]()
         limits = "lower", "upper", "row_lower", "row_upper"
         self.hard = replace(matrix, **{name: getattr(matrix, name).copy() for name in limits})
+        for store in prices:
+            self._let_give_way(store)
 
     def priced(self, hard: Matrix, units: Floats) -> Matrix:
         """Add the aims to a form of `hard` whose variables are in these units."""
         variables = np.array([aim.variable for aim in self._aims], np.int64)
         table = sparse.eye_array(len(hard.costs), format="csr")[variables]
         low, high = np.reshape([aim[2:] for aim in self._aims], (-1, 2)).T / units[variables]
-        prices = np.array([self._per_mwh * aim.store.mwh for aim in self._aims]) * units[variables]
+        prices = np.array([self._prices[aim.store] for aim in self._aims]) * units[variables]
         return hard.with_aims(table, low, high, prices)
 
     def missed(self, values: Floats) -> dict[str, Miss]:
         missed: dict[str, Miss] = {}
         for store, variable, low, high in self._aims:
-            mwh = store.mwh * float(max(low - values[variable], values[variable] - high, 0))
-            before = missed.get(store.name, Miss(0, 0))
-            missed[store.name] = Miss(max(before.mwh, mwh), before.penalty + mwh * self._per_mwh)
+            off = float(max(low - values[variable], values[variable] - high, 0))
+            mwh, penalty = missed.get(store.name, Miss(0, 0))
+            missed[store.name] = Miss(
+                max(mwh, off * store.mwh), penalty + off * self._prices[store]
+            )
         return missed
 
-    def let_give_way(self, store: Level) -> None:
+    def _let_give_way(self, store: Level) -> None:
         """A final level is a limit that is tighter than those of the periods on either side."""
         hard, numbered = self.hard, self._shape.named.numbered[store.name]
         variables = [numbered[number] for number in sorted(numbered)]

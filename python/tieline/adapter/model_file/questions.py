@@ -46,7 +46,7 @@ def _ends(
     file: ModelFile, shape: Shape, level: Level, carried: Carried
 ) -> Iterator[tuple[str, str]]:
     """The next day goes on from the last level, and a constant has it together with an inflow."""
-    if any(field == "at" for field, _ in level.doubts()) or level.name in carried.as_stated:
+    if level.name in carried.as_stated:
         return
     if not (file.start or carried.is_opened(level) or _beside(shape, level, carried.unlisted())):
         yield "first_inflow", "INFLOW_OF_THE_FIRST_PERIOD"

@@ -47,7 +47,7 @@ def _read(name: str, packed: str) -> tuple[Draft, Matrix]:
         raise FieldError(reason, "model_file")
     lines = list(map(_decoded, content.rstrip().splitlines())) or [""]
     try:
-        draft = (read_lp if name.endswith(".lp") else read_mps)(lines)
+        draft = (read_lp if name.lower().endswith(".lp") else read_mps)(lines)
         if not draft.variables:
             raise FieldError(f"{name} has no variables", "model_file")
         return draft, draft.matrix()

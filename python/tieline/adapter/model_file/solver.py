@@ -13,7 +13,7 @@ from tieline.adapter.model_file.carried import Carried
 from tieline.adapter.model_file.continuation import Continuation
 from tieline.adapter.model_file.file import ModelFile
 from tieline.adapter.model_file.horizon import Horizon
-from tieline.adapter.model_file.levels import Levels, price_per_mwh
+from tieline.adapter.model_file.levels import Levels, level_prices
 from tieline.adapter.model_file.misnumbered import by_longer_periods
 from tieline.adapter.model_file.numbering import check_periods, period_numbers
 from tieline.adapter.model_file.objective import (
@@ -229,12 +229,10 @@ class ModelFileSolver(Solver):
         """None if nothing gives way."""
         if not (self._typical_per_mwh and self._stores):
             return None
-        price = price_per_mwh(self._shape, self._costs, self._shedding, self._typical_per_mwh)
+        shape, stores, typical = self._shape, self._stores.values(), self._typical_per_mwh
+        prices = level_prices(shape, self._costs, self._shedding, stores, typical)
         settled = {*np.flatnonzero(self._horizon.is_settled).tolist()}
-        levels = Levels(self._shape, self._matrix, settled, price)
-        for level in self._stores.values():
-            levels.let_give_way(level)
-        return levels
+        return Levels(shape, self._matrix, settled, prices)
 
     @cached_property
     def _hard(self) -> Matrix:

@@ -31,14 +31,19 @@ class Level:
     """The series of a store's levels."""
 
     def __init__(self, shape: Shape, name: str, stated: Store) -> None:
-        self.name, self.stated, self.mwh = name, stated, stated.mwh or 1.0
+        self.name, self.stated = name, stated
         self._shape, self._first, self._last = shape, shape.numbers[0], shape.numbers[-1]
-        self.shift = int(stated.at == "beginning")
+        # Only a stored file can lack an `at` that is not the default.
+        self.shift = int((stated.at or self._by_flows()) == "beginning")
         # By period, the variable of the level at its end.
         self.ends = ends = {n - self.shift: v for n, v in shape.named.numbered[name].items()}
         self.opening = ends.get(self._first - 1)
         if self.opening is not None and shape.balances(ends.get(self._last - 1), self.opening):
             ends.setdefault(self._last, self.opening)  # A cycle ends at its first level.
+
+    @property
+    def mwh(self) -> float:
+        return self.stated.mwh or self._plain_mwh or 1.0
 
     def balances(self, number: int) -> list[int]:
         return self._shape.balances(self.ends.get(number - 1), self.ends.get(number))
@@ -116,9 +121,9 @@ class Level:
 
     def doubts(self) -> Iterator[tuple[str, str]]:
         """Each field whose default is not shown to fit, with a value or what it stands for."""
-        if not self.stated.at and self._by_flows() == "beginning":
+        if self.shift and not self.stated.at:
             yield "at", '"beginning"'
-        elif not (self.stated.mwh or _LEAST_EFFICIENCY <= max(self._outlets(), default=0) <= 1.01):
+        if not (self.stated.mwh or self._plain_mwh):
             yield "mwh", "MWH_THAT_A_UNIT_GIVES_AT_ITS_BEST_OUTLET"
 
     def _by_flows(self) -> str | None:
@@ -132,19 +137,27 @@ class Level:
         numbers = {shape.number_of.get(v) for v in flows} & {number, number + 1}
         return None if len(numbers) != 1 else "beginning" if number in numbers else "end"
 
-    def _outlets(self) -> Iterator[float]:
-        """For each drain that is itself a power, the MW that a unit of the level gives."""
-        shape, number = self._shape, self._shape.numbers[len(self._shape.numbers) // 2]
+    @cached_property
+    def outlets(self) -> Terms:
+        """For each drain that is itself a power, the MWh that a unit of the level gives by it."""
+        shape, number, found = self._shape, self._shape.numbers[len(self._shape.numbers) // 2], {}
         for row in self.balances(number) or self.lone_balances(number, number):
             terms = shape.terms(row)
             for flow in [*filter(shape.is_export, terms)] or terms:
-                if shape.names[flow] != self.name:
-                    mw = (
-                        terms[self.ends[number]]
-                        / terms[flow]
-                        * shape.powers.get(shape.names[flow], 0)
-                    )
-                    yield mw * shape.period_hours * (terms[self.ends[number]] * terms[flow] > 0)
+                share, mw = (
+                    terms[self.ends[number]] / terms[flow],
+                    shape.powers.get(shape.names[flow], 0),
+                )
+                if shape.names[flow] != self.name and min(share, mw) > 0:
+                    found[flow] = share * mw * shape.period_hours
+        return found
+
+    @cached_property
+    def _plain_mwh(self) -> float | None:
+        """The efficiency of a store in MWh, whose water goes to no further plant."""
+        shape, best = self._shape, max(self.outlets.values(), default=0)
+        is_last = all(sum(map(shape.is_equation, shape.rows(flow))) <= 2 for flow in self.outlets)
+        return best if is_last and _LEAST_EFFICIENCY <= best <= 1.01 else None
 
     def with_last_level(self, named: NamedMatrix) -> NamedMatrix:
         """The model with a variable in place of the number that it has for the last level."""

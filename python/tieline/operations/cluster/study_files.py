@@ -117,7 +117,7 @@ def _checked(
 
 def digest_of(root: Path) -> str:
     """Of a study's own files, or of those in a scenario's folder."""
-    models = sorted([*root.glob("areas/*.lp"), *root.glob("areas/*.mps")])
+    models = sorted(path for path in root.glob("areas/*") if path.suffix.lower() in (".lp", ".mps"))
     digest = hashlib.sha256()
     for path in [*root.glob("grid.json"), *sorted(root.glob("areas/*.json")), *models]:
         if path.is_file():
