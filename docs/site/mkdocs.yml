@@ -50,6 +50,7 @@ nav:
       - docs/meshed-grids.md
       - docs/forecasts.md
       - docs/solvers.md
+      - docs/model-files.md
       - docs/programming.md
       - docs/api.md
   - Run it:

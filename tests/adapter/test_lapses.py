@@ -39,7 +39,7 @@ def store(folder, demand, mwh):
     return network(demand, stores={"s": {"bus": "b", "e_nom": 40, "e_initial": mwh}})
 
 
-def model_file(folder, demand, mwh, sense="=", **fields):
+def model_file(folder, demand, mwh, sense="="):
     """Its lake is counted in units of half a MWh."""
     rows = [f"b{t}: g_{t} + hydro_{t} - pump_{t} - out_{t} = {mw}" for t, mw in enumerate(demand)]
     for t in range(8):
@@ -47,11 +47,11 @@ def model_file(folder, demand, mwh, sense="=", **fields):
         rows += [f"w{t}: lake_{t} + 2 hydro_{t} - 2 pump_{t} {rest}"]
     bounds = "\n".join(f"out_{t} free\nlake_{t} <= 80" for t in range(8))
     costs = " + ".join(f"999 g_{t}" for t in range(8))
-    return packed(folder, costs, rows, bounds, start=START, **fields)
+    return packed(folder, costs, rows, bounds, start=START, stores={"lake_{t}": {"mwh": 0.5}})
 
 
 def declared_store_that_spills(folder, demand, mwh):
-    return model_file(folder, demand, mwh, "<=", stores=["lake_{t}"])
+    return model_file(folder, demand, mwh, "<=")
 
 
 HORIZONS = pytest.mark.parametrize(("hour", "first"), [(5, 6), (8, 3), (9, 2)])

@@ -88,7 +88,7 @@ def test_a_constant_counts_in_the_cost_and_in_no_gap(tmp_path, costs, rows, boun
     verdict, alone = validate(given, model.plan(best)), go_alone(given)
     assert (best.cost, verdict.cost) == pytest.approx([PERIODS * 5000] * 2)
     for shown in verdict.paid_cost, alone.cost, alone.least_cost:
-        assert shown - 2e9 == pytest.approx(PERIODS * 5000)
+        assert shown == pytest.approx(2e9 + PERIODS * 5000, abs=0.01)
 
 
 @pytest.mark.parametrize(("sense", "sign"), [("MIN", 1), ("MAX", -1)])

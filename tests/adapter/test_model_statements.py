@@ -18,7 +18,16 @@ from tieline.v1.explanation_pb2 import OwnVersion
 
 from tests.adapter.model_styles import FINAL_MWH, STYLES, System, Unit, model_file
 from tests.adapter.price_taker import PERIODS, by_own_model, inputs
-from tests.adapter.test_model_new_days import BALANCE, HOURS, daily, going_on
+from tests.adapter.test_model_new_days import (
+    BALANCE,
+    FROM_THE_SECOND,
+    HOURS,
+    OPENED_BY_A_NUMBER,
+    daily,
+    going_on,
+    valley,
+)
+from tests.adapter.test_openings import lake
 
 SYSTEM = System.random(Random(0))._replace(units={"a": Unit(20, 200, 15, 30, 3, 3, 50, 100)})
 KEYS = "shedding", "stores", "carried", "totals"
@@ -32,7 +41,7 @@ def without(file, *keys):
 def test_no_line_can_be_left_out_of_a_study_with_times(tmp_path, style):
     file = model_file(tmp_path, style, SYSTEM)
     lake = style.series("lake")
-    patches = [{key: None} for key in KEYS if key in file]
+    patches: list[object] = [{key: None} for key in KEYS if key in file]
     patches += [{"carried": {name: None}} for name in file["carried"]]
     patches += [{"stores": {lake: {f: None}}} for f in file["stores"][lake] if "inflow" in f]
     patches += [{"stores": {lake: {"at": None}}}] * (style.lake_at == "beginning")
@@ -131,12 +140,26 @@ def test_a_stored_version_reads_without_them(tmp_path, style, kept):
     assert Explainer(Published(message)).explain(PERIODS - 1)
 
 
+def with_a_lapse(plan):
+    """Periods 2 and 3 had no plan, and each series has kept its last value."""
+    held = {name: np.append(row[:2], [row[1]] * 6) for name, row in plan.series.items()}
+    return replace(plan, series=held | {GAP: 2.0 * (np.arange(PERIODS) == 3)})
+
+
+@pytest.mark.parametrize("rows", OPENED_BY_A_NUMBER.values(), ids=OPENED_BY_A_NUMBER)
+def test_a_lake_keeps_its_level_through_such_a_gap(tmp_path, rows):
+    at = "beginning" if FROM_THE_SECOND[0] in rows else "end"
+    file = valley(tmp_path, [*rows, "all: lake_8 >= 700"], **lake(at=at, mwh=1, first_inflow=0))
+    plan = with_a_lapse(by_own_model(inputs(file, hour=0)))
+    for first in 4, 5:
+        plan = by_own_model(inputs(file, plan, first, hour=0))
+        assert plan.series["hydro_{t}"][4:7].sum() == pytest.approx(1500 - 2 * 200 - 700)
+
+
 @pytest.mark.parametrize(("rule", "mw"), [("stays", 110), ({"moves_by": 10}, 130), ("zero", 10)])
 def test_a_gap_may_end_within_the_models_day(tmp_path, rule, mw):
     rows = [BALANCE, "coal_{t} - coal_{s} <= 10"]
     file = daily(tmp_path, rows, "coal_2 = 80", carried=going_on("coal", rule=rule))
     plan = by_own_model(inputs(file, hour=0, limit_mw=300), 50)
-    held = {name: np.append(row[:2], [row[1]] * 6) for name, row in plan.series.items()}
-    base = replace(plan, series=held | {GAP: 2.0 * (np.arange(PERIODS) == 3)})
-    later = by_own_model(inputs(file, base, 4, hour=0, limit_mw=300), 50)
+    later = by_own_model(inputs(file, with_a_lapse(plan), 4, hour=0, limit_mw=300), 50)
     assert later.series["coal_{t}"][4] == pytest.approx(mw)

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from tieline.area.validator import validate
 
-from tests.adapter.model_styles import FIXED_COST, STYLES, System, built_in, model_file
+from tests.adapter.model_styles import FIXED_COST, STYLES, System, Unit, built_in, model_file
 from tests.adapter.price_taker import PERIODS, START, by_built_in_solver, by_own_model, inputs
 
 DAYS = 4
@@ -58,3 +58,17 @@ def test_every_style_agrees_with_the_built_in_format_through_rolls_gaps_and_trip
 
         for run, (cost, *rest) in enumerate(run_through(seed, file, by_own_model)):
             assert [cost - FIXED_COST, *rest] == pytest.approx(right[run], abs=0.5), (name, run)
+
+
+@pytest.mark.parametrize("gap", range(1, 7))
+def test_a_unit_that_has_just_stopped_rests_in_a_gap_before_it_ramps(tmp_path, gap):
+    system = System({"a": Unit(20, 200, 15, 30, 1, 4, 50, 20)}, [0] * PERIODS, [0] * PERIODS)
+    start = (datetime.fromisoformat(START) - timedelta(hours=gap)).isoformat()
+
+    def exports_mw(solve, before, after):
+        plan = solve(inputs(before, hour=-gap, limit_mw=1000), [49] * 3 + [90] * 3 + [-900] * 2)
+        return solve(inputs(after, plan, hour=PERIODS, limit_mw=1000), 90).flows_mw["t"]
+
+    files = (model_file(tmp_path, STYLES["Pyomo"], system, **own) for own in ({"start": start}, {}))
+    right = exports_mw(by_built_in_solver, *[built_in(system, start, (gap, 1), {})] * 2)
+    assert exports_mw(by_own_model, *files) == pytest.approx(right, abs=0.01)

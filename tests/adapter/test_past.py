@@ -73,7 +73,7 @@ class Days:
         (self.folder / "areas/own.lp").write_text(
             f"Min\n{' + '.join(costs)}\nst\n{''.join(balances)}{rows}\nBounds\n{''.join(bounds)}End"
         )
-        file = {"solver": "model-file", "model_file": "own.lp", "typical_price": 40}
+        file = {"solver": "model-file", "model_file": "own.lp", "typical_price": 40, "stores": []}
         return file | {"start": time(0), "exports": {"link": "link_{t}"}}
 
     def inputs(self, file: Json, hour: int = 0, from_period: int = 0) -> AreaInputs:

@@ -158,7 +158,7 @@ def validate(
     from tieline.study import load_study, scenario_names
 
     only = None if area is None else [area]
-    loaded, scenarios = load_study(study, only=only), scenario_names(study)
+    loaded, scenarios = _with_every_areas_fault(study, only), scenario_names(study)
     outlook = Outlook()
     for each in chain([loaded], (load_study(study, name, only, loaded) for name in scenarios)):
         each.check_horizon()
@@ -187,6 +187,22 @@ def validate(
     facts |= {"ac_ties_without_reactance": exchanges}
     facts |= {"notes": outlook.notes(), "series_ends": outlook.series_ends()}
     tell("\n".join([text, *outlook.notes()]), {"valid": True, **facts}, as_json=as_json)
+
+
+def _with_every_areas_fault(folder: Path, only: list[str] | None) -> "Study":
+    """Before an upgrade, each area's file may lack other lines."""
+    from tieline.study import InputError, load_study
+
+    try:
+        return load_study(folder, only=only)
+    except InputError as first:
+        others = []
+        for name in only or load_study(folder, only=[]).grid.areas:
+            try:
+                load_study(folder, only=[name])
+            except InputError as error:
+                others += [f"\n{error}"] * (error.file != first.file)
+        raise InputError(first.file, first.field, first.reason + "".join(others)) from None
 
 
 def _slow_solvers(study: "Study") -> tuple[list[str], dict[str, str]]:
@@ -245,7 +261,7 @@ def check(
     from tieline.reference.audit import audit, last_corrected_period
     from tieline.reference.outages import noted_outages
     from tieline.reference.prices import wrong_prices
-    from tieline.study import load_study, read_result
+    from tieline.study import AreaFile, load_study, read_result
 
     if from_period and base is None:
         raise BadRequestError("--from-period: needs --base")
@@ -275,6 +291,10 @@ def check(
     if as_json:
         figures = {"cost": verdict.cost, "mismatch_mw": verdict.mismatch_mw}
         figures |= {"shed_mwh": verdict.shed_mwh, "reserve_short_mwh": verdict.reserve_short_mwh}
+        for file in (file for file in loaded.areas.values() if not isinstance(file, AreaFile)):
+            figures["reserve_short_mwh"] = None  # No own solver tells it.
+            if file.document.get("shedding") is None:
+                figures["shed_mwh"] = None
         figures |= {
             "overload_mwh": verdict.overload_mwh,
             "physical_error_mw": verdict.physical_error_mw,

@@ -156,6 +156,8 @@ def misfit(gateway: Gateway, brief: Brief) -> str:
     undated = Brief(periods=brief.periods, period_ms=brief.period_ms, ties=brief.ties)
     try:
         file = _held(gateway)[1]
+        if _is_model_file(file):  # Times ask more of such a file.
+            undated.start_unix_ms = brief.start_unix_ms
         _check(_as_consented(undated, file.decode()), file)
     except (BadRequestError, EngineError) as error:
         return str(error)
@@ -222,6 +224,8 @@ def _check_revision(
     """An area accepts a tie before the grid has it, and may do so long after the grid has lost it.
     Neither must hold up its forecasts. Nor must a tie keep it from withdrawing a consent."""
     brief = _accepted(gateway, scenario)
+    if brief and _is_model_file(file, patch):
+        brief.start_unix_ms = _start_ms(gateway, coordinator)
     try:
         _check(brief, file, patch, for_program=for_program)
     except InputError as error:
@@ -236,13 +240,28 @@ def _check_revision(
             listed = client.tie_outages()
             in_grid = listed.ties if listed.period_minutes else None
     idle = [tie.name for tie in usual.ties if in_grid is not None and tie.name not in in_grid]
-    needed = Brief(periods=brief.periods, period_ms=brief.period_ms)
+    needed = deepcopy(brief)
+    needed.ClearField("ties")
     needed.ties.extend(tie for tie in brief.ties if tie.name not in idle)
     needed = _as_consented(needed, merge_patch(file.decode(), patch.decode() if patch else {}))
     if needed == brief:
         raise misfit
     _check(needed, file, patch, for_program=for_program)
     log.warning("runs with all the ties that you have accepted will be declined: %s", misfit)
+
+
+def _is_model_file(*sources: Source | None) -> bool:
+    return any(b'"packed_model"' in source.content for source in sources if source)
+
+
+def _start_ms(gateway: Gateway, coordinator: Endpoint | None) -> int:
+    """That of some horizon, or 0 if the study is not known to have times."""
+    if coordinator:
+        with suppress(UnavailableError), Coordinator(coordinator, _GLANCE_PATIENCE_S) as client:
+            return client.tie_outages().start.ToMilliseconds()
+    with suppress(UnavailableError, BadRequestError):
+        return gateway.flows_in_force().start.ToMilliseconds()
+    return 0
 
 
 def _as_consented(brief: Brief, document: dict[str, Any]) -> Brief:

@@ -185,6 +185,8 @@ def _refuse_strays(root: Path, patches: list[Path]) -> None:
             raise InputError(str(stray), "", "is neither grid.json nor in the folder areas")
     for stray in sorted({*root.glob("grid"), *root.glob("grid.*"), *root.glob("areas/[!.]*")}):
         # Notes and models may lie beside the patches, and so may an editor's copy of one.
-        is_note = stray.suffix in (".md", *SUFFIXES) or stray.name.startswith(COMMENT_PREFIX)
+        is_note = stray.suffix.lower() in (".md", *SUFFIXES) or stray.name.startswith(
+            COMMENT_PREFIX
+        )
         if not is_note and not any(str(stray).startswith(str(patch)) for patch in patches):
             raise InputError(str(stray), "", "is not read, since a patch's name must end in .json")

@@ -54,18 +54,13 @@ class ChecksPast(Protocol):
 
 
 @runtime_checkable
-class HasFinalNumbers(Protocol):
-    """An own solver whose model may have a store's last level as a number, which no plan has."""
-
-    def final_number(self, store: str, plan: Mapping[str, Floats]) -> float | None: ...
-
-
-@runtime_checkable
 class ListsStores(Protocol):
-    """An own solver that knows which of its series may be levels."""
+    """An own solver that knows which of its series are levels."""
 
     @property
     def stores(self) -> list[str]: ...
+
+    def levels(self, plan: Mapping[str, Floats]) -> dict[str, Floats]: ...
 
 
 @dataclass(frozen=True)
@@ -115,10 +110,10 @@ class OwnFile:
         return list(self.document.get("global_constraints") or ()) * (self.solver == "pypsa")
 
     def level_series(self) -> dict[str, str]:
-        """By store that the file lists, the series of a plan that has its level."""
-        stores = self.document.get("stores") or ()
+        """By store of a PyPSA file, the series of a plan that has its level."""
         if self.solver != "pypsa":
-            return {name: name for name in stores} if self.solver == "model-file" else {}
+            return {}
+        stores = self.document.get("stores") or ()
         units = self.document.get("storage_units") or ()
         levels = {name: f"storage_units/{name}/state_of_charge" for name in units}
         return levels | {f"stores/{n}" if n in units else n: f"stores/{n}/e" for n in stores}

@@ -48,6 +48,7 @@ def model_file(demand_mw, folder):
     lines = "Minimize", "cost:", *costs, "Subject To", *rows, "Bounds", *bounds, "End"
     (folder / "a.lp").write_text("\n".join(lines))
     own = {"solver": "model-file", "model_file": "a.lp", "exports": {"ab": "ab_{t}"}}
+    own |= {"stores": ["lake_{t}"], "shedding": {}}
     (folder / "a.json").write_text(json.dumps(own | {"typical_price": 10}))
     return read_area_source(folder / "a.json").decode()
 

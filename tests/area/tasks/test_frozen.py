@@ -125,7 +125,7 @@ def test_a_model_file_that_goes_beyond_the_horizon_plans_a_tail(tmp_path):
     (tmp_path / "a.lp").write_text("\n".join(lines))
     own = {"solver": "model-file", "model_file": "a.lp", "exports": {"ab": "ab_{t}"}}
     (path := tmp_path / "a.json").write_text(json.dumps(own | {"typical_price": 10}))
-    file = read_area_source(path).decode() | {"start": FILE["start"]}
+    file = read_area_source(path).decode() | {"start": FILE["start"], "stores": []}
     plan = plan_of(tail(file, confirmed(file, "model-file"), "model-file"))
     assert plan["series"]["gas_{t}"] == [50, 50, 170, 70, 70, 70]
 

@@ -45,6 +45,8 @@ class Continuation:
                 self._open(level, left)
         for series, in_a_gap in (dict.fromkeys(levels, STAYS) | carried.in_a_gap).items():
             self._pass_gap(series, in_a_gap)
+        for level in levels.values() if 0 < self._past.gap.start <= self._kept else ():
+            self._restart_sum(level, shape.numbers[self._kept - self._past.gap.start])
 
     def _range(self, series: str, back: int, in_a_gap: InAGap) -> Range | None:
         past, level = self._past, self._levels.get(series)
@@ -77,6 +79,26 @@ class Continuation:
         for back in self._past.gap[: max(self._kept + 1 - self._past.gap.start, 0)]:
             if (variable := variables.get(shape.numbers[self._kept - back])) is not None:
                 self.earlier[variable] = self._range(series, back, in_a_gap) or (0, 0)
+
+    def _restart_sum(self, level: Level, number: int) -> None:
+        """If each level adds up all flows since the opening, those of a gap must not count."""
+        shape, first = self._shape, self._shape.numbers[0]
+        for row in [] if level.chain else level.lone_balances(number, first)[:1]:
+            terms, matrix = shape.terms(row), shape.matrix
+            limit = min(matrix.row_lower[row], matrix.row_upper[row], key=abs) + self._shifts[row]
+            off = sum(x * self._value(v) for v, x in terms.items()) - limit
+            for later in range(number + 1, shape.numbers.stop):
+                for each in level.lone_balances(later, first):
+                    weight = shape.terms(each)[level.ends[later]]
+                    self._shifts[each] += off * weight / terms[level.ends[number]]
+
+    def _value(self, variable: int) -> float:
+        """Of one that is past, or has no period."""
+        shape = self._shape
+        if variable in self.earlier or not shape.has_period[variable]:
+            return self.earlier.get(variable, shape.bounds.lower[[variable]])[0]
+        back = shape.numbers[0] + self._kept - shape.number_of[variable]
+        return self._past.value(shape.names[variable], back) or 0
 
     def applied_to(self, matrix: Matrix) -> Matrix:
         lower, upper, rows = matrix.lower.copy(), matrix.upper.copy(), matrix.rows.copy()
