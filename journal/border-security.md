@@ -52,3 +52,9 @@ loss that moves the most first, which rules out most of the others. One search i
 |---|---|---|
 | Merit order | 0.29 s, 0.46 GB | 0.04 s, 0.35 GB |
 | All supply at one bus | 21 s, 5.0 GB | 1.5 s, 0.44 GB |
+
+An outage anywhere in the joined network gives an area another topology, and at first each had its own table of factors. With eleven ties out in turn, one solver then took 2.2 GB. Now all topologies
+share one table of the largest sizes, and exact factors are worked out only for the lines that it leaves in doubt. That takes 0.33 GB, and 0.32 s a search against 0.26. With one topology of 900 lines a search takes 1.7 ms, against 0.7 before this work.
+
+The whole of `case9241_pegase` was rehearsed once, in 12 areas with its 66 shifters, and with every line and tie a contingency at 130%. 62 limits were raised to make it feasible. It ended after 287 simulated seconds with a valid schedule,
+a proven gap of 0.14%, and 1.25 GB in the largest worker, with a table for each topology. A like study had been stopped at 15.4 GB. With `overload_price` in place of the raised limits, the proven gap was 6.8%. Why was not looked into.

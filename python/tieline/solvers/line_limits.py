@@ -11,14 +11,13 @@ from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
-from scipy.sparse import diags_array
-from scipy.sparse.linalg import splu
 
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.common.border import Border
-from tieline.common.power_flow import SPLITTING_SHARE, incidence, topologies
-from tieline.solvers.network import cycles, in_service, shifts_mw
+from tieline.common.power_flow import topologies
+from tieline.solvers.network import in_service, shifts_mw
 from tieline.solvers.problem import AreaProblem, Line
+from tieline.solvers.topology import OutageFactors, Topology
 
 ROUNDING_MW = 1e-6
 _PAIRS_AT_ONCE = 100_000  # of a branch and a loss; this bounds the memory that a search takes
@@ -45,64 +44,12 @@ class LineRows(NamedTuple):
     def take(self, rows: Ints | Bools) -> "LineRows":
         return LineRows._make(field[rows] for field in self)
 
-    def then(self, more: "LineRows") -> "LineRows":
-        return LineRows._make(map(np.concatenate, zip(self, more, strict=True)))
+    def then(self, *more: "LineRows") -> "LineRows":
+        return LineRows._make(map(np.concatenate, zip(self, *more, strict=True)))
 
     def levels_mw(self, flows_mw: Floats) -> Floats:
         own_mw, lost_mw = flows_mw[self.line, self.period], flows_mw[self.lost, self.period]
         return np.asarray(self.sign * (own_mw + self.share * lost_mw))
-
-
-class Topology:
-    """The network of the periods in which the same lines are in service. Bus 0 has angle zero.
-
-    Its tables have so many `branches`. Those beyond its lines are ties, which no injection loads.
-    """
-
-    def __init__(
-        self, lines: Sequence[Line], buses: int, branches: int, closed: Bools, periods: Ints
-    ) -> None:
-        self.periods, self._lines, self._closed = periods, lines, closed
-        self._incidence = incidence(buses, [(each.from_bus, each.to_bus) for each in lines])[:, 1:]
-        susceptances = diags_array(closed / np.array([line.reactance for line in lines]))
-        self._flow_per_angle = (susceptances @ self._incidence).tocsr()
-        self._lu = splu((self._incidence.T @ self._flow_per_angle).tocsc(), "MMD_AT_PLUS_A")
-        self._flow_per_angle.resize(branches, buses - 1)
-
-    def flows_mw(self, injections_mw: Floats) -> Floats:
-        """Return [branch, case], from [bus, case]."""
-        return np.asarray(self._flow_per_angle @ self._lu.solve(injections_mw[1:]))
-
-    def loop_flows_mw(self, shifts_mw: Floats) -> Floats:
-        """Return what phase shifts [line, case] drive while nothing is injected, [branch, case]."""
-        shifts_mw = shifts_mw * self._closed[:, None]
-        flows_mw = self._flow_per_angle @ self._lu.solve(self._incidence.T @ shifts_mw)
-        flows_mw[: len(shifts_mw)] -= shifts_mw
-        return np.asarray(flows_mw)
-
-    def shift_factors(self, lines: Sequence[int]) -> Floats:
-        """Return [branch, bus]: the flow of a MW that enters there, and leaves at bus 0."""
-        return np.pad(self._lu.solve(self._flow_per_angle[lines].toarray().T).T, ((0, 0), (1, 0)))
-
-    @cached_property
-    def outage_factors(self) -> tuple[Ints, Floats]:
-        """The contingencies that leave the network whole, and their factors [branch, lost]."""
-        on_loops = {line for cycle in cycles(self._lines, self._closed) for line in cycle}
-        lost = np.array([n for n in sorted(on_loops) if self._lines[n].is_contingency], np.int64)
-        shares = self._flow_per_angle @ self._lu.solve(self._incidence[lost].T.toarray())
-        detour = 1 - shares[lost, np.arange(len(lost))]
-        survives = np.abs(detour) > SPLITTING_SHARE
-        factors = np.ascontiguousarray(shares if survives.all() else shares[:, survives])
-        factors /= detour[survives]
-        return lost[survives], factors
-
-    @cached_property
-    def outage_sizes(self) -> Floats:
-        """Single precision halves the memory to read. A lost branch has no limit to keep."""
-        lost, factors = self.outage_factors
-        sizes = np.abs(factors, dtype=np.float32)
-        sizes[lost, np.arange(len(lost))] = -np.inf
-        return sizes
 
 
 def intact_limits_mw(problem: AreaProblem) -> Floats:
@@ -129,10 +76,13 @@ class LineLimits:
         # The networks in which a lost flow finds its detours, and which of them each period has.
         self._detours = self.topologies if problem.has_contingencies else []
         emergency_mw = np.reshape([each.limit_after_loss_mw for each in lines], shifted_mw.shape)
-        self._emergency_mw = np.array([-emergency_mw, emergency_mw])
+        # The middle of the flows that are allowed after a loss, and how far from it they may be.
+        self._emergency_mw = np.array([0 * emergency_mw, emergency_mw])
         if border:
             self._detours = self._topologies([*lines, *_as_lines(border)], buses + len(border.ties))
-            self._emergency_mw = np.concatenate([self._emergency_mw, border.emergency_mw], axis=1)
+            low_mw, high_mw = border.emergency_mw / 2
+            of_ties_mw = high_mw + low_mw, high_mw - low_mw
+            self._emergency_mw = np.concatenate([self._emergency_mw, of_ties_mw], axis=1)
         self.cases = np.zeros(problem.periods, np.int64)
         for case, each in enumerate(self._detours or self.topologies):
             self.cases[each.periods] = case
@@ -156,8 +106,8 @@ class LineLimits:
         line, period = np.nonzero(np.abs(flows_mw) - self.limits_mw > ROUNDING_MW - margins_mw)
         sign = np.where(flows_mw[line, period] < 0, -1, 1)
         rows = LineRows(line, line, period, sign, 0.0 * sign, self.limits_mw[line, period])
-        for each in self._detours:
-            rows = rows.then(_after_worst_losses(each, flows_mw, self._emergency_mw, margins_mw))
+        for case in range(len(self._detours)):
+            rows = rows.then(*self._after_worst_losses(case, flows_mw, margins_mw))
         if not len(rows.line):
             return rows
         rows = rows.take(np.lexsort((rows.limit_mw - rows.levels_mw(flows_mw), rows.period)))
@@ -170,6 +120,38 @@ class LineLimits:
     def cells(self, rows: LineRows) -> Ints:
         """Return their places in a flat [branch, period]."""
         return np.asarray(rows.line * self.limits_mw.shape[1] + rows.period)
+
+    def _after_worst_losses(
+        self, case: int, flows_mw: Floats, margins_mw: Floats | float
+    ) -> Iterator[LineRows]:
+        """Yield at most one row for each branch and period, however many losses overload it."""
+        outages, periods = self._outages, self._detours[case].periods
+        now = periods if len(self._detours) > 1 else slice(None)
+        flows_mw, centre_mw, range_mw = flows_mw[:, now], *self._emergency_mw[..., now]
+        allowed_mw = (
+            range_mw - np.broadcast_to(margins_mw - ROUNDING_MW, self.limits_mw.shape)[:, now]
+        )
+        off_mw, losses = flows_mw - centre_mw, outages.losses[case]
+        # Pairs are screened by the most that they move in any period, and a little for rounding.
+        most_mw = (np.abs(flows_mw[outages.listed]).max(axis=1) * 1.00001).astype(np.float32)
+        spare_mw = (allowed_mw - np.abs(off_mw)).min(axis=1)
+        at_once = _PAIRS_AT_ONCE // max(len(most_mw), 1) + 1
+        for first in range(0, len(flows_mw) if len(losses) else 0, at_once):
+            block = slice(first, first + at_once)
+            is_suspect = (outages.sizes[block] * most_mw).max(axis=1) > spare_mw[block]
+            if not len(lines := first + np.flatnonzero(is_suspect)):
+                continue
+            factors, is_own = outages.of(case, lines), lines[:, None] == losses
+            cause = _worst(factors, is_own, flows_mw[losses], off_mw[lines], allowed_mw[lines])
+            row, t = np.nonzero(cause >= 0)
+            line, lost, share = lines[row], losses[cause[row, t]], factors[row, cause[row, t]]
+            sign = np.where(off_mw[line, t] + share * flows_mw[lost, t] < 0, -1, 1)
+            limit_mw = range_mw[line, t] + sign * centre_mw[line, t]
+            yield LineRows(line, lost, periods[t], sign, share, limit_mw)
+
+    @cached_property
+    def _outages(self) -> OutageFactors:
+        return OutageFactors(self._detours, len(self.limits_mw))
 
     def _names(self, rows: LineRows) -> Ints:
         return np.asarray((self.cells(rows) * len(self.limits_mw) + rows.lost + 1) * rows.sign)
@@ -189,42 +171,20 @@ def _as_lines(border: Border) -> Iterator[Line]:
         yield Line(start, end, reactance, np.zeros(0), closed, is_contingency=listed)
 
 
-def _after_worst_losses(
-    topology: Topology, flows_mw: Floats, emergency_mw: Floats, margins_mw: Floats | float
-) -> LineRows:
-    """Return at most one row for each branch and period, however many losses overload it."""
-    (losses, factors), periods = topology.outage_factors, topology.periods
-    low_mw, high_mw = emergency_mw[..., periods]
-    allowed_mw = (high_mw - low_mw) / 2 - np.broadcast_to(margins_mw, flows_mw.shape)[:, periods]
-    flows_mw = flows_mw[:, periods]
-    off_centre_mw = flows_mw - (high_mw + low_mw) / 2
-    worst_mw, cause = allowed_mw + ROUNDING_MW, np.full(flows_mw.shape, -1)
+def _worst(
+    factors: Floats, is_own: Bools, lost_mw: Floats, before_mw: Floats, allowed_mw: Floats
+) -> Ints:
+    """Return [line, period]: the loss that takes it furthest beyond what is allowed, or -1."""
+    worst_mw, cause = allowed_mw.copy(), np.full(allowed_mw.shape, -1)
 
     def consider(line: Ints, loss: Ints) -> None:
-        moved_mw = factors[line, loss, None] * flows_mw[losses[loss]]
-        after_mw = np.abs(off_centre_mw[line] + moved_mw)
-        pair, now = np.nonzero(after_mw > worst_mw[line])
+        after_mw = np.abs(before_mw[line] + factors[line, loss, None] * lost_mw[loss])
+        pair, now = np.nonzero((after_mw > worst_mw[line]) & ~is_own[line, loss, None])
         np.maximum.at(worst_mw, (line[pair], now), after_mw[pair, now])
         is_worst = after_mw[pair, now] == worst_mw[line[pair], now]
         cause[line[pair[is_worst]], now[is_worst]] = loss[pair[is_worst]]
 
-    def spare_mw(lines: Ints) -> Floats:
-        return np.asarray((worst_mw[lines] - np.abs(off_centre_mw[lines])).min(axis=1))
-
-    # Pairs are screened by the most that they move in any period. The factor covers the rounding.
-    most_mw = (np.abs(flows_mw).max(axis=1)[losses] * 1.00001 + ROUNDING_MW).astype(np.float32)
-    at_once = max(_PAIRS_AT_ONCE // max(len(losses), 1), 1)
-    for first in range(0, len(flows_mw) if len(losses) else 0, at_once):
-        reach_mw = topology.outage_sizes[first : first + at_once] * most_mw
-        lines = first + np.arange(len(reach_mw))
-        if (is_suspect := reach_mw.max(axis=1) > spare_mw(lines)).any():
-            lines, reach_mw = lines[is_suspect], reach_mw[is_suspect]
-            consider(lines, reach_mw.argmax(axis=1))  # The likeliest rules out most of the others.
-            row, loss = np.nonzero(reach_mw > spare_mw(lines)[:, None])
-            consider(lines[row], loss)
-
-    line, now = np.nonzero(cause >= 0)
-    lost, share = losses[cause[line, now]], factors[line, cause[line, now]]
-    sign = np.where(off_centre_mw[line, now] + share * flows_mw[lost, now] < 0, -1, 1)
-    limit_mw = np.where(sign > 0, high_mw[line, now], -low_mw[line, now])
-    return LineRows(line, lost, periods[now], sign, share, limit_mw)
+    reach_mw = np.abs(factors) * np.abs(lost_mw).max(axis=1) * ~is_own
+    consider(np.arange(len(factors)), reach_mw.argmax(axis=1))  # That rules out most of the others.
+    consider(*np.nonzero(reach_mw > (worst_mw - np.abs(before_mw)).min(axis=1, keepdims=True)))
+    return cause

@@ -27,9 +27,8 @@ class Network:
         buses += [each.bus for each in quantities(problem.components) if each.supply_mw]
         self._shared = np.unique(buses + [tie.bus for tie in problem.ties] or [0])
         border, self._first_tie = problem.border, len(problem.lines)  # among the branches
-        self.sites = (
-            np.append(self._shared, border.buses) if border else self._shared
-        )  # their buses
+        # The bus of each site.
+        self.sites = np.append(self._shared, border.buses) if border else self._shared
         self.periods, self.overload_price = problem.periods, problem.overload_price
         self.limits = LineLimits(problem) if problem.has_branches else None
         self._load_shares = problem.load_shares
