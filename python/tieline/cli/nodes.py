@@ -4,7 +4,7 @@ import json
 import posixpath
 from dataclasses import asdict, replace
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 from typer import Argument, Exit, Option
 
@@ -13,6 +13,9 @@ from tieline.cli.exits import Status, tell
 from tieline.client import Access, BadRequestError, Gateway, group_client
 from tieline.operations.cluster import Cluster, Settings, folder_load, leaving, loading
 from tieline.operations.cluster.study_files import StudyFiles
+
+if TYPE_CHECKING:
+    from tieline.study.changes import Comparison
 
 
 def up(
@@ -133,7 +136,8 @@ def load(
         Option(
             "--replace",
             metavar="PATH",
-            help="Load this part of the study even if that undoes a change made elsewhere.",
+            help="Load this part of the study even if that undoes a change made elsewhere, or "
+            "changes a day's demand tenfold.",
         ),
     ] = None,
     keeping: Annotated[
@@ -153,7 +157,9 @@ def load(
     as_json: options.Json = False,
 ) -> None:
     """Load what has changed in the grid, your area's file or their scenarios."""
+    changes: dict[str, Comparison] = {}
     choices = folder_load.Choices(
+        on_change=changes.__setitem__,
         replace=[*map(posixpath.normpath, replacing or [])],
         keep=[*map(posixpath.normpath, keeping or [])],
         fenced=fenced or [],
@@ -171,7 +177,10 @@ def load(
     text = f"These are up to date with {study} and its scenarios: {', '.join(parts)}."
     if kept:
         text += f" Changes made elsewhere stay in {', '.join(kept)}."
-    tell(text, {"study": str(study), "loaded": parts, "kept": kept}, as_json=as_json)
+    facts: dict[str, object] = {"study": str(study), "loaded": parts, "kept": kept}
+    facts["changes"] = {area: changes[area].facts() for area in sorted(changes)}
+    lines = [f"{area}: {line}" for area in sorted(changes) for line in changes[area].lines()]
+    tell("\n".join([text, *lines]), facts, as_json=as_json)
 
 
 def _load_local(cluster: Cluster, choices: folder_load.Choices) -> list[str]:

@@ -1,6 +1,5 @@
 """`revise`: what an operator tells its own gateway while the service runs."""
 
-import json
 from functools import partial
 from pathlib import Path
 from typing import Annotated, Literal
@@ -8,6 +7,7 @@ from typing import Annotated, Literal
 from typer import Argument, Option
 
 from tieline.cli import options
+from tieline.cli.exits import tell
 from tieline.client import Access, BadRequestError, Gateway
 
 
@@ -23,6 +23,9 @@ def revise(
     scenario: Annotated[
         str, Option(metavar="NAME", help="FILE is a patch for this scenario's runs only.")
     ] = "",
+    replace: Annotated[
+        bool, Option("--replace", help="Load it even if it changes a day's demand tenfold.")
+    ] = False,
     zone: Annotated[
         str,
         Option(
@@ -65,6 +68,7 @@ def revise(
             before = gateway.area()
 
     from tieline.client import outages, revising
+    from tieline.client.reviewing import ReviewingGateway
     from tieline.study.forecast.patch import is_forecast
     from tieline.study.forecast.sheet import Notation
     from tieline.study.model_file import read_area_source
@@ -77,7 +81,7 @@ def revise(
         raise BadRequestError(
             "--zone, --dates, --decimal, --row-minutes and --count-from: are for a CSV file"
         )
-    with Gateway(access.endpoint(area)) as gateway:
+    with ReviewingGateway(access.endpoint(area), file.name, replace=replace) as gateway:
         if is_forecast(file):
             origin = partial(outages.horizon_start, gateway, access.coordinator)
             revision = revising.load_forecast(
@@ -89,6 +93,10 @@ def revise(
             revision = revising.patch_file(gateway, file, access.coordinator)
         else:
             revision = revising.replace_file(gateway, file, access.coordinator, before)
-    report = {"area": area, "revision": revision, "scenario": scenario or None}
+    report: dict[str, object] = {"area": area, "revision": revision, "scenario": scenario or None}
     loaded = f"scenario {scenario} on revision" if scenario else "revision"
-    print(json.dumps(report) if as_json else f"{area} now has {loaded} {revision}.")
+    changes = gateway.comparison
+    text = "\n".join(
+        [f"{area} now has {loaded} {revision}.", *(changes.lines() if changes else ())]
+    )
+    tell(text, report | {"changes": changes and changes.facts()}, as_json=as_json)

@@ -156,6 +156,7 @@ def validate(
     """Check a study's files, and every scenario's. It needs no cluster."""
     from tieline.cli.outlook import Outlook
     from tieline.study import load_study, scenario_names
+    from tieline.study.remarks import remarks_on
 
     only = None if area is None else [area]
     loaded, scenarios = _with_every_areas_fault(study, only), scenario_names(study)
@@ -185,8 +186,11 @@ def validate(
     facts = {"areas": areas, "ties": ties, "periods": periods, "scenarios": scenarios}
     facts |= {"solvers_with_time_limits": timed, "not_translated": untranslated}
     facts |= {"ac_ties_without_reactance": exchanges}
-    facts |= {"notes": outlook.notes(), "series_ends": outlook.series_ends()}
-    tell("\n".join([text, *outlook.notes()]), {"valid": True, **facts}, as_json=as_json)
+    notes = outlook.notes()
+    for name, content in loaded.area_json.items():
+        notes += remarks_on(f"areas/{name}.json", json.loads(content))
+    facts |= {"notes": notes, "series_ends": outlook.series_ends()}
+    tell("\n".join([text, *notes]), {"valid": True, **facts}, as_json=as_json)
 
 
 def _with_every_areas_fault(folder: Path, only: list[str] | None) -> "Study":

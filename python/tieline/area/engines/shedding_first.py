@@ -47,8 +47,9 @@ def with_least_shedding(inputs: AreaInputs, plan: Plan) -> Plan:
             most = {name: np.where(row > NOISE_MW, row + 1e-6, 0) for name, row in shed.items()}
             found = _at_flows_of(plan, replace(inputs, most_shed=most))
             off_mw = np.abs(_exports_mw(inputs, found) - _exports_mw(inputs, plan))
+            found = replace(found, flows_mw=plan.flows_mw)
             if off_mw.max(initial=0) <= TOLERANCE_MW and validate(inputs, found).valid:
-                return replace(found, flows_mw=plan.flows_mw)
+                return found
     return plan
 
 

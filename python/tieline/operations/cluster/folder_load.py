@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from tieline.client import (
     Access,
@@ -33,6 +34,9 @@ from tieline.operations.cluster.layout import Cluster
 from tieline.operations.cluster.lineage import Note
 from tieline.operations.cluster.study_files import StudyFiles
 from tieline.v1.folder_pb2 import LoadFolderRequest, LoadFolderResponse
+
+if TYPE_CHECKING:
+    from tieline.study.changes import Comparison
 
 log = logging.getLogger(__name__)
 
@@ -57,6 +61,8 @@ class Choices:
     bring_back: bool = False
     # Expelled areas whose gateways are vouched to serve no reads, so that the grid may lack them.
     fenced: Sequence[str] = ()
+    # It is told how each area's new file differs from the one in force.
+    on_change: Callable[[str, "Comparison"], None] = lambda _area, _changes: None
 
 
 def covers(paths: Iterable[str], part: str) -> bool:
@@ -158,6 +164,22 @@ class GroupLoad:
             own = Source(file.path, self._study.study.area_json[self.area])
             for path in paths:
                 check_same_day(Source(path, self._private(path)), own, in_force)
+
+    def review(self, choices: Choices) -> None:
+        path = f"areas/{self.area}.json"
+        if not self.area or self.verdict(path) not in (Part.VERDICT_ADD, Part.VERDICT_REPLACE):
+            return
+        from tieline.client import reviewing  # slow to import
+
+        new, grid = json.loads(self._private(path)), self._study.study.grid
+        with Gateway(self._endpoint) as gateway:
+            # Periods of another length cannot be compared.
+            is_alike = grid.period_ms in (file.period_ms for file in gateway.acceptance().files)
+            old = json.loads(gateway.area().json or b"{}") if is_alike else {}
+        option = "" if covers(choices.replace, path) else f"--replace {path} to `tieline load`"
+        if changes := reviewing.review(path, old, new, grid.period_ms, grid.periods, option=option):
+            choices.on_change(self.area, changes)
+        reviewing.warn_of(path, new)
 
     def _private(self, path: str) -> bytes:
         """The folder's file or patch, if it has that."""
@@ -275,6 +297,7 @@ class FolderLoad:
         if conflicts := [conflict for group in self.groups for conflict in group.conflicts()]:
             raise BadRequestError(_conflict_message(conflicts))
         self.at_gateways(GroupLoad.check_patches)
+        self.at_gateways(lambda gateway: gateway.review(choices))
         self._lineage, self._replaces = study.lineage, bool(choices.replace)
 
     def begin(self) -> None:

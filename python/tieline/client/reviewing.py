@@ -1,0 +1,50 @@
+"""Looking at what a new file changes, before it is stored."""
+
+import json
+import logging
+from typing import Any
+
+from tieline.client.endpoint import Endpoint
+from tieline.client.gateway import Gateway
+from tieline.study.changes import Comparison
+from tieline.study.documents import merge_patch
+from tieline.study.remarks import remarks_on
+from tieline.study.times import MS
+from tieline.study.usual_values import Document
+
+log = logging.getLogger(__name__)
+
+
+def review(
+    name: str, old: Document, new: Document, period_ms: int, periods: int, *, option: str
+) -> Comparison | None:
+    """Of a valid file. A tenfold demand is bad input that names the `option`, unless that is ""."""
+    comparison = Comparison(old, new, period_ms * MS, periods) if old and period_ms else None
+    if comparison and option:
+        comparison.check_demand(name, option)
+    return comparison
+
+
+def warn_of(name: str, new: Document, old: Document | None = None) -> None:
+    known = remarks_on(name, old) if old else []
+    for remark in (remark for remark in remarks_on(name, new) if remark not in known):
+        log.warning("%s", remark)
+
+
+class ReviewingGateway(Gateway):
+    """However `revise` has made a file or a scenario's patch, it passes through here."""
+
+    def __init__(self, endpoint: Endpoint, name: str, *, replace: bool) -> None:
+        super().__init__(endpoint)
+        self._name, self._option = name, "" if replace else "--replace"
+        self.comparison: Comparison | None = None
+
+    def load_area(self, content: bytes, scenario: str = "", *args: Any, **options: Any) -> int:
+        old, new = json.loads(self.area().json or b"{}"), json.loads(content)
+        new = merge_patch(old, new) if scenario else new
+        for grid in [file for file in self.acceptance().files if not file.scenario][-1:]:
+            periods = grid.period_ms, grid.periods
+            self.comparison = review(self._name, old, new, *periods, option=self._option)
+        revision = super().load_area(content, scenario, *args, **options)
+        warn_of(self._name, new, old)
+        return revision
