@@ -30,3 +30,8 @@ Physical flows could be sealed for the areas to keep, like the shadow prices. At
 - etcd checks its size limit before a write and again as it applies it. If only the second check fails, it stores the write *and* reports no space. Callers took that for a final refusal.
   That error now means an unknown outcome, and only a check before the write gives "full".
 - A day's market document dropped a removed tie's series, for which a receiver rejects the revision. It now keeps them with zeros. The grid of each revision is read once.
+
+## A timetable that never went on
+
+If a restore passed a number over and knew no version, the latest *schedule* was 0 and the latest *number* 2. A slot compared the two to see whether it had been overtaken,
+and drafted itself again for ever. A random schedule of the simulator found it. Both are now read from one place.

@@ -170,11 +170,11 @@ func (d Frontend) draftSlot(ctx context.Context, rules *pb.Timetable, slot *pb.S
 	if err != nil {
 		return nil, err
 	}
-	latest, err := d.Ledger.Schedule(ctx, 0)
+	latest, err := d.Ledger.LatestBase(ctx)
 	if err != nil {
 		return nil, err
 	}
-	horizon := publish.HorizonOf(grid, latest.Start)
+	horizon := publish.HorizonOf(grid, publish.StartOf(latest.Version.Key))
 	if err := t.Check(horizon); err != nil { // Until the first run, the grid's periods can change.
 		return nil, machine.InputErrorf("timetable: %w", err)
 	}
@@ -182,7 +182,7 @@ func (d Frontend) draftSlot(ctx context.Context, rules *pb.Timetable, slot *pb.S
 	request.Start, request.FromPeriod = timestamppb.New(start), uint32(from)
 	request.RewritePast = true // The timetable has chosen what to keep, by the slot's closing time.
 	work, err := d.draft(audit.WithCaller(ctx, audit.Caller{Name: theTimetable}), request, now)
-	if err == nil && work.GridReadAfter != latest.Version {
+	if err == nil && work.GridReadAfter != latest.Version.Number {
 		// The run would not know that it has been overtaken, and so would keep a horizon that this version may have taken back.
 		return d.draftSlot(ctx, rules, slot, now)
 	}

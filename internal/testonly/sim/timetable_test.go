@@ -460,7 +460,11 @@ func TestARestoredCoordinatorKeepsSeriesAlignedToTheDay(t *testing.T) {
 
 			restore()
 			s.runFor(restoreTakes + 3*time.Second)
-			if s.wantCommitted(s.submit(dayAhead(period/4)), latest+1); !aligned() {
+			byHand := s.submit(dayAhead(period / 4))
+			if s.await(byHand); s.promises.gates.versions[latest+1].GetSlot() != nil { // A slot opens at the same moment.
+				latest++
+			}
+			if s.wantCommitted(byHand, latest+1); !aligned() {
 				t.Error("the limits have been shifted")
 			}
 		})
