@@ -20,7 +20,9 @@ def story(rng):
         tripped = (
             {rng.choice("ab"): rng.choice([4, PERIODS])} if day > 1 and rng.random() < 0.5 else {}
         )
-        for first in 0, rng.randint(1, PERIODS - 1):
+        # After a lapse, the day's first periods have passed with no plan.
+        lapse = rng.choice([0, 0, 1, 3]) if day and not tripped else 0
+        for first in lapse, rng.randint(lapse + 1, PERIODS - 1):
             level = rng.choice([15, 50, 90])
             prices = np.array([level + rng.uniform(-14, 40) for _ in range(first, PERIODS)])
             prices[rng.randrange(len(prices))] = rng.choice([2, 60, 4000]) + rng.random()
