@@ -18,7 +18,7 @@ The adapter for LP and MPS files read meaning from names and from the shape of r
 
 The area's file states each fact, and loading asks for those that are missing. The rows still serve to word a question, and to locate what a statement names, such as a store's first balance. They decide nothing that has two readings.
 
-The check is `tests/adapter/test_model_styles.py`. It writes one system in seven styles, two of them with misleading random names, and compares each with the built-in format through rolls, gaps, trips and shedding.
+The check is `tests/adapter/test_model_styles.py`. It writes one system in seven styles, two of them with misleading random names, and compares each with the built-in format through rolls, gaps, lapses, trips and shedding. Five of six deliberate faults in the adapter failed it. The sixth, which ignored `rests`, got a test of its own.
 
 | Option | Verdict |
 |---|---|
@@ -43,4 +43,4 @@ An unbounded model was said to have no schedule (H702). One linear programme ove
 ## Cost
 
 With 300 units and 48 periods, a worker reads the file in 0.8 s where it took 0.4, and checks a plan in 0.56 s where it took 0.43. That is one run of each, on a busy machine.
-The adapter has about 2,550 lines, and not the 1,800 that were hoped for. About 760 are the readers and the check of the numbering, which stay. The statements, the questions and the scaling are larger than was estimated.
+The adapter has about 2,600 lines, and not the 1,800 that were hoped for. About 760 are the readers and the check of the numbering, which stay. The statements, the questions and the scaling are larger than was estimated.

@@ -5,10 +5,11 @@ import re
 import numpy as np
 import pytest
 from tieline.area.engines.own.model import NoSolutionError
+from tieline.area.model.inputs import AreaInputs
 from tieline.study import InputError
 from tieline.study.model_file import read_area_source
 
-from tests.adapter.price_taker import PERIODS, START, by_own_model, inputs
+from tests.adapter.price_taker import HOUR_MS, PERIODS, START, by_own_model, inputs
 from tests.adapter.test_openings import (
     DEAR_MORNING,
     half_a_horizon_later,
@@ -448,3 +449,16 @@ def test_a_lake_with_two_levels_in_each_period_goes_on(tmp_path):
         inputs(file, hour=0)
     file["carried"] = {"opening_3": "closing_{t}"}
     assert two_days(file, "coal_{t}", 50, 50).sum() == pytest.approx(3000)
+
+
+def test_a_ramp_holds_where_a_model_of_two_days_begins_again_after_one(tmp_path):
+    """As in daily use: the roll keeps the rest of today, and its own day begins later."""
+    rows = [BALANCE, *RAMPS["plain"], "coal_{t} - out_{t} = 0"]
+    file = daily(tmp_path, rows, "coal_2 = 100", "- coal_{t}", carried=going_on("coal"))
+    plan = by_own_model(inputs(file, hour=0, limit_mw=900))
+    for hour, first in (4, 2), (4, 4), (4, 6), (8, 3), (8, 5):
+        brief = inputs(file, hour=0, limit_mw=900).brief
+        brief.day_ms, brief.from_period = 4 * HOUR_MS, first
+        brief.start_unix_ms += hour * HOUR_MS
+        plan = by_own_model(AreaInputs.over_horizon("a", inputs(file).content, brief, plan))
+        assert plan.series["coal_{t}"] == pytest.approx(110 + 10 * (hour + np.arange(PERIODS)))

@@ -68,8 +68,8 @@ def test_one_error_has_all_the_lines_and_they_are_enough(tmp_path):
 @pytest.mark.parametrize("first_ramp", [["coal_3 <= 110"], ["coal_3 - 0.1 size <= 0"], []], ids=str)
 def test_an_initial_state_that_is_a_number_or_left_out_is_asked_for(tmp_path, first_ramp):
     ramps = [f"coal_{t} - coal_{t - 1} <= 10" for t in HOURS[1:]]
-    rows = [BALANCE, *ramps, *first_ramp, "coal_{t} - size <= 0"]
-    file = daily(tmp_path, rows, "size = 1100", carried={"size": "as_stated"})
+    rows = [BALANCE, *ramps, *first_ramp, "coal_{t} - size <= 0", "coal_3 + coal_4 - over <= 150"]
+    file = daily(tmp_path, rows, "size = 1100", carried={"size": "as_stated", "over": "as_stated"})
     with pytest.raises(InputError, match=r'reach back to coal_\{t\}.*"coal_\{t\}": "as_stated"'):
         inputs(file, hour=0)
     inputs(merge_patch(file, {"carried": {"coal_{t}": "as_stated"}}), hour=0)

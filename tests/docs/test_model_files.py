@@ -17,6 +17,8 @@ def test_the_second_day_goes_on_from_the_first(tmp_path):
     (_, script), (_, commands), *_ = blocks(PAGE)
     run([sys.executable, "-c", script], tmp_path)
     report = "tieline report --area valley --dir cluster --no-alone --json > report.json\n"
+    (tmp_path / "patch.json").write_text('{"carried": null}')
+    report += "tieline revise patch.json --patch --area valley --dir cluster 2> refused || true\n"
     try:
         run(["bash", "-euc", commands.replace("tieline down", report + "tieline down")], tmp_path)
     finally:
@@ -29,6 +31,7 @@ def test_the_second_day_goes_on_from_the_first(tmp_path):
     assert sum(second["release({t})"]) == pytest.approx(24 * 40, abs=0.01)
     assert second["lake(0)"][0] == pytest.approx(2000)
     assert second["gas(0)"][0] == pytest.approx(first["gas({t})"][-1])
+    assert "carried: must list" in (tmp_path / "refused").read_text()
     facts = json.loads((tmp_path / "report.json").read_bytes())
     assert facts["cost"] == pytest.approx(55 * sum(second["gas({t})"]), abs=1)
     assert (facts["shed_mwh"], facts["reserve_short_mwh"]) == (pytest.approx(0, abs=1e-3), None)

@@ -1,13 +1,7 @@
 """The `twin` of an area's file: its own relaxation, or a second model in the built-in format.
 
-`up`, `load` and `revise` put a second model's contents in the place of its name. A scenario or a
-revision changes them with a patch under `twin`. A patch that names a file there replaces the twin.
-
-If the area's own file is a pglib-uc file, only the twin's thermal units and their buses are read.
-With any other format, a field that the twin leaves out, such as `demand` or `start`, comes from the
-area's file, and the operator keeps the rest up to date. In an intraday run, a twin's unit has the
-past of the published unit of its name. If some units take their buses from their namesakes, one
-that has no bus in either file is left out.
+`up`, `load` and `revise` put a second model's contents in the place of its name. docs/solvers.md
+says which of them count.
 
 Before its firm call the engine plans against soft bids, and that plan corrects the twin's costs.
 The run goes on without twins if the two still differ after four such calls, or if the final plans

@@ -123,16 +123,22 @@ class Carried:
     def unopened(self) -> Iterator[str]:
         """The series whose earlier values are numbers in the first rows, or are left out."""
         shape, lags = self._shape, {opening[:2] for opening in self.openings.values()}
-        settled = self.as_stated | self._levels.keys()
-        is_last = np.zeros(len(shape.names), bool)
-        is_last[[v for v, n in shape.number_of.items() if n == shape.numbers[-1]]] = True
-        is_parameter = shape.variables_in(shape.rows_with(is_last))
+        settled, reaches, first = (
+            self.as_stated | self._levels.keys(),
+            self._reaches(),
+            shape.numbers[0],
+        )
         for variable in {*self.listed, *self.unlisted()} - self.openings.keys():
-            if shape.number_of.get(variable, shape.numbers[0]) < shape.numbers[0]:
+            if shape.number_of.get(variable, first) < first:
                 settled.add(shape.names[variable])
-            elif not is_parameter[variable]:  # It stands for some series of its rows.
-                settled |= {shape.names[v] for r in shape.rows(variable) for v in shape.terms(r)}
-        for name, reach in self._reaches().items():
+                continue
+            # One that only the first periods use may stand for a series of their rows.
+            beside = {v for row in shape.rows(variable) for v in shape.terms(row) if v != variable}
+            last = max((shape.number_of.get(v, first) for v in beside), default=first)
+            settled |= {
+                shape.names[v] for v in beside if last - first < reaches.get(shape.names[v], 0)
+            }
+        for name, reach in reaches.items():
             if name not in settled and any((name, n + 1) not in lags for n in range(reach)):
                 yield name
 
