@@ -20,6 +20,7 @@ COMMANDS = {
     "upgrade": ("upgrade", "the upgrade of a cluster that has a day of versions"),
     "days": ("days.command", "days of operation by a timetable, with faults"),
     "absence": ("absence.command", "a day of runs in which areas drop out and return"),
+    "shadow-day": ("shadow_day", "a day of RTS-GMLC whose units depart from their plans"),
     "split-network": ("split_network", "a PyPSA network as two areas, timed against PyPSA"),
     "own-solver": ("own_solver", "runs with PyPSA areas, against PyPSA's own central solve"),
     "real-engines": ("real_engines", "Egret or HiGHS in every area, with and without twins"),

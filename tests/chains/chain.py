@@ -6,7 +6,7 @@ import shutil
 from collections import Counter
 from collections.abc import Mapping
 from contextlib import nullcontext
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +15,7 @@ from tests.chains.central import cheapest, wrong_prices
 from tests.chains.cluster import LocalCluster
 from tests.chains.history import SCHEDULE, History, Period, read_periods, with_plan_of
 from tests.chains.problem import TOLERANCE_MW, Problem, giving_way, problem_of
-from tests.chains.system import FORECAST_PERIODS, PERIOD_HOURS, SHEDDING_PRICE, System
+from tests.chains.system import FORECAST_PERIODS, PERIOD_HOURS, SHEDDING_PRICE, Measurement, System
 from tests.cluster.rig import write_json
 
 # A run without any schedule need not be proved so, and may last until its deadline.
@@ -29,6 +29,7 @@ WHAT_IF_DEADLINE_S, STALLED_ROUNDS = 30, 100
 COST_TOLERANCE = TOLERANCE_MW * SHEDDING_PRICE
 # No bound is stated for a plan that an area makes alone. It is allowed this share of its cost.
 UNSTATED_GAP = 0.01
+MOST_VOID_NUMBERS = 97
 
 
 @dataclass(frozen=True)
@@ -73,6 +74,12 @@ class Chain:
         """Any run that builds on that version continues this, also one that goes back to it."""
         self.versions = [history if v.version == history.version else v for v in self.versions]
 
+    def pass_over_void_numbers(self) -> None:
+        """After a restore, a version after those that votes allowed repeats the latest."""
+        number = self.cluster.command("schedule", "--json").json()["version"]
+        assert 0 <= number - self.latest.version <= MOST_VOID_NUMBERS + 1, number
+        self.versions[-1] = replace(self.latest, version=number)
+
     def load(self, system: System) -> None:
         self._write(system)
         self.cluster.command("load")
@@ -84,6 +91,30 @@ class Chain:
         write_json(patch, {"demand": system.files()[f"areas/{area}.json"]["demand"]})
         self.cluster.command("revise", patch, "--patch", "--area", area)
         self.system = system
+
+    def measure(self, area: str, measured: Mapping[str, Measurement], *, as_table: bool) -> None:
+        """A withdrawn one must be the last that was stated, and needs a patch."""
+        system, patch = self.system, dict[str, Any]()
+        rows = ["unit,at,on,mw,since,level_mwh"]
+        for name, each in measured.items():
+            fields: dict[str, Any] = {"at": system.when(each.period)}
+            if state := each.state:
+                since = system.when(each.period - state.periods)
+                fields |= {"on": int(state.on), "mw": state.mw, "since": since}
+            else:
+                fields["level_mwh"] = each.level_mwh
+            table = patch.setdefault("thermal_generators" if state else "storage", {})
+            table[name] = {"measured": None if each.withdrawn else fields}
+            rows.append(",".join([name, *(str(fields.get(f, "")) for f in rows[0].split(",")[1:])]))
+            self.system = self.system.with_measurement(name, each)
+        self.cluster.note(f"{area} measures {patch}")
+        if as_table:
+            (path := self._folder / "units.csv").write_text("\n".join(rows))
+            self.cluster.command("revise", path, "--area", area, "--decimal", "point")
+        else:
+            write_json(path := self._folder / "revision.json", patch)
+            self.cluster.command("revise", path, "--patch", "--area", area)
+        self.counts["measurements"] += len(measured)
 
     def record_outage(self, name: str, outage: range) -> None:
         system = self.system
@@ -118,7 +149,7 @@ class Chain:
         if system.lacks_limits(request.offset):
             self._expect_rejection(request, "limit_mw: has no number for")
             return False
-        problem = problem_of(system, request.base, request.offset, request.first)
+        problem = problem_of(system, request.base, request.offset, request.first, request.frozen)
         tail = self.tail(request.frozen, request.shift) if request.frozen else []
         held = [*request.base.periods[problem.periods.start :], *tail]
         best = cheapest(problem, held, request.frozen, TOLERANCE_MW * bool(request.frozen))
@@ -151,13 +182,24 @@ class Chain:
             assert report["version"] == self.latest.version + 1, report
             stated = {name: unit.initial for name, unit in system.units.items()}
             origin = request.base.origin if problem.periods.start else stated
-            stitched = (*request.base.periods[: request.offset], *periods)
+            stitched = (*problem.past.periods[: request.offset], *periods)
             levels = {name: store.initial_mwh for name, store in system.stores.items()}
             levels = request.base.first_levels_mwh if problem.periods.start else levels
             place = report["version"], request.offset, request.first
-            told = (*request.base.published[: request.offset], *published)
-            self.versions.append(History(*place, stitched, origin, signs, levels, told))
+            told = (*problem.past.published[: request.offset], *published)
+            lapses = frozenset(p for p in problem.past.lapses if p <= request.offset)
+            facts = problem.past.counted, lapses
+            self.versions.append(History(*place, stitched, origin, signs, levels, told, *facts))
+            self._count_corrections(problem)
         return True
+
+    def _count_corrections(self, problem: Problem) -> None:
+        for *_, last in filter(None, problem.past.counted.values()):
+            if last.start == problem.periods.start and (last.state or last.level_mwh is not None):
+                kind = "units" if last.state else "stores"
+                self.counts[
+                    f"{kind} that began from {'a measurement' if last.measurement else 'an outage'}"
+                ] += 1
 
     def tail(self, area: str, shift: int) -> list[Period]:
         """The flows that the area was asked to confirm for the periods that a roll adds."""

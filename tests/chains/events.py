@@ -9,10 +9,13 @@ from random import Random
 from tests.chains.absence import Absence
 from tests.chains.chain import Chain, Request
 from tests.chains.cluster import LocalCluster
+from tests.chains.reality import with_facts
 from tests.chains.system import (
     FORECAST_PERIODS,
     PERIODS,
+    Measurement,
     System,
+    UnitState,
     random_system,
     with_contingencies,
     with_real_features,
@@ -41,6 +44,10 @@ def play(seed: int, folder: Path, deadline_s: int, *, faults: bool = False) -> C
     return chain.counts
 
 
+def _nothing() -> None:
+    """What an operator does most of the time."""
+
+
 class _Events:
     def __init__(self, chain: Chain, seed: int) -> None:
         self._chain, self._seed, self._rng = chain, seed, Random()
@@ -48,6 +55,7 @@ class _Events:
         # The party whose group is backed up, with the system and the version at that time.
         self._backup: tuple[str | None, System, int] | None = None
         self._stranded = False
+        self._began_afresh = 0  # the period before which some area has no plans
 
     @property
     def _system(self) -> System:
@@ -75,6 +83,10 @@ class _Events:
             self._rng.seed(f"{self._seed}/{step}/absence")
             if self._system.standing_votes and self._rng.random() < 0.1:
                 self._go_on_without()
+            self._rng.seed(f"{self._seed}/{step}/measurements")
+            if self._system.timed and self._chain.latest.version and not self._stranded:
+                stating = {self._measure: 30, self._withdraw: 8, self._lapse: 4, _nothing: 58}
+                self._rng.choices(list(stating), list(stating.values()))[0]()
             if self._stranded:
                 return
             # Each step has its own numbers, so that a different result moves no later event.
@@ -191,6 +203,68 @@ class _Events:
         if recorded:
             self._chain.cancel_outage(*self._rng.choice(recorded))
 
+    # Measurements.
+
+    def _measure(self) -> None:
+        """Some of an area's units and stores, for any period of the horizon or for its end."""
+        rng, system, latest = self._rng, self._system, self._chain.latest
+        area = rng.choice(list(system.areas))
+        period = max(latest.offset + rng.choice([latest.first, rng.randint(0, PERIODS)]), 1)
+        names = [name for name in self._plant(area) if self._has_room(name) and rng.random() < 0.6]
+        if measured := {name: self._measurement(name, period) for name in names}:
+            self._chain.measure(area, measured, as_table=rng.random() < 0.5)
+
+    def _plant(self, area: str) -> list[str]:
+        return [
+            name
+            for name in self._system.units | self._system.stores
+            if self._system.owner(name) == area
+        ]
+
+    def _has_room(self, name: str) -> bool:
+        """A gateway keeps four, and a lapse or a restore may need one."""
+        return len(self._system.measurements.get(name, ())) < 3
+
+    def _measurement(self, name: str, period: int) -> Measurement:
+        rng, system = self._rng, self._system
+        if store := system.stores.get(name):
+            return Measurement(period, level_mwh=round(rng.uniform(0, store.capacity_mwh), 1))
+        unit = system.units[name]
+        on = unit.maximum_mw > 0 and rng.random() < (0.9 if unit.must_run else 0.6)
+        mw = round(rng.uniform(unit.minimum_mw, unit.maximum_mw), 1) * on
+        return Measurement(period, UnitState(on, rng.choice([0, 1, 2, 5, 9]), mw))
+
+    def _withdraw(self) -> None:
+        """The last that was stated, if it is of this horizon and no other lies ahead."""
+        latest = self._chain.latest
+        for name, (*others, last) in self._system.measurements.items():
+            is_alone = all(each.withdrawn or each.period <= latest.offset for each in others)
+            is_recent = last.period > max(latest.offset, self._began_afresh)
+            if is_alone and is_recent and not last.withdrawn and self._rng.random() < 0.5:
+                area = self._system.owner(name) or ""
+                self._chain.measure(area, {name: replace(last, withdrawn=True)}, as_table=False)
+                self._chain.counts["withdrawals"] += 1
+                return
+
+    def _lapse(self) -> None:
+        """The next horizon begins after a gap. The judge has no rules for units in a gap, so each
+        is measured at its end. A store may be measured in it."""
+        rng, base = self._rng, self._chain.latest
+        shift = PERIODS + rng.randint(1, 3)
+        for area in self._system.areas:
+            start = base.offset + shift
+            periods = {
+                name: start - rng.randint(0, 1) * (name in self._system.stores)
+                for name in self._plant(area)
+                if name in self._system.units or rng.random() < 0.5
+            }
+            measured = {name: self._measurement(name, period) for name, period in periods.items()}
+            self._chain.measure(area, measured, as_table=rng.random() < 0.5)
+        self._stranded = not self._chain.run(Request(base, shift))
+        self._began_afresh = base.offset + shift
+        del self._chain.versions[:-1]
+        self._chain.counts["lapses"] += not self._stranded
+
     # Changes of the files.
 
     def _slow_unit(self) -> str:
@@ -268,7 +342,8 @@ class _Events:
         unit = self._system.units[name]
         initial = replace(unit.initial, periods=self._rng.randint(1, 9))
         if not self._chain.latest.offset:
-            self._chain.load(self._system.with_unit(name, replace(unit, initial=initial)))
+            corrected = self._system.with_unit(name, replace(unit, initial=initial))
+            self._chain.try_to_load(corrected, excuse="initial_state: is missing")
             if self._rng.random() < 0.5:  # A run that keeps a period must not heed the correction.
                 self._run()
                 return
@@ -310,7 +385,16 @@ class _Events:
         (party, then, version), self._backup = self._backup, None
         self._cluster.restore(party)
         self._chain.counts["restores"] += 1
+        if party is COORDINATOR and self._system.standing_votes:
+            self._chain.pass_over_void_numbers()
         self._record_outages_again(party, then)
+        for name, stated in self._system.measurements.items():
+            if party and party == self._system.owner(name):
+                for each in (
+                    each for each in stated if each not in then.measurements.get(name, ())
+                ):
+                    for step in dict.fromkeys([replace(each, withdrawn=False), each]):
+                        self._chain.measure(party, {name: step}, as_table=False)
         if party is not COORDINATOR and version < self._chain.latest.version:
             self._recover(party)
 
@@ -331,22 +415,20 @@ class _Events:
         shift = self._rng.randint(1, PERIODS) if system.timed else 0
         if shift:
             start = base.offset + shift
-            last = base.periods[start - 1]
-            for name, unit in system.units.items():
-                if unit.area != area:
-                    continue
-                if name in last.running:  # A file cannot state the reserve that a unit held.
-                    last.running[name] = last.running[name][0], 0.0
-                initial = base.state_before(name, start)
-                system = system.with_unit(name, replace(unit, initial=initial))
-            for name, store in system.stores.items():
-                if store.area == area:
-                    level_mwh = base.level_before(name, start)
-                    system = system.with_store(name, replace(store, initial_mwh=level_mwh))
-            own = {name: store for name, store in system.stores.items() if store.area == area}
-            measured = {n: replace(s, measured_at=system.when(start)) for n, s in own.items()}
-            self._chain.load(replace(system, stores=system.stores | measured))
-        self._stranded = not self._chain.run(Request(base, shift))
-        if self._system != system:  # The judge knows no measurements.
+            last, levels = base.periods[start - 1], {}
+            for name in (name for name in self._plant(area) if name in last.running):
+                last.running[name] = last.running[name][0], 0.0  # A file cannot state its reserve.
+            real = with_facts(base, system, start, [area])
+            for name in self._plant(area):
+                if unit := system.units.get(name):
+                    system = system.with_unit(
+                        name, replace(unit, initial=real.state_before(name, start))
+                    )
+                else:
+                    levels[name] = Measurement(start, level_mwh=real.level_before(name, start))
             self._chain.load(system)
+            self._began_afresh = start
+            if levels:
+                self._chain.measure(area, levels, as_table=False)
+        self._stranded = not self._chain.run(Request(base, shift))
         del self._chain.versions[:-1]

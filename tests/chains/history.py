@@ -5,7 +5,7 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
-from tests.chains.system import PERIODS, System, UnitState
+from tests.chains.system import PERIODS, Measurement, System, UnitState
 
 SCHEDULE = "the schedule"
 
@@ -26,6 +26,18 @@ class Period:
 
 
 @dataclass(frozen=True)
+class Counted:
+    """What a run from period `start` knew of a unit's or a store's past, and where that left it."""
+
+    start: int
+    measurement: Measurement | None = None
+    out: frozenset[int] = frozenset()
+    state: UnitState | None = None  # unless it was as planned
+    level_mwh: float | None = None
+    inflows_mwh: tuple[tuple[int, float], ...] = ()  # as they were forecast then, while it was out
+
+
+@dataclass(frozen=True)
 class History:
     """Every period up to the end of one version's horizon."""
 
@@ -37,17 +49,39 @@ class History:
     signs: dict[str, int] = field(default_factory=dict)  # which way the version counts each tie
     first_levels_mwh: dict[str, float] = field(default_factory=dict)
     published: tuple[Period, ...] = ()  # They differ where an area was cut off with a new plan.
+    counted: dict[str, tuple[Counted, ...]] = field(default_factory=dict, compare=False)
+    lapses: frozenset[int] = frozenset()  # the periods that begin a horizon after a gap
+
+    def planned_level(self, store: str, period: int) -> float:
+        """As the period before ends. A store keeps its level while it is left out of the files."""
+        if not period:
+            return self.first_levels_mwh[store]
+        levels = self.periods[period - 1].levels_mwh
+        return levels[store] if store in levels else self.level_before(store, period - 1)
 
     def level_before(self, store: str, period: int) -> float:
-        """A store keeps its level while it is left out of the files."""
-        known = [self.first_levels_mwh, *(each.levels_mwh for each in self.periods[:period])]
-        return next(levels[store] for levels in reversed(known) if store in levels)
+        levels = (each.level_mwh for each in self.counted.get(store, ()) if each.start == period)
+        level_mwh = next(levels, None)
+        return self.planned_level(store, period) if level_mwh is None else level_mwh
+
+    def planned_state(self, unit: str, period: int) -> UnitState:
+        """As the period before ends."""
+        if not period:
+            return self.origin[unit]
+        before = self.state_before(unit, period - 1)
+        return state_after(before, self.periods[period - 1].running.get(unit))
 
     def state_before(self, unit: str, period: int) -> UnitState:
-        state = self.origin[unit]
-        for each in self.periods[:period]:
-            state = state_after(state, each.running.get(unit))
-        return state
+        states = (each.state for each in self.counted.get(unit, ()) if each.start == period)
+        return next(states, None) or self.planned_state(unit, period)
+
+    def until(self, period: int) -> "History":
+        """With idle periods for a gap after its end, if that period lies beyond."""
+        if (gap := period - len(self.periods)) <= 0:
+            return self
+        idle = (Period(),) * gap
+        periods, published = self.periods + idle, self.published + idle
+        return replace(self, periods=periods, published=published, lapses=self.lapses | {period})
 
 
 def state_after(state: UnitState, running: tuple[float, float] | None) -> UnitState:

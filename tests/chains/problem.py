@@ -5,9 +5,10 @@ trips are those of docs/daily-use.md. Periods in this file count from the first 
 """
 
 from collections.abc import Container
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from tests.chains.history import SCHEDULE, History, Period
+from tests.chains.reality import with_facts
 from tests.chains.system import (
     EFFICIENCY,
     PERIOD_HOURS,
@@ -67,10 +68,15 @@ class Problem:
     units: dict[str, OpenUnit]
     ties: dict[str, OpenTie]
     stores: dict[str, OpenStore]
+    past: History = field(default_factory=History)  # with the facts that the run counts
 
 
-def problem_of(system: System, past: History, offset: int, first: int) -> Problem:
+def problem_of(system: System, past: History, offset: int, first: int, frozen: str = "") -> Problem:
+    """A `frozen` area's plan was made for the first period that the past's version left open."""
     periods = range(offset + first, offset + PERIODS)
+    is_late = periods.start > past.offset + past.first
+    areas = system.areas.keys() - {frozen * is_late}
+    past = with_facts(past.until(offset), system, periods.start, areas)
     units = {
         name: _open_unit(name, unit, past, periods)
         for name, unit in system.units.items()
@@ -86,7 +92,7 @@ def problem_of(system: System, past: History, offset: int, first: int) -> Proble
         for name, store in system.stores.items()
         if not store.removed
     }
-    return Problem(system, periods, units, ties, stores)
+    return Problem(system, periods, units, ties, stores, past)
 
 
 def giving_way(problem: Problem, last: Period, areas: Container[str]) -> tuple[Problem, float]:
@@ -177,6 +183,8 @@ def _open_tie(name: str, tie: Tie, past: History, periods: range) -> OpenTie:
     }
     if tie.ramp_mw is None:
         return OpenTie(tie, start_mw, out, None)
+    if periods.start in past.lapses:  # No ramp reaches across a gap.
+        return OpenTie(tie, start_mw, out, 0)
     start_mw = _clipped(start_mw, tie.lowest_mw - tie.ramp_mw, tie.highest_mw + tie.ramp_mw)
     if not out:
         return OpenTie(tie, start_mw, out, None)

@@ -28,6 +28,16 @@ class UnitState:
 
 
 @dataclass(frozen=True)
+class Measurement:
+    """A unit's state, or a store's level, as a period begins."""
+
+    period: int
+    state: UnitState | None = None
+    level_mwh: float = 0.0
+    withdrawn: bool = False
+
+
+@dataclass(frozen=True)
 class Outlet:
     """Two like circuits from a unit's own bus to the rest of its area. Either may be lost."""
 
@@ -114,16 +124,13 @@ class Store:
     holds_reserve: bool
     outages: tuple[range, ...] = ()
     removed: bool = False
-    measured_at: str = ""  # when it was at `initial_mwh`
 
     def entry(self, days: int) -> dict[str, Any]:
-        measured = {"at": self.measured_at, "level_mwh": self.initial_mwh}
         fields = "charge_mw", "discharge_mw", "capacity_mwh", "initial_mwh", "holds_reserve"
         return {name: getattr(self, name) for name in fields} | {
             "inflow_mw": self.inflow_mw * days,
             "charge_efficiency": EFFICIENCY,
             "discharge_efficiency": EFFICIENCY,
-            **({"measured": measured} if self.measured_at else {}),
         }
 
 
@@ -190,6 +197,12 @@ class System:
     stores: dict[str, Store] = field(default_factory=dict)
     position_mw: float | None = None  # a shared limit on the north's net export, either way
     standing_votes: bool = False
+    # All that the gateways have acknowledged, in that order. No file of the study has them.
+    measurements: dict[str, tuple[Measurement, ...]] = field(default_factory=dict)
+
+    def with_measurement(self, name: str, new: Measurement) -> "System":
+        others = (each for each in self.measurements.get(name, ()) if each.period != new.period)
+        return replace(self, measurements=self.measurements | {name: (*others, new)})
 
     def with_store(self, name: str, store: Store) -> "System":
         return replace(self, stores=self.stores | {name: store})

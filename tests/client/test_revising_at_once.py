@@ -11,10 +11,8 @@ from tieline.v1.gateway_pb2 import GetAreaResponse
 OUTAGE = {"recorded_outages": {"g": [{"from": 2}]}}
 
 
-@pytest.mark.parametrize(
-    ("change", "replaces", "kept"), [({"demand": 2}, 1, {}), (OUTAGE, 2, OUTAGE)]
-)
-def test_only_a_recorded_outage_may_come_in_during_the_check(monkeypatch, change, replaces, kept):
+@pytest.mark.parametrize(("change", "replaces"), [({"demand": 2}, 1), (OUTAGE, 2)])
+def test_only_a_recorded_outage_may_come_in_during_the_check(monkeypatch, change, replaces):
     gateway = mock.Mock()
 
     def hold(revision, file):
@@ -30,4 +28,5 @@ def test_only_a_recorded_outage_may_come_in_during_the_check(monkeypatch, change
     revising.replace_file(gateway, Source("file", b'{"demand": 3}'))
     (sent,), options = gateway.load_area.call_args
     assert (options["replaces"], options["mark"]) == (replaces, str(replaces))
-    assert json.loads(sent) == {"demand": 3} | kept
+    # The gateway keeps the recorded outages, unless it is told of a change.
+    assert (json.loads(sent), options.get("outage_changes")) == ({"demand": 3}, None)

@@ -84,6 +84,11 @@ func (l *Load) Consider(part Part) (bool, error) {
 	if !l.Concerns(part.Path) {
 		return false, nil
 	}
+	for _, known := range []Digest{part.Source, l.own(part).GetResult(), l.latest.Parts[part.Path].GetResult()} {
+		if part.Unmeasured != nil && bytes.Equal(part.Unmeasured, known) {
+			part.InForce = part.Unmeasured
+		}
+	}
 	l.parts[part.Path] = part
 	verdict := l.verdict(part)
 	if verdict == conflict && len(l.request.Parts) > 0 {

@@ -56,6 +56,9 @@ func SumOf(message proto.Message) Digest {
 type Part struct {
 	Path            string
 	Source, InForce Digest
+	// Unmeasured stands for what is in force without its measurements, if it has any. No load can undo those, so a folder
+	// that knows the rest knows enough.
+	Unmeasured Digest
 	// Origin stands for the files that Source is worked out from, if it is no file itself. New ones can give an old Source.
 	Origin Digest
 	// Alike says that the two differ at most in how they are written, so that to load the source undoes

@@ -74,7 +74,8 @@ func (f *folderChange) considerFile(ctx context.Context, s store.Store, compress
 		KeepsOutages: func() bool { return held.keepsStated(source) },
 		Documents:    func() ([]byte, []byte) { return source, withoutRecorded(held.file) },
 	}
-	contents := map[string][]byte{string(part.InForce): held.file}
+	part.Unmeasured = digestOf(withoutMeasurements(held.file), recorded)
+	contents := map[string][]byte{string(part.InForce): held.file, string(part.Unmeasured): held.file}
 	part.Outages = func(content folder.Digest) folder.Digest {
 		outages, _ := json.Marshal(outagesIn(contents[string(content)], stated)) // They were JSON a moment ago.
 		return folder.Sum(outages)

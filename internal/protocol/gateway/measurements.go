@@ -94,11 +94,33 @@ func (all gauges) withdraw(name string, isAhead func(measurement) bool) (times [
 // A statement is what a file says of one unit's or store's state. A nil `measured` is a withdrawal.
 type statement struct {
 	name     string
-	field    string // that has it, unless it is in the file's initial conditions
+	field    string // that has its output or level, if that can be judged
 	isStore  bool
 	measured map[string]any
 	start    string  // of the file, if `at` is a period
 	most     float64 // its maximum, or its capacity
+}
+
+// measuredLists has the fields whose items can be measured, in either format.
+var measuredLists = []string{"thermal_generators", "generators", "storage", "storage_units", "stores"}
+
+// withoutMeasurements returns nil for a file that has none.
+func withoutMeasurements(file []byte) []byte {
+	var fields document
+	if !bytes.Contains(file, []byte(`"measured"`)) || json.Unmarshal(file, &fields) != nil || !fields.takesOutages() {
+		return nil
+	}
+	for _, list := range measuredLists {
+		var items map[string]document
+		if json.Unmarshal(fields[list], &items) == nil {
+			for _, item := range items {
+				delete(item, "measured")
+			}
+			fields[list], _ = json.Marshal(items) // They were JSON a moment ago.
+		}
+	}
+	file, _ = json.Marshal(fields)
+	return file
 }
 
 // statementsOf lists a file's, with those that its `initial_state` makes. What cannot be read is left for a run to refuse.
@@ -114,18 +136,25 @@ func statementsOf(file document) (all []statement) {
 		}
 		units := initialStates(file)
 		for _, name := range slices.Sorted(maps.Keys(units)) {
-			all = append(all, statement{name: name, measured: units[name].measuredAt(at)})
+			said := statement{name: name, measured: units[name].measuredAt(at), most: units[name].maximumMW}
+			if said.most > 0 { // Otherwise it trips from whatever it gave.
+				said.field = "initial_state: the output of " + name
+			}
+			all = append(all, said)
 		}
 	}
 	taken := map[string]bool{}
-	for _, list := range []string{"thermal_generators", "generators", "storage", "storage_units", "stores"} {
+	for _, list := range measuredLists {
 		var items map[string]document
 		if list != "storage_units" && !bytes.Contains(file[list], []byte(`"measured"`)) { // Most need not be decoded.
 			continue
 		}
 		_ = json.Unmarshal(file[list], &items)
 		for _, name := range slices.Sorted(maps.Keys(items)) {
-			said := statement{name: name, field: list + "." + name + ".measured", isStore: !strings.HasSuffix(list, "generators")}
+			said := statement{name: name, isStore: !strings.HasSuffix(list, "generators")}
+			if said.field = list + "." + name + ".measured.mw"; said.isStore {
+				said.field = list + "." + name + ".measured.level_mwh"
+			}
 			if list == "stores" && taken[name] { // PyPSA lets a store have a storage unit's name.
 				said.name = "stores/" + name
 			}
@@ -153,7 +182,7 @@ func (said statement) checkPossible() error {
 		field, margin = "level_mwh", gaugeError
 	}
 	if value, _ := said.measured[field].(float64); said.field != "" && value > (1+margin+1e-9)*said.most {
-		return fmt.Errorf("%s.%s: is %v, which is over %v%% above %v", said.field, field, value, 100*margin, said.most)
+		return fmt.Errorf("%s: is %v, which is over %v%% above %v", said.field, value, 100*margin, said.most)
 	}
 	return nil
 }
@@ -245,6 +274,8 @@ func (p present) reached(ctx context.Context, s store.Store) (*float64, error) {
 	period := float64(brief.GetFromPeriod()) + 0.5
 	if p.isLive() {
 		period = max(period, float64(p.clock.Sub(p.Start))/float64(p.Period)+1)
+	} else if brief == nil {
+		period = math.Inf(1)
 	}
 	return &period, err
 }

@@ -145,6 +145,7 @@ func TestAFileThatContradictsThePlanSaysWhatItsInitialStateIs(t *testing.T) {
 		"another status":             {file(5, 0, 0, 1, ""), true, 0},
 		"another output":             {file(5, 1, 210, 9, ""), true, 0},
 		"a longer rest":              {file(24, 0, 0, 9, ""), true, 0},
+		"an impossible measurement":  {file(5, 1, 500, 1, `"initial_state":"measured",`), true, 0},
 		"said to be planned":         {file(5, 0, 0, 1, `"initial_state":"planned",`), false, 0},
 		"said to have been measured": {file(5, 0, 0, 1, `"initial_state":"measured",`), false, 1},
 	} {

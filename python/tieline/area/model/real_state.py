@@ -18,6 +18,7 @@ from tieline.area.model.store_account import Ledger, ledgers
 from tieline.area.model.unit_account import Planned, State
 from tieline.common.arrays import Floats
 from tieline.common.pypsa_plans import REAL_STATE
+from tieline.common.solver_interface import GAP
 from tieline.study import AreaFile, InputError, OwnFile
 from tieline.study.area_file import ThermalGenerator
 from tieline.study.events import Events
@@ -99,6 +100,8 @@ def _unit(
     out = periods_out(events.outages.get(name, ()), events.file_start, brief, kept)
     recent = [each for each in measured if each.period >= -brief.periods]
     gaps = {period for period in kept for begins, stop in record.gaps if begins <= period < stop}
+    if record.reach_mw or record.series.get(GAP, [0])[-1]:  # That of a whole day is not in `gaps`.
+        gaps.add(-1)
     return unit_account.Unit(limits, past, recent, out, gaps)
 
 

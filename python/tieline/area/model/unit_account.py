@@ -17,6 +17,8 @@ from tieline.study.fields import LARGEST_COUNT
 from tieline.study.measurements import METER_ERROR, LevelMeasurement
 
 _LONG_PERIODS = 1_000_000
+# As many as a gateway keeps of the measurements. A unit may be measured before each of 96 runs.
+_OPENINGS_KEPT = 4
 
 
 class State(NamedTuple):
@@ -113,8 +115,13 @@ def continued(account: UnitAccount, unit: Unit, first: int) -> UnitAccount | Non
     if first in counted_from:
         state = _followed(unit, openings, out, state, range(begins, first))
         planned = unit.planned.after(first - 1, unit.limits.minimum_mw)
-        if not (state.gives_as(planned) and state.periods == planned.periods):
+        # After a gap it could have been anywhere, so even the state that the plan left is news.
+        is_news = reading and first - 1 in unit.unscheduled and begins in (first, *unit.unscheduled)
+        if is_news or not (state.gives_as(planned) and state.periods == planned.periods):
             openings[first] = state.recorded()
+    openings = {
+        t: openings[t] for t in sorted({0, *sorted(openings)[-_OPENINGS_KEPT:]} & {*openings})
+    }
     if not (reading or openings):
         return None
     # A later run may have to count these again.

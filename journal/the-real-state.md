@@ -1,0 +1,37 @@
+# Every run starts from the real state
+
+**Problem.** Nobody could say "this unit is off". A new day's file that said so was ignored, and the roll ran the unit at 400 MW
+within its minimum down time. An outage in kept periods [had no effect](bugs/w64-outage-within-kept-periods.md), so a store kept
+a charge that it could not have taken. Earlier repairs had guessed a trip from a file's numbers, and each guess had an opposite
+case: [W3](bugs/w3-early-trip.md), [W48](bugs/w48-idle-unit-taken-for-tripped.md), [W545](bugs/w545-off-each-morning-is-no-trip.md).
+
+## Decision
+
+A unit gets an account, as [a store has](store-account.md). From a measurement or an outage it is followed towards its kept plan,
+and the result is recorded in the plan as an *opening*. Kept periods are never rewritten. The rule is written once, in
+`unit_account.py`, and each format only supplies its limits and its planned states.
+
+The solver and the validator see a working copy, in which the unit has had its real status since before period 0. Its time on or
+off before period 0 is then negative if it switched in a kept period. That needed one line in each, and no new rule.
+
+| Option | Why not |
+|---|---|
+| Follow the measurement again in every run, with no record | A later version's plan begins with a jump, which the unit would then be taken to ramp through. A trip whose outage has been ended looks the same. And `check` would not know where a version began. |
+| Rewrite the kept periods, as `followed` does | They are promised to stay as published. |
+| Make up kept periods that lead to the real state | They cannot say that a unit switched just as the first open period began, so its minimum time would be a period short. PyPSA's counters have the same gap, which `has_just_switched` closes. |
+| Keep a horizon of every unit's dropped periods | A third more numbers in each rolled plan, for measurements that arrive after their period was dropped. Only units with a pending fact keep them. |
+| Let every recorded outage correct the past | `tieline outage` without `--from` dates one from period 0. A battery that tripped at 14:00 would lose the morning's charge, and so would every such outage on record at the upgrade. The command now notes from when it knows. |
+| Reject a unit that is on under its minimum | Real units pass through that range, and one such row would reject the whole table. |
+
+**A trap.** PyPSA's history corrects the counters of an earlier release, which it knows by a rest that is one period longer than
+the plan shows. A measured stop can look just like that. Units with an account are left out of it.
+
+**Withdrawal.** Plans may already follow from a measurement that is withdrawn. A store's account keeps the level that the plans
+alone lead to, so its step is undone exactly. A unit is followed from where it was before that opening.
+
+**Loads.** A table of units changes the file in force, so at first each changed folder was a conflict afterwards. No load can undo a
+measurement, so the folders' rule now looks past them.
+
+## Checks
+
+The chains' judge has the same rules from the manual, on the whole stitched history, with no horizons or accounts.

@@ -1,0 +1,176 @@
+"""A measurement or a late outage means the same in the built-in format and in PyPSA's."""
+
+from datetime import UTC, datetime, timedelta
+from functools import cache
+from random import Random
+
+import numpy as np
+import pytest
+from tieline.study.times import time_text
+
+from tests.adapter.price_taker import PERIODS, START, by_built_in_solver, by_own_model, inputs
+from tests.cluster.test_real_state import COAL, PYPSA_COAL
+
+pytest.importorskip("pypsa", reason="`make test` installs it")
+
+HOURS = 60
+
+
+def time(hour):
+    return time_text(datetime(2090, 1, 1, tzinfo=UTC) + timedelta(hours=hour))
+
+
+def unit(at, mw, held, **more):
+    return {
+        "measured": {"at": time(at), "on": int(mw > 0), "mw": mw, "since": time(at - held)}
+    } | more
+
+
+def pglib_uc(events, outages):
+    lake = {"discharge_mw": 20, "capacity_mwh": 9000, "initial_mwh": 5000, "final_mwh": 0}
+    file = {"start": START, "time_periods": HOURS, "demand": 0, "reserves": 0}
+    lake |= {"inflow_mw": 5, "cost_per_mwh": 10}
+    file |= {"thermal_generators": {"coal": COAL}, "storage": {"lake": lake}}
+    return file | {"x-events": events, "recorded_outages": outages}
+
+
+def pypsa(events, outages):
+    lake = {"bus": "x", "p_nom": 20, "max_hours": 450, "p_min_pu": 0, "marginal_cost": 10}
+    lake |= {"state_of_charge_initial": 5000, "inflow": 5, "spill_cost": 1}
+    file = {"solver": "pypsa", "start": START, "tie_bus": {"t": "x"}, "buses": {"x": {}}}
+    file |= {"generators": {"coal": PYPSA_COAL}, "storage_units": {"lake": lake}, "shedding": {}}
+    return file | {"x-events": events, "recorded_outages": outages}
+
+
+ROUTES = [(pglib_uc, by_built_in_solver), (pypsa, by_built_in_solver), (pypsa, by_own_model)]
+
+
+def coal_mw(plan):
+    mw = plan.series["generators/coal/p"] if plan.series else plan.thermal["coal"].output_mw
+    return (mw.round(3) + 0).tolist()
+
+
+@cache
+def at_full_output(write):
+    return by_built_in_solver(inputs(write({}, {}), hour=0, limit_mw=500), 50)
+
+
+@pytest.mark.parametrize(("write", "solve"), ROUTES[::2])
+def test_a_unit_that_is_starting_ramps_from_under_its_minimum(write, solve):
+    file = write({"units": {"coal": [unit(4, 20, 1)]}}, {})
+    assert coal_mw(solve(inputs(file, at_full_output(write), 4, 0, 500), 50))[4:] == [
+        120,
+        220,
+        320,
+        400,
+    ]
+
+
+@pytest.mark.parametrize(("write", "solve"), ROUTES)
+@pytest.mark.parametrize(
+    ("measured", "price", "right_mw"),
+    [
+        ([unit(4, 0, 0)], 50, [0, 0, 0, 100]),
+        ([unit(4, 0, 2)], 50, [0, 100, 200, 300]),
+        ([unit(1, 0, 2)], 50, [300, 400, 400, 400]),
+        ([unit(4, 100, 0)], 1, [100, 100, 100, 0]),
+        ([unit(4, 100, 9)], 1, [0, 0, 0, 0]),
+        ([unit(4, 408, 9)], 1, [300, 200, 100, 0]),
+        ([unit(4, 93, 9)], 50, [200, 300, 400, 400]),
+        ([unit(3, 100, 9), unit(2, 0, 0)], 50, [300, 400, 400, 400]),
+        ([unit(3, 100, 9), unit(5, 0, 0)], 50, [300, 400, 400, 400]),
+        ([unit(3, 100, 9), unit(4, 0, 0, withdrawn=True)], 50, [300, 400, 400, 400]),
+    ],
+    ids=str,
+)
+def test_the_first_open_period_follows_from_the_measurement(
+    write, solve, measured, price, right_mw
+):
+    """The unit was to give 400 MW throughout."""
+    base = at_full_output(write)
+    file = write({"units": {"coal": measured}}, {})
+    plan = solve(inputs(file, base, 4, 0, 500), price)
+    assert coal_mw(plan) == [400] * 4 + right_mw
+    if len(measured) == 1:  # It counts once, whichever periods a later run keeps.
+        for first, hour in (5, 0), (0, 4), (0, 6):
+            later = by_built_in_solver(inputs(file, plan, first, hour, 500), price)
+            assert coal_mw(later)[: PERIODS - hour] == coal_mw(plan)[hour:]
+
+
+@pytest.mark.parametrize(("write", "solve"), ROUTES)
+def test_a_measurement_counts_in_a_first_run_and_after_the_roll_that_dropped_its_period(
+    write, solve
+):
+    def version(at, base, hour):
+        file = write({"units": {"coal": [unit(at, 0, 0)]}} if at is not None else {}, {})
+        return solve(inputs(file, base, 0, hour, 500), 50)
+
+    assert coal_mw(version(0, None, 0))[:5] == [0, 0, 0, 100, 200]
+    rolled = version(None, version(None, None, 0), PERIODS)
+    for _ in range(2):
+        rolled = version(PERIODS - 2, rolled, PERIODS)
+        assert coal_mw(rolled)[:3] == [0, 100, 200]
+
+
+@pytest.mark.parametrize(("write", "solve"), ROUTES[:2])
+@pytest.mark.parametrize(("first", "hour"), [(0, 12), (5, 7)])
+def test_a_unit_that_is_measured_after_a_gap_has_no_room_to_have_moved(write, solve, first, hour):
+    def first_mw(events):
+        given = inputs(write(events, {}), at_full_output(write), first, hour, 500)
+        return coal_mw(solve(given, 1))[first]
+
+    assert first_mw({}) == 0
+    assert first_mw({"units": {"coal": [unit(12, 400, 21)]}}) == 300
+
+
+@pytest.mark.parametrize(("write", "solve"), ROUTES[:2])
+@pytest.mark.parametrize(("initial_state", "first_mw"), [(None, 200), ("planned", 0)])
+def test_planned_initial_conditions_do_not_count_after_a_gap(write, solve, initial_state, first_mw):
+    file = write({}, {}) | {"start": time(12), "initial_state": initial_state}
+    assert coal_mw(solve(inputs(file, at_full_output(write), 0, 12, 500), 1))[0] == first_mw
+
+
+def test_a_plan_does_not_grow_with_every_measurement():
+    plan = at_full_output(pglib_uc)
+    for first in range(1, PERIODS):
+        file = pglib_uc({"units": {"coal": [unit(first, 390, 9)]}}, {})
+        plan = by_built_in_solver(inputs(file, plan, first, 0, 500), 50)
+    assert [*plan.initial.units["coal"].openings] == [4, 5, 6, 7]
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_the_formats_agree_over_a_chain_of_versions(seed):
+    routes = ROUTES if seed == 0 else ROUTES[:2]  # PyPSA's own model is slow to build.
+    rng, plans = Random(seed), [None] * len(routes)
+    units: list[dict[str, object]] = []
+    stores: list[dict[str, object]] = []
+    outages: dict[str, list[dict[str, str]]] = {"coal": [], "lake": []}
+    hour = now = 0
+    while now < 24:
+        at = rng.randint(max(hour, now - 3), now)
+        if now and rng.random() < 0.5:
+            units.append(unit(at, rng.choice([0, 100, 250, 400]), rng.randint(0, 4)))
+        if now and rng.random() < 0.3:
+            stores.append({"measured": {"at": time(at), "level_mwh": rng.randint(3000, 6000)}})
+        if now and rng.random() < 0.3:
+            span = {
+                "from": time(at),
+                "x-actual_from": time(at),
+                "until": time(at + rng.randint(1, 3)),
+            }
+            outages[rng.choice(["coal", "lake"])].append(span)
+        if now == hour + PERIODS or rng.random() < 0.4:
+            hour = rng.randint(max(hour, now - PERIODS + 1), now)
+        events = {"units": {"coal": units[-4:]}, "stores": {"lake": stores[-4:]}}
+        prices = np.array([rng.uniform(-10, 30) for _ in range(now, hour + PERIODS)])
+        given = [
+            inputs(write(events, outages), plan, now - hour, hour, 500)
+            for (write, _), plan in zip(routes, plans, strict=True)
+        ]
+        plans = [solve(each, prices) for (_, solve), each in zip(routes, given, strict=True)]
+        assert all(coal_mw(plan) == coal_mw(plans[0]) for plan in plans), (now, units, outages)
+        for own in given[1:] if now else ():
+            level_mwh = own.own_solver()._history.latest["storage_units/lake/state_of_charge"]
+            spilled_mwh = level_mwh - given[0].file.storage["lake"].initial_mwh
+            assert -1e-3 <= spilled_mwh <= 5 * now + 1e-3  # Only the built-in lake spills for free.
+        now += rng.randint(0, min(3, hour + PERIODS - now))
