@@ -37,6 +37,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--date", default="2020-07-06", help="one of the twelve in pglib-uc")
     parser.add_argument("--slots", type=int, default=24, help="hourly runs after the first")
     parser.add_argument("--share", type=float, default=0.1, help="of the units that depart")
+    parser.add_argument("--reactances", action="store_true", help="schedule physical flows")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--replicas", type=int, default=3)
     parser.add_argument("--deadline", default="900s")
@@ -65,7 +66,8 @@ def _tieline(*words: object) -> str:
 
 
 def _write_study(study: Path, arguments: argparse.Namespace) -> dict[str, Document]:
-    _tieline("import-rts-gmlc", study, "--date", arguments.date)
+    ties = "--reactances" if arguments.reactances else "--no-reactances"
+    _tieline("import-rts-gmlc", study, "--date", arguments.date, ties)
     files = {}
     for path in [study / "grid.json", *sorted(study.glob("areas/*.json"))]:
         file = json.loads(path.read_bytes()) | {"start": time_text(START)}

@@ -61,6 +61,9 @@ class Absence:
         pairs = zip(own, base.periods[base.offset :], strict=True)
         followed = (with_plan_of(area, self._chain.system, *pair) for pair in pairs)
         self._in_force = replace(base, periods=(*base.periods[: base.offset], *followed))
+        if self._has_adopted:
+            real = problem_of(self._chain.system, base, base.offset, base.first).past
+            self._in_force = replace(self._in_force, counted=real.counted)
         kept = base.offset + base.first if self._has_adopted else None
         assert self._in_force.periods[:kept] == base.periods[:kept], "that was never adopted"
         self._chain.note_followed(self._in_force)
@@ -148,13 +151,20 @@ class Absence:
     def _can_meet_tail(self, *, may_prepare: bool = False) -> bool:
         """A unit may trip in it only if it would in the earliest roll that the vote covers."""
         past, system = self._in_force, self._chain.system
-        problem = problem_of(system, past, past.offset + self.roll, PERIODS - self.roll)
-        earliest = problem_of(system, past, past.offset + self.roll, max(past.first - self.roll, 0))
+        ahead = range(past.offset + past.first + 1, past.offset + self.roll + 1)
+        for name, stated in system.measurements.items():
+            if system.owner(name) == self._area and any(each.period in ahead for each in stated):
+                return False  # The roll would begin from it, and the plan in force has not.
+        past = problem_of(system, past, past.offset, past.first).past
+        problem = problem_of(system, past, past.offset + self.roll, PERIODS - self.roll, self._area)
+        earliest = problem_of(
+            system, past, past.offset + self.roll, max(past.first - self.roll, 0), self._area
+        )
         # This rival would not keep the stores' final levels in the horizon, as the area must.
         has_stores = any(each.store.area == self._area for each in problem.stores.values())
         if may_prepare and not has_stores and not _trips(problem) <= _trips(earliest):
             first = max(PERIODS - self.roll - PERIODS_TO_PREPARE, past.first - self.roll, 0)
-            problem = problem_of(system, past, past.offset + self.roll, first)
+            problem = problem_of(system, past, past.offset + self.roll, first, self._area)
         if not _trips(problem) <= _trips(earliest):
             self._chain.counts["tails that need other last periods (known issue H203)"] += 1
             return False

@@ -132,7 +132,10 @@ def test_a_table_measures_units(tmp_path, form):
     table.write_text(f"unit;at;on;mw;since\ncoal;{hour(2)};1;100,5;{hour(0)}\n")
     with North(tmp_path, form).running() as north:
         north.coal_mw()
-        north.rig("revise", table, "--area", NORTH, "--json").json()
+        revised = north.rig("revise", table, "--area", NORTH, "--json").json()
+        assert revised["events"] == [f"Recorded a measurement at {hour(2)}."]
+        write_json(north.rig.study / f"areas/{NORTH}.json", north.file() | {"x-edited": True})
+        assert north.rig("load", "--json").json()["kept"] == []  # It cannot undo the measurement.
         assert north.coal_mw(first=2) == [300, 300, 200, 300, 300, 300, 300, 300]
 
 

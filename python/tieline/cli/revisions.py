@@ -13,7 +13,11 @@ from tieline.client import Access, BadRequestError, Gateway
 
 def revise(
     path: Annotated[
-        Path, Argument(metavar="FILE", help="The area's file, a patch on it, or a forecast in CSV.")
+        Path,
+        Argument(
+            metavar="FILE",
+            help="The area's file, a patch on it, or a forecast or a table of units in CSV.",
+        ),
     ],
     folder: options.Dir,
     area: options.Area = None,
@@ -68,6 +72,7 @@ def revise(
             before = gateway.area()
 
     from tieline.client import outages, revising
+    from tieline.client.recorded_events import recorded_events
     from tieline.client.reviewing import ReviewingGateway
     from tieline.study.forecast.patch import is_forecast
     from tieline.study.forecast.sheet import Notation
@@ -93,10 +98,11 @@ def revise(
             revision = revising.patch_file(gateway, file, access.coordinator)
         else:
             revision = revising.replace_file(gateway, file, access.coordinator, before)
+        events = [] if scenario else recorded_events(gateway, revision)
     report: dict[str, object] = {"area": area, "revision": revision, "scenario": scenario or None}
     loaded = f"scenario {scenario} on revision" if scenario else "revision"
     changes = gateway.comparison
     text = "\n".join(
-        [f"{area} now has {loaded} {revision}.", *(changes.lines() if changes else ())]
+        [f"{area} now has {loaded} {revision}.", *events, *(changes.lines() if changes else ())]
     )
-    tell(text, report | {"changes": changes and changes.facts()}, as_json=as_json)
+    tell(text, report | {"changes": changes and changes.facts(), "events": events}, as_json=as_json)

@@ -71,6 +71,10 @@ class OwnFile:
     twin: Model | str | None = None  # as in an AreaFile
     events: Events = field(default_factory=Events)
 
+    @property
+    def initial_state(self) -> object:
+        return self.document.get("initial_state") if self.solver == "pypsa" else None
+
     def with_events(self, events: Events) -> Self:
         return replace(self, events=events)
 
