@@ -38,13 +38,7 @@ func (p *pricing) step(b *branch) event {
 		if e.LooseBound = loose; m.every(called) && (b.run.Budget.ManyTies || loose) {
 			e.SlowGap = m.optimalityResidual()
 		}
-		if b.run.worthAnotherPlan(e) {
-			return needsPlans
-		}
-		if b.run.Equilibrium = e; b.run.Best != nil {
-			b.run.Best.EarlierBounds = true
-		}
-		return finished
+		return b.concludePricing(e)
 	case test != nil && test.Earlier == nil && m.some(hasTangent):
 		p.Test = askForBounds(b, p.FailedTests, test)
 		return pending

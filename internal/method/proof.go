@@ -3,7 +3,6 @@ package method
 import (
 	"math"
 	"slices"
-	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/branchprice"
@@ -47,7 +46,7 @@ func worthAProof(b *branch) bool {
 func newProof(r *Run, m *market) *proof {
 	s, bound := r.Settings.Proof, table.Each(m.Areas, func(a *area) table.Table { return a.BoundMultipliers })
 	p := &proof{Offset: m.coupling.Bound(bound, m.BoundLimitPrices), Cheapest: math.Inf(1)}
-	root := branchprice.Node{Bound: r.Equilibrium.unavoidable() - p.Offset, Estimate: math.Inf(-1), Premium: s.FirstPremium * m.TypicalPrice}
+	root := branchprice.Node{Bound: r.Equilibrium.unavoidable() - p.Offset, Estimate: math.Inf(-1), Premium: max(s.FirstPremium*m.TypicalPrice, s.PremiumGrowth*m.largestPrice())}
 	var areas []branchprice.Area
 	for _, a := range m.Areas {
 		own := branchprice.Area{ByDraw: a.Alternatives == pb.Answer_ALTERNATIVES_BY_DRAW, SplitsDraw: !a.IntegerOnly && a.Ties > 1}
@@ -153,37 +152,4 @@ func (p *proof) lowestNode(among func(*branchprice.Node) bool) (lowest *branchpr
 		}
 	}
 	return lowest
-}
-
-// anchoring leads from pricing straight to a proof. Whole plans may swing about any prices, and in a tiny study each further
-// call is better spent on a column. The areas prove their bounds at the prices that there are, which have passed no test.
-type anchoring struct{ Test *stoppingTest }
-
-// plansComeInVain holds once in a run.
-func plansComeInVain(b *branch) bool {
-	r, m, calls := b.run, b.Market, b.run.Settings.Proof.PricingCalls
-	if hurried := r.Settings.Proof.HurriedCalls; r.Budget.userTimeEndsIn(time.Duration(hurried) * max(r.Budget.slowestCall(), r.Budget.lastRound())) {
-		calls = hurried
-	}
-	planned := m.every(func(a *area) bool { return called(a) || a.Plan != nil })
-	return r.SlowCalls.Count >= calls && !r.SlowCalls.Anchored && planned && !m.short() && !r.hasAgreement() && len(b.Calls) == 0 && m.canProve(r)
-}
-
-func startAnchoring(b *branch) stage {
-	b.run.SlowCalls.Anchored = true
-	return &anchoring{}
-}
-
-func (s *anchoring) step(b *branch) event {
-	if s.Test == nil {
-		s.Test = askForBounds(b, 0, nil)
-		return pending
-	}
-	b.run.Equilibrium, b.run.Best = s.Test.equilibrium(b.Market), nil
-	b.run.Equilibrium.Converged = false
-	return finished
-}
-
-func (*anchoring) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
-	(&pricing{}).learn(b, a, task, answer)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/branchprice"
@@ -27,22 +28,34 @@ type proving struct {
 	Candidate *candidate
 }
 
-// startProving has the side branches join in.
+// startProving has the side branches join in, unless they have begun already.
 func startProving(b *branch) stage {
 	r := b.run
-	stopAll(r.Branches[1:])
-	r.Branches = r.Branches[:1]
-	r.Attempts = max(r.Attempts, 1)
-	b.begin(attempt{Number: r.Attempts})
-	if b.returnToEquilibrium(); r.Equilibrium.Proof == nil {
-		r.Equilibrium.Proof = newProof(r, b.Market)
+	if !slices.ContainsFunc(r.Branches[1:], func(side *branch) bool { return is[*proving](side.Stage) }) {
+		startProvingAside(b)
 	}
-	presumeSlowAreas(b)
+	r.Attempts = max(r.Attempts, 1)
+	return b.joinProof()
+}
+
+func startProvingAside(b *branch) {
+	r := b.run
+	stopAll(r.Branches[1:])
+	if r.Branches = r.Branches[:1]; r.Equilibrium.Proof == nil {
+		m := r.Equilibrium.Market.copy()
+		m.continueFrom(b.Market)
+		r.Equilibrium.Proof = newProof(r, m)
+	}
 	for range r.Settings.Improve.SideAttempts {
 		side := b.fork()
-		side.begin(b.Attempt)
-		side.Stage = &proving{}
+		side.Stage = side.joinProof()
 	}
+}
+
+func (b *branch) joinProof() stage {
+	b.begin(attempt{Number: 1})
+	b.returnToEquilibrium()
+	presumeSlowAreas(b)
 	return &proving{}
 }
 
@@ -64,10 +77,10 @@ func (s *proving) step(b *branch) event {
 	case s.Candidate != nil:
 		s.Candidate.step(b, s, n)
 	case len(p.Tree.Nodes) == 0 || p.Rounds >= r.Settings.Proof.MostRounds:
-		if !b.isMain() || slices.ContainsFunc(r.Branches, confirmsACandidate) && !r.goodEnough() {
+		if r.Equilibrium.Converged = r.Equilibrium.Converged || r.searchedEverySchedule(); !b.isMain() || slices.ContainsFunc(r.Branches, confirmsACandidate) && !r.goodEnough() {
 			return idle
 		}
-		p.Over, r.Equilibrium.Converged = true, r.Equilibrium.Converged || r.searchedEverySchedule()
+		p.Over = true
 		return finished
 	case p.FirstMW != nil:
 		s.Candidate, p.FirstMW = newCandidate(b, &branchprice.Mixture{FlowsMW: p.FirstMW}, p.Tree.Nodes[0].Premium), nil
@@ -88,6 +101,18 @@ func confirmsACandidate(b *branch) bool {
 	return proves && s.Candidate != nil && s.Candidate.Confirming
 }
 
+// starves reports whether a side branch has waited for several calls' time. An area with one worker leaves it so for as long
+// as the main branch has work, and it must not keep the best node from that.
+func (b *branch) starves() bool {
+	const patientCalls = 3
+	for i, open := range b.Calls {
+		if budget := b.run.Budget; !b.isMain() && open.Left-budget.Left > patientCalls*max(budget.Paces[i].Last, b.run.Twins[i].Call)+time.Second {
+			return true
+		}
+	}
+	return false
+}
+
 // takeNode reports whether it has found any work.
 func (s *proving) takeNode(b *branch) bool {
 	r, p := b.run, b.run.Equilibrium.Proof
@@ -95,7 +120,7 @@ func (s *proving) takeNode(b *branch) bool {
 	isFree := func(n *branchprice.Node) bool {
 		return !slices.ContainsFunc(r.Branches, func(other *branch) bool {
 			own, proves := other.Stage.(*proving)
-			return proves && own.Node == n.ID && !own.Helps
+			return proves && own.Node == n.ID && !own.Helps && !other.starves()
 		})
 	}
 	if n := p.lowestNode(isFree); n != nil {
@@ -136,6 +161,9 @@ func (s *proving) work(b *branch, n *branchprice.Node) {
 		rough = min(rough, n.Premium*mixture.PremiumMW/4)
 	} else if math.IsInf(gain, 1) {
 		rough = r.Settings.Proof.Roughness * r.Equilibrium.ValueTraded
+	}
+	if !pricesHaveConverged(b) && !hasDearCalls(b) && mixture.PremiumMW == 0 { // The root comes first, since nothing can be published before.
+		rough = 0
 	}
 	switch {
 	case s.Vain < r.Settings.Proof.VainInquiries && mixture.Cost-n.Estimate > max(slack, rough):

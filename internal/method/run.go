@@ -117,13 +117,18 @@ func (r *Run) advance() {
 		}
 		b.advance()
 	}
-	if main := r.Branches[0]; is[*proving](main.Stage) { // It may be idle, and the others may have left it work or have ended the proof.
+	main := r.Branches[0]
+	if main.pricesBesideProof() && r.hasAgreement() {
+		clear(main.Calls)
+		main.Certificate = nil
+		main.follow(overtaken)
+	}
+	if is[*proving](main.Stage) { // It may be idle, and the others may have left it work or have ended the proof.
 		main.advance()
 	}
-	if r.mustEnd(r.Branches[0]) { // One of those steps may have found an agreement.
-		endRun(r.Branches[0])
+	if r.mustEnd(main) { // One of those steps may have found an agreement.
+		endRun(main)
 	}
-	main := r.Branches[0]
 	if r.Branches = slices.DeleteFunc(r.Branches, func(b *branch) bool { return b.Stage == nil }); len(r.Branches) == 0 {
 		r.appraise(main)
 	}

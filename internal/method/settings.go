@@ -115,7 +115,7 @@ type Settings struct {
 	Proof struct {
 		MostRows       int       `is:"200"`  // ends of ties times periods; the master programme then takes some milliseconds
 		PricingCalls   int       `is:"1"`    // to slow areas or engines, after which it takes the place of pricing
-		HurriedCalls   int       `is:"8"`    // if the user's time leaves no room for so many, since its first agreements are poor
+		HurriedCalls   int       `is:"4"`    // if the user's time leaves no room for so many, since its first agreements are poor
 		MostRounds     int       `is:"2500"` // over all branches, which is within what a gateway gives
 		Tolerance      float64   `is:"0.25"` // of the good-enough gap, which alone would let a MW be shed needlessly
 		StrictRounds   int       `is:"300"`  // after which the next takes its place

@@ -37,6 +37,7 @@ const (
 	slowed                  // an area has turned slow
 	declined                // no area makes an offer
 	strained                // an area has closed a mismatch dearly, and a slow one may do it for less
+	overtaken               // the side branches' proof has taken the place of pricing
 	stuck                   // these unit commitments cannot be brought to agree
 )
 
@@ -63,7 +64,7 @@ var transitions = []transition{
 	{is[*keeping], needsPlans, always, startHolding},
 	{is[*keeping], stuck, always, negotiate},
 
-	{is[*pricing], needsPlans, plansComeInVain, startAnchoring},
+	{is[*pricing], needsPlans, worthAnchoring, startAnchoring},
 	{is[*pricing], needsPlans, always, startPlanning},
 	{is[*pricing], finished, needsProbe, startProbing},
 	{is[*pricing], finished, baseMayStand, startKeeping},
@@ -96,7 +97,9 @@ var transitions = []transition{
 	{confirms, stuck, twinsHaveFailed, priceWithoutTwins},
 	{confirms, stuck, mayRepairBase, startRepairing},
 
+	{is[*anchoring], finished, hasDearCalls, planBesideProof},
 	{is[*anchoring], finished, always, startProving},
+	{anyStage, overtaken, always, startProving},
 
 	{is[*proving], finished, provenGoodEnough, endRun},
 	{is[*proving], finished, worthAnotherAttempt, afterProving},

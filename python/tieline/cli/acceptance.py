@@ -142,6 +142,7 @@ def _report(run: AnsweredRun, why_no_schedule: str) -> dict[str, object]:
         "ties": _ties(run.limits),
         "calls": run.calls,
         "calls_in_advance": run.calls_in_advance,
+        "alternatives": run.alternatives,
         "short_periods": list(run.short_periods),
         "shed": _shortage(run.shed),
         "reserve_short": _shortage(run.reserve_short),

@@ -1,6 +1,8 @@
 """Which areas give alternatives, and how an AlternativeTask is put to a model or to an engine."""
 
 from collections.abc import Sequence
+from copy import deepcopy
+from dataclasses import replace
 
 import numpy as np
 
@@ -8,6 +10,7 @@ from tieline.area.engines.bidding import limits_mw
 from tieline.area.engines.planner import Bids
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSettings
 from tieline.area.engines.terms import TermsReader
+from tieline.area.model.inputs import AreaInputs
 from tieline.common.arrays import Floats
 from tieline.common.solver_interface import Engine
 from tieline.solvers.losses import loss_shares
@@ -54,7 +57,7 @@ def ranges_of(task: AlternativeTask, reader: TermsReader) -> Ranges:
 
 def value_of(ranges: Ranges, ties: Sequence[TieEnd], exports_mw: Floats) -> float:
     """What these exports cost at the multipliers, with the premiums."""
-    rows_mw = np.vstack([exports_mw, _draw_mw(ties, exports_mw[: len(ties)])])
+    rows_mw = np.vstack([exports_mw, _drawn_mw(ties, exports_mw[: len(ties)]).sum(axis=0)])
     outside_mw = np.abs(rows_mw - rows_mw.clip(ranges.low_mw, ranges.high_mw))
     return float(np.vdot(ranges.multipliers, rows_mw) + ranges.premium * outside_mw.sum())
 
@@ -63,36 +66,46 @@ def as_bids(ranges: Ranges, ties: Sequence[TieEnd], near_mw: Floats) -> tuple[Bi
     """Return the bids, and what turns an engine's bound into one on cost + `value_of`.
 
     A bid is for one tie alone. So each tie gets a part of the draw's range, which loses nothing if
-    they meet at one bus. Nor can falling prices state the losses of a tie that may flow either way,
-    so the bound allows for the most that those could be worth.
+    they meet at one bus. The draw can have a price or a range only on ties without losses.
     """
     least_mw, most_mw = limits_mw(ties, ranges.multipliers.shape[1])
     from_mw, to_mw = (mw[:-1].clip(least_mw, most_mw) for mw in (ranges.low_mw, ranges.high_mw))
+    widths_mw = to_mw - from_mw
     low_mw, high_mw = (
-        _at_draw(ties, from_mw, to_mw, mw[-1]) for mw in (ranges.low_mw, ranges.high_mw)
+        from_mw + widths_mw * _share(mw[-1] - from_mw.sum(axis=0), widths_mw.sum(axis=0))
+        for mw in (ranges.low_mw, ranges.high_mw)
     )
-    direction = (low_mw >= 0) * 1.0 - (high_mw <= 0)
-    of_losses = loss_shares(ties) * ranges.multipliers[-1]
-    multipliers = ranges.multipliers[:-1] + ranges.multipliers[-1] + direction * of_losses
-    unstated = (direction == 0) * of_losses.clip(max=0) * np.maximum(-low_mw, high_mw)
-    base_mw = near_mw.clip(low_mw, high_mw)
+    multipliers, base_mw = (
+        ranges.multipliers[:-1] + ranges.multipliers[-1],
+        near_mw.clip(low_mw, high_mw),
+    )
     prices = ranges.premium * np.array([1, 0, -1]) - multipliers[..., None]
     bids = Bids(np.dstack([least_mw, low_mw, high_mw, most_mw]), prices, base_mw)
-    return bids, float(np.vdot(multipliers, base_mw) + unstated.sum())
+    return bids, float(np.vdot(multipliers, base_mw))
 
 
-def _draw_mw(ties: Sequence[TieEnd], exports_mw: Floats) -> Floats:
-    return np.asarray((exports_mw + loss_shares(ties) * np.abs(exports_mw)).sum(axis=0))
+def on_draws(inputs: AreaInputs, ties: Sequence[TieEnd]) -> AreaInputs:
+    """The same area, with ties that have no losses or ramps and carry what these ones draw.
 
-
-def _at_draw(ties: Sequence[TieEnd], from_mw: Floats, to_mw: Floats, draw_mw: Floats) -> Floats:
-    """The exports with that draw, on a path that rises from the first to the second.
-
-    All ties pass through zero together, so a range on one side of it has only one direction.
+    No falling prices for exports state one price for the draw of a tie that flows either way.
     """
-    path_mw = np.array([from_mw, np.clip(0, from_mw, to_mw), to_mw])
-    draws_mw = np.array([_draw_mw(ties, mw) for mw in path_mw])
-    exports_mw = np.empty_like(from_mw)
-    for tie, t in np.ndindex(from_mw.shape):
-        exports_mw[tie, t] = np.interp(draw_mw[t], draws_mw[:, t], path_mw[:, tie, t])
-    return exports_mw
+    brief, first = deepcopy(inputs.brief), inputs.brief.from_period
+    reach_mw = limits_mw(ties, brief.periods - first)
+    for tie, low_mw, high_mw in zip(brief.ties, *_drawn_mw(ties, reach_mw), strict=True):
+        exports = tie.from_area == inputs.name
+        tie.limit_mw[first:] = (high_mw if exports else -low_mw).tolist()
+        tie.reverse_limit_mw[first:] = (-low_mw if exports else high_mw).tolist()
+        tie.loss_factor, tie.ramp_mw[:] = 0, []
+    return replace(inputs, brief=brief)
+
+
+def from_draws(ties: Sequence[TieEnd], drawn_mw: Floats) -> Floats:
+    return np.asarray(drawn_mw / (1 + loss_shares(ties) * np.sign(drawn_mw)))
+
+
+def _drawn_mw(ties: Sequence[TieEnd], exports_mw: Floats) -> Floats:
+    return exports_mw + loss_shares(ties) * np.abs(exports_mw)
+
+
+def _share(part: Floats, whole: Floats) -> Floats:
+    return np.divide(part, whole, out=np.zeros_like(part), where=whole > 0).clip(0, 1)
