@@ -35,4 +35,3 @@ def test_a_proof_outlives_the_leaders_of_the_coordinator_and_of_a_gateway(worker
     assert least is not None
     assert checked.cost - least <= report["gap_bound"] + 0.01
     assert report["gap_bound"] < 0.001 * least
-    print(report)

@@ -1,14 +1,14 @@
 """The answers of an integer-only area, whose engine takes bids and returns whole plans."""
 
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 
 import numpy as np
 
-from tieline.area.engines.alternatives import as_bids, ranges_of, value_of
+from tieline.area.engines.alternative_plans import AlternativePlans
 from tieline.area.engines.bidding import Bidding, limits_mw, without_ramps
 from tieline.area.engines.builtin_engine import BuiltinEngine
-from tieline.area.engines.engine import Alternative
 from tieline.area.engines.own.model import NoSolutionError
 from tieline.area.engines.patience import Attempt, gap_of, until_good
 from tieline.area.engines.planner import Bids, Planner, WholePlan
@@ -69,9 +69,12 @@ class PlansOnlyTasks:
         planner: Planner,
         base_plan_json: bytes,
         settings: SearchSettings,
-        prover: Planner | None = None,
+        planner_for: Callable[[AreaInputs], Planner | None],
     ) -> None:
-        """The prover is a planner for `inputs.as_published()`, if there are such inputs."""
+        """`planner_for` links the same engine to other inputs."""
+        published = inputs.as_published()
+        prover = planner_for(published) if published else None
+        self._alternatives = AlternativePlans(published or inputs, prover or planner, planner_for)
         self._inputs, self._planner, self._base_plan_json = inputs, planner, base_plan_json
         self._reader, self._settings = planner.terms, settings
         self._prover, self._prices = prover or planner, EnginePrices(inputs, planner)
@@ -132,19 +135,7 @@ class PlansOnlyTasks:
         return self._planned(task, self._reader.exact(task), state)
 
     def _alternative(self, task: Task, state: PlanState) -> FinishJobRequest:
-        """The coordinator keeps the ties' ramps, so a plan that breaks only those will do."""
-        ranges, ties = ranges_of(task.alternative, self._reader), self._prover.ties
-        bids, offset = as_bids(ranges, ties, state.exports_mw)
-        try:
-            found = self._prover.plan(bids, _limit_s(self._prover, task))
-        except (NoSolutionError, OutOfTimeError):
-            return alternative(task, state, None)
-        verdict = validate(self._inputs, found.plan)
-        if verdict.cost is None or any(each.rule != "tie_ramp" for each in verdict.violations):
-            return alternative(task, state, None)
-        value = verdict.cost + value_of(ranges, ties, found.exports_mw)
-        bound = None if found.bound is None else found.bound + offset
-        return alternative(task, state, Alternative(found.exports_mw, state.on, value, bound))
+        return alternative(task, state, self._alternatives.find(task, state.exports_mw))
 
     def _planned(
         self, task: Task, terms: Terms, state: PlanState, kept: WholePlan | None = None

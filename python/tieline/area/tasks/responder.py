@@ -2,7 +2,7 @@
 
 import traceback
 from copy import copy, deepcopy
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Self
 
 from tieline.area.engines.builtin_engine import BuiltinEngine
@@ -152,9 +152,8 @@ class Responder:
     def _engines_tasks(self) -> Tasks | PlansOnlyTasks:
         inputs, base_plan_json = self._inputs, self._message.base_plan_json
         if planner := self._planner(inputs, self._settings):
-            published = inputs.as_published()
-            prover = self._planner(published, self._settings) if published else None
-            return PlansOnlyTasks(inputs, planner, base_plan_json, self._settings, prover)
+            for_others = partial(self._planner, settings=self._settings)
+            return PlansOnlyTasks(inputs, planner, base_plan_json, self._settings, for_others)
         engine = self._engine(inputs, self._settings)
         self._builtin = engine if isinstance(engine, BuiltinEngine) else None
         return Tasks(inputs, engine, base_plan_json, self._prover())
