@@ -22,11 +22,12 @@ PAGES = [page for folder in FOLDERS for page in ROOT.glob(f"{folder}/*.md")]
     "model", [GridFile, Tie, AreaFile, ThermalGenerator, RenewableGenerator, Outage]
 )
 def test_the_formats_name_every_field(model: type[BaseModel]) -> None:
-    page = (ROOT / "docs/formats.md").read_text() + (ROOT / "docs/real-state.md").read_text()
+    names = "formats", "real-state", "meshed-grids", "solvers"
+    page = "".join((ROOT / f"docs/{name}.md").read_text() for name in names)
     fields = (
         field.alias or name for name, field in model.model_fields.items() if not field.exclude
     )
-    assert [field for field in fields if f"`{field}`" not in page] == []
+    assert [field for field in fields if not re.search(f'`"?{field}[`"]', page)] == []
 
 
 def test_the_examples_of_the_formats_make_a_valid_study(tmp_path: Path) -> None:

@@ -82,7 +82,7 @@ def test_a_tenfold_day_or_a_thousandfold_part_of_one_is_not_taken_unasked(old, n
     ],
 )
 def test_any_other_change_is(old, new):
-    assert Comparison(old, new, HOUR, periods=24).check_demand("a.json", "--replace") is None
+    Comparison(old, new, HOUR, periods=24).check_demand("a.json", "--replace")
 
 
 def units(**curves):

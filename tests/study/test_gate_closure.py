@@ -8,7 +8,7 @@ from tieline.study.grid_file import parse_grid
 GRID = {"periods": 4, "period_minutes": 15, "areas": ["a"], "ties": {}}
 
 
-def source(document: dict) -> Source:
+def source(document):
     return Source("grid.json", json.dumps(document).encode())
 
 

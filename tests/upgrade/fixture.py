@@ -54,8 +54,8 @@ class Fixture:
         for replica in replicas:
             shutil.rmtree(replica.data_dir)
         file = self.root / "backups" / backup / replicas[0].name.removesuffix("-0")
-        command = [program("tielined"), "restore", replicas[0].config, file, *options]
-        subprocess.run(command, check=True)
+        words = ["restore", str(replicas[0].config), str(file), *options]
+        subprocess.run([program("tielined"), *words], check=True)
 
     def result(self, version: int) -> dict[str, Any]:
         """As `schedule --out` has it, without the time that a command takes to start."""
