@@ -75,9 +75,9 @@ def meshed_trial(
     checker: str | None = None,
     improve_for_s: float | None = None,
 ) -> Iterator[Finding]:
-    """A call takes half a simulated second, so a seed repeats."""
+    """A call takes one simulated second, so a seed repeats."""
     draw = MeshedDraw(seed)
-    setting = Setting(negotiator, floor=lambda *_: 0.5, floors_only=True, processor_limit_s=200)
+    setting = Setting(negotiator, floor=lambda *_: 1, floors_only=True, processor_limit_s=200)
     setting = replace(setting, improve_for_s=improve_for_s)
     for place in folder / "cold", folder / "intraday":
         draw.write(place / "study")
