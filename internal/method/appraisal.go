@@ -39,7 +39,7 @@ func (m *market) readEndPrices(a *area, answer *pb.Answer) table.Table {
 
 // statementOf is for the area's confirmed plan.
 func (m *market) statementOf(a *area) statement {
-	if a.Stated.Prices != nil && a.Stated.State == a.confirmedState() && !m.isJoined(a) {
+	if a.Stated.Prices != nil && a.Stated.State == a.confirmedState() {
 		return a.Stated
 	}
 	return statement{State: a.confirmedState(), Prices: m.unknownPrices(a)}
@@ -66,9 +66,6 @@ func (b *branch) convergedPrices(a *area) table.Table {
 // keeps, which no solve has priced.
 func (b *branch) proposeInCall(a *area, task *pb.Task) {
 	budget, makesPlan := b.run.Budget, task.GetPlan() != nil || task.GetConfirm() != nil
-	if b.Market.isJoined(a) {
-		return
-	}
 	if task.GetKeep() != nil || makesPlan && (a.IntegerOnly || b.run.twinned(a) || budget.slowToAppraise(a.Index) || budget.late()) {
 		task.ProposedPrices = b.convergedPrices(a).Flatten()
 	}
@@ -108,6 +105,10 @@ func (r *Run) appraise(main *branch) {
 	s := &appraising{Final: make([]bool, len(r.Names))}
 	for i, a := range main.Market.Areas {
 		a.State, a.Sketched = r.Best.States[i], false
+		if main.Market.isJoined(a) { // Its own marginal costs have only served the search, which they warn of shed load.
+			r.Best.EndPrices[i] = main.Market.unknownPrices(a)
+			r.Best.KeptBack = slices.DeleteFunc(r.Best.KeptBack, func(area int) bool { return area == i })
+		}
 		s.Lowest = append(s.Lowest, everywhere(a.Ties, r.Coupling.Periods, math.Inf(-1)))
 		s.Highest = append(s.Highest, everywhere(a.Ties, r.Coupling.Periods, math.Inf(1)))
 	}
@@ -315,12 +316,20 @@ func (r *Run) zones(free []bool, t int) (zones [][]int, scales []float64) {
 	return zones, scales
 }
 
+// endPrices are those to publish. A run that has had to end without this stage has no joint dispatch.
+func (r *Run) endPrices(side coupling.Side) []float64 {
+	if m := r.Equilibrium.Market; !r.Best.Appraised && m.isJoined(m.Areas[side.Area]) {
+		return m.unknownPrices(m.Areas[side.Area])[side.End]
+	}
+	return r.Best.EndPrices[side.Area][side.End]
+}
+
 // tiePrices puts the areas' last statements side by side, unaltered.
 func (r *Run) tiePrices() map[string]TiePrices {
 	ties, prices := r.Coupling.RealTies(), map[string]TiePrices{}
 	for _, tie := range ties {
 		from, to := tie.Sides[0], tie.Sides[1]
-		own := TiePrices{r.Best.EndPrices[from.Area][from.End], r.Best.EndPrices[to.Area][to.End], make([]bool, r.Coupling.Periods)}
+		own := TiePrices{r.endPrices(from), r.endPrices(to), make([]bool, r.Coupling.Periods)}
 		for t := range own.Agreed { // Both ends are then from the joint dispatch, however far apart.
 			own.Agreed[t] = tie.Reactance != 0 && !math.IsNaN(own.From[t]+own.To[t])
 		}

@@ -55,7 +55,6 @@ from tieline.solvers.relaxation import (
     Terms,
     prices_only,
 )
-from tieline.study.meshed import reactance_ties
 from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask, Task
 
 # When costs are ignored, a MW of shortfall must count for more than any MW of export.
@@ -292,7 +291,7 @@ class BuiltinEngine:
 
     def _own_prices(self, terms: Terms, solution: Solution) -> Floats | None:
         """Finish the solve that made a plan, and leave the solver's warm state as it is."""
-        if reactance_ties(self._inputs.brief):  # Its prices are those of the joint dispatch.
+        if self._problem.market_flows:  # The prices at its buses include what those are worth.
             return None
         if isinstance(self._searcher, BackedDispatcher):
             return solution.marginal_cost
