@@ -15,7 +15,8 @@ def test_an_own_solvers_file_ends_with_its_model_or_its_longest_list(tmp_path: P
     shutil.copytree(EXAMPLE, tmp_path, dirs_exist_ok=True)
     for name in ("grid.json", "areas/valley.json", "areas/town.json"):
         dated = json.loads((tmp_path / name).read_bytes()) | {"start": "2090-01-01T00:00Z"}
-        write_json(tmp_path / name, dated)
+        stated = {"stores": ["lake_{t}"], "shedding": {}} if "valley" in name else {}
+        write_json(tmp_path / name, dated | stated)
     study = load_study(tmp_path, only=["valley", "town"])
     study.areas["quarry"] = OwnFile({"solver": "program", "mw": 5})
     study.areas["harbour"] = OwnFile(
