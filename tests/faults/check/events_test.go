@@ -94,6 +94,11 @@ func TestDoctoredEventsBreakExactlyTheirPromises(t *testing.T) {
 		}, []string{"outages"}},
 		{"a plain run rewrites the past", func(s *story) { s.makePlain(1, 620) }, []string{"passed hours"}},
 		{"a plain run changes a period that began after its submission", func(s *story) { s.makePlain(2, 620) }, []string{"passed hours"}},
+		{"a plain run prices again before its first period", func(s *story) { s.again(1, span(21.5, 21.6)).Run.Stage = "price" }, []string{"resumes"}},
+		{"it does so once that has begun", func(s *story) {
+			again := s.again(1, span(21.5, 21.6))
+			again.Run.Stage, again.Run.FromPeriod = "price", 2
+		}, nil},
 		{"a plain run keeps too much", func(s *story) { s.makePlain(4, 620) }, []string{"passed hours"}},
 		{"a plain run has moved its first period on", func(s *story) { s.again(0, span(20.2, 20.3)).Run.FromPeriod = 2 }, nil},
 		{"a plain run's deadline changes though nothing overtook it", func(s *story) {

@@ -177,7 +177,7 @@ func resumes(h *history, complain complain) {
 			}
 			before, after := furthest.Run.Progress, call.Run.Progress
 			countsBack := after.Round < before.Round || after.Solves < before.Solves
-			lostWork := startedOver(before, after) && !h.mayHaveHeld(r, call.End) &&
+			lostWork := startedOver(before, after) && !h.mayHaveHeld(r, call.End) && !h.mayBeLate(call) &&
 				(r.request.WhatIf || !(h.overtaken(r, call.End) && (hasPast || h.revised(record.Span{Start: r.known.Start, End: call.End}))))
 			if call.Start.After(furthest.End) && (countsBack || lostWork) {
 				complain("%s shows %+v, after %s showed %+v", describe(call), after, describe(furthest), before)
@@ -188,6 +188,11 @@ func resumes(h *history, complain complain) {
 			}
 		}
 	}
+}
+
+// mayBeLate reports whether the period that a plain run set out to plan first had begun by a look at it. It then negotiates again.
+func (h *history) mayBeLate(call record.Call) bool {
+	return call.Request.Plain && !call.Request.WhatIf && h.plansFrom(&run{Run: call.Run}).Before(call.End.Add(2*skew))
 }
 
 // startedOver reports whether a run has lost work between two looks at it. It may return to pricing
