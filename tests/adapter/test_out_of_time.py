@@ -177,8 +177,9 @@ def test_a_solver_with_a_wide_gap_must_say_how_it_ended_too(monkeypatch, tmp_pat
         return replace(found, gap=8e3) if found and request.whole else found
 
     monkeypatch.setattr(Valley, "solve", wide)
-    assert "always_finishes" in answer(EXAMPLE, "valley", "valley:Valley", "fix").failure
-    assert not ending_of(EXAMPLE, "valley").passed
+    silent = example_study(tmp_path / "silent", always_finishes=False)
+    assert "always_finishes" in answer(silent, "valley", "valley:Valley", "fix").failure
+    assert not ending_of(silent, "valley").passed
     study = example_study(tmp_path / "stated", always_finishes=True)
     assert answer(study, "valley", "valley:Valley", "plan").plan_json
 

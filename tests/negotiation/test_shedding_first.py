@@ -37,7 +37,7 @@ def replan(negotiator, tmp_path):
         write_json(tmp_path / "s/areas/a.json", a)
         write_json(tmp_path / "s/areas/b.json", b)
         first = 4 if base else 0
-        setting = Setting(negotiator, base=base, from_period=first, processor_limit_s=30)
+        setting = Setting(negotiator, base=base, from_period=first, improve_for_s=0)
         done = rehearse(study := load_study(tmp_path / "s"), setting)
         assert done.result, done.reason
         checked = audit(study, done.result, first, base and base.result)

@@ -83,7 +83,7 @@ func (r request) plan() any {
 			exportsMW[tie] = append(exportsMW[tie], exportMW)
 		}
 	}
-	return map[string]table{"exports_mw": exportsMW, "plan": plan}
+	return map[string]any{"exports_mw": exportsMW, "plan": plan, "timed_out": false}
 }
 
 // check shares no code with plan, so that a mistake there cannot hide here.
