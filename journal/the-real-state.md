@@ -35,3 +35,16 @@ measurement, so the folders' rule now looks past them.
 ## Checks
 
 The chains' judge has the same rules from the manual, on the whole stitched history, with no horizons or accounts.
+Its first disagreements with the product were:
+
+| Seeds | What it was |
+|---|---|
+| 9000, 9003, 9006 | A bug, W820: after a gap, ties ramped from the grid's `flow_t0_mw` of days before. |
+| 9100, 9110 | The judge forgot a measurement while a scenario removed its unit. |
+| 9103 | The judge counted a level again after its capacity was cut. |
+| 9002 | A measurement lay ahead of the vote, so the plan in force did not lead into the roll. The vote rightly had no tail. |
+| 9102 | The judge's rival left a must-run unit off in a horizon that could not see its next outage. |
+| 9123 | The system was infeasible by 0.04 MW, which is within the ties' tolerance. No measurement took part. |
+
+**Size.** With all 800 units of an area measured before each run, `revise` took 1.0 to 1.7 s and the run 0.5 to 0.8 s, against 1.1 s
+without measurements, on busy cores. The plan grew from 484 to 645 kB. It would have grown with every run, so it keeps four openings.

@@ -130,6 +130,18 @@ def test_planned_initial_conditions_do_not_count_after_a_gap(write, solve, initi
     assert coal_mw(solve(inputs(file, at_full_output(write), 0, 12, 500), 1))[0] == first_mw
 
 
+@pytest.mark.parametrize("sign", [1, -1])
+def test_a_pypsa_link_returns_by_its_ramp_from_an_outage_in_kept_periods(sign):
+    buses = dict(zip(("bus0", "bus1")[::sign], ("plant", "x"), strict=True))
+    link = buses | {"p_nom": 400, "p_min_pu": -1, "ramp_limit_up": 0.25, "ramp_limit_down": 0.25}
+    file = pypsa({}, {}) | {"buses": {"x": {}, "plant": {}}, "links": {"cable": link}}
+    file["generators"] = {"water": {"bus": "plant", "p_nom": 400}}
+    base = by_built_in_solver(inputs(file, hour=0, limit_mw=500), 50)
+    file["recorded_outages"] = {"cable": {"from": 2, "x-actual_from": 2, "until": 3}}
+    plan = by_built_in_solver(inputs(file, base, 4, 0, 500), 50)
+    assert sign * plan.series["links/cable/p"] == pytest.approx([400] * 4 + [200, 300, 400, 400])
+
+
 def test_a_plan_does_not_grow_with_every_measurement():
     plan = at_full_output(pglib_uc)
     for first in range(1, PERIODS):

@@ -162,7 +162,9 @@ class Absence:
         )
         # This rival would not keep the stores' final levels in the horizon, as the area must.
         has_stores = any(each.store.area == self._area for each in problem.stores.values())
-        if may_prepare and not has_stores and not _trips(problem) <= _trips(earliest):
+        # Nor would it start a must-run unit that could not stop for an outage beyond the horizon.
+        has_duty = any(problem.units[name].unit.must_run for name, _ in _trips(problem))
+        if may_prepare and not (has_stores or has_duty) and not _trips(problem) <= _trips(earliest):
             first = max(PERIODS - self.roll - PERIODS_TO_PREPARE, past.first - self.roll, 0)
             problem = problem_of(system, past, past.offset + self.roll, first, self._area)
         if not _trips(problem) <= _trips(earliest):

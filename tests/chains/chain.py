@@ -268,6 +268,9 @@ class Chain:
             self._judge_costs_around(request, problem, planned, report["frozen_gap_bound"])
             return
         best = best or cheapest(relaxed, slack_mw=TOLERANCE_MW)
+        if not best and _widest_mismatch_mw(planned) > TOLERANCE_MW:
+            self.counts["schedules that exist only within the ties' tolerance"] += 1
+            return
         assert best, "the central solve found no schedule, but the run did"
         assert report["gap_bound"] is not None, f"there is no bound: {report['gap_note']}"
         penalty -= giving_way(problem, best[-1], problem.system.areas)[1]  # if it must miss one too
@@ -373,6 +376,11 @@ class Chain:
     def _write(self, system: System) -> None:
         for path, file in system.files().items():
             write_json(self.cluster.study / path, file)
+
+
+def _widest_mismatch_mw(periods: list[Period]) -> float:
+    gaps_mw = (mw - p.flow_mw(tie) for p in periods for (tie, _), mw in p.flows_mw.items())
+    return max(map(abs, gaps_mw), default=0)
 
 
 def _difference(old: dict[str, Any], new: dict[str, Any]) -> dict[str, Any]:

@@ -14,21 +14,23 @@ _SAME_MW = 1e-3
 
 def with_facts(past: History, system: System, start: int, areas: Container[str]) -> History:
     """The history as a run from that period sees it, with all that these areas have stated."""
-    counted = {
-        name: tuple(each for each in own if each.start < start or system.owner(name) not in areas)
-        for name, own in past.counted.items()
-    }
-    counted = {name: tuple(c for c in own if c.start <= start) for name, own in counted.items()}
-    past = replace(past, counted=counted if start else {})
-    new = {}
-    for name, unit in system.units.items():
-        if start and unit.area in areas and not unit.removed:
-            new[name] = _of_unit(name, unit, system.measurements.get(name, ()), past, start)
-    for name, store in system.stores.items():
-        if start and store.area in areas and not store.removed:
-            new[name] = _of_store(name, store, system.measurements.get(name, ()), past, start)
-    added = {name: (*counted.get(name, ()), each) for name, each in new.items() if each}
-    return replace(past, counted=past.counted | added)
+    plant: dict[str, Unit | Store] = {**system.units, **system.stores}
+    known = {name: tuple(c for c in own if c.start <= start) for name, own in past.counted.items()}
+    past = replace(past, counted=known if start else {})
+    for name, each in plant.items():
+        if not start or each.area not in areas or each.removed:
+            continue
+        earlier = tuple(c for c in known.get(name, ()) if c.start < start)
+        before = replace(past, counted=past.counted | {name: earlier})
+        stated = system.measurements.get(name, ())
+        if isinstance(each, Unit):
+            new = _of_unit(name, each, stated, before, start)
+        elif _of_store(name, each, stated, past, start):
+            new = _of_store(name, each, stated, before, start)
+        else:
+            continue  # Its level has been counted, whatever its capacity has become since.
+        past = replace(past, counted=past.counted | {name: (*earlier, new) if new else earlier})
+    return past
 
 
 def _facts(

@@ -168,7 +168,13 @@ def test_the_reports_output_has_each_unit_although_kinds_share_a_name():
     }
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="known issue H566: it passes for a typo")
+@pytest.mark.xfail(
+    strict=True,
+    raises=InputError,
+    reason="known issue H566: A store's true level is rejected as a measurement if it is over 5% "
+    "above a capacity that has been cut. Give `capacity_mwh` as a series whose first period has "
+    "room for it.",
+)
 def test_a_level_may_be_measured_above_a_capacity_that_has_been_cut():
     plan = planned(inputs({"capacity_mwh": 900, "initial_mwh": 500}, hour=0))
     measured = {"at": time(1), "level_mwh": plan.storage["s"].level_mwh[0]}

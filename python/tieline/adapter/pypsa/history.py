@@ -75,9 +75,10 @@ class History:
             self._cross_gap(gap)
         self.latest |= real.get("levels", {})
         for name, state in self._real.items():
-            if state and name in file.generators:
-                self.latest[f"generators/{name}/p"] = state["mw"]
-                self.leeway_mw.pop(f"generators/{name}/p", None)
+            if state:
+                series = f"{'generators' if name in file.generators else 'links'}/{name}/p"
+                self.latest[series] = state["mw"]
+                self.leeway_mw.pop(series, None)
                 self.after_gap.pop(name, None)
         self._planned = self._last(PLANNED) or self._length
         # How much of each budget the file's periods before the open ones have used.

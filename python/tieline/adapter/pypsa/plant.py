@@ -11,12 +11,13 @@ from tieline.adapter.pypsa.gap import limits_of
 from tieline.adapter.pypsa.history import History
 from tieline.area.model.plan import IDLE_MW
 from tieline.area.model.real_state import OwnStore, OwnUnit
+from tieline.area.model.unit_account import State
 
 
-def own_unit(file: NetworkFile, history: History, name: str) -> OwnUnit | None:
+def own_unit(file: NetworkFile, area: Area, history: History, name: str) -> OwnUnit | None:
     """The first open period's ramps stand for those of the past."""
     if (generator := file.generators.get(name)) is None:
-        return None
+        return _own_link(file, area, name)
     low_mw = float(generator.p_nom * generator.p_min_pu.min())
     high_mw = float(generator.p_nom * max(generator.p_max_pu.max(), 1))
     limits = limits_of(generator)._replace(minimum_mw=low_mw, maximum_mw=high_mw)
@@ -24,6 +25,17 @@ def own_unit(file: NetworkFile, history: History, name: str) -> OwnUnit | None:
         limits = limits._replace(start_mw=max(limits.up_mw, low_mw))
     is_new = f"generators/{name}/p" not in history.latest
     return OwnUnit(limits, history.states(name, generator), is_new)
+
+
+def _own_link(file: NetworkFile, area: Area, name: str) -> OwnUnit | None:
+    """It has no status, and no measurements, but it too returns from an outage by its ramps."""
+    flows_mw = area.past.get(f"links/{name}/p", np.zeros(0)).tolist()
+    if name not in file.links or not flows_mw:
+        return None
+    limits = limits_of(file.links[name])
+    limits = limits._replace(start_mw=max(limits.up_mw, limits.minimum_mw))
+    states = [State(True, held, mw) for held, mw in enumerate([flows_mw[0], *flows_mw])]
+    return OwnUnit(limits, states, is_new=False)
 
 
 def own_store(file: NetworkFile, area: Area, history: History, name: str) -> OwnStore | None:

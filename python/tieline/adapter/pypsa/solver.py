@@ -110,7 +110,7 @@ class PypsaSolver(Solver):
         self._history.check_budgets_stated()
 
     def unit(self, name: str) -> OwnUnit | None:
-        return own_unit(self._read, self._history, name)
+        return own_unit(self._read, self._area, self._history, name)
 
     def store(self, name: str) -> OwnStore | None:
         return own_store(self._read, self._area, self._history, name)

@@ -211,7 +211,7 @@ def _towards(aim: State, state: State, limits: Limits) -> State:
     if not state.on:
         most_mw = min(limits.start_mw, high)
         if aim.on and state.periods >= limits.min_down_periods and most_mw >= low - IDLE_MW:
-            return state.then(on=True, mw=max(min(aim.mw, most_mw), low))
+            return state.then(on=True, mw=max(min(aim.mw, most_mw), low, -limits.down_mw))
         return state.then(on=False)
     if (
         not aim.on
