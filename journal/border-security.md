@@ -13,9 +13,12 @@ study of two areas the loss of a line took a tie to 160%, and `check` passed. No
 | Areas send outage factors on their ties, as further market flows | A row and a multiplier for each contingency that binds, and they show where the lines are. Not built. |
 | **The area is sent its outside equivalent** | An outage factor depends on the topology alone. So each limit is a row in the area's own flows and exports, and the method, the gap bound and the certificates need no change. |
 
-The equivalent is a set of plain lines between the midpoints of the area's ties. The solver and the validator add them, and half of each tie, to the list that they
-already had, and each keeps its own outage factors. An open tie leads nowhere, so it is a bridge and is skipped with no rule of its own. The coordinator reduces by star-mesh
-transforms, which leave exact zeros between islands. An inverse would leave rounding there, and a loss that splits the network would look survivable.
+The equivalent is a set of plain lines between cuts in the area's ties. The solver and the validator add them, and the near part of each tie, to the list that they
+already had, and each keeps its own outage factors. An open tie leads nowhere, so it is a bridge and is skipped with no rule of its own. The coordinator writes exact zeros between
+islands, or a loss that splits the network would look survivable.
+
+It first cut each tie at its midpoint, and reduced by star-mesh transforms. Both fail on a triangle with reactances of 0.1, 0.1 and −0.1, which has a sound power flow: two midpoints are then at one angle.
+Now it inverts the loops' reactances, and cuts at 1/√2, which no round numbers cancel.
 
 It rides in the brief, not in a task. So it is stored with the plan, and an explanation has it months later. The price is that a worker reads its files once more after the survey.
 `central` and `check` work from the whole study instead, and share nothing with the coordinator's reduction.
@@ -38,10 +41,13 @@ mixed bases, open ties and lines out of service.
 | Trial | Studies | Result |
 |---|---|---|
 | `central` | 40 | Equal to six digits |
-| Runs | 40 | All valid, at most 0.1% dear, every bound true |
+| Runs | 96 | All valid and within 0.5%, every bound true |
 | The plain solver; priced overloads; scarce units | 15; 25; 30 | All valid and within 0.5%. Two scarce ones had no schedule, and were refused. |
 | One area takes bids; is slow; is slow with a twin | 20; 6; 6 | All valid, at most 0.26% dear |
 | Units with minimum outputs | 7 | All valid. One was 1.2% dear, within its bound. |
+| Capacitors, forced flows, ramps, stores, ties that are never closed | 110 | All valid and within 0.5%, or rightly refused |
+
+The last trial found that an area whose ties meet at one bus left its constant market flows out of a proof of infeasibility. One study then ran for 3,500 rounds without a proof, which now takes four.
 
 ## Memory
 

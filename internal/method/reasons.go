@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"gonum.org/v1/gonum/floats"
+
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/table"
 )
@@ -26,6 +28,11 @@ func (c *certificate) describe(r *Run, m *market) string {
 		}
 		return math.Abs(c.Direction[a.Ends[i].Tie][t])
 	})
+	for _, a := range m.Areas { // A market flow stands for its tie.
+		for i, end := range m.coupling.Meshes[a.Index].Ends {
+			floats.Add(blamed[a.Ends[end].Tie], blamed[a.Ends[a.Ties+i].Tie])
+		}
+	}
 	var ties []string
 	for k, tie := range r.Coupling.RealTies() {
 		if slices.Max(blamed[k]) > 0 {

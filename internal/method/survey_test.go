@@ -1,6 +1,7 @@
 package method
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -47,9 +48,9 @@ func TestAnAreaWithContingenciesIsGivenTheRestOfTheRing(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, run := range []*Run{r, small} {
-		// Half of each of its own two ties, and the whole of the third.
+		// The far part of each of its own two ties, and the whole of the third.
 		outside := run.Outside("a")
-		if !floats.EqualApprox(outside.GetSusceptances(), []float64{1 / 0.2, 0}, 1e-9) || !slices.Equal(outside.GetCases(), []uint32{0, 1, 0}) || run.Outside("b") != nil {
+		if !floats.EqualApprox(outside.GetSusceptances(), []float64{1 / (0.2*(1-math.Sqrt2/2) + 0.1), 0}, 1e-9) || !slices.Equal(outside.GetCases(), []uint32{0, 1, 0}) || run.Outside("b") != nil {
 			t.Errorf("a gets %v, and b %v", outside, run.Outside("b"))
 		}
 	}

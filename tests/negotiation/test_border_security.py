@@ -99,6 +99,40 @@ def test_a_phase_shift_drives_a_loop_flow(shifted, negotiator, tmp_path):
         assert audit(study, result).violations == ()
 
 
+def single_buses(ties, **demands_mw):
+    """The first area's unit is cheap, and each area secures all its ties."""
+    files = {"grid.json": {"periods": 1, "areas": [*demands_mw], "ties": ties, "base_mva": 100}}
+    for name, demand_mw in demands_mw.items():
+        network = {"load_share": {"Z": 1}, "lines": {}, "generator_bus": {"cheap": "Z"}}
+        network |= {"tie_bus": dict.fromkeys(ties, "Z"), "contingencies": "all"}
+        units = {"cheap": unit_document(0, 500, 10 if name == "a" else 50)}
+        area = {"time_periods": 1, "demand": demand_mw, "reserves": 0, "network": network}
+        files[f"areas/{name}.json"] = area | {"thermal_generators": units} | CONSENTS
+    return files
+
+
+def test_a_series_capacitor_may_cancel_part_of_a_loop(negotiator, tmp_path):
+    """What `a` sends to `b` all goes through `c`, or on the direct tie after a loss."""
+    ties = {
+        ends: {"from": ends[0], "to": ends[1], "limit_mw": 100, "reactance": reactance}
+        for ends, reactance in {"ab": 0.1, "ac": 0.1, "bc": -0.1}.items()
+    }
+    study = study_of(tmp_path, single_buses(ties, a=0, b=300, c=0))
+    for result in solve_central(study).result, rehearse(study, Setting(negotiator)).result:
+        assert result
+        assert cheap_mw(result) == pytest.approx(100, abs=1)
+        assert audit(study, result).violations == ()
+
+
+def test_a_shift_that_must_overload_its_loop_is_proven_infeasible(negotiator, tmp_path):
+    tie = {"from": "a", "to": "b", "limit_mw": 100, "reactance": 0.1}
+    files = single_buses({"x": tie | {"shift_degrees": 20}, "y": tie}, a=100, b=100)
+    reason = rehearse(study_of(tmp_path, files), Setting(negotiator)).reason
+    assert (
+        reason == "no agreement exists, even with fractional commitments: ties x and y in period 0"
+    )
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_a_central_solve_finds_the_optimum(seed, tmp_path):
     study = study_of(tmp_path, files := meshed_files(seed))

@@ -272,10 +272,10 @@ def test_a_neighbour_learns_that_reactance_only_with_a_further_consent(
     orders = [(a, m.order) for a, m in recording.messages() if isinstance(m, Instruction)]
     sent = [(area, order.brief) for area, order in orders if order.brief.HasField("outside")]
     assert {(area, brief.scenario) for area, brief in sent} == {("north", LOOP), ("middle", LOOP)}
-    halves = (0.1 + 0.3) / 2  # of the two ties
+    far_parts = (0.1 + 0.3) * (1 - 0.5**0.5)  # of the two ties
     for brief in (brief for area, brief in sent if area == "middle"):
         assert list(brief.outside.susceptances) == pytest.approx(
-            [1 / (NUMBERS["reactance"] + halves)]
+            [1 / (NUMBERS["reactance"] + far_parts)]
         )
     assert "share_equivalent: must be true in the files of north," in (
         recording.runs[LOOP_WITHOUT_EQUIVALENT].reason

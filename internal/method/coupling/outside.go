@@ -12,37 +12,46 @@ import (
 )
 
 // An Outside is all the rest of a joined network as one area sees it, which is what its contingencies need: a line between
-// the midpoints of each pair of the ties in its Mesh. This is the Ward equivalent. border.proto gives the layout.
+// the cuts in each pair of the ties in its Mesh. This is the Ward equivalent. border.proto gives the layout.
 type Outside struct {
 	Susceptances table.Table // by case, and then by pair
 	Cases        []uint32    // by period
 }
 
+// nearShare is the part of a tie's reactance that lies on the area's side of the cut. At a half, a series capacitor in round
+// numbers could cancel exactly what lies between two cuts, and no line could stand for that.
+const nearShare = math.Sqrt2 / 2
+
 // Joined lists the other areas that ties with a reactance join to an area, whether those ties are open or closed.
 func (c *Coupling) Joined(area int) []int {
-	joined := []int{area}
-	for next := 0; next < len(joined); next++ {
-		for _, end := range c.Ends[joined[next]] {
+	return slices.Sorted(slices.Values(c.reached(area, func(tie Tie) bool { return tie.Reactance != 0 })[1:]))
+}
+
+// reached lists an area, and then those to which some of the ties lead from it.
+func (c *Coupling) reached(area int, by func(Tie) bool) []int {
+	areas := []int{area}
+	for next := 0; next < len(areas); next++ {
+		for _, end := range c.Ends[areas[next]] {
 			for _, side := range c.Ties[end.Tie].Sides {
-				if c.Ties[end.Tie].Reactance != 0 && !slices.Contains(joined, side.Area) {
-					joined = append(joined, side.Area)
+				if by(c.Ties[end.Tie]) && !slices.Contains(areas, side.Area) {
+					areas = append(areas, side.Area)
 				}
 			}
 		}
 	}
-	return slices.Sorted(slices.Values(joined[1:]))
+	return areas
 }
 
 // Outside works out an area's, once every mesh has been described.
 func (c *Coupling) Outside(area int) (*Outside, error) {
-	outside, others, caseOf := &Outside{}, c.Joined(area), map[*loopLaw]int{}
+	outside, caseOf := &Outside{}, map[*loopLaw]int{}
 	for t := range c.Periods {
 		if _, known := caseOf[c.law(t)]; !known {
-			susceptances := c.reduced(area, others, t)
-			if !(floats.Norm(susceptances, 1) < math.Inf(1)) {
+			admittance, err := c.admittanceBeyond(area, t)
+			if err != nil {
 				return nil, errors.New("is singular")
 			}
-			caseOf[c.law(t)] = outside.add(susceptances)
+			caseOf[c.law(t)] = outside.add(c.linesOf(admittance, area, t))
 		}
 		outside.Cases = append(outside.Cases, uint32(caseOf[c.law(t)]))
 	}
@@ -51,7 +60,8 @@ func (c *Coupling) Outside(area int) (*Outside, error) {
 
 // add returns the number of a case. One that differs from another only by rounding would betray a distant outage.
 func (o *Outside) add(susceptances []float64) int {
-	alike := func(a, b float64) bool { return math.Abs(a-b) <= 1e-9*math.Abs(a) }
+	rounding := 1e-9 * floats.Norm(susceptances, math.Inf(1))
+	alike := func(a, b float64) bool { return math.Abs(a-b) <= rounding && (a == 0) == (b == 0) }
 	if known := slices.IndexFunc(o.Susceptances, func(other []float64) bool { return slices.EqualFunc(other, susceptances, alike) }); known >= 0 {
 		return known
 	}
@@ -59,67 +69,43 @@ func (o *Outside) add(susceptances []float64) int {
 	return len(o.Susceptances) - 1
 }
 
-// reduced joins the other areas at their ties' midpoints, and takes out all of those but the area's own.
-func (c *Coupling) reduced(area int, others []int, t int) (pairs []float64) {
-	between := table.Zeros(len(c.RealTies()), len(c.RealTies()))
-	for _, other := range others {
-		c.addEquivalentLines(between, other, t)
+// admittanceBeyond turns the angles at the cuts into the area's exports. Those angles drive a flow round each loop, against
+// all of its reactance that is not the area's own.
+func (c *Coupling) admittanceBeyond(area, t int) (mat.Matrix, error) {
+	law, mesh := c.law(t), c.Meshes[area]
+	ends := table.Each(mesh.Ends, func(i int) End { return c.Ends[area][i] })
+	if len(law.cycles) == 0 {
+		return mat.NewDense(len(ends), len(ends), nil), nil
 	}
-	own := table.Each(c.Meshes[area].Ends, func(end int) int { return c.Ends[area][end].Tie })
-	for k := range between {
-		if !slices.Contains(own, k) {
-			eliminate(between, k)
-		}
+	own := table.Each(mesh.in(t).Reactance, slices.Clone)
+	for i, end := range ends {
+		own[i][i] += (nearShare - 0.5) * c.Ties[end.Tie].Reactance
 	}
-	for i, k := range own {
-		for _, other := range own[i+1:] {
-			pairs = append(pairs, between[k][other])
-		}
+	exports := dense(table.Of(len(law.cycles), len(ends), func(l, i int) float64 { return ends[i].Sign * law.cycles[l][ends[i].Tie] }))
+	var inside, beyond, round, admittance mat.Dense
+	inside.Product(exports, dense(own), exports.T())
+	beyond.Mul(dense(law.rows), dense(law.cycles).T())
+	beyond.Add(&beyond, &inside)
+	beyond.Scale(-1, &beyond)
+	err := round.Solve(&beyond, exports)
+	if err == nil {
+		admittance.Mul(exports.T(), &round)
 	}
-	return pairs
+	return &admittance, err
 }
 
-// addEquivalentLines adds the susceptances between an area's conducting ties to a table of tie by tie.
-func (c *Coupling) addEquivalentLines(between table.Table, area, t int) {
-	var rows, ties []int
-	for i, end := range c.Meshes[area].Ends {
-		if k := c.Ends[area][end].Tie; c.Ties[k].conducts(t) {
-			rows, ties = append(rows, i), append(ties, k)
+// linesOf leaves exact zeros between the ties that no path joins. Rounding there would make a loss that splits the network look survivable.
+func (c *Coupling) linesOf(admittance mat.Matrix, area, t int) (susceptances []float64) {
+	ties := table.Each(c.Meshes[area].Ends, func(i int) Tie { return c.Ties[c.Ends[area][i].Tie] })
+	neighbour := func(tie Tie) int { return tie.Sides[0].Area + tie.Sides[1].Area - area }
+	isBeyond := func(tie Tie) bool { return tie.conducts(t) && tie.Sides[0].Area != area && tie.Sides[1].Area != area }
+	for i, tie := range ties {
+		island := c.reached(neighbour(tie), isBeyond)
+		for j := i + 1; j < len(ties); j++ {
+			if susceptances = append(susceptances, 0); tie.conducts(t) && ties[j].conducts(t) && slices.Contains(island, neighbour(ties[j])) {
+				susceptances[len(susceptances)-1] = -admittance.At(i, j)
+			}
 		}
 	}
-	n := len(rows) - 1 // The last midpoint has angle zero.
-	if n < 1 {
-		return
-	}
-	x, last := c.Meshes[area].in(t).Reactance, rows[n]
-	grounded := table.Of(n, n, func(i, j int) float64 {
-		return x[rows[i]][rows[j]] - x[rows[i]][last] - x[last][rows[j]] + x[last][last]
-	})
-	var admittance mat.Dense
-	if admittance.Inverse(dense(grounded)) != nil {
-		admittance.Apply(func(int, int, float64) float64 { return math.NaN() }, dense(grounded))
-	}
-	join := func(i, j int, susceptance float64) {
-		between[ties[i]][ties[j]] += susceptance
-		between[ties[j]][ties[i]] += susceptance
-	}
-	for i := range n {
-		join(i, n, floats.Sum(admittance.RawRowView(i)))
-		for j := range i {
-			join(i, j, -admittance.At(i, j))
-		}
-	}
-}
-
-// eliminate is the star-mesh transform. It leaves exact zeros between the nodes that no path joins.
-func eliminate(between table.Table, node int) {
-	star := slices.Clone(between[node])
-	sum := floats.Sum(star)
-	for k, susceptance := range star {
-		if susceptance != 0 {
-			floats.AddScaled(between[k], susceptance/sum, star)
-			between[k][k], between[k][node] = 0, 0
-		}
-	}
-	clear(between[node])
+	return susceptances
 }

@@ -5,13 +5,16 @@ from typing import Self
 
 from tieline.common.arrays import Bools, Floats, Ints
 
+# How much of a tie's reactance is on the area's side of its cut: see coupling/outside.go.
+NEAR_SHARE = 0.5**0.5
+
 
 @dataclass(frozen=True)
 class Border:
     """Branches that complete an area's network, so that a lost flow takes its true detours.
 
-    The first are the ties, each from its bus to its midpoint, which is numbered after the area's
-    buses. The others are the outside equivalent, between those midpoints. They serve only to work
+    The first are the ties, each from its bus to its cut, which is numbered after the area's
+    buses. The others are the outside equivalent, between those cuts. They serve only to work
     out how flows change. What a tie carries before a loss is its export.
     """
 

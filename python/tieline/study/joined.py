@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from tieline.common.arrays import Bools, Floats, Ints
+from tieline.common.border import NEAR_SHARE
 from tieline.common.power_flow import PowerFlow, SwitchedPowerFlow, topologies
 from tieline.study.area_file import AreaFile
 from tieline.study.errors import InputError
@@ -114,12 +115,12 @@ class JoinedNetwork:
 
     def outside(self, area: str, ties: Sequence[str], from_period: int) -> OutsideEquivalent:
         """What the coordinator would send an area that has market flows on these ties."""
-        midpoint = {tie: len(self.bus) + place for place, tie in enumerate(ties)}
+        cut = {tie: len(self.bus) + place for place, tie in enumerate(ties)}
         rest = [branch for branch in self.branches if area not in branch.areas]
         for tie in self.branches:
-            if area in tie.areas and len(tie.areas) == 2 and tie.name in midpoint:
-                ends = midpoint[tie.name], tie.ends[1 - tie.areas.index(area)]
-                rest.append(tie._replace(ends=ends, reactance=tie.reactance / 2))
+            if area in tie.areas and len(tie.areas) == 2 and tie.name in cut:
+                ends = cut[tie.name], tie.ends[1 - tie.areas.index(area)]
+                rest.append(tie._replace(ends=ends, reactance=(1 - NEAR_SHARE) * tie.reactance))
         all_ends, reactances = (
             np.array([b.ends for b in rest]),
             np.array([b.reactance for b in rest]),
@@ -128,7 +129,7 @@ class JoinedNetwork:
         outside, cases = OutsideEquivalent(), np.zeros(in_service.shape[1], np.int64)
         for case, (closed, periods) in enumerate(topologies(in_service)):
             flow = PowerFlow(len(self.bus) + len(ties), all_ends[closed], reactances[closed])
-            outside.susceptances.extend(_susceptances(flow, np.array([*midpoint.values()])))
+            outside.susceptances.extend(_susceptances(flow, np.array([*cut.values()])))
             cases[periods] = case
         outside.cases.extend(cases.tolist())
         return outside

@@ -182,8 +182,9 @@ Global___Tie: _TypeAlias = Tie  # noqa: Y015
 
 @_typing.final
 class OutsideEquivalent(_message.Message):
-    """OutsideEquivalent is all the rest of a joined network as one area sees it: a line between the midpoints of each pair of
-    its ties that have market flows. It is worked out from the Thevenin matrices of the other areas, with their consent.
+    """OutsideEquivalent is all the rest of a joined network as one area sees it: a line between the cuts in each pair of
+    its ties that have market flows. A tie is cut at 1/√2 of its reactance from the area.
+    All this is worked out from the Thevenin matrices of the other areas, with their consent.
     """
 
     DESCRIPTOR: _descriptor.Descriptor

@@ -739,8 +739,9 @@ func (x *Tie) GetBaseMva() float64 {
 	return 0
 }
 
-// OutsideEquivalent is all the rest of a joined network as one area sees it: a line between the midpoints of each pair of
-// its ties that have market flows. It is worked out from the Thevenin matrices of the other areas, with their consent.
+// OutsideEquivalent is all the rest of a joined network as one area sees it: a line between the cuts in each pair of
+// its ties that have market flows. A tie is cut at 1/√2 of its reactance from the area.
+// All this is worked out from the Thevenin matrices of the other areas, with their consent.
 type OutsideEquivalent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each case, one over each line's reactance, or 0 where no path joins the two: the pairs (0, 1), (0, 2), ..., (1, 2), ...

@@ -3,7 +3,7 @@
 import numpy as np
 
 from tieline.common.arrays import Bools, Floats, Ints
-from tieline.common.border import Border
+from tieline.common.border import NEAR_SHARE, Border
 from tieline.study.meshed import emergency_limits_mw, meshed_ties, needs_outside, reactance_ties
 from tieline.study.network import Network
 from tieline.v1.border_pb2 import Brief
@@ -22,12 +22,12 @@ def border_of(area: str, network: Network | None, brief: Brief) -> Border | None
     if not (network and network.contingencies and (has_outside or is_rated)):
         return None
     buses = list(network.load_share)
-    midpoints = len(buses) + np.arange(len(ties))
-    ends = np.column_stack([[buses.index(network.tie_bus[tie.name]) for tie in ties], midpoints])
-    reactances = np.array([tie.reactance / 2 for tie in ties])
+    cuts = len(buses) + np.arange(len(ties))
+    ends = np.column_stack([[buses.index(network.tie_bus[tie.name]) for tie in ties], cuts])
+    reactances = np.array([NEAR_SHARE * tie.reactance for tie in ties])
     in_service: Bools = np.ones((len(ties), brief.periods), np.bool_)
     if has_outside:
-        beyond = _outside_lines(brief, midpoints[np.isin(places, meshed_ties(brief))])
+        beyond = _outside_lines(brief, cuts[np.isin(places, meshed_ties(brief))])
         ends, reactances = np.vstack([ends, beyond[0]]), np.append(reactances, beyond[1])
         in_service = np.vstack([in_service, beyond[2]])
     ranges_mw = [
@@ -38,9 +38,9 @@ def border_of(area: str, network: Network | None, brief: Brief) -> Border | None
     return Border(ends, reactances, in_service, np.array(places), is_listed, np.stack(ranges_mw, 1))
 
 
-def _outside_lines(brief: Brief, midpoints: Ints) -> tuple[Ints, Floats, Bools]:
+def _outside_lines(brief: Brief, cuts: Ints) -> tuple[Ints, Floats, Bools]:
     """Each case has lines of its own, which are in service in its periods."""
-    pairs = midpoints[np.column_stack(np.triu_indices(len(midpoints), 1))]
+    pairs = cuts[np.column_stack(np.triu_indices(len(cuts), 1))]
     susceptances = np.reshape(
         brief.outside.susceptances, (max(brief.outside.cases) + 1, len(pairs))
     )

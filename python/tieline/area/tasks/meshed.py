@@ -66,8 +66,11 @@ class MeshedTasks:
             change = np.subtract(asked.multipliers, asked.bound_multipliers)
             job.task.expected_residual -= float(change @ self._shifted_mw)
         _shift(job.task, -self._shifted_mw)
+        certify, unseen = job.task.certify, slice(self._engines_size, None)
+        unseen_excess_mw = -float(np.dot(certify.direction[unseen], certify.targets_mw[unseen]))
         _resize(job.task, size, self._engines_size)
         reply = do(job)
+        reply.answer.excess_mw += unseen_excess_mw
         _resize(reply.answer, self._engines_size, size)
         if reply.plan_json and self._inputs.mesh:  # The physics rest on the plan as published.
             flows_mw = market_flows_mw(self._inputs, self._plan(reply.plan_json))
