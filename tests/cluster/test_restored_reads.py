@@ -205,16 +205,21 @@ def test_a_restore_reopens_neither_a_quota_nor_what_ifs(rig):
 
 def status_that_names_the_cure(folder):
     done = tieline("status", "--json", "--dir", folder)
-    return "`--start`" in done.stdout and done
+    return "starts it from its file" in done.stdout and done
 
 
 def test_status_says_that_a_restored_area_has_no_past_to_keep(tmp_path):
     hour = datetime.now(UTC).replace(minute=0, second=0, microsecond=0)
     with backed_up(tmp_path, f"{hour - timedelta(hours=2):%FT%RZ}") as rig:
-        rig.run().json()
+        rig.run("--out", base := rig.new_result()).json()
         restore(rig, "a")
         for folder in (rig.folder, rig.folder / "credentials/coordination", keys(rig, "a")[1]):
             assert (done := eventually(partial(status_that_names_the_cure, folder))).status == 4
             assert "must give the level of any store" in done.stdout
-        rig.run("--start", f"{hour + timedelta(hours=2):%FT%RZ}").json()
+        before = rig.schedule()
+        run = rig.run("--out", out := rig.new_result()).json()
+        assert run["from_period"] > 2 and rig.schedule()["start"] == before["start"]
         assert rig("status").status == 0
+    (base / "dispatch/a.json").unlink()  # It is lost.
+    given = "--base", base, "--from-period", run["from_period"]
+    assert tieline("check", rig.study, out, *given, "--json").json()["valid"]

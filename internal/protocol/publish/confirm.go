@@ -51,5 +51,4 @@ func ConfirmFiles(ctx context.Context, s store.Store) error {
 
 // HasNoPast is said of an area without its plan of the latest version.
 const HasNoPast = "has no plan for the periods that have begun, as after a restore: " +
-	"a dispatcher must start one run with `--start` at the beginning of the next period, " +
-	"and the area's file must give the level of any store at that time"
+	"the next run starts it from its file, which must give the level of any store as that run's first open period begins"
