@@ -39,19 +39,15 @@ def store(folder, demand, mwh):
     return network(demand, stores={"s": {"bus": "b", "e_nom": 40, "e_initial": mwh}})
 
 
-def model_file(folder, demand, mwh, sense="="):
+def model_file(folder, demand, mwh):
     """Its lake is counted in units of half a MWh."""
     rows = [f"b{t}: g_{t} + hydro_{t} - pump_{t} - out_{t} = {mw}" for t, mw in enumerate(demand)]
     for t in range(8):
-        rest = f"- lake_{t - 1} {sense} 0" if t else f"{sense} {2 * mwh}"
+        rest = f"- lake_{t - 1} = 0" if t else f"= {2 * mwh}"
         rows += [f"w{t}: lake_{t} + 2 hydro_{t} - 2 pump_{t} {rest}"]
     bounds = "\n".join(f"out_{t} free\nlake_{t} <= 80" for t in range(8))
     costs = " + ".join(f"999 g_{t}" for t in range(8))
     return packed(folder, costs, rows, bounds, start=START, stores={"lake_{t}": {"mwh": 0.5}})
-
-
-def declared_store_that_spills(folder, demand, mwh):
-    return model_file(folder, demand, mwh, "<=")
 
 
 HORIZONS = pytest.mark.parametrize(("hour", "first"), [(5, 6), (8, 3), (9, 2)])
@@ -83,6 +79,25 @@ def test_a_level_measured_in_those_hours_is_what_is_left_to_sell(
     file[kind]["s"]["measured"] = {"at": "2090-01-01T10:00Z", "level_mwh": measured_mwh}
     plan = solve(inputs(file, base, first, hour, limit_mw=40), 50)
     assert plan.flows_mw["t"][first:].sum() == pytest.approx(measured_mwh, abs=1e-3)
+
+
+NO_STATE = pytest.mark.xfail(
+    strict=True,
+    raises=InputError,
+    reason="known issue H801: a model file that begins after the last version has ended is "
+    "refused unless it begins with the run's first open period",
+)
+
+
+@pytest.mark.parametrize(
+    ("hour", "first"), [(5, 6), (8, 3), (11, 0), pytest.param(9, 2, marks=NO_STATE)]
+)
+def test_a_model_files_lake_keeps_its_level_through_those_hours(tmp_path, hour, first):
+    file = model_file(tmp_path, [0] * 8, 25)
+    base = by_own_model(inputs(file, hour=0))
+    file["start"] = f"2090-01-01T{hour:02}:00Z"
+    plan = by_own_model(inputs(file, base, first, hour, limit_mw=40), 50)
+    assert plan.flows_mw["t"][first:].sum() == pytest.approx(25, abs=1e-3)
 
 
 def slow_unit(**more):

@@ -181,6 +181,15 @@ def initial_state(plan: Read) -> dict[str, float]:
     return {**initial["flows"], **units, **initial.get("storage", {})}
 
 
+def returning_units(plan: Read) -> set[str]:
+    """Those whose state before the horizon a plan has corrected for an outage."""
+    return {
+        name
+        for name, account in plan["initial"].get("x-units", {}).items()
+        if "0" in account.get("openings", {}) and any(int(t) < 0 for t in account.get("out", {}))
+    }
+
+
 def may_have_departed(area: str, last: Read, read: Read) -> bool:
     """Whether an area may have followed, before `read`'s horizon, a plan that `last` does not show.
 
@@ -211,6 +220,8 @@ def miscarried(study: Study, spool: Path, read: Read) -> Iterator[str]:
             stated = initial_state(base["plans"][area])
         allowed = {name: [mw, stated.get(name, mw)] for name, mw in committed.items()}
         allowed |= {tie: [mw[period]] for tie, mw in then["flows"].items()}
+        for name in returning_units(plan) & allowed.keys():  # They may lag behind their plans.
+            allowed[name].append(min(recorded[name], max(allowed[name])))
         for name in sorted(allowed.keys() & recorded.keys()):
             if all(abs(recorded[name] - mw) > 0.005 for mw in allowed[name]):
                 yield (

@@ -195,3 +195,15 @@ def test_a_rival_starts_where_an_area_that_was_cut_off_did(spool: Spool) -> None
     assert false_bounds("resting", departed=False) == 1
     assert false_bounds("resting", departed=True) == 0
     assert false_bounds("no-exports", departed=True) == 1
+
+
+@pytest.mark.parametrize(("more_mw", "is_right"), [(-1, True), (1, False)])
+def test_a_unit_back_from_an_outage_may_only_lag_behind(spool, more_mw, is_right):
+    spool.broken("", spool.optimum(1, "store") | {"scenario": "store"})
+    rolled = rolled_with_store(spool, 2)
+    initial = rolled["plans"]["north"]["initial"]
+    name, state = max(initial["thermal"].items(), key=lambda each: each[1]["mw"])
+    state["mw"] += more_mw
+    assert spool.broken("carried", rolled)
+    initial["x-units"] = {name: {"out": {"-2": 0}, "openings": {"0": state}}}
+    assert (spool.broken("carried", rolled) == []) == is_right
