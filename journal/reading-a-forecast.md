@@ -31,5 +31,41 @@ The old reader gave wrong numbers on 553 of the test's 2,000 seeds. None of 120 
 
 ## What cannot be known
 
-- Titles above the header are skipped, so a zone or a unit that only a sentence there names is not seen (W390).
+- What a title means. The next section has the rule for those.
 - One row such as `2030-01-31 08:00-09:00` is a span, even if it came from Alaska and `--zone` names another place.
+
+## The second round: fewer guesses in no more lines
+
+Field trials found three more silent misreads: hourly rows among quarter-hours (W701), titles in words (W702) and periods from 1 (W715).
+The first two were left by earlier fixes. [W390](bugs/w390-zone-in-a-title.md) had taught the reader a list of abbreviations, so it
+missed `Eastern Standard Time`. The question about coarse rows took one common divisor over the whole file, so one quarter-hour hid all the hours.
+[W211](bugs/w211-span-read-as-an-offset.md) and [W389](bugs/w389-overlapping-spans-read-as-offsets.md) had grown five functions for one dash, which are now one.
+
+**Titles.** Three rules were weighed, and the third was built.
+
+| Rule | Verdict |
+|---|---|
+| Skip titles only if the header states the zone and the units | No vocabulary at all, but it rejects `Load forecast`. |
+| Allow only known words, as in the time's header | Rejects every company's name. |
+| A line that speaks of times, ends or units at all needs a header that settles it | It looks for the subject, such as `time` or `watt`, and not for each zone or unit. |
+
+It is still a list of words. Of 53 further titles, tried once afterwards, it wrongly rejected five harmless ones, such as `SITE: CAT HILL`, and skipped nine that
+could matter. Seven of those 14 were then mended. `Eastern`, `kVA`, `MVA` and `in tens of MW` are still skipped. The check on a tenfold demand is the second net.
+A title's `EST` in July is now rejected, as a header's always was.
+
+**Counting from 1.** To ask whenever a file lacks 0 would be safest, but `period` is documented to count from 0, and intraday updates begin anywhere.
+So that column asks only if it begins with 1 or ends with a day. A file of periods 7 to 18 that was meant from 1 is still read from 0. Hours of a date
+have no documented meaning, so there the reader tries both, and asks if both fit. On a day when the clocks change, some operators number the hours through and some
+by the clock. Only a whole day shows which.
+
+**Finer rows** must fill their period. That also catches times that mark the ends of quarter-hours, since their first period lacks a quarter.
+
+**Evidence.** Of 89 new cases, 73 failed before, some only for want of the new option. Of 15,000 unseen seeds of the random forms, 7,020 were read rightly and the rest rejected. Five layouts were saved
+in 240 other ways, and none was misread. The reader had 1,108 lines before, and has no more now. The first draft had 1,229.
+
+**A wrong turn.** A footer was allowed to lack separators. The random forms at once showed that a stray quotation mark then turned the last row into a footer.
+
+## Saying what changed
+
+A forecast in GW turned a tie round without a word (B711). A rule on the changed periods alone would reject an honest spike in one hour, and one on whole days alone would miss
+three hours in GW. So a day's total counts from tenfold, and the changed periods' from 300 to 3,000 times. A file whose demand was 0 has no scale to slip from.

@@ -179,6 +179,7 @@ def july(title, header="time,demand"):
         "US/Pacific",
         "Timezone: +00:00",
         "Offset -05:00",
+        "No daylight saving",
     ],
 )
 def test_a_title_that_speaks_of_times_needs_the_zone_in_the_header(title):
@@ -200,6 +201,7 @@ def test_a_title_that_speaks_of_times_needs_the_zone_in_the_header(title):
         "p.u.",
         "Load in % of peak",
         "Unit: GJ",
+        "Energy per quarter-hour",
     ],
 )
 def test_a_title_that_speaks_of_units_needs_the_unit_in_the_header(title):
@@ -229,6 +231,7 @@ def test_a_title_that_speaks_of_ends_needs_a_header_that_speaks_of_starts(title)
         "Prévision de consommation, région Est",
         "Weekend of the week ending 21 July",
         "```csv",
+        "Export time: 2030-07-14 08:00",
     ],
 )
 def test_a_harmless_title_is_read(title):

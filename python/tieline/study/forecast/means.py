@@ -21,13 +21,16 @@ def period_means(
     _check_is_not_coarser(steps, period)
     usual = min([period, *filter(None, steps.values())])
     shares: dict[int, dict[Cell, timedelta]] = defaultdict(dict)
+    means = {}
     for place, following in zip_longest(order, order[1:]):
         begins, ends = rows[place].begins, rows[place].ends or rows[place].begins + usual
         if following and rows[following].begins < ends:
             raise FieldError(f"is for a time that line {place.line} has too", str(following))
+        if ends - begins == period and not (begins - start) % period:  # as nearly all rows do
+            means[(begins - start) // period] = numbers[place]
+            continue
         for k in range((begins - start) // period, -((start - ends) // period)):
             shares[k][place] = min(ends - start, (k + 1) * period) - max(begins - start, k * period)
-    means = {}
     for k, parts in shares.items():
         if sum(parts.values(), timedelta()) != period:
             reason = f"the rows fill only part of the {period / MINUTE:g} minutes of its period"

@@ -10,7 +10,6 @@ from tieline.study.forecast.table import Cell
 from tieline.study.forecast.written_times import DAY, HOUR
 
 COUNT_FROM = "could count from 0 or from 1: give --count-from 0 or --count-from 1"
-
 Days = Mapping[datetime, Mapping[Cell, int]]  # by their local midnights
 
 

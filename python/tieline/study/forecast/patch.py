@@ -23,7 +23,6 @@ from tieline.v1.border_pb2 import Brief
 _SUFFIXES = ".csv", ".tsv", ".txt"
 _SET_LEVELS = "e_set", "state_of_charge_set"
 _NO_DATE = datetime(2000, 1, 1, tzinfo=UTC)  # stands in for the start of a file without one
-
 _Spans = dict[int, Span]  # by line
 
 
@@ -46,8 +45,8 @@ def forecast_patch(
         document = file.decode()
         start = read_time(document["start"]) if document.get("start") else None
         axis = _Axis(start, brief.period_ms * MS, brief.periods)
-        names = Names(series_of(document))
-        sheet = read_sheet(forecast.content.decode(), notation, names, axis.period)
+        text, names = forecast.content.decode(), Names(series_of(document))
+        sheet = read_sheet(text, notation, names, axis.period)
         is_numbered = any(isinstance(moment, int) for moment in sheet.moments.values())
         origin = horizon_start() if is_numbered else None
         patch = {"start": document["start"]} if start and (origin or not is_numbered) else {}

@@ -30,20 +30,20 @@ _NAMED_ZONE = re.compile(
     r"(?i: times?\b)?"
 )
 _TIMES = re.compile(
-    r"(?<!real.)\btime(?!.?series)|zeit(?:en|zone)?\b|\b(?:heure|hora|ora|tijd|tid|czas|tz|zulu)\b"
-    r"|(?<!\d )(?<!\d)[-+]\d\d:\d\d",
+    r"(?<!real.)\btime(?!.?series|:? \d\d)|zeit(?:en|zone)?\b|daylight"
+    r"|\b(?:heure|hora|ora|tijd|tid|czas|tz|zulu)\b|(?<!\d )(?<!\d)[-+]\d\d:\d\d",
     re.I,
 )
 _ENDS = re.compile(
     r"^(?=.*(?:hour|period|interval|time)).*\bend(?:s|ing|ed)?\b(?! *\d)|^\W*end(?:ing)?\b(?! of)"
-    r"|\b(?-i:HE)\b",
+    r"|\b(?-i:HE)\b|(?:stunden|perioden|intervall)ende",
     re.I,
 )
 # Unlike the units in `a farm of 100 MW` and `EUR/MWh`, and the week in `KW 5`
 _UNITS = re.compile(
     r"(?<![\d/] )(?<![\d/])(?<!per )(?:\b(?!(?-i:KW)\W?\d)[kmgt]wh?\b(?!/)|\b\w*watt|%)"
     r"|\bp\.?u\b|per.?(?:unit|cent)|thousand|tausend|(?:\b(?:in|x|units of)|[*\u00d7(\[]) ?"
-    r"1[0,.]*0\b|\b(?:units?|einheit) ?[:=]",
+    r"1[0,.]*0\b|\b(?:units?|einheit|scale|factor) ?[:=]|energy per",
     re.I,
 )
 _OWN_UNIT = {"MW": r"MW|megawatts?(?!\W?h)", "MWh": r"MWh|megawatt\W?hours?", "": "(?!)"}
