@@ -91,9 +91,14 @@ func (l *Leader) silentAreas(r *run) (silent []downArea) {
 // waitsInVain reports whether a run awaits an area that is down, and will not go on without it.
 func (l *Leader) waitsInVain(r *run) bool {
 	return (!r.Request.AllowHold || r.stuck != "") && slices.ContainsFunc(r.grid.GetAreas(), func(area string) bool {
-		since, lacksWorkers := l.noWorkerSince[area]
-		return r.orders.awaits(area) && (l.isOutOfReach(area) || lacksWorkers && r.phase == negotiating && l.Host.Now().Sub(since) >= noWorkerDown)
+		return r.orders.awaits(area) && (l.isOutOfReach(area) || r.phase == negotiating && l.isDown(area))
 	})
+}
+
+// isDown reports whether an area can answer no call.
+func (l *Leader) isDown(area string) bool {
+	since, lacksWorkers := l.noWorkerSince[area]
+	return l.isOutOfReach(area) || lacksWorkers && l.Host.Now().Sub(since) >= noWorkerDown
 }
 
 // downAreas returns the areas that have caused a run's failure or, if it has not failed, that are holding it

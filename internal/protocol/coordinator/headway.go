@@ -41,12 +41,13 @@ func (r *run) stalled() bool {
 	return r.phase == negotiating && r.headway.stage != 0 && r.progress.GetRound() >= r.headway.round+stalledRounds
 }
 
-// givesWay reports whether a publishing run goes behind the others for now. A slot's run keeps the second half of its slot.
+// givesWay reports whether a publishing run goes behind the others for now. A slot's run keeps the second half of its slot,
+// unless the slots cannot be met.
 func (l *Leader) givesWay(r *run) bool {
 	now := l.timeOfDay()
 	isKeptWaiting := func(later *run) bool {
 		halfway := later.Submitted.AsTime().Add(later.Deadline.AsTime().Sub(later.Submitted.AsTime()) / 2)
 		return later != r && !isWhatIf(later) && !later.rankedDeadline().Before(r.rankedDeadline()) && now.After(halfway)
 	}
-	return !isWhatIf(r) && now.Before(r.rankedDeadline()) && r.stalled() && slices.ContainsFunc(l.runs, isKeptWaiting)
+	return l.leavesItsSlot(r) || !isWhatIf(r) && now.Before(r.rankedDeadline()) && r.stalled() && slices.ContainsFunc(l.runs, isKeptWaiting)
 }

@@ -89,6 +89,8 @@ type Leader struct {
 	runs  []*run
 	// lastCommitted is the last run that committed in this term, or nil.
 	lastCommitted *pb.Run
+	// lateSlots counts the latest slots that missed their deadlines in a row.
+	lateSlots int
 	// confirmed is zero until the group has confirmed a time in this term. See timeOfDay.
 	confirmed, confirmedAt time.Time
 
@@ -284,7 +286,9 @@ func (l *Leader) adopt(s snapshot) {
 	}
 	for _, work := range s.fresh {
 		r := newRun(work.Run)
-		l.runs = append(l.runs, r)
+		if l.runs = append(l.runs, r); l.givesWay(r) {
+			l.announce() // Or its first order would take the workers from the runs that it gives way to.
+		}
 		l.takeUp(r, work)
 	}
 	for _, record := range s.whatIfs {

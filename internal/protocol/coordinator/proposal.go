@@ -170,6 +170,7 @@ func (l *Leader) conclude(r *run, outcome *records.Run) {
 	if l.Decided != nil {
 		l.Decided(outcome.Run)
 	}
+	l.countLateSlots(r, outcome.Run)
 	grid, committed := r.grid, publish.Base{}
 	if p := r.proposal; outcome.Run.Version != 0 && p != nil && proto.Equal(p.Key, outcome.Key) {
 		grid, committed, l.lastCommitted = p.Basis.Grid, l.Ledger.Secret.Certified(outcome.Run, p), outcome.Run

@@ -12,36 +12,61 @@ import (
 	"tieline/internal/testonly/toy"
 )
 
-// besideLateSlots submits a run with about 10 s of solving and two minutes to do it, while no slot can be met.
-func besideLateSlots(t *testing.T, workers int) *pb.Run {
-	const endless = 1_000_000
-	s, rounds := newPools(t, 0, workers, 500*ms), endless
+const endless = 1_000_000
+
+// lateSlots is a story whose timetable has just missed a slot. Each new run needs `rounds` rounds.
+type lateSlots struct {
+	*story
+	rounds int
+}
+
+func newLateSlots(t *testing.T, workers int, solveTime time.Duration) *lateSlots {
+	s := &lateSlots{newPools(t, 0, workers, solveTime), endless}
 	s.method.New = func(problem method.Problem) coordinator.Negotiation {
-		return converging{toy.Method(rounds).New(problem)}
+		return converging{toy.Method(s.rounds).New(problem)}
 	}
 	s.elect(s.coordinator, 0)
 	s.startTimetable()
-	defer s.endOtherTimetable()
 	s.runTo(period + period/4)
+	return s
+}
 
-	rounds = 20
+// byHand submits a run with two minutes for so many rounds.
+func (s *lateSlots) byHand(rounds int) *submission {
+	s.rounds = rounds
 	request := dayAhead(2 * time.Minute)
 	request.Start = timestamppb.New(dawn)
-	byHand := s.submit(request)
+	submitted := s.submit(request)
 	s.runFor(period / 4)
-	rounds = endless
-	return s.await(byHand)
+	s.rounds = endless
+	return submitted
 }
 
 func TestARunCommitsBesideSlotsThatCannotBeMet(t *testing.T) {
-	if run := besideLateSlots(t, 2); run.GetOutcome() != pb.Run_OUTCOME_COMMITTED {
-		t.Fatalf("with a worker of its own it ended as %v", run)
+	const solving = 10 * time.Second
+	for _, workers := range []int{1, 2} {
+		for _, call := range []time.Duration{100 * ms, 500 * ms, 5 * time.Second} {
+			s := newLateSlots(t, workers, call)
+			run := s.await(s.byHand(int(solving / call)))
+			t.Logf("%d workers, calls of %v: %v", workers, call, took(run))
+			if run.GetOutcome() != pb.Run_OUTCOME_COMMITTED || took(run) > 5*solving {
+				t.Errorf("with %d workers and calls of %v it ended after %v: %s", workers, call, took(run), run.GetReason())
+			}
+			s.endOtherTimetable()
+		}
 	}
-	run := besideLateSlots(t, 1)
-	if run.GetRefusal() == pb.Run_REFUSAL_DEADLINE {
-		t.Logf("the slots kept each area's only worker, and %s", run.Reason)
-		t.Skip("known issue H605: While no slot can be met, the slots keep one worker in each area. Other runs share the rest, and with one worker" +
-			" they can miss their deadlines.")
+}
+
+func TestSlotsAreMetAgainBesideARunThatNeverEnds(t *testing.T) {
+	s := newLateSlots(t, 1, 100*ms)
+	defer s.endOtherTimetable()
+	hopeless := s.byHand(endless)
+	s.runFor(2 * period)
+	s.rounds = 20
+	s.runFor(5 * period)
+	met := s.latestSchedule().GetVersion()
+	if s.runFor(3 * period); met == 0 || s.latestSchedule().GetVersion() != met+3 {
+		t.Errorf("%d slots were met within five, and %d after three more", met, s.latestSchedule().GetVersion())
 	}
-	t.Errorf("known issue H605 is gone, if this run committed: %v", run)
+	s.await(hopeless)
 }
