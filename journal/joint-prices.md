@@ -54,3 +54,33 @@ In one of about 190 small studies the schedule used the loop law's tolerance, an
 where the shortfall was put, through the units' ramps. So two periods on either side are withheld too. A store could carry that further, which has not been seen.
 
 ## Results
+
+All are single rehearsals that stop at their first agreement. No published price was wrong by the central check. The first three grids are those of the tuning.
+
+| Study | Hours | Areas | Ties | Rounds before | Rounds of the joint dispatch | Prices | Unknown |
+|---|---|---|---|---|---|---|---|
+| `case588_sdet`, with the coarse breakpoint | 12 | 8 | 35 | 106 | 220 | 840 | 0.6% |
+| `case793_goc` | 24 | 11 | 49 | 174 | 341 | 2,352 | 0 |
+| `case2312_goc` | 8 | 18 | 122 | 181 | 480 | 1,952 | 0.2% |
+| `case793_goc`, January | 48 | 5 | 25 | 187 | 321 | 2,400 | 0 |
+| `case2000_goc` | 8 | 3 | 40 | 93 | 200 | 640 | 0 |
+| `case2746wop_k` | 3 | 4 | 49 | 48 | 120 | 294 | 0 |
+| `case2853_sdet` | 4 | 8 | 67 | 99 | 220 | 536 | 0 |
+| `case3022_goc` | 2 | 6 | 61 | 312 | 281 | 244 | 0 |
+| `case4661_sdet` | 3 | 8 | 182 | 120 | 180 | 1,092 | 0 |
+
+The 44,680 bus prices that `explain` gave on four of them were right too. No large grid was run for a whole day or on a cluster, so what these rounds add to its wait is not measured.
+On the first three they took 0.4 to 1.5 times the processor time of all the rounds before them.
+
+`python -m tests.differential.meshed FOLDER --seeds 1000:1280 --improve-for 0` draws small studies with shifters, border contingencies, stores, ramps, losses and shared limits.
+All 489 feasible runs published, cold and intraday. Their 12,986 prices were right, and none was unknown. On other seeds the joint dispatch took a mean of 67 rounds.
+
+## What was nearly lost
+
+An area's own marginal costs also warn the search that load is being shed. A first version stopped taking them from areas with a reactance. They are now taken as before, and dropped when the appraisal begins.
+
+## Left open
+
+- An operator's own solver that is slow leaves all these prices unknown. A stand-in for it, corrected by a few calls, was not tried.
+- Every run starts its weights afresh, even one that keeps its flows. Storing them with the version might save most of its rounds.
+- The check cannot judge a study with a model that only its own solver can express. Such solvers were tested against arithmetic, and PyPSA's against its translation.

@@ -1,0 +1,24 @@
+from collections import Counter
+
+import pytest
+
+from bench.rehearsal import build_negotiator
+from tests.differential.meshed import faults_among, meshed_trial
+
+
+@pytest.fixture(scope="module")
+def negotiator(tmp_path_factory):
+    return build_negotiator(tmp_path_factory.mktemp("negotiator"))
+
+
+@pytest.mark.parametrize("seed", [1015, 1023])
+def test_a_meshed_study_is_valid_cheap_and_rightly_priced(seed, tmp_path, negotiator):
+    findings = list(meshed_trial(seed, tmp_path, negotiator))
+    counts = Counter(kind for kind, _ in findings)
+    assert counts["published"] == 2
+    assert not faults_among(counts), findings
+
+
+@pytest.mark.parametrize(("unknown", "faults"), [(5, set()), (6, {"unknown price"})])
+def test_one_price_in_twenty_may_be_unknown(unknown, faults):
+    assert faults_among(Counter({"price": 100 - unknown, "unknown price": unknown})) == faults
