@@ -105,7 +105,7 @@ var plantedBugs = []struct {
 	},
 	{
 		"a restore skips one number, whoever was absent", "protocol/publish/recollections.go",
-		"ceiling += 1 + frozen.VoteLasts", "ceiling++", "BROKEN",
+		"newest+1+frozen.VoteLasts)", "newest+1)", "BROKEN",
 	},
 	{
 		"a slot is started without comparing the timetable", "protocol/publish/slots.go",
