@@ -26,6 +26,7 @@ from tieline.study import Study, load_study
 from tieline.v1.border_pb2 import Answer, BoundTask, PriceTask, QuoteTask, Task, Terms
 from tieline.v1.worker_pb2 import GetInputsResponse, Job
 
+from bench.disclosure_of_tiny_areas import report
 from bench.rehearsal import Setting, build_negotiator, rehearse
 
 # A multiplier this close to a unit's price, relatively, is that price.
@@ -42,9 +43,15 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--day", type=Day, choices=list(Day), default=Day.ORDINARY)
     parser.add_argument("--probed", type=int, default=4, help="how many areas to probe")
     parser.add_argument("--calls", type=int, default=290, help="in each sweep of an area's exports")
+    parser.add_argument("--tiny", type=int, default=0, help="measure so many tiny studies instead")
 
 
 def main(arguments: argparse.Namespace) -> int:
+    if arguments.tiny:
+        with TemporaryDirectory(prefix="tieline-disclosure-") as scratch:
+            seeds = range(arguments.seed, arguments.seed + arguments.tiny)
+            print(*report(seeds, build_negotiator(Path(scratch)), Path(scratch)), sep="\n")
+        return 0
     with TemporaryDirectory(prefix="tieline-disclosure-") as scratch:
         generate(folder := Path(scratch, "study"), Settings(seed=arguments.seed, day=arguments.day))
         study = load_study(folder)

@@ -14,12 +14,14 @@ import (
 type candidate struct {
 	// Mixture has only flows if they are not a node's.
 	Mixture *branchprice.Mixture
-	Premium float64
+	// The areas pay Premium for a MW off those flows, besides the Multipliers, which are those of their bounds if there are none.
+	Premium     float64
+	Multipliers []table.Table
 	// By area: its plan for those flows, if it has given one, and the state that has it.
 	Plans  []branchprice.Column
 	States []uint64
-	// Tried and Confirming say which rounds have been opened.
-	Tried, Confirming bool
+	// Tried, Confirming and Followed say which rounds have been opened.
+	Tried, Confirming, Followed bool
 }
 
 func newCandidate(b *branch, mixture *branchprice.Mixture, premium float64) *candidate {
@@ -28,6 +30,29 @@ func newCandidate(b *branch, mixture *branchprice.Mixture, premium float64) *can
 		a.Confirmed, a.Shortfall = false, nil
 	}
 	return &candidate{Mixture: mixture, Premium: premium, Plans: make([]branchprice.Column, len(b.Market.Areas)), States: slices.Clone(b.run.Equilibrium.Proof.States)}
+}
+
+// candidateOf tries a node's mixture under a soft premium at first. An area then misses the flows where it has a hole, and shows where that is.
+func candidateOf(b *branch, n *branchprice.Node, mixture *branchprice.Mixture) *candidate {
+	k := newCandidate(b, mixture, n.Premium)
+	if !n.Firm {
+		k.Premium, k.Multipliers = min(n.Premium, b.run.Settings.Proof.SoftPremium*b.Market.TypicalPrice), mixture.Multipliers()
+	}
+	return k
+}
+
+// multipliers has those on the area's exports, with that on its draw in each tie's.
+func (k *candidate) multipliers(a *area) table.Table {
+	if k.Multipliers == nil {
+		return a.BoundMultipliers
+	}
+	own := k.Multipliers[a.Index]
+	return a.BoundMultipliers.Map(func(i, t int) float64 {
+		if i < a.Ties {
+			return own[i][t] + own[len(a.Ends)][t]
+		}
+		return own[i][t]
+	})
 }
 
 // triesFirst is false if an area's confirming would only repeat the call.
@@ -54,8 +79,11 @@ func (k *candidate) step(b *branch, s *proving, n *branchprice.Node) {
 	}
 	r.Search.Ended++
 	b.Attempt.Holding = false
-	if s.Candidate = nil; n != nil && k.Mixture.Areas != nil && p.Cheapest-k.Mixture.Cost > r.proofTolerance()/2 {
+	if n != nil && !s.Helps && !k.Followed && k.Mixture.Areas != nil && p.Cheapest-k.Mixture.Cost > r.proofTolerance()/2 {
 		k.split(b, n)
+	}
+	if !k.Confirming || !k.follow(b) {
+		s.Candidate = nil
 	}
 }
 
@@ -75,14 +103,14 @@ func (k *candidate) tryingTask(b *branch, a *area) *pb.Task {
 	lowMW, highMW := (&branchprice.Node{}).Ranges(c, a.Index)
 	copy(lowMW, a.Terms.ExportsMW)
 	copy(highMW, a.Terms.ExportsMW)
-	multipliers := append(slices.Clip(a.BoundMultipliers), make([]float64, c.Periods))
-	return b.alternativeTask(a, multipliers, lowMW, highMW, k.Premium, k.expected(a, a.BoundMultipliers, a.Terms.ExportsMW))
+	multipliers := append(slices.Clip(k.multipliers(a)), make([]float64, c.Periods))
+	return b.alternativeTask(a, multipliers, lowMW, highMW, k.Premium, k.expected(a, k.multipliers(a), a.Terms.ExportsMW))
 }
 
 func (k *candidate) confirmingTask(b *branch, a *area) *pb.Task {
 	expected := k.expected(a, a.BoundMultipliers, a.Terms.ExportsMW)
 	return &pb.Task{FromState: k.States[a.Index], ExpectedResidual: &expected, Kind: &pb.Task_Confirm{Confirm: &pb.ConfirmTask{
-		TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: a.BoundMultipliers.Flatten(),
+		TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: k.multipliers(a).Flatten(),
 		Premiums: everywhere(len(a.Ends), b.run.Coupling.Periods, k.Premium).Flatten(), Afresh: k.Plans[a.Index].MW == nil,
 	}}}
 }
@@ -116,22 +144,50 @@ func (k *candidate) promises(b *branch) bool {
 	return met && (k.Mixture.Areas == nil || k.cost(b) < p.Cheapest-r.proofTolerance()/4)
 }
 
-// split chooses the area whose plan is the dearest beside its share of the mixture, counting the premium for a miss.
+// follow moves the flows to the plans of the slow areas that have missed them, and has the others confirm again. That may
+// give an agreement without another slow call. It reports whether it has opened a round.
+func (k *candidate) follow(b *branch) bool {
+	r, m, flowsMW := b.run, b.Market, table.Each(b.Market.FlowsMW, slices.Clone)
+	slow := m.chosen(r.dearToAsk)
+	if k.Followed || len(slow) != 1 || !slow[0].Confirmed || k.missedMW(r, slow[0]) <= firmMW {
+		return false
+	}
+	for i, end := range slow[0].Ends {
+		flowsMW[end.Tie] = table.Each(slow[0].Latest.ExportsMW[i], func(mw float64) float64 { return end.Sign * mw })
+	}
+	k.Followed, k.Multipliers, k.Premium = true, nil, r.Equilibrium.Proof.firstPremium(r)
+	m.setFlows(flowsMW)
+	b.askForAlternatives(func(a *area) bool { return a != slow[0] }, func(a *area) *pb.Task {
+		a.Confirmed, k.Plans[a.Index], k.States[a.Index] = false, branchprice.Column{}, r.Equilibrium.Proof.States[a.Index]
+		return k.confirmingTask(b, a)
+	})
+	return true
+}
+
+// split goes by a miss if there is one, and otherwise by the area whose plan is the dearest beside its share of the mixture.
 func (k *candidate) split(b *branch, n *branchprice.Node) {
 	r, p := b.run, b.run.Equilibrium.Proof
 	var best branchprice.Split
-	highest, missed := math.Inf(-1), false
+	highest, missed := 0.0, false
 	for i, a := range b.Market.Areas {
 		share, missedMW := k.Mixture.Areas[i], k.missedMW(r, a)
+		split, found := p.Tree.WidestSplit(i, share)
 		loss := k.expected(a, nil, nil) - share.Cost
 		if missedMW > firmMW {
-			loss, missed = k.Premium*missedMW, true
+			loss, missed, found = n.Premium*missedMW, true, found && (n.Firm || k.Plans[i].MW == nil)
 		}
-		if split, found := p.Tree.SplitFor(i, share, k.Plans[i].MW); found && loss > highest {
+		if missedMW > firmMW && k.Plans[i].MW != nil {
+			if atMiss, differs := p.Tree.SplitAtMiss(i, share, k.Plans[i].MW); differs {
+				split, found = atMiss, true
+			}
+		}
+		if found && loss > highest {
 			best, highest = split, loss
 		}
 	}
 	switch {
+	case missed && !n.Firm && highest <= r.proofTolerance():
+		n.Firm = true
 	case highest > 0:
 		p.Tree.Split(n, best)
 	case missed:

@@ -42,9 +42,7 @@ func (q *inquiry) step(b *branch, s *proving, n *branchprice.Node) {
 		p.giveUp(n)
 	case !slices.Contains(q.Asked, false):
 		if earned, err := p.Tree.MostEarned(r.Coupling, n, q.Multipliers); err == nil {
-			if n.Bound = max(n.Bound, q.Bound-earned); q.Estimate-earned > n.Estimate {
-				n.Estimate, n.Center = q.Estimate-earned, q.Multipliers
-			}
+			p.Tree.Raise(n, q.Bound-earned, q.Estimate-earned, q.Multipliers)
 		}
 		if gains {
 			s.Vain = 0

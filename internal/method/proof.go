@@ -23,6 +23,8 @@ type proof struct {
 	FirstMW     table.Table
 	FirstIsHeld bool
 	Rounds      int
+	// SoughtAt is the number of columns that the slow areas had when an idle branch last sought an agreement.
+	SoughtAt int
 	// Over says that no branch works on it any more, and Incomplete that some part of the tree was given up.
 	Over, Incomplete bool
 }
@@ -46,7 +48,7 @@ func worthAProof(b *branch) bool {
 func newProof(r *Run, m *market) *proof {
 	s, bound := r.Settings.Proof, table.Each(m.Areas, func(a *area) table.Table { return a.BoundMultipliers })
 	p := &proof{Offset: m.coupling.Bound(bound, m.BoundLimitPrices), Cheapest: math.Inf(1)}
-	root := branchprice.Node{Bound: r.Equilibrium.unavoidable() - p.Offset, Estimate: math.Inf(-1), Premium: max(s.FirstPremium*m.TypicalPrice, s.PremiumGrowth*m.largestPrice())}
+	root := branchprice.Node{Bound: r.Equilibrium.unavoidable() - p.Offset, Estimate: math.Inf(-1), Premium: p.firstPremium(r)}
 	var areas []branchprice.Area
 	for _, a := range m.Areas {
 		own := branchprice.Area{ByDraw: a.Alternatives == pb.Answer_ALTERNATIVES_BY_DRAW, SplitsDraw: !a.IntegerOnly && a.Ties > 1}
@@ -66,10 +68,16 @@ func newProof(r *Run, m *market) *proof {
 		return p
 	}
 	if p.FirstMW, p.FirstIsHeld = r.Best.FlowsMW, r.Best.Held; !r.Best.EarlierBounds {
-		p.Cheapest = r.LeastGap - p.Offset
+		p.Cheapest = r.gapToBeat() - p.Offset
 	}
 	r.Best.Score = max(r.Best.Score, r.Best.GapBound+r.proofTolerance()) // The same flows must win once their gap is known more finely.
 	return p
+}
+
+// firstPremium is above any price that the run has met.
+func (p *proof) firstPremium(r *Run) float64 {
+	s, m := r.Settings.Proof, r.Equilibrium.Market
+	return max(s.FirstPremium*m.TypicalPrice, s.PremiumGrowth*m.largestPrice())
 }
 
 // openProof returns the one that is under way, or nil.
@@ -125,9 +133,8 @@ func (p *proof) prune(r *Run) {
 // pricesHaveConverged is pricing's stopping test, for a proof that has taken its place. Some mixture of all the columns
 // must cost little more than the areas' answers show to be the least.
 func (p *proof) pricesHaveConverged(r *Run) bool {
-	s, root := r.Settings.Price, *p.Tree.Nodes[0]
-	root.Splits, root.Directions = nil, nil
-	mixture, err := p.Tree.Mix(r.Coupling, &root)
+	s := r.Settings.Price
+	mixture, err := p.Tree.Mix(r.Coupling, &p.Tree.Root)
 	_, estimate := p.Tree.Lowest()
 	return err == nil && mixture.PremiumMW == 0 && mixture.Cost-estimate <= s.ResidualTolerance*s.MostLeniency*r.Equilibrium.Market.pricingScale()
 }
@@ -142,6 +149,14 @@ func (p *proof) raisePremium(n *branchprice.Node, s *Settings) {
 	if n.Premium *= s.Proof.PremiumGrowth; n.Premium > mostPremium*p.Tree.Price {
 		p.giveUp(n)
 	}
+}
+
+// near returns the best multipliers within some distance of a node's center, as far as the columns show.
+func (p *proof) near(r *Run, n *branchprice.Node, radius float64) []table.Table {
+	if mixture, err := p.Tree.Near(r.Coupling, n, radius); err == nil {
+		return mixture.Multipliers()
+	}
+	return n.Center
 }
 
 // lowestNode returns the one with the lowest estimate among some, or nil. Of equal ones it takes the newest.

@@ -123,18 +123,40 @@ func (s *proving) takeNode(b *branch) bool {
 			return proves && own.Node == n.ID && !own.Helps && !other.starves()
 		})
 	}
-	if n := p.lowestNode(isFree); n != nil {
+	mayHelp, radii := !b.isMain() && hasDearCalls(b), r.Settings.Proof.RootRadii
+	if mayHelp && !pricesHaveConverged(b) && p.Tree.Made > 1 && int(b.Number) <= len(radii) { // Nothing can be published before that.
+		s.help(b, &p.Tree.Root, radii[b.Number-1])
+	} else if n := p.lowestNode(isFree); n != nil {
 		s.Node = n.ID
-		return true
+	} else if radii = r.Settings.Proof.HelpingRadii; mayHelp && !s.seeksAgreement(b) {
+		s.help(b, p.lowestNode(anyNode), radii[int(b.Number-1)%len(radii)])
 	}
-	if b.isMain() || !b.Market.some(r.dearToAsk) {
+	return s.Node != 0
+}
+
+func anyNode(*branchprice.Node) bool { return true }
+
+// help gives work to a slow area's spare worker. It is asked at multipliers within so many typical prices of the node's best.
+func (s *proving) help(b *branch, n *branchprice.Node, radius float64) {
+	p := b.run.Equilibrium.Proof
+	s.Node, s.Helps, s.Inquiry = n.ID, true, newInquiry(b, n, p.near(b.run, n, radius*p.Tree.Price))
+}
+
+// seeksAgreement tries a mixture that is still far from a node's best, once for each new round of the slow areas' columns.
+func (s *proving) seeksAgreement(b *branch) bool {
+	r, p, columns := b.run, b.run.Equilibrium.Proof, 0
+	for _, a := range b.Market.chosen(r.dearToAsk) {
+		columns += len(p.Tree.Areas[a.Index].Columns)
+	}
+	if columns < p.SoughtAt+r.Settings.Improve.SideAttempts {
 		return false
 	}
-	// A slow area's spare workers would stand idle. Each is asked at multipliers within another distance of the best ones.
-	n, radii := p.lowestNode(func(*branchprice.Node) bool { return true }), r.Settings.Proof.HelpingRadii
-	s.Node, s.Helps = n.ID, true
-	s.Inquiry = newInquiry(b, n, p.Tree.Near(r.Coupling, n, radii[int(b.Number-1)%len(radii)]*p.Tree.Price))
-	return true
+	n := p.lowestNode(anyNode)
+	mixture, err := p.Tree.Near(r.Coupling, n, r.Settings.Proof.SoftPremium*p.Tree.Price)
+	if p.SoughtAt = columns; err == nil {
+		s.Node, s.Helps, s.Candidate = n.ID, true, candidateOf(b, n, mixture)
+	}
+	return err == nil
 }
 
 // work takes the next step in the branch's node.
@@ -167,8 +189,8 @@ func (s *proving) work(b *branch, n *branchprice.Node) {
 	}
 	switch {
 	case s.Vain < r.Settings.Proof.VainInquiries && mixture.Cost-n.Estimate > max(slack, rough):
-		if s.Inquiry = newInquiry(b, n, mixture.Multipliers()); n.Radius < n.Premium {
-			s.Inquiry.Multipliers, s.Inquiry.Confined = p.Tree.Near(r.Coupling, n, n.Radius), true
+		if s.Inquiry = newInquiry(b, n, mixture.Multipliers()); n.Radius < n.Premium && !hasDearCalls(b) {
+			s.Inquiry.Multipliers, s.Inquiry.Confined = p.near(r, n, n.Radius), true
 		}
 	case gain <= slack:
 		p.Tree.Close(n)
@@ -178,7 +200,11 @@ func (s *proving) work(b *branch, n *branchprice.Node) {
 	case mixture.Burning != nil:
 		p.Tree.Direct(n, *mixture.Burning)
 	default:
-		s.Candidate = newCandidate(b, mixture, n.Premium)
+		if split, found := p.Tree.SplitInHole(mixture); found {
+			p.Tree.Split(n, split)
+		} else {
+			s.Candidate = candidateOf(b, n, mixture)
+		}
 	}
 }
 
@@ -197,7 +223,7 @@ func (s *proving) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 // columnOf reads the plan in an answer. A held area has only one, and so has no residual.
 func (b *branch) columnOf(a *area, task *pb.Task, answer *pb.Answer) (column branchprice.Column, given bool) {
 	c, held := b.run.Coupling, b.run.isHeld(a.Index)
-	if answer.GetStatus() != pb.Answer_STATUS_SOLVED || answer.ResidualChange == nil && !held {
+	if len(answer.GetExportsMw()) != len(a.Ends)*c.Periods || answer.ResidualChange == nil && !held {
 		return column, false
 	}
 	column.MW = branchprice.WithDraw(c, a.Index, table.Unflatten(answer.GetExportsMw(), len(a.Ends), c.Periods))

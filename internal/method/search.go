@@ -49,7 +49,15 @@ func (r *Run) hasBound() bool { return r.noGapBound() == "" }
 func (r *Run) gapIsWide() bool { return !r.hasBound() || r.Best.provenGap() > r.goodEnoughGap() }
 
 // openGap is the most that an attempt could gain on the run's cheapest agreement.
-func (r *Run) openGap() float64 { return r.LeastGap - r.Best.Unavoidable }
+func (r *Run) openGap() float64 { return r.gapToBeat() - r.Best.Unavoidable }
+
+// gapToBeat passes over a cheaper agreement that has lost for its mismatch, since that may owe its gap to the tolerance.
+func (r *Run) gapToBeat() float64 {
+	if r.Best.Held {
+		return r.LeastGap
+	}
+	return r.Best.GapBound
+}
 
 func (r *Run) goodEnough() bool {
 	return r.Best != nil && r.hasBound() && r.openGap() <= r.goodEnoughGap()

@@ -123,11 +123,13 @@ type Settings struct {
 		FirstRadius    float64   `is:"1"`  // typical prices, by which a node's multipliers may move at first
 		RadiusGrowth   float64   `is:"10"` // once the areas have nothing more to show within it
 		VainInquiries  int       `is:"4"`  // after which only the solvers' errors can keep a node's estimate from its mixture
+		SoftPremium    float64   `is:"10"` // typical prices for a MW off a candidate's flows, which pays for starting a unit but not for shedding load
 		LeastTolerance float64   `is:"1e-6"`
 		Roughness      float64   `is:"0.5"` // of a node's possible gain, by which its estimate may be short when it is split
 		FirstPremium   float64   `is:"300"` // typical prices for a MW outside a range, which is above the usual prices of shedding
 		PremiumGrowth  float64   `is:"10"`
-		HelpingRadii   []float64 `is:"[0.1,0.3,1,3,10]"` // typical prices from the best multipliers, at which spare workers are asked
+		RootRadii      []float64 `is:"[1e6,1]"`          // typical prices from the best multipliers, at which the first spare workers go on pricing
+		HelpingRadii   []float64 `is:"[0.2,1,4,15,60]"` // and at which any that are idle are asked
 	}
 
 	// Consult is for the attempts in which slow areas and engines decide again. Sizes are multiples of the largest net export. See journal/when-to-stop.md.

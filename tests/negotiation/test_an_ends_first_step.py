@@ -36,3 +36,13 @@ def test_without_room_for_both_an_end_ramps_from_the_published_flow(
     assert abs(run.result.flows_mw["link"][2] - PUBLISHED_MW) <= ramp_mw + 0.005
     assert abs(first_mw - PUBLISHED_MW) <= ramp_mw + 0.005
     assert abs(first_mw - OWN_MW) <= ramp_mw + 0.25
+
+
+def test_the_ends_of_a_tie_that_cannot_ramp_are_published_at_one_flow(negotiator):
+    """They were left 0.17 MW apart, so no later run could keep the ramp at both."""
+    setting = Setting(negotiator, floor=lambda *_: 0.25, floors_only=True, improve_for_s=0)
+    result = rehearse(load_study(Path(__file__).parent / "rigid-tie"), setting).result
+    assert result
+    for area in "a1", "a2":
+        own_mw = json.loads(result.plan_json[area])["flows"]["t2"]
+        assert own_mw == pytest.approx(result.flows_mw["t2"], abs=0.005)

@@ -31,7 +31,7 @@ def assert_proven(study, run, first=0, base=None):
     assert run.gap_bound < 0.005 * least
 
 
-# By ordinary attempts these were up to 1.7% too dear, or shed 467 MWh, and none was proven.
+# By ordinary attempts these were up to 2.2% too dear, or shed 467 MWh, and none was proven.
 @pytest.mark.parametrize("seed", [400000, 400003, 400029, 400043, 400049, 90070])
 def test_a_lumpy_study_is_solved_and_proven(seed, tmp_path, negotiator):
     findings = dict(cost_trial(seed, tmp_path, negotiator))

@@ -102,22 +102,15 @@ func (t *Tree) MostEarned(c *coupling.Coupling, n *Node, multipliers []table.Tab
 }
 
 // Mix solves a node's master programme. Every area must have a column. The error is simplex.ErrInfeasible if the node allows no flows.
-func (t *Tree) Mix(c *coupling.Coupling, n *Node) (*Mixture, error) { return t.mix(c, n, math.Inf(1)) }
-
-// Near returns the best multipliers within some distance of a node's center, as far as the columns show (Marsten et al. 1975).
-func (t *Tree) Near(c *coupling.Coupling, n *Node, radius float64) []table.Table {
-	if mixture, err := t.mix(c, n, radius); err == nil {
-		return mixture.Multipliers()
-	}
-	return n.Center
-}
+func (t *Tree) Mix(c *coupling.Coupling, n *Node) (*Mixture, error) { return t.Near(c, n, math.Inf(1)) }
 
 // Multipliers lists the areas'.
 func (m *Mixture) Multipliers() []table.Table {
 	return table.Each(m.Areas, func(s Share) table.Table { return s.Multipliers })
 }
 
-func (t *Tree) mix(c *coupling.Coupling, n *Node, radius float64) (*Mixture, error) {
+// Near keeps the multipliers within some distance of the node's center (Marsten et al. 1975).
+func (t *Tree) Near(c *coupling.Coupling, n *Node, radius float64) (*Mixture, error) {
 	f, parts := newFlows(c, n), make([]part, len(t.Areas))
 	for area := range parts {
 		parts[area] = t.addArea(f, n, area, radius)
@@ -137,7 +130,7 @@ func (t *Tree) mix(c *coupling.Coupling, n *Node, radius float64) (*Mixture, err
 	}
 	for area, p := range parts {
 		share, paidMW := t.share(c, area, p, solution)
-		if mixture.Areas = append(mixture.Areas, share); paidMW > 10*sameMW {
+		if mixture.Areas = append(mixture.Areas, share); paidMW > missedMW/2 {
 			mixture.PremiumMW += paidMW
 		}
 	}
@@ -207,24 +200,4 @@ func (t *Tree) share(c *coupling.Coupling, area int, p part, solution *simplex.S
 		}
 	}
 	return s, paidMW
-}
-
-// SplitFor chooses where to split an area's share of a mixture, given the plan that it has made for those flows. That is where the plan
-// has missed them the most, since the area then has none there, and otherwise where the columns differ the most. It reports false if they do not differ.
-func (t *Tree) SplitFor(area int, share Share, planMW table.Table) (split Split, found bool) {
-	const missWeight = 1e3
-	first, end := t.Areas[area].rows(share.MW)
-	highest := 0.0
-	for i := first; i < end; i++ {
-		for period, spreadMW := range share.SpreadMW[i] {
-			score := spreadMW
-			if planMW != nil {
-				score += missWeight * min(math.Abs(planMW[i][period]-share.MW[i][period]), spreadMW)
-			}
-			if spreadMW > sameMW && score > highest {
-				split, highest = Split{Area: area, Row: i, Period: period, MW: share.MW[i][period]}, score
-			}
-		}
-	}
-	return split, highest > 0
 }

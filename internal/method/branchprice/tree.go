@@ -28,6 +28,8 @@ const (
 type Tree struct {
 	Areas []Area
 	Nodes []*Node
+	// Root stays after it has been split, since what is proven of it holds for every node.
+	Root Node
 	// Made counts the nodes that there have been.
 	Made int
 	// ClosedBound is the lowest bound of any closed node, and ClosedEstimate the lowest estimate.
@@ -41,6 +43,13 @@ type Area struct {
 	// ByDraw says that only its draw matters to it. Otherwise SplitsDraw says that it can keep a range for that too.
 	ByDraw, SplitsDraw bool
 	Columns            []Column
+	Holes              []Hole
+}
+
+// A Hole is a range of one entry in an area's table, which a plan has been seen to avoid. It only suggests where to split.
+type Hole struct {
+	Row, Period   int
+	LowMW, HighMW float64
 }
 
 // A Column is one of an area's plans. Its cost is never less than the true one.
@@ -59,6 +68,8 @@ type Node struct {
 	Bound, Estimate float64
 	// Premium is the price of a MW outside a range. Any gives a true bound, and it rises for as long as it is paid.
 	Premium float64
+	// Firm says that its flows are to be tried at that premium, since a lower one has shown nothing.
+	Firm bool
 	// Center has the multipliers that gave the estimate. The next are sought within Radius of them, since the mixture's own swing widely.
 	Center []table.Table
 	Radius float64
@@ -81,12 +92,13 @@ type Direction struct {
 func New(areas []Area, root Node, price, firstRadius float64) *Tree {
 	t := &Tree{Areas: areas, ClosedBound: math.Inf(1), ClosedEstimate: math.Inf(1), Price: price, FirstRadius: firstRadius}
 	t.open(root)
+	t.Root, t.Root.ID = *t.Nodes[0], -1
 	return t
 }
 
 func (t *Tree) open(n Node) {
 	t.Made++
-	n.ID, n.Radius = t.Made, t.FirstRadius
+	n.ID, n.Radius, n.Firm = t.Made, t.FirstRadius, false
 	t.Nodes = append(t.Nodes, &n)
 }
 
@@ -94,8 +106,25 @@ func (t *Tree) remove(n *Node) {
 	t.Nodes = slices.DeleteFunc(t.Nodes, func(other *Node) bool { return other == n })
 }
 
-// Node returns nil if that one is not open.
+// Raise takes in what some multipliers have shown of a node.
+func (t *Tree) Raise(n *Node, bound, estimate float64, multipliers []table.Table) {
+	raised := []*Node{n}
+	if len(n.Splits)+len(n.Directions) == 0 {
+		raised = append(slices.Clone(t.Nodes), &t.Root)
+	}
+	for _, n := range raised {
+		if n.Bound = max(n.Bound, bound); estimate > n.Estimate {
+			n.Estimate, n.Center = estimate, multipliers
+		}
+	}
+	t.Root.Premium = max(t.Root.Premium, n.Premium)
+}
+
+// Node returns nil if that one is neither open nor the root.
 func (t *Tree) Node(id int) *Node {
+	if id == t.Root.ID {
+		return &t.Root
+	}
 	if i := slices.IndexFunc(t.Nodes, func(n *Node) bool { return n.ID == id }); i >= 0 {
 		return t.Nodes[i]
 	}

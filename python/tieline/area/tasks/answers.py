@@ -364,7 +364,7 @@ def alternative(task: Task, state: State, found: Alternative | None) -> FinishJo
 
 
 def with_change(reply: FinishJobRequest, task: Task, state: State) -> FinishJobRequest:
-    """Complete the answer with a valid plan, if that was asked for as an alternative."""
+    """Complete the answer with a plan, if that was asked for as an alternative."""
     if task.HasField("expected_residual") and state.bound > -np.inf:
         reply.answer.residual_change = round_up(state.residual() - task.expected_residual, -np.inf)
     return reply
