@@ -87,8 +87,8 @@ func (b *branch) receive(a *area, open *call, answer *pb.Answer) {
 		}
 	case status == pb.Answer_STATUS_STATE_LOST:
 		r.startOver()
-	case task.ExpectedResidual != nil && !solved:
-		b.Stage.learn(b, a, task, answer)
+	case task.ExpectedResidual != nil && !solved && status != pb.Answer_STATUS_NOT_CONFIRMED:
+		b.Stage.learn(b, a, task, &pb.Answer{}) // Nothing else in it has been checked.
 	case task.GetTransit() != nil:
 		b.Market.learnTransit(a, task.GetTransit(), answer)
 	case b.outbidding() && !solved:

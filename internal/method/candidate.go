@@ -33,9 +33,10 @@ func newCandidate(b *branch, mixture *branchprice.Mixture, premium float64) *can
 }
 
 // candidateOf tries a node's mixture under a soft premium at first. An area then misses the flows where it has a hole, and shows where that is.
+// A miss gives no agreement, though. So where calls are quick, the premium is firm until there is one.
 func candidateOf(b *branch, n *branchprice.Node, mixture *branchprice.Mixture) *candidate {
 	k := newCandidate(b, mixture, n.Premium)
-	if !n.Firm {
+	if n.Firm = n.Firm || b.run.Best == nil && !hasDearCalls(b); !n.Firm {
 		k.Premium, k.Multipliers = min(n.Premium, b.run.Settings.Proof.SoftPremium*b.Market.TypicalPrice), mixture.Multipliers()
 	}
 	return k

@@ -195,8 +195,8 @@ func (s *proving) work(b *branch, n *branchprice.Node) {
 	case gain <= slack:
 		p.Tree.Close(n)
 	case mixture.PremiumMW > 0:
-		s.Vain = 0
 		p.raisePremium(n, r.Settings)
+		s.Node = 0 // It may well have no schedule, so any lower node comes first.
 	case mixture.Burning != nil:
 		p.Tree.Direct(n, *mixture.Burning)
 	default:

@@ -128,7 +128,7 @@ type Settings struct {
 		Roughness      float64   `is:"0.5"` // of a node's possible gain, by which its estimate may be short when it is split
 		FirstPremium   float64   `is:"300"` // typical prices for a MW outside a range, which is above the usual prices of shedding
 		PremiumGrowth  float64   `is:"10"`
-		RootRadii      []float64 `is:"[1e6,1]"`          // typical prices from the best multipliers, at which the first spare workers go on pricing
+		RootRadii      []float64 `is:"[1e6,1]"`         // typical prices from the best multipliers, at which the first spare workers go on pricing
 		HelpingRadii   []float64 `is:"[0.2,1,4,15,60]"` // and at which any that are idle are asked
 	}
 

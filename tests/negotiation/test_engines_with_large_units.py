@@ -2,6 +2,7 @@
 
 import json
 from dataclasses import replace
+from pathlib import Path
 
 from tieline.study import load_study
 from tieline.study.documents import write_json
@@ -57,3 +58,9 @@ def test_a_slow_engine_behind_a_ramp_is_priced_in_time(tmp_path, negotiator):
 
 def test_a_wider_limit_makes_no_run_dearer_beside_a_slow_area(tmp_path, negotiator):
     assert dict(linear_trial(4061, tmp_path, negotiator)).keys() == {"published"}
+
+
+def test_a_slow_area_in_a_loop_is_priced_in_time(negotiator):
+    setting = Setting(negotiator, floor=lambda area, _: 40 if area == "a0" else 2, improve_for_s=0)
+    study = load_study(Path(__file__).parent / "slow-in-a-loop")
+    assert rehearse(study, replace(setting, floors_only=True)).result

@@ -169,6 +169,8 @@ class PlansOnlyTasks:
             reply.answer.shortfall[:] = found.shortfall.tolist()
         elif any(violation.rule != "tie_ramp" for violation in verdict.violations):
             reply.answer.status = Answer.STATUS_SOLVER_FAILED
+        elif verdict.cost is not None:  # The coordinator keeps the ramps of any mixture.
+            reply = with_change(reply, task, state)
         reply.failure = "\n".join(map(str, verdict.violations))
         return reply
 
