@@ -19,7 +19,7 @@ PERIOD, PERIODS = timedelta(seconds=2), 24
 
 
 def area(start: datetime, demand_mw: object) -> dict[str, object]:
-    slow = unit_document(0, 400, 1, ramp_up_limit=1, ramp_down_limit=400)
+    slow = unit_document(0, 400, 1, ramp_up_limit=1, ramp_down_limit=400, must_run=1)
     slow |= {"unit_on_t0": 1, "power_output_t0": 100, "time_up_t0": 9, "time_down_t0": 0}
     units = {"slow": slow, "quick": unit_document(0, 400, 9)}
     times = {"start": start.isoformat(), "time_periods": 3 * PERIODS}

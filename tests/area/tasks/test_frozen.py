@@ -322,3 +322,19 @@ def test_no_vote_rests_on_what_a_class_states_to_be_shed_load(monkeypatch):
     more = file | {"demand_mw": [mw + 5 for mw in DEMAND]}
     reply = frozen(more, confirmed(file, solver), brief([20] * PERIODS), solver)
     assert "it would shed load" in reply.failure
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue B802: A tail is rounded briskly, and can stop a cheap, lightly loaded unit "
+    "that ramps slowly in favour of a dear one. Look at `next-roll` before you follow it.",
+)
+def test_a_tail_keeps_a_cheap_slow_unit_on(monkeypatch):
+    monkeypatch.setitem(globals(), "DAY", 24)
+    monkeypatch.setitem(globals(), "PERIODS", 48)
+    slow = unit_document(0, 400, 1, ramp_up_limit=1, ramp_down_limit=400)
+    slow |= {"unit_on_t0": 1, "power_output_t0": 100, "time_up_t0": 9, "time_down_t0": 0}
+    units = {"slow": slow, "quick": unit_document(0, 400, 9)}
+    file = FILE | {"time_periods": 72, "demand": 80, "thermal_generators": units}
+    assert all(plan_of(tail(file, confirmed(file), mw=20))["thermal"]["slow"]["on"])
