@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -28,7 +29,7 @@ type downArea struct {
 	cause string
 	// final says that the run is not to wait for it any longer, even if it cannot be held.
 	final bool
-	// silent says that its gateway is out of reach too.
+	// silent says that its gateway is out of reach too, or cannot serve.
 	silent bool
 }
 
@@ -76,13 +77,13 @@ func (l *Leader) noteWorkers(area string, receipt *pb.Receipt) {
 	}
 }
 
-// silentAreas returns those that are out of reach, and whose votes a run lacks. Unless it has opted in by giving a standing
+// silentAreas returns those that are away, and whose votes a run lacks. Unless it has opted in by giving a standing
 // vote, the run waits for such an area until its deadline. So does a slot's run.
 func (l *Leader) silentAreas(r *run) (silent []downArea) {
 	for _, area := range r.grid.Areas {
-		if _, voted := r.votes[area]; l.isOutOfReach(area) && !(voted && r.proposes()) && !slices.Contains(r.absent, area) {
+		if _, voted := r.votes[area]; l.isAway(r, area) && !(voted && r.proposes()) && !slices.Contains(r.absent, area) {
 			final := r.Slot == nil && l.latest.StandingVote(area) != nil && l.silence(area) >= absentAfter
-			silent = append(silent, downArea{area: area, cause: outOfReach(area), final: final, silent: true})
+			silent = append(silent, downArea{area: area, cause: cmp.Or(r.unable[area].Reason, outOfReach(area)), final: final, silent: true})
 		}
 	}
 	return silent
@@ -116,7 +117,7 @@ func (l *Leader) downAreas(r *run, failure *method.Failure) (down []downArea) {
 		calls := r.calls[area]
 		since, lacksWorkers := l.noWorkerSince[area]
 		switch {
-		case calls.open == nil || l.isOutOfReach(area):
+		case calls.open == nil || l.isAway(r, area):
 		case lacksWorkers && now.Sub(since) >= noWorkerDown:
 			down = append(down, downArea{area: area, cause: lacksWorker(area), final: r.Slot == nil && now.Sub(since) >= noWorkerRefused})
 		case calls.last > max(l.left(r), leastLateCall) && calls.last/lateFactor > quickest:

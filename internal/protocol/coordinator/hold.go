@@ -35,6 +35,8 @@ type holding struct {
 	standing []string
 	// obstacles says why areas cannot be held.
 	obstacles map[string]publish.Refusal
+	// unable has the areas that are known to be unable to serve the run, and the refusal if it cannot go on without them.
+	unable map[string]publish.Refusal
 	// tried has the absent areas of a negotiation that found no agreement.
 	tried []string
 	// unanswered has the areas that are down, and whose gateways are being asked.
@@ -100,15 +102,16 @@ func (l *Leader) freezeAbsent(r *run) {
 
 // reviewObstacles notes why frozen areas cannot stay so.
 func (l *Leader) reviewObstacles(r *run, failure *method.Failure) {
+	isAway := func(area string) bool { return l.isAway(r, area) }
 	if failure != nil && failure.Refusal == pb.Run_REFUSAL_NO_AGREEMENT && len(r.held) > 0 {
-		thawed := slices.DeleteFunc(slices.Clone(r.absent), l.isOutOfReach) // Those that have returned may be enough.
+		thawed := slices.DeleteFunc(slices.Clone(r.absent), isAway) // Those that have returned may be enough.
 		if len(thawed) == 0 {
 			thawed, r.tried = r.held, r.absent
 		}
 		for _, area := range thawed {
 			r.noteObstacle(area, failure.Refusal, flowsFixedClause+failure.Reason)
 		}
-	} else if slices.ContainsFunc(r.tried, func(area string) bool { return !l.isOutOfReach(area) }) { // With its flows free, the others' may do.
+	} else if slices.ContainsFunc(r.tried, func(area string) bool { return !isAway(area) }) { // With its flows free, the others' may do.
 		maps.DeleteFunc(r.obstacles, func(area string, _ publish.Refusal) bool { return slices.Contains(r.tried, area) })
 		r.tried = nil
 	}
@@ -148,7 +151,9 @@ func (l *Leader) areasToHold(r *run, down []downArea) (areas []downArea) {
 		}
 		switch {
 		case obstacle.Reason != "":
-			if r.stuck = d.cause + CannotHoldClause + ": " + obstacle.Reason; d.final {
+			if r.stuck = d.cause + CannotHoldClause + ": " + obstacle.Reason; r.unable[d.area].Reason != "" {
+				r.refuse(r.unable[d.area].Kind, r.stuck, d.area)
+			} else if d.final {
 				r.refuse(obstacle.Kind, r.stuck, d.area)
 			}
 		case d.silent || slices.Contains(r.standing, d.area):

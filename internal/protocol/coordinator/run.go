@@ -254,12 +254,8 @@ func (l *Leader) receive(r *run, area string, open *pb.Instruction, report *pb.R
 	order := open.GetOrder()
 	r.unsaved = true
 	switch {
-	case report.GetDecline().GetCause() == pb.Decline_CAUSE_FILES_UNCONFIRMED:
-		r.refuse(pb.Run_REFUSAL_FILES_UNCONFIRMED, awaitsConfirmation(area, "its operator"), area)
-	case report.GetDecline().GetCause() == pb.Decline_CAUSE_NO_CONSENT:
-		r.refuse(pb.Run_REFUSAL_BAD_INPUT, declineReason(area, order.Brief, report.GetDecline()), area)
 	case report.GetDecline() != nil:
-		r.refuse(pb.Run_REFUSAL_DECLINED, declineReason(area, order.Brief, report.GetDecline()), area)
+		l.takeDecline(r, area, order.Brief, report.GetDecline())
 	case order.GetTask() != nil && report.GetAnswer() != nil:
 		r.orders.remove(area, open)
 		call := method.CallName{Area: area, Branch: order.Branch, Round: order.Round - r.earlier.GetRound()}
@@ -291,7 +287,7 @@ func (l *Leader) advance(r *run) {
 	}
 	if r.asksAreas() && !l.awaitsGrid(r) {
 		l.askAreas(r)
-		l.refuseForMismatch(r)
+		l.noteMismatches(r)
 	}
 	if r.phase != refusing && !l.timeOfDay().Before(r.Deadline.AsTime()) {
 		r.refuse(pb.Run_REFUSAL_DEADLINE, missedDeadline(r.progress, withheld(r.negotiation), r.stuck))

@@ -73,6 +73,7 @@ type Leader struct {
 	confirmation  confirmation
 	standing      standing
 	serviceTime   serviceTime
+	storage       storageWatch
 	whatIfEffects machine.Semaphore[*run]
 
 	raising, rereading, following machine.Periodic
@@ -97,6 +98,7 @@ func (l *Leader) Tick() {
 	l.watchEpoch()
 	l.watchConfirmation()
 	l.watchVotes()
+	l.watchStorage()
 	l.follow(l.agenda)
 	l.advanceAll()
 	l.pool.Dispatch()
@@ -171,7 +173,10 @@ func (l *Leader) raiseEpoch() {
 	}
 	l.raising.Start(l.Host, 0, func(ctx context.Context) func() {
 		if err := store.Raise(ctx, l.Area.Store, epochKey, epoch); err != nil {
-			return func() { l.warn("cannot store the coordinator's epoch", err) }
+			return func() {
+				l.warn("cannot store the coordinator's epoch", err)
+				l.doubtStorage()
+			}
 		}
 		return func() {
 			l.storedEpoch = epoch
@@ -213,7 +218,7 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 // sendReceipt replies to the latest agenda. It may do so again. A leader that can store nothing cannot take part in a run,
 // so it stays silent and lets the area be found absent.
 func (l *Leader) sendReceipt() {
-	if l.Hung != nil && l.Hung() != nil {
+	if l.cannotStore() {
 		return
 	}
 	receipt := &pb.Receipt{

@@ -113,6 +113,7 @@ func (l *Leader) effect(r *run, busy *bool, work func(context.Context) (then fun
 				r.leave() // The next agenda ends it.
 			case !errors.Is(err, publish.ErrBaseMoved): // A new order follows.
 				l.Log.Warn("cannot carry out an order", "run", r.id, "error", err)
+				l.doubtStorage()
 			}
 			if whatIf {
 				l.whatIfEffects.Leave(l.advance)

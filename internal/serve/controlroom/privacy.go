@@ -136,10 +136,6 @@ func redactReason(area string, run *pb.Run) {
 	case pb.Run_REFUSAL_NO_AGREEMENT:
 		run.Reason = "the areas found no flows that all of them can meet"
 		run.AreasAtFault = slices.DeleteFunc(run.AreasAtFault, func(name string) bool { return name != area })
-	case pb.Run_REFUSAL_AREA_FAILED:
-		if cause, _, unheld := strings.Cut(run.Reason, coordinator.CannotHoldClause); unheld && !slices.Contains(run.AreasAtFault, area) {
-			run.Reason = cause + coordinator.CannotHoldClause
-		}
 	case pb.Run_REFUSAL_DEADLINE:
 		var waited bool
 		own := coordinator.WhyNotHeld(run.Reason, area)
@@ -148,6 +144,10 @@ func redactReason(area string, run *pb.Run) {
 			run.Reason += coordinator.WaitingForClause + area + " and perhaps others"
 		}
 		run.Reason += own
+	default:
+		if cause, _, unheld := strings.Cut(run.Reason, coordinator.CannotHoldClause); unheld && !slices.Contains(run.AreasAtFault, area) {
+			run.Reason = cause + coordinator.CannotHoldClause
+		}
 	}
 }
 

@@ -27,6 +27,8 @@ type group struct {
 	downUntil time.Duration
 	// hungUntil is when a gateway's disks answer again. It keeps its leader meanwhile.
 	hungUntil time.Duration
+	// full refuses new work, and otherProtocol has the coordinator told that the area must be upgraded.
+	full, otherProtocol bool
 	// Until slowUntil, each call to the store takes slowBy longer.
 	slowUntil, slowBy time.Duration
 	// deafUntil and muteUntil are when an area's links from and to the coordinator come back.
@@ -188,6 +190,9 @@ func (r replica) Write(_ context.Context, change store.Change) (bool, error) {
 	}
 	if err := r.reach(); err != nil {
 		return false, err
+	}
+	if change.NewWork && r.group.full {
+		return false, store.ErrFull
 	}
 	if slices.ContainsFunc(change.Put, func(entry store.Entry) bool { return len(entry.Value) > store.MaxChangeBytes }) {
 		return false, store.ErrTooLarge

@@ -221,6 +221,12 @@ func (w *world) coordinatorTerm(l *leader, fenced replica) coordinator.Term {
 		Send: func(area string, instruction *pb.Instruction) {
 			w.send(step{leader: l, area: area, instruction: instruction})
 		},
+		Mismatch: func(area string) error {
+			if slices.ContainsFunc(w.areas, func(g *group) bool { return g.area == area && g.otherProtocol }) {
+				return fmt.Errorf("%s must be upgraded", area)
+			}
+			return nil
+		},
 		Briefly: func(calculate func()) func() {
 			if w.longSteps > 0 && w.chance(w.longSteps) {
 				return func() { w.sleep(w.upTo(200 * ms)); calculate() }
