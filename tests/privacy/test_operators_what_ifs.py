@@ -51,7 +51,8 @@ def test_a_what_if_shows_only_its_own_ties_and_tells_no_other_area_its_name(rig,
     demand = json.loads((rig.study / f"areas/{NORTH}.json").read_text())["demand"]
     for area, patch in {NORTH: [1.02 * mw for mw in demand], BASIN: 1e7}.items():
         write_json(tmp_path / "patch.json", {"demand": patch})
-        as_operator(rig, area, "revise", tmp_path / "patch.json", "--scenario", SECRET).json()
+        options = "--scenario", SECRET, "--replace"
+        as_operator(rig, area, "revise", tmp_path / "patch.json", *options).json()
     out = tmp_path / "result"
     report = what_if(rig, NORTH, "--scenario", SECRET, "--key", SECRET, "--out", out).json()
     assert (report["outcome"], report["operator_of"]) == ("evaluated", NORTH)
