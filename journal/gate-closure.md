@@ -35,4 +35,9 @@ Rewriting the stored run would need a write that a late checkpoint or proposal c
 carries its own first period, and a new leader drops a proposal that does not match. The run's record gets it with the outcome.
 Until then, a reader sees the period that was chosen at submission.
 
-`--back-to N` is judged against version N, since it states that the operators kept following N.
+## Going back
+
+`--back-to N` was at first judged against version N alone. On three replicas it then turned six periods that had passed from 40 to
+−40 MW, without a warning. It is now refused if the latest version has a closed period that may differ from N's, unless `--from-period`
+says what to keep. Comparing the flows would refuse less often, but would miss a change to an area's plan. Taking those periods from the
+latest version would give a run two pasts.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -151,7 +152,26 @@ func (l *Leader) keepClosed(r *run) error {
 		from = max(from, min(closedAt(h, past, r.expected), h.Periods-1))
 	}
 	r.keep(uint32(from))
-	return nil
+	return checkKeepsLatest(h, int(r.Request.FromPeriod), past, l.latest)
+}
+
+// checkKeepsLatest checks that a run's closed periods, which it takes from `past`, are also as the latest version has them.
+// They need not be if the run goes back. The coordinator sees no plans, so only a period that was kept is known to be the same.
+func checkKeepsLatest(h publish.Horizon, closed int, past, latest publish.Base) error {
+	key := latest.Version.GetKey()
+	if latest.Version.GetNumber() == past.Version.GetNumber() || publish.StartOf(key) == nil {
+		return nil
+	}
+	shift, _ := latest.Shift(h)
+	differs := -shift
+	if cmp.Or(key.BackToVersion, key.BaseVersion) == past.Version.Number {
+		differs += int(latest.Version.Origin.GetFromPeriod())
+	}
+	if differs = max(differs, 0); differs >= min(closed, h.Periods-shift) {
+		return nil
+	}
+	return fmt.Errorf("back_to_version: version %d may differ from version %d in period %d, whose gate has closed: "+
+		"if the operators have kept following version %[2]d, give from_period %[4]d", latest.Version.Number, past.Version.Number, differs, closed)
 }
 
 // keep has a run keep at least so many periods.

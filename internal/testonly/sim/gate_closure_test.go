@@ -21,7 +21,7 @@ const closedPeriods = "no version changes a period whose gate has closed"
 type gates struct {
 	// closure is how long before each period its gate closes.
 	closure time.Duration
-	// exempt has the keys of the requests that said which periods to keep, or which version's.
+	// exempt has the keys of the requests that said which periods to keep.
 	exempt map[string]bool
 	// proposed has when each proposal first reached the coordinator's disk.
 	proposed map[string]time.Time
@@ -33,7 +33,7 @@ func newGates() gates {
 }
 
 func (g *gates) asked(request *pb.SubmitRunRequest) {
-	g.exempt[request.Key] = request.RewritePast || request.FromPeriod > 0 || request.BackToVersion != 0
+	g.exempt[request.Key] = request.RewritePast || request.FromPeriod > 0
 }
 
 // watchGates checks each version as it reaches the coordinator's disk. No decision is earlier than its stored proposal.
@@ -63,7 +63,7 @@ func (p *promises) keepsUntil(closed time.Time, run, before *pb.Run) {
 	}
 	for _, flow := range run.Flows {
 		i := slices.IndexFunc(before.Flows, func(old *pb.Flow) bool { return old.Tie == flow.Tie })
-		for t := 0; i >= 0 && shift+t < len(flow.Mw); t++ {
+		for t := max(-shift, 0); i >= 0 && max(t, shift+t) < len(flow.Mw); t++ {
 			begins := run.Start.AsTime().Add(time.Duration(t) * length)
 			if begins.Before(closed) && (t >= int(run.Request.FromPeriod) || flow.Mw[t] != before.Flows[i].Mw[shift+t]) {
 				p.broken(closedPeriods, "version %d plans the period of %v, but those before %v had closed", run.Version, begins, closed)
@@ -237,6 +237,31 @@ func TestARunThatIsTooLateForTheLastPeriodIsRefused(t *testing.T) {
 	if run := s.wantRefused(s.submit(s.slowPlain(time.Minute, time.Hour)), pb.Run_REFUSAL_HORIZON_MOVED, 1); !strings.Contains(run.Reason, "every period") {
 		t.Error(run.Reason)
 	}
+}
+
+func TestARunThatGoesBackChangesNoClosedPeriodUnlessItSaysSo(t *testing.T) {
+	back := func(request *pb.SubmitRunRequest) *pb.SubmitRunRequest {
+		request.BackToVersion = 1
+		return request
+	}
+	s := newQuarterHours(t, 0)
+	s.runTo(5 * time.Minute)
+	s.wantKept(s.submit(byHand(time.Minute)), 2, 1)
+	s.wantKept(s.submit(back(byHand(time.Minute))), 3, 1) // Version 2 has kept the only closed period.
+	s.wantKept(s.submit(from(dawn.Add(time.Hour), byHand(time.Minute))), 4, 0)
+	s.runTo(20 * time.Minute)
+	s.wantKept(s.submit(back(byHand(time.Minute))), 5, 2) // Version 4 has none of them.
+
+	s.runTo(30*time.Minute - 10*time.Second)
+	late := s.submit(back(s.slowPlain(20*time.Second, time.Hour)))
+	for _, run := range []*pb.Run{s.await(late), s.await(s.submit(back(byHand(time.Minute))))} {
+		if run.Refusal != pb.Run_REFUSAL_BAD_INPUT || !strings.Contains(run.Reason, "in period 2,") || !strings.Contains(run.Reason, "from_period 3") {
+			t.Errorf("version 5 has planned period 2, but a run that goes back gave %v", run)
+		}
+	}
+	stated := back(byHand(time.Minute))
+	stated.FromPeriod = 3
+	s.wantKept(s.submit(stated), 6, 3)
 }
 
 func TestASlotKeepsThePeriodsThatCloseByItsDeadline(t *testing.T) {
