@@ -52,6 +52,9 @@ type watchdog struct {
 	mu       sync.Mutex
 	works    map[*work]struct{}
 	suspects []string
+	// Only keepWatch uses these: see ownMemory.
+	excused   uint64
+	excusedAt time.Time
 }
 
 type work struct {
@@ -89,7 +92,8 @@ func (w *watchdog) note(change func()) {
 
 func (w *watchdog) keepWatch(ctx context.Context) error {
 	for before, glances := processorTime(), 1; AwaitBeat(ctx, TickInterval); glances++ {
-		if stuck := w.glance(memoryInUse); stuck != nil {
+		inUse := w.ownMemory()
+		if stuck := w.glance(func() memory { return inUse }); stuck != nil {
 			return stuck
 		}
 		if glances%glancesPerBeat != 0 {
@@ -101,7 +105,7 @@ func (w *watchdog) keepWatch(ctx context.Context) error {
 			share = processorShare()
 			now = processorTime()
 		}
-		w.noteMemory(memoryInUse())
+		w.noteMemory(inUse)
 		if stuck := w.beat(used, share); stuck != nil {
 			return stuck
 		}

@@ -27,6 +27,7 @@ func Read(ctx context.Context, s Store, queries ...Query) error {
 	if err != nil {
 		return err
 	}
+	meter(ctx, found)
 	for i, entries := range found {
 		slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Revision, b.Revision) })
 		for _, entry := range entries {

@@ -139,6 +139,8 @@ func toFormat8(ctx context.Context, a publish.Archive) error {
 		if err := dateEvents(ctx, a.Store); err != nil {
 			return err
 		}
+	} else if err := summariseRuns(ctx, a.Store); err != nil {
+		return err
 	}
 	return write(ctx, a.Store, store.Change{Put: []store.Entry{store.Counter(formatKey, 8)}})
 }

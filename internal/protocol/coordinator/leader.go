@@ -102,6 +102,10 @@ type Leader struct {
 	steps           machine.Semaphore[*run]
 	nextWhatIfWrite time.Time
 	nextReread      time.Time
+	// stepping has the place in `steps`, and longSteps counts the steps that go on without one.
+	stepping      *run
+	steppingSince time.Time
+	longSteps     int
 }
 
 // Tick says that time has passed. It is also what retries an effect that failed.
@@ -115,6 +119,7 @@ func (l *Leader) Tick() {
 	for _, r := range l.runs {
 		l.guard(r, func() { l.tick(r) })
 	}
+	l.passLongStep()
 	l.admit()
 	l.saveWhatIf()
 	if since := l.Host.Now().Sub(l.announcedAt); since >= idleAgendaInterval || since >= agendaInterval && !l.IsIdle() {

@@ -35,6 +35,8 @@ type run struct {
 	phase phase
 	// busy is set while an effect has the run: one that steps its negotiation, or records its outcome.
 	busy bool
+	// lingers is set while a what-if's step is long: see passLongStep.
+	lingers bool
 
 	// submittedGrid is the scenario's grid, and grid the one being negotiated: see gridAfter.
 	submittedGrid, grid *pb.Grid

@@ -9,6 +9,13 @@ import (
 	"tieline/internal/method"
 )
 
+const (
+	// longStep is when a what-if's step stops keeping the others waiting, for the leader and for its seats at the workers.
+	longStep = 2 * time.Second
+	// mostLongSteps leaves processors to the publishing runs, should every step of a large grid be long.
+	mostLongSteps = 3
+)
+
 // arrival is an answer that the negotiation has yet to see.
 type arrival struct {
 	call   method.CallName
@@ -17,7 +24,7 @@ type arrival struct {
 }
 
 // step gives a run's negotiation the answers that have arrived, or else the time, and then advances.
-// For a what-if that is an effect, one for all what-ifs at a time, so that no event of a publishing run
+// For a what-if that is an effect, one for all what-ifs at a time unless it is long, so that no event of a publishing run
 // waits for a what-if's mathematics. A publishing run's step becomes an effect if it is long. But while a run is
 // suspected, only one calculates at a time, so that the watchdog can tell whose memory runs away.
 func (l *Leader) step(r *run) {
@@ -47,6 +54,7 @@ func (l *Leader) step(r *run) {
 	}
 	if isWhatIf(r) {
 		r.nextStep = l.Host.Now().Add(whatIfTickInterval)
+		l.stepping, l.steppingSince = r, l.Host.Now()
 	} else if finish == nil {
 		goOn()
 		return
@@ -58,13 +66,31 @@ func (l *Leader) step(r *run) {
 		}
 		return func() {
 			if goOn(); isWhatIf(r) {
-				l.steps.Leave(l.step)
+				l.endStep(r)
 			}
 			if len(r.inbox) > 0 {
 				l.step(r)
 			}
 		}
 	})
+}
+
+// passLongStep lets the next what-if calculate beside one whose step is long, and may never end.
+func (l *Leader) passLongStep() {
+	if l.stepping != nil && l.longSteps < mostLongSteps && l.Host.Now().Sub(l.steppingSince) >= longStep {
+		l.stepping.lingers = true
+		l.stepping, l.longSteps = nil, l.longSteps+1
+		l.steps.Leave(l.step)
+	}
+}
+
+func (l *Leader) endStep(r *run) {
+	if r.lingers {
+		r.lingers, l.longSteps = false, l.longSteps-1
+		return
+	}
+	l.stepping = nil
+	l.steps.Leave(l.step)
 }
 
 // unsettled reports whether an effect has the run, or its negotiation has answers to see first.

@@ -46,6 +46,8 @@ func byTurn(a, b *run) int {
 		switch {
 		case r.phase == queued:
 			return 1 << 31
+		case r.lingers:
+			return 1 << 30
 		case isWhatIf(r):
 			return 1 + r.progress.GetRound()/turnRounds
 		}

@@ -71,6 +71,9 @@ func (a Archive) MoveOne(ctx context.Context, keep uint64, readBack ReadBack) (b
 	var keys []string
 	for _, entry := range entries {
 		keys, change.Delete = append(keys, entry.Key), append(change.Delete, store.Key(entry.Key))
+		if id, isRun := strings.CutPrefix(entry.Key, runPrefix); isRun {
+			change.Delete = append(change.Delete, store.Key(summaryPrefix+id))
+		}
 	}
 	fingerprint, err := a.Fingerprint(keys)
 	if err == nil {

@@ -170,7 +170,7 @@ func (l Ledger) decide(ctx context.Context, record *records.Run, latest uint64, 
 	also = append(also, slotOutcome(record.Run)...)
 	decision := store.Change{
 		If:     []store.Condition{store.Exists(OpenKey(id)), store.CounterAt(latestKey, latest)},
-		Put:    append(also, store.Record(runPrefix+id, record)),
+		Put:    append(also, runEntries(record)...),
 		Delete: closing(id),
 	}
 	decision.If = append(decision.If, provided...)

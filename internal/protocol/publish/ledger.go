@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -74,7 +73,7 @@ func (l Ledger) AcceptRefused(ctx context.Context, work *Work, refusal Refusal, 
 		return nil, err
 	}
 	run.LatestVersion = numbers.published()
-	change := acceptance(run, append(entries, spent(run), store.Record(runPrefix+run.Id, &records.Run{Run: run})), provided)
+	change := acceptance(run, append(append(entries, spent(run)), runEntries(&records.Run{Run: run})...), provided)
 	change.If = append(change.If, store.CounterAt(latestKey, numbers.latest))
 	switch stored, err := l.Store.Write(ctx, change); {
 	case err != nil:
@@ -98,7 +97,7 @@ func acceptance(run *pb.Run, entries []store.Entry, provided []store.Condition) 
 
 func opening(work *Work) []store.Entry {
 	id := work.Run.Id
-	entries := []store.Entry{store.Record(runPrefix+id, &records.Run{Run: work.Run}), store.Record(OpenKey(id), work.Grid)}
+	entries := append(runEntries(&records.Run{Run: work.Run}), store.Record(OpenKey(id), work.Grid))
 	entries = append(entries, notingWhatIf(work.Run)...)
 	if work.GridReadAfter > 0 {
 		entries = append(entries, store.Counter(gridReadKey(id), work.GridReadAfter))
@@ -179,26 +178,6 @@ func (l Ledger) runsByID(ctx context.Context, ids []string) ([]*pb.Run, error) {
 		}
 	}
 	return runs, nil
-}
-
-// Runs reads the newest runs, or those before an identifier, newest first and without their flows and history.
-func (l Ledger) Runs(ctx context.Context, before string, limit int) ([]*pb.Run, error) {
-	var ids []string
-	listing := store.LastNames(runPrefix, limit, &ids)
-	if before != "" {
-		listing = store.Names(runPrefix, &ids)
-	}
-	if err := store.Read(ctx, l.Store, listing); err != nil {
-		return nil, err
-	}
-	ids = slices.DeleteFunc(ids, func(id string) bool { return before != "" && id >= before })
-	slices.SortFunc(ids, func(a, b string) int { return strings.Compare(b, a) })
-	runs, err := l.runsByID(ctx, ids[:min(limit, len(ids))])
-	runs = slices.DeleteFunc(runs, func(run *pb.Run) bool { return run == nil }) // It has just been forgotten.
-	for _, run := range runs {
-		strip(run)
-	}
-	return runs, err
 }
 
 // Agenda reads the latest version's number and the undecided runs, oldest first.
@@ -283,7 +262,7 @@ func (l Ledger) UpdateGrid(ctx context.Context, work *Work, grid *pb.Grid, revis
 	run.GridRevision = revision
 	change := store.Change{
 		If:  []store.Condition{store.Exists(OpenKey(id)), store.CounterAt(gridReadKey(id), work.GridReadAfter)},
-		Put: []store.Entry{store.Counter(gridReadKey(id), readAfter), store.Record(runPrefix+id, &records.Run{Run: run})},
+		Put: append(runEntries(&records.Run{Run: run}), store.Counter(gridReadKey(id), readAfter)),
 	}
 	if !proto.Equal(grid, work.Grid) {
 		change.Put = append(change.Put, store.Record(OpenKey(id), grid), store.Counter(gridChangedKey(id), readAfter))
@@ -314,7 +293,7 @@ func (l Ledger) Prune(ctx context.Context, keep int) error {
 			If: []store.Condition{store.Exists(spentPrefix + id)},
 			Delete: []store.Span{
 				store.Key(spentPrefix + id), store.Key(refusedPrefix + id), store.Key(runPrefix + id), store.Key(keyPrefix + string(key)),
-				store.Key(whatIfNotePrefix + id),
+				store.Key(whatIfNotePrefix + id), store.Key(summaryPrefix + id),
 			},
 		})
 		if err != nil {

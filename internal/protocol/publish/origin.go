@@ -92,7 +92,7 @@ func (s Secret) rebuiltRun(base Base) []store.Entry {
 	run.Flows, run.Start, run.PeriodMinutes = WithoutTails(version.Flows), base.Basis.Grid.Start, base.Basis.Grid.PeriodMinutes
 	run.Progress = &pb.Progress{Stage: pb.Progress_STAGE_PUBLISH}
 	s.restoreFigures(run, version)
-	entries := []store.Entry{store.Record(runPrefix+run.Id, &records.Run{Run: run, Key: version.Key})}
+	entries := runEntries(&records.Run{Run: run, Key: version.Key})
 	return slices.Concat(entries, slotOutcome(run), keyEntries(run, version))
 }
 

@@ -51,26 +51,6 @@ func (l Ledger) Overview(ctx context.Context) (*pb.GetOverviewResponse, error) {
 	return overview, err
 }
 
-// summaries reads runs without their flows. Only one that may yet publish keeps its history. One
-// that is not found stays nil.
-func (l Ledger) summaries(ctx context.Context, ids []string) ([]*pb.Run, error) {
-	runs, err := l.runsByID(ctx, ids)
-	for _, run := range runs {
-		if run != nil && (run.Outcome != pb.Run_OUTCOME_UNSPECIFIED || run.Request.WhatIf) {
-			strip(run)
-		}
-	}
-	return runs, err
-}
-
-// strip removes the large fields from a run.
-func strip(run *pb.Run) {
-	run.Flows, run.ShadowPrices = nil, nil
-	if run.Progress != nil {
-		run.Progress.History = nil
-	}
-}
-
 // Committed reads the runs that made the last versions below a number, newest first. 0 is above all.
 func (l Ledger) Committed(ctx context.Context, before uint64, limit int) ([]*pb.Run, error) {
 	newest, err := l.Latest(ctx)
@@ -95,10 +75,10 @@ func (l Ledger) Committed(ctx context.Context, before uint64, limit int) ([]*pb.
 	return runs, err
 }
 
-// listable reads the last versions up to a number. It reads on past void numbers, since callers take an empty page for the end.
+// listable reads the last versions up to a number, without their flows. It reads on past void numbers, since callers take an empty page for the end.
 // A version that is lost for good ends the page, and fails one that would be empty: callers would take it for void.
 func (l Ledger) listable(ctx context.Context, newest uint64, limit int) (found []*pb.Version, _ error) {
-	for batch, later := limit, voidsPerRead; newest > 0 && len(found) < limit; batch = later {
+	for batch, singly := min(limit, wholeRecordsPerRead), false; newest > 0 && len(found) < limit; {
 		versions := make([]*pb.Version, min(newest, uint64(batch)))
 		queries := make([]store.Query, len(versions))
 		for i := range versions {
@@ -107,7 +87,7 @@ func (l Ledger) listable(ctx context.Context, newest uint64, limit int) (found [
 		err := store.Read(ctx, l.Store, queries...)
 		switch lost := errors.Is(err, errGivenUp); {
 		case lost && len(versions) > 1:
-			later = 1 // Those above the lost one can still be read.
+			batch, singly = 1, true // Those above the lost one can still be read.
 			continue
 		case lost && len(found) > 0:
 			return found, nil
@@ -115,7 +95,15 @@ func (l Ledger) listable(ctx context.Context, newest uint64, limit int) (found [
 			return nil, err
 		}
 		newest -= uint64(len(versions))
-		found = append(found, slices.DeleteFunc(versions, func(version *pb.Version) bool { return version == nil || version.Void || repeatsNothing(version) })...)
+		versions = slices.DeleteFunc(versions, func(version *pb.Version) bool { return version == nil || version.Void || repeatsNothing(version) })
+		for _, version := range versions {
+			found = append(found, &pb.Version{Number: version.Number, Key: version.Key, Origin: version.Origin, Certificate: version.Certificate})
+		}
+		if !singly && len(versions) == 0 {
+			batch = voidsPerRead
+		} else if !singly {
+			batch = min(limit-len(found), wholeRecordsPerRead)
+		}
 	}
 	return found[:min(len(found), limit)], nil
 }

@@ -55,7 +55,7 @@ func (r *recovery) fromArchive(ctx context.Context, number uint64, known Base) (
 	var record records.Run
 	if read(runPrefix+base.Version.Key.GetRun(), &record) && record.Run.GetVersion() == number {
 		run := record.Run
-		change.Put = append(append(change.Put, store.Record(runPrefix+run.Id, &record)), slotOutcome(run)...)
+		change.Put = append(append(change.Put, runEntries(&record)...), slotOutcome(run)...)
 		change.Put = append(change.Put, keyEntries(run, base.Version)...)
 		change.Delete = append(closing(run.Id), refusalOf(run.Id)...) // The backup may have it open.
 	} else if byVote(base.Version) && r.isOpen(ctx, base.Version.Key.Run) {

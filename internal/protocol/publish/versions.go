@@ -180,7 +180,7 @@ func (l Ledger) endings(ctx context.Context, over []string) (endings []*pb.Decis
 	for ids := range slices.Chunk(over, runsPerRead) {
 		outcomes, queries := make([]*records.Run, len(ids)), make([]store.Query, len(ids))
 		for i, id := range ids {
-			queries[i] = store.One(runPrefix+id, &outcomes[i]) // It stays nil for a run that has been pruned.
+			queries[i] = store.One(summaryPrefix+id, &outcomes[i]) // It stays nil for a run that has been pruned.
 		}
 		if err := store.Read(ctx, unshelved(l.Store), queries...); err != nil {
 			return nil, err

@@ -25,10 +25,13 @@ func TestACalculationThatIsStuckPausesNoOtherRun(t *testing.T) {
 
 func TestAWhatIfThatIsStuckPausesNoOtherWhatIf(t *testing.T) {
 	t.Parallel()
-	if waited, _ := whatIfBesideAStuckRun(t, true, 3*time.Second); !waited {
-		t.Fatal("known issue KH26 is gone")
+	waited, run := whatIfBesideAStuckRun(t, true, 30*time.Second)
+	if waited {
+		t.Error("the what-if waited for as long as the other's calculation was stuck")
 	}
-	t.Skip("known issue KH26: A what-if whose calculation never ends pauses the other what-ifs for 15 to 60 s, or longer.")
+	if run.Outcome != pb.Run_OUTCOME_EVALUATED {
+		t.Errorf("once its calculation had ended, the what-if gave %v", run)
+	}
 }
 
 // whatIfBesideAStuckRun also returns the stuck run, which is released when the what-if or the patience has ended.

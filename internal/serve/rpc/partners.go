@@ -15,6 +15,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
+	"tieline/internal/host/store"
 	"tieline/internal/platform/identity"
 )
 
@@ -24,6 +25,8 @@ const (
 	workPerSecond  = 2000
 	nodeCallWork   = 4
 	personCallWork = 20
+	// bytesPerWork is what a large record counts by, for a partner's people.
+	bytesPerWork = 16 << 10
 	// readsPerSecond bounds the messages on streams. Each takes two reads, or more if it is long.
 	readsPerSecond   = 16_000
 	partnerCallsOpen = 2048
@@ -78,7 +81,17 @@ func markPartners(self identity.Identity) func(context.Context, net.Conn) contex
 			return ctx
 		}
 		shared, _ := budgets.LoadOrStore(owner{caller.Area, caller.IsNode()}, newBudget(caller))
+		if !caller.IsNode() { // A gateway that catches up must not lose its turn in a run for that.
+			ctx = store.WithMeter(ctx, shared.(*budget).chargeBytes)
+		}
 		return context.WithValue(ctx, partnerKey{}, shared.(*budget).newConnection())
+	}
+}
+
+// chargeBytes does not wait, since they have been loaded already. The partner's next calls do.
+func (b *budget) chargeBytes(bytes int) {
+	for work := bytes / bytesPerWork; work > 0; work -= workPerSecond {
+		b.work.ReserveN(time.Now(), min(work, workPerSecond))
 	}
 }
 

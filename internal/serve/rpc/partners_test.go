@@ -12,6 +12,8 @@ import (
 	"time"
 
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/host/store"
+	"tieline/internal/host/store/storetest"
 	"tieline/internal/platform/identity"
 )
 
@@ -70,6 +72,21 @@ func TestAPartnersConnectionsShareOneBudget(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPartnersPeopleAreChargedForTheBytesThatTheirCallsLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		large := storetest.Memory{"large": {Key: "large", Value: make([]byte, 8<<20)}}
+		north, began := newBudget(identity.Identity{Area: "north", Role: identity.Operator}), time.Now()
+		for range 40 {
+			post(store.WithMeter(north.connect(t), north.chargeBytes), inquire, "", func(_ http.ResponseWriter, r *http.Request) {
+				_ = store.Read(r.Context(), large, store.Bytes("large", new([]byte)))
+			})
+		}
+		if took := time.Since(began); took < 9*time.Second || took > 10*time.Second {
+			t.Errorf("320 MiB took %v", took)
+		}
+	})
 }
 
 func TestACostlyCallDoesNotHoldUpACheapOne(t *testing.T) {

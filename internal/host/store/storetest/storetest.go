@@ -15,9 +15,12 @@ import (
 type Memory map[string]store.Entry
 
 func (m Memory) keys(span store.Span) []string {
-	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(m)), func(key string) bool {
-		return key != span.Key && !(span.Prefix && strings.HasPrefix(key, span.Key))
-	})
+	if _, found := m[span.Key]; !span.Prefix && found {
+		return []string{span.Key}
+	} else if !span.Prefix {
+		return nil
+	}
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(m)), func(key string) bool { return !strings.HasPrefix(key, span.Key) })
 	if span.Last > 0 {
 		return keys[max(0, len(keys)-span.Last):]
 	}
@@ -28,7 +31,11 @@ func (m Memory) Read(_ context.Context, spans []store.Span) ([][]store.Entry, er
 	found := make([][]store.Entry, len(spans))
 	for i, span := range spans {
 		for _, key := range m.keys(span) {
-			found[i] = append(found[i], m[key])
+			entry := m[key]
+			if span.KeysOnly {
+				entry.Value = nil
+			}
+			found[i] = append(found[i], entry)
 		}
 	}
 	return found, nil
