@@ -69,11 +69,16 @@ All are single rehearsals that stop at their first agreement. No published price
 | `case3022_goc` | 2 | 6 | 61 | 312 | 281 | 244 | 0 |
 | `case4661_sdet` | 3 | 8 | 182 | 120 | 180 | 1,092 | 0 |
 
-The 44,680 bus prices that `explain` gave on four of them were right too. No large grid was run for a whole day or on a cluster, so what these rounds add to its wait is not measured.
+The 44,680 bus prices that `explain` gave on four of them were right too. On a real cluster of one replica on three cores, `case588_sdet` agreed after 7 s, and its 220 further rounds took 10 s.
+No larger grid was run on a cluster, so what they add to its wait is not measured.
 On the first three they took 0.4 to 1.5 times the processor time of all the rounds before them.
 
 `python -m tests.differential.meshed FOLDER --seeds 1000:1280 --improve-for 0` draws small studies with shifters, border contingencies, stores, ramps, losses and shared limits.
 All 489 feasible runs published, cold and intraday. Their 12,986 prices were right, and none was unknown. On other seeds the joint dispatch took a mean of 67 rounds.
+
+Of those 245 studies, 69 had a first agreement that was over 0.5% dear, and were run again with the usual search. It brought 39 within 0.5%. The other 30 were stopped after a minute on one core,
+so their cost is not known. Three that were examined were in the simplex of branch and price. One of them, on a real cluster, ended 0.07% dear after 35 s.
+A second checker, which knows no intraday runs, objected to two of the 489, in which a store's final level gave way. Five more studies passed the check of prices on three replicas, across a failover in the joint dispatch and intraday.
 
 ## What was nearly lost
 
