@@ -28,9 +28,10 @@ func (l *Leader) admit(r *run, b *branch) {
 	l.effect(r, &r.writing, func(ctx context.Context) (func(), error) {
 		var copied *records.Inputs
 		var departed *records.StandingPlan
+		var tail []byte
 		var hasVoted bool
-		err := store.Read(ctx, l.Area.Store,
-			store.One(publish.InputsKey(brief), &copied), store.One(adoptedKey(brief), &departed), publish.HasStandingPlans(&hasVoted))
+		err := store.Read(ctx, l.Area.Store, store.One(publish.InputsKey(brief), &copied),
+			store.One(adoptedKey(brief), &departed), store.Bytes(tailKey(brief), &tail), publish.HasStandingPlans(&hasVoted))
 		if err == nil && brief.WhatIf && hasVoted && departed == nil {
 			departed, err = fixPastOfWhatIf(ctx, l.Area, brief)
 		}
@@ -38,8 +39,9 @@ func (l *Leader) admit(r *run, b *branch) {
 			return nil, err
 		}
 		given, files := consentOf(copied), filesDigest(copied)
-		if departed != nil { // It can be replaced in mid-run, and workers must then build their models again.
-			digest := sha256.Sum256(departed.PlanGzip)
+		// Either can be replaced while a publishing run is open, and workers must then build their models again.
+		if departed != nil || tail != nil && !brief.WhatIf {
+			digest := sha256.Sum256(slices.Concat(departed.GetPlanGzip(), tail))
 			files = append(files, digest[:]...)
 		}
 		entry, objection, err := acceptance.Admit(ctx, l.Area, brief, given.marketFlows, now)

@@ -143,3 +143,16 @@ func TestAfterAGapATieRampsOnlyFromAFlowThatIsStatedForThatHorizon(t *testing.T)
 		}
 	}
 }
+
+func TestARunContinuesATailThatWasAdoptedAfterItsWorkersHadBuiltTheirModels(t *testing.T) {
+	s := newByTheClock(t)
+	s.runTo(190 * time.Second)
+	run := s.submit(byTheClockFrom(3 * time.Minute))
+	s.until(ordersPrepare, func(*leader) { s.lose(s.north) })
+	s.do(func() { _, _, _ = s.adoptAt(s.north, &pb.AdoptPlanRequest{}) })
+	s.bringBack(s.north)
+	s.wantCommitted(run, 2)
+	if outputs := byMinute(s.readPlan(ofVersion(2)).Json); outputs[3] != 0 {
+		t.Errorf("north's unit has %v", outputs)
+	}
+}
