@@ -48,3 +48,16 @@ Its first disagreements with the product were:
 
 **Size.** With all 800 units of an area measured before each run, `revise` took 1.0 to 1.7 s and the run 0.5 to 0.8 s, against 1.1 s
 without measurements, on busy cores. The plan grew from 484 to 645 kB. It would have grown with every run, so it keeps four openings.
+
+After that, 32 fresh chains found nothing, nor did three with failing leaders. With only late outages and the restores' measurements,
+three of seven chains failed on 01ec76e4. Two days of `python -m bench shadow-day` committed a valid version in all 50 runs.
+
+An independent test on three replicas then found five faults, which the chains could not draw:
+
+| Fault | Fix |
+|---|---|
+| W1000: a stop at 01:20 counted from 01:00, so the unit restarted too soon. | A measurement never counts before its `since`. |
+| W1001: `--over` and a second run from the same period forgot a trip. | An outage that a run has counted stays counted. |
+| W1002: a plan remembered a scenario's measurement for runs without it. | It holds only for the periods that are kept of its run. |
+| W1003: a scenario's initial conditions were ignored beside `"initial_state": "measured"`. | They are that scenario's measurement. |
+| H1004: a folder that had a measurement of its own still met a conflict. | A load records its result without measurements. |

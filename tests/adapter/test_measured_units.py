@@ -142,6 +142,19 @@ def test_a_pypsa_link_returns_by_its_ramp_from_an_outage_in_kept_periods(sign):
     assert sign * plan.series["links/cable/p"] == pytest.approx([400] * 4 + [200, 300, 400, 400])
 
 
+def test_a_trip_that_a_run_has_counted_stays_counted_once_it_is_repaired():
+    trip = {"coal": {"from": 3, "x-actual_from": 3}}
+    plan = by_built_in_solver(inputs(pglib_uc({}, trip), at_full_output(pglib_uc), 4, 0, 500), 50)
+    plan = by_built_in_solver(inputs(pglib_uc({}, {}), plan, 4, 0, 500), 50)
+    assert coal_mw(plan)[4:] == [0, 0, 100, 200]
+
+
+def test_a_minimum_time_never_runs_from_before_the_switch():
+    file = pglib_uc({"units": {"coal": [unit(3.4, 0, 0.1)]}}, {})
+    plan = by_built_in_solver(inputs(file, at_full_output(pglib_uc), 4, 0, 500), 50)
+    assert coal_mw(plan)[4:] == [0, 0, 0, 100]
+
+
 def test_a_plan_does_not_grow_with_every_measurement():
     plan = at_full_output(pglib_uc)
     for first in range(1, PERIODS):

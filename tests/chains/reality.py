@@ -23,6 +23,9 @@ def with_facts(past: History, system: System, start: int, areas: Container[str])
         earlier = tuple(c for c in known.get(name, ()) if c.start < start)
         before = replace(past, counted=past.counted | {name: earlier})
         stated = system.measurements.get(name, ())
+        # An outage that a run has counted stays so, even if it has been ended since.
+        counted = (range(t, t + 1) for c in known.get(name, ()) for t in c.out)
+        each = replace(each, outages=(*each.outages, *counted))
         if isinstance(each, Unit):
             new = _of_unit(name, each, stated, before, start)
         elif _of_store(name, each, stated, past, start):

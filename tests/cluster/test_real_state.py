@@ -84,14 +84,14 @@ class North:
     def patch_coal(self, fields):
         return self.revise({self.units: {"coal": fields}}, "--patch")
 
-    def plan(self, start=None, first=0):
+    def plan(self, start=None, first=0, *options):
         self.result = out = self.rig.new_result()
         rolled = () if start is None else ("--start", hour(start))
-        self.rig.run(*rolled, "--from-period", first, "--out", out).json()
+        self.rig.run(*rolled, "--from-period", first, "--out", out, *options).json()
         return json.loads((out / f"dispatch/{NORTH}.json").read_bytes())
 
-    def coal_mw(self, start=None, first=0):
-        plan = self.plan(start, first)
+    def coal_mw(self, start=None, first=0, *options):
+        plan = self.plan(start, first, *options)
         mw = (
             plan["series"]["generators/coal/p"]
             if "series" in plan
@@ -220,7 +220,7 @@ def test_no_change_of_format_suspends_an_outage(tmp_path):
         + "End"
     )
     own = {"solver": "model-file", "model_file": "own.lp", "typical_price": 40}
-    own |= {"exports": {"east": "east_{t}"}, "start": hour(0)}
+    own |= {"exports": {"east": "east_{t}"}, "start": hour(0), "stores": {}}
     with North(tmp_path).running(outages={"coal": {"from": 5}}) as north:
         north.revise(own).assert_bad_input("coal", "tieline outage coal --over")
         north.form = "pypsa"
@@ -229,3 +229,30 @@ def test_no_change_of_format_suspends_an_outage(tmp_path):
         north.revise(own).assert_bad_input("coal", "tieline outage coal --over")
         north.rig("outage", "coal", "--area", NORTH, "--over", "--from", 5, "--json").json()
         north.revise(own).json()
+
+
+@FORMATS
+def test_a_scenarios_measurement_is_for_its_own_runs(tmp_path, form):
+    stopped = STOPPED
+    if form == "pypsa":
+        stopped = {"p_init": 0, "up_time_before": 0, "down_time_before": 1}
+    north = North(tmp_path, form)
+    for name, fields in {"tripped": measured(2, 0, 2), "cold": stopped}.items():
+        patch = {"start": hour(0), north.units: {"coal": fields}}
+        write_json(north.rig.study / f"scenarios/{name}/areas/{NORTH}.json", patch)
+    with north.running(initial_state="measured"):
+        north.coal_mw()
+        assert north.coal_mw(None, 2, "--scenario", "tripped")[2:] == [0, 0, 0, 100, 200, 300]
+        assert north.coal_mw(first=2) == [300] * 8
+        assert north.coal_mw(None, 0, "--scenario", "cold", "--what-if")[:4] == [0, 0, 100, 200]
+
+
+def test_a_folder_with_a_measurement_loads_after_later_ones(tmp_path):
+    with North(tmp_path).running(coal=measured(0, 1, 0, mw=300)) as north:
+        north.coal_mw()
+        north.patch_coal(measured(2, 0, 1)).json()
+        assert north.rig("load", "--json").json()["kept"] == []
+        edited = north.file(measured(0, 1, 0, mw=300), demand=341)
+        write_json(north.rig.study / f"areas/{NORTH}.json", edited)
+        assert north.rig("load", "--json").json()["kept"] == []
+        assert north.coal_mw(first=2)[2:] == [0, 0, 100, 200, 300, 301]

@@ -5,6 +5,7 @@ That takes the place of what the file itself states. A scenario's patch comes on
 """
 
 import json
+import math
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -51,6 +52,7 @@ class _Entry(Model):
     after_version: Count = 0
     stated: bool = False
     withdrawn: bool = False
+    of_scenario: bool = False  # never at a gateway
 
 
 class UnstatedLevels(Model):
@@ -74,6 +76,7 @@ class Placed(NamedTuple):
     measured: Measurement
     withdrawn: bool
     held_periods: int  # of a unit: for how many whole periods it had then been on, or off
+    of_scenario: bool
 
 
 @dataclass(frozen=True)
@@ -129,10 +132,18 @@ class Events:
 
             period, held = round(place(at)), 0
             if isinstance(measured, UnitMeasurement):
+                # A minimum time must not run from before the switch.
+                period = max(period, math.ceil(place(measured.since) - 1e-9))
                 held = min(max(int(period - place(measured.since) + 1e-9), 0), LARGEST_COUNT)
             elif isinstance(measured, InitialConditions):
                 held = measured.periods
-            found.append((place(at), order, Placed(period, measured, entry.withdrawn, held)))
+            found.append(
+                (
+                    place(at),
+                    order,
+                    Placed(period, measured, entry.withdrawn, held, entry.of_scenario),
+                )
+            )
         # The last word on one time counts. Of several times in one period, the latest does.
         by_time = {at: placed for at, _, placed in sorted(found, key=lambda each: each[:2])}
         ranked = sorted(by_time.values(), key=lambda placed: (placed.period, not placed.withdrawn))
@@ -208,9 +219,15 @@ def read_events(source: Source, patch: Source | None, *, stored: bool) -> Events
                 limits = item if is_new and not stored else None
                 measured = _read(place, said, limits, origin.name, field)
                 if is_patch or RECORD not in file:
-                    entry = _Entry.model_construct(measured=said, counted_from=start, stated=True)
+                    entry = _Entry.model_construct(
+                        measured=said, counted_from=start, stated=True, of_scenario=is_patch
+                    )
                     entries.append((entry, measured))
             table[name] = Gauge(field, entries)
+    for name, conditions in _patched_conditions(whole, changes).items():
+        entry = _Entry.model_construct(counted_from=start, stated=True, of_scenario=True)
+        earlier = gauges[False].get(name, Gauge(f"{name}.{MEASURED}", []))
+        gauges[False][name] = replace(earlier, entries=[*earlier.entries, (entry, conditions)])
     outages = validated(AllOutages.model_validate, without_events(file, {}), source.name)
     replaced = changes.get(STATED, {})  # What a scenario changes in the past is ignored.
     stated = {
@@ -222,6 +239,27 @@ def read_events(source: Source, patch: Source | None, *, stored: bool) -> Events
     return replace(
         events, midnight=midnight, unstated=record.unstated, file_start=start, source=source.name
     )
+
+
+def _patched_conditions(whole: Document, patch: Document) -> dict[str, InitialConditions]:
+    """Those that a scenario makes a measurement. A gateway reads a file's own."""
+    if whole.get("initial_state") != "measured":
+        return {}
+    table, found = "generators" if "solver" in whole else "thermal_generators", {}
+    for name, unit in (whole.get(table) or {}).items():
+        fields = (patch.get(table) or {}).get(name) or {}
+        if "initial_state" in patch or any(
+            f.endswith(("_t0", "_before", "p_init")) for f in fields
+        ):
+            if "unit_on_t0" in unit:
+                on, mw = bool(unit["unit_on_t0"]), unit["power_output_t0"]
+                periods = unit["time_up_t0" if on else "time_down_t0"]
+            else:
+                down, up = unit.get("down_time_before", 0), unit.get("up_time_before", 1)
+                on, mw = not unit.get("committable") or (up > 0 and not down), unit.get("p_init")
+                periods = up if on else down or LARGEST_COUNT
+            found[name] = InitialConditions(at=0, on=on, mw=mw, periods=periods)
+    return found
 
 
 class _Start(Model):

@@ -89,6 +89,7 @@ class Reading(Model):
     period: int
     level_mwh: Number
     counted_from: int | None = None  # the first period whose plan follows from it, if any does
+    of_scenario: bool = False
 
 
 class Idled(Model):
@@ -121,6 +122,7 @@ class UnitReading(Model):
     period: int
     state: UnitState
     counted_from: int  # the first period whose plan follows from it
+    of_scenario: bool = False
 
 
 class UnitAccount(Model):

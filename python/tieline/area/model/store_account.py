@@ -95,7 +95,7 @@ class Ledger:
         openings_mwh = {p: mwh for p, mwh in account.openings_mwh.items() if p <= first}
         readings, is_withdrawn = self._readings(first, measured)
         idled = {t: Idled(change_mwh=mwh, counted_from=first) for t, mwh in idle.items()}
-        idled |= {t: each for t, each in account.idled.items() if each.counted_from < first}
+        idled |= {t: each for t, each in account.idled.items() if each.counted_from <= first}
         # The latest reading makes all earlier ones moot, in whatever order they came.
         due = max((period for period in readings if period <= first), default=None)
         is_new = due is not None and readings[due].counted_from is None
@@ -124,14 +124,21 @@ class Ledger:
     def _readings(self, first: int, measured: Iterable[Placed]) -> tuple[dict[int, Reading], bool]:
         """By period. Also says whether one that had been counted is withdrawn."""
         readings = {reading.period: _replanned(reading, first) for reading in self.account.readings}
-        is_withdrawn = False
-        for period, measurement, withdrawn, _ in measured:
+        # A scenario's holds only for the periods that are kept of its run.
+        undone = [
+            p for p, r in readings.items() if r.of_scenario and r.counted_from in (None, first)
+        ]
+        readings = {period: each for period, each in readings.items() if period not in undone}
+        is_withdrawn = bool(undone)
+        for period, measurement, withdrawn, _, of_scenario in measured:
             assert isinstance(measurement, LevelMeasurement)
             is_known = period in readings and readings[period].level_mwh == measurement.level_mwh
             if withdrawn and is_known:
                 is_withdrawn |= readings.pop(period).counted_from is not None
             elif not (withdrawn or is_known) and self.known_from <= period <= first:
-                readings[period] = Reading(period=period, level_mwh=measurement.level_mwh)
+                readings[period] = Reading(
+                    period=period, level_mwh=measurement.level_mwh, of_scenario=of_scenario
+                )
         return readings, is_withdrawn
 
     def _followed(

@@ -103,7 +103,7 @@ def continued(account: UnitAccount, unit: Unit, first: int) -> UnitAccount | Non
     """The account of a run that plans from period `first`, or None if there is nothing to say."""
     openings = {period: state for period, state in account.openings.items() if period < first}
     reading = _due(account.reading, unit, first)
-    out = dict.fromkeys(unit.out, first) | {t: at for t, at in account.out.items() if at < first}
+    out = dict.fromkeys(unit.out, first) | {t: at for t, at in account.out.items() if at <= first}
     since = reading.period if reading else unit.planned.known_from
     out = {period: at for period, at in sorted(out.items()) if period >= since}
     counted_from = {*out.values(), *([reading.counted_from] if reading else [])}
@@ -134,7 +134,10 @@ def continued(account: UnitAccount, unit: Unit, first: int) -> UnitAccount | Non
 
 def _due(reading: UnitReading | None, unit: Unit, first: int) -> UnitReading | None:
     """The latest measurement makes all earlier ones moot, in whatever order they came."""
-    if reading and reading.period > first:
+    # A scenario's holds only for the periods that are kept of its run.
+    if reading and (
+        reading.period > first or (reading.of_scenario and reading.counted_from >= first)
+    ):
         reading = None
     elif reading and reading.counted_from > first:
         reading = reading.model_copy(update={"counted_from": first})
@@ -143,7 +146,12 @@ def _due(reading: UnitReading | None, unit: Unit, first: int) -> UnitReading | N
         state = _as_measured(placed, unit)
         is_known = reading and (reading.period, reading.state) == (placed.period, state)
         if not placed.withdrawn:
-            new = UnitReading(period=placed.period, state=state, counted_from=first)
+            new = UnitReading(
+                period=placed.period,
+                state=state,
+                counted_from=first,
+                of_scenario=placed.of_scenario,
+            )
             latest = reading if is_known else new
         elif reading and is_known:
             reading = _undone(reading, unit, first)
