@@ -1,6 +1,6 @@
 # H605: slots that cannot be met hold back other runs
 
-**State:** open.
+**State:** [fixed since](../one-partys-trouble.md#slots-that-cannot-be-met). This is the record from before.
 
 **Found by** `make faults-events` at fb60d12c, on four cores of a full machine. `make faults-day` ended in the same way on three. On six cores `faults-events` passed.
 

@@ -1,4 +1,6 @@
-# H649: a gateway with a very slow disk is never absent (open)
+# H649: a gateway with a very slow disk is never absent
+
+**State:** [fixed since](../one-partys-trouble.md#an-area-that-cannot-serve). This is the record from before.
 
 **Found by** an independent test of the fixes of [H618](h618-hung-gateway-never-absent.md) and
 [H627](h627-slow-link-outlasts-an-effect.md). It is older than both.

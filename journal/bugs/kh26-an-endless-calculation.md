@@ -1,6 +1,6 @@
 # KH26: a calculation that never ends pauses other runs
 
-**State:** fixed for publishing runs, and open among what-ifs.
+**State:** fixed for publishing runs, and [since then](../one-partys-trouble.md#a-stuck-what-if) among what-ifs too.
 
 **Found by** a review of [the recorded limits](../limits-without-a-fix.md).
 
