@@ -1,6 +1,6 @@
 # H19: three random studies that were never diagnosed
 
-**State:** partly fixed. Some tiny feasible studies still miss their deadline. `case3022_goc` [now commits](../outlets.md).
+**State:** fixed in tiny studies by [branch and price](../branch-and-price.md). Larger ones beside a slow area can still miss their deadline (H732). `case3022_goc` [now commits](../outlets.md).
 
 - **A shortage overflowed with no slow area.** That study is now refused with a proof after 24 rounds, and [W14](w14-false-reasons.md) limits the multipliers.
 - **A slow area.** While a scarce price climbs, each call looks like a setback. After four the run waited for the slow area in every round, although

@@ -1,6 +1,6 @@
 # H220: engines with no quick area might never agree
 
-**State:** partly open. Pricing ends, and rehearsals agree. On a cluster the original case was still confirming at its deadline of two minutes in five runs of seven,
+**State:** fixed by [branch and price](../branch-and-price.md). What follows is from before that. Pricing ends, and rehearsals agree. On a cluster the original case was still confirming at its deadline of two minutes in five runs of seven,
 two of three of them at 3c8f91ec. Its earlier pass was chance. `test_two_engines_agree_on_a_cluster` is expected to fail.
 
 **Why the rehearsal passes.** It gives each side branch a worker of its own, and its agreement comes from the fifth of six attempts that run side by side. A cluster has one worker an area by default, so only the main branch's attempts are made, one after another.

@@ -1,6 +1,6 @@
 # W17: with integer-only engines the stopping test passed too soon
 
-**State:** open: with [scouting](../scouting.md#unseen-seeds), 2 of 1,000 tiny studies still shed load needlessly. Its own studies pass, under [one rule of relief](../one-stand-in.md) that replaced the fixes below and their tests. That relief may outlast `--improve-for`. Of 70 tiny scarce studies 5 are still over 0.5% too dear: see [H19](h19-random-studies-that-are-refused.md) for refusals.
+**State:** fixed in tiny studies by [branch and price](../branch-and-price.md), apart from slow black boxes (W920). Before that, with [scouting](../scouting.md#unseen-seeds), 2 of 1,000 tiny studies still shed load needlessly. Its own studies pass, under [one rule of relief](../one-stand-in.md) that replaced the fixes below and their tests. That relief may outlast `--improve-for`. Of 70 tiny scarce studies 5 are still over 0.5% too dear: see [H19](h19-random-studies-that-are-refused.md) for refusals.
 
 **How it showed.** A schedule shed load beside spare units, and was 1.8 to 6.1% too dear, with most of the run's time unused.
 

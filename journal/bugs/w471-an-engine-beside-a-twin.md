@@ -1,6 +1,6 @@
 # W471: an engine beside a twin sheds far more load than it must
 
-**State:** open.
+**State:** fixed by [branch and price](../branch-and-price.md).
 
 **Found by** an independent test of [scouting](../scouting.md), on a busy cluster.
 

@@ -15,7 +15,8 @@ PUMP = {"discharge_mw": 100, "charge_mw": 100, "capacity_mwh": 400, "initial_mwh
 UNKNOWN_SHEDDING = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="known issue H208: no area knows its neighbour's shedding price",
+    reason="known issue H208: A neighbour whose shedding costs less than a missed final level sheds"
+    " load to refill a store. Give shedding a price above 900 a MWh, and above ten typical prices.",
 )
 TRIP = {"outages": {"large": {"from": 4}}}
 

@@ -16,7 +16,8 @@ MOST_SUPPLY_MW = 2400 + 18 + 18 + 19.25
 UNPROVED = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="known issue H582: the prices stop rising before they separate the areas",
+    reason="known issue H582: With reactances and ramps, a study that is a few MW short can be"
+    " refused only at its deadline, with no ties or periods named. `tieline central` shows that.",
 )
 
 

@@ -54,6 +54,16 @@ def _wish(word: str) -> dict[str, Any]:
 
 
 _STUCK_UNIT = unit_document(1, 311, 30, must_run=1, time_down_t0=1, time_down_minimum=9)
+# A unit that is dear to keep on and partly loaded leaves a gap.
+_PARTLY_LOADED = {
+    f"{NAME}-marginal": {
+        "piecewise_production": [
+            {"mw": 0, "cost": NUMBERS["cost of idling"]},
+            {"mw": 200, "cost": NUMBERS["cost of a dear unit at full output"]},
+        ]
+    }
+}
+_SPARES = [f"{NAME}-spare-{number}" for number in range(3)]
 
 # The north's private patches, by scenario.
 PATCHES = {
@@ -78,16 +88,11 @@ PATCHES = {
         "thermal_generators": {f"{NAME}-lumpy": unit_document(900, 1000, 50)},
         "network": {"generator_bus": {f"{NAME}-lumpy": f"{NAME}-town"}},
     },
-    # A unit that is dear to keep on and partly loaded leaves a gap, so the areas trade in turns.
+    # A tiny area's gap is closed by alternatives. With more units, the areas trade in turns.
+    "proof": {"thermal_generators": _PARTLY_LOADED},
     "wide-gap": {
-        "thermal_generators": {
-            f"{NAME}-marginal": {
-                "piecewise_production": [
-                    {"mw": 0, "cost": NUMBERS["cost of idling"]},
-                    {"mw": 200, "cost": NUMBERS["cost of a dear unit at full output"]},
-                ]
-            }
-        }
+        "thermal_generators": _PARTLY_LOADED | dict.fromkeys(_SPARES, unit_document(0, 1, 19)),
+        "network": {"generator_bus": dict.fromkeys(_SPARES, f"{NAME}-plant")},
     },
     # It lacks the north's standing cost, which must not show as a regret.
     "twin": {"twin": {"thermal_generators": {f"{NAME}-base": unit_document(0, 311, 30)}}},
@@ -169,6 +174,7 @@ class _Script:
         runs["shedding"] = self._run(what_if=True, scenario="shedding")
         self.recording.shedding_plan = json.loads(self.north.what_if_plan(runs["shedding"].id))
         runs["wide-gap"] = self._run_with_trading(what_if=True)
+        runs["proof"] = self._run_with_trading(what_if=True, scenario="proof")
         runs[LOOP] = self._run(what_if=True, scenario=LOOP)
         self.north.load_area(b'{"share_market_flows": false}', LOOP_WITHOUT_CONSENT)
         runs[LOOP_WITHOUT_CONSENT] = self._run(what_if=True, scenario=LOOP_WITHOUT_CONSENT)
@@ -178,7 +184,7 @@ class _Script:
         runs[LOOP_WITHOUT_EQUIVALENT] = self._run(what_if=True, scenario=LOOP_WITHOUT_EQUIVALENT)
         for scenario in ("bad-patch", "stuck-unit", "short-area", "raising-solver"):
             runs[scenario] = self._run(scenario=scenario)
-        runs["lumpy-unit"] = self._run_until("lumpy-unit", "confirm")
+        runs["lumpy-unit"] = self._run_until("lumpy-unit", "alternative")
         runs["lying-solver"] = self._run_until("lying-solver", "confirm")
         # Only now, since the runs above can start warm from a day-ahead version alone.
         runs["intraday"] = self._run(from_period=1)
@@ -213,14 +219,14 @@ class _Script:
         with Replicas(self.recording.cluster.endpoint("north"), ExplanationServiceStub) as north:
             return eventually(lambda: north.call(lambda s: s.GetExplanation, question, 9).json)
 
-    def _run_with_trading(self, *, what_if: bool) -> Run:
+    def _run_with_trading(self, *, what_if: bool, scenario: str = "wide-gap") -> Run:
         """It ends after a number of attempts, since the cluster's few seconds may allow none."""
         # The gap stays above this. The nearer it is, the fewer attempts are made.
         improvement = Improvement(gap=1500)
         improvement.most_time.FromTimedelta(DEADLINE)
         # A near deadline would make an area count as slow sooner, and a slow area makes no offers.
         run = self.coordinator.submit(
-            5 * DEADLINE, what_if=what_if, scenario="wide-gap", improvement=improvement
+            5 * DEADLINE, what_if=what_if, scenario=scenario, improvement=improvement
         )
         return self.coordinator.follow(run)
 

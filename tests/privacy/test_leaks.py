@@ -78,6 +78,7 @@ def test_the_recording_covers_every_kind_of_ending(recording: Recording) -> None
         "intraday": (Run.OUTCOME_COMMITTED, 0),
         "what-if": (Run.OUTCOME_EVALUATED, 0),
         "shedding": (Run.OUTCOME_EVALUATED, 0),
+        "proof": (Run.OUTCOME_EVALUATED, 0),
         "wide-gap": (Run.OUTCOME_EVALUATED, 0),
         LOOP: (Run.OUTCOME_EVALUATED, 0),
         LOOP_WITHOUT_CONSENT: (Run.OUTCOME_REFUSED, Run.REFUSAL_BAD_INPUT),
@@ -185,7 +186,8 @@ def test_an_area_is_sent_terms_for_its_own_ties_only(recording: Recording) -> No
             size = rows * (PERIODS - brief.from_period)
             kind = getattr(task, task.WhichOneof("kind") or "")
             fields = [*kind.ListFields(), *getattr(kind, "terms", kind).ListFields()]
-            series = "net_weights", "margins_mw", "kept_periods", "free_periods"
+            of_draw = "draw_multipliers", "low_draw_mw", "high_draw_mw"
+            series = "net_weights", "margins_mw", "kept_periods", "free_periods", *of_draw
             assert all(len(values) <= PERIODS for f, values in fields if f.name in series)
             if task.HasField("offer"):  # These rows are prices for its own net export.
                 assert len(task.offer.shifts) == OFFERED_LEVELS * size // rows
@@ -209,8 +211,20 @@ def test_an_area_states_end_prices_for_its_own_ties_only(recording: Recording) -
 
 
 def test_only_the_areas_that_consent_make_offers(recording: Recording) -> None:
-    answers = [(area, m.answer) for area, m in recording.messages() if isinstance(m, Report)]
-    offering = {area for area, a in answers if a.offered_mw or a.HasField("residual_change")}
+    """Any area may give a change of residual for an alternative, and for nothing else."""
+    messages = list(recording.messages())
+    alternatives = {
+        (area, m.epoch, m.sequence)
+        for area, m in messages
+        if isinstance(m, Instruction) and m.order.task.HasField("expected_residual")
+    }
+    reports = [(area, m) for area, m in messages if isinstance(m, Report)]
+    offering = {area for area, m in reports if m.answer.offered_mw} | {
+        area
+        for area, m in reports
+        if m.answer.HasField("residual_change") or m.answer.HasField("least_change")
+        if (area, m.epoch, m.sequence) not in alternatives
+    }
     assert offering == {"north", "middle"}
 
 

@@ -23,13 +23,8 @@ def alternatives_of(
     problem: AreaProblem, settings: SearchSettings
 ) -> Answer.Alternatives.ValueType:
     """Only a tiny area can solve its whole problem exactly, hundreds of times in a run."""
-    size = (len(problem.units) + len(problem.components)) * problem.periods
-    is_brief = problem.periods <= settings.alternatives_periods
-    if (
-        not is_brief
-        or size > settings.alternatives_size
-        or len(problem.load_share) >= settings.offering_buses
-    ):
+    is_tiny = _is_tiny(len(problem.units), len(problem.components), problem.periods, settings)
+    if not is_tiny or len(problem.load_share) >= settings.offering_buses:
         return Answer.ALTERNATIVES_UNSPECIFIED
     has_one_bus = len({tie.bus for tie in problem.ties}) == 1 and not problem.border
     return Answer.ALTERNATIVES_BY_DRAW if has_one_bus else Answer.ALTERNATIVES_BY_TIE
@@ -37,10 +32,18 @@ def alternatives_of(
 
 def alternatives_of_own(engine: Engine, brief: Brief) -> Answer.Alternatives.ValueType:
     """Only its decisions show an operator's model to be tiny, and it may tell its ties apart."""
-    settings, periods = DEFAULT_SETTINGS, brief.periods - brief.from_period
-    size = len(engine.decisions) * periods
-    is_tiny = 0 < size <= settings.alternatives_size and periods <= settings.alternatives_periods
+    units, periods = len(engine.decisions), brief.periods - brief.from_period
+    is_tiny = units > 0 and _is_tiny(units, 0, periods, DEFAULT_SETTINGS)
     return Answer.ALTERNATIVES_BY_TIE if is_tiny else Answer.ALTERNATIVES_UNSPECIFIED
+
+
+def _is_tiny(units: int, stores: int, periods: int, settings: SearchSettings) -> bool:
+    is_small = (units + stores) * periods <= settings.alternatives_size
+    return (
+        is_small
+        and units <= settings.alternatives_units
+        and periods <= settings.alternatives_periods
+    )
 
 
 def ranges_of(task: AlternativeTask, reader: TermsReader) -> Ranges:

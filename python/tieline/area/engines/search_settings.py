@@ -100,8 +100,9 @@ class SearchSettings:
     exact_size: int = 10_000
     # Up to so many units times periods, it decides an area afresh sooner than a dive does.
     tiny_size: int = 100
-    # Up to so many periods, and units and stores times periods, it gives alternatives, each within
-    # so long. A longer day would need too many of them.
+    # Up to so many units, periods, and units and stores times periods, it gives alternatives, each
+    # within so long. A larger fleet or a longer day would need too many of them.
+    alternatives_units: int = 6
     alternatives_periods: int = 10
     alternatives_size: int = 64
     alternative_search_s: float = 5

@@ -1,5 +1,6 @@
 """The answer to each of the coordinator's tasks, for any engine. border.proto defines the tasks."""
 
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from decimal import ROUND_CEILING, ROUND_FLOOR, Context
@@ -26,6 +27,7 @@ from tieline.study.times import hours
 from tieline.v1.border_pb2 import Answer, FixTask, KeepTask, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
 
+_GRAIN_PRICES = 1e-3  # typical ones: what a kW is worth
 AnyState = TypeVar("AnyState", bound=State)
 
 
@@ -355,19 +357,30 @@ def alternative(task: Task, state: State, found: Alternative | None) -> FinishJo
     """Answer an AlternativeTask. Values count from the state's bound, so no cost leaves."""
     if found is None or state.bound == -np.inf:
         return FinishJobRequest(answer=Answer(status=Answer.STATUS_NO_ALTERNATIVE))
-    expected = state.bound + task.expected_residual
     answer = Answer(exports_mw=_flat(found.exports_mw))
-    answer.residual_change = round_up(found.value - expected, -np.inf)
+    answer.residual_change = _change(task, found.value - state.bound)
     if found.bound is not None:
-        answer.least_change = _round_down(found.bound - expected)
+        answer.least_change = _round_down(
+            _to_grain(task, found.bound - state.bound, math.floor) - task.expected_residual
+        )
     return solved(state, answer)
 
 
 def with_change(reply: FinishJobRequest, task: Task, state: State) -> FinishJobRequest:
     """Complete the answer with a plan, if that was asked for as an alternative."""
     if task.HasField("expected_residual") and state.bound > -np.inf:
-        reply.answer.residual_change = round_up(state.residual() - task.expected_residual, -np.inf)
+        reply.answer.residual_change = _change(task, state.residual())
     return reply
+
+
+def _change(task: Task, residual: float) -> float:
+    return round_up(_to_grain(task, residual, math.ceil) - task.expected_residual, -np.inf)
+
+
+def _to_grain(task: Task, residual: float, rounded: Callable[[float], int]) -> float:
+    """Or each repetition of a question, with a better expectation, would show two more digits."""
+    grain = _GRAIN_PRICES * (task.typical_price or 1)
+    return grain * rounded(residual / grain)
 
 
 def kept(
