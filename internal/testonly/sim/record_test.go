@@ -119,7 +119,7 @@ func (o *operator) restore() {
 // enter writes an adoption into the book. It may change only what had not begun, and must be for the newest file.
 func (o *operator) enter(book map[int]int, done adoption) {
 	first := minuteOf(done.From.AsTime().UnixMilli())
-	if time.Duration(first)*time.Minute < done.at {
+	if time.Duration(first)*time.Minute < done.at-500*ms { // A gateway hears the coordinator's time a message late.
 		o.t.Errorf("%v, at %v, begins in the past", done.AdoptPlanResponse, done.at)
 	}
 	for minute := range minuteOf(done.Until.AsTime().UnixMilli()) {
