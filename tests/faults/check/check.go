@@ -70,7 +70,7 @@ var promises = []promise{
 	{"unconfirmed", unconfirmed, func(h *history) bool { return len(h.restores) > 0 }},
 	inADay("once a slot", onceASlot),
 	inADay("rolling", rolling),
-	inADay("carried", audited("carried")),
+	inADay("carried", carried),
 	{"revisions", revisions, func(h *history) bool { return h.Setup.Day != nil || h.Setup.FullSize }},
 	inADay("archived", archived),
 	inADay("admission", admission),
@@ -183,6 +183,7 @@ func (h *history) summariseDay(text *strings.Builder) {
 		counts["versions archived, in all groups"] += int(shelf.Versions)
 	}
 	counts["files revised"], counts["certificates revoked"] = len(h.answered(record.Revise)), len(h.answered(record.Revoke))
+	h.summariseCarried(counts)
 	if h.summariseAbsences(counts); h.Setup.Day.Events {
 		h.summariseEvents(counts)
 	}

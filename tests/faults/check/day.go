@@ -1,6 +1,7 @@
 package check
 
 import (
+	"encoding/json"
 	"maps"
 	"slices"
 	"time"
@@ -163,7 +164,7 @@ func (h *history) plansFrom(r *run) time.Time {
 // force at some time between its submission and the area's first answer. A run that another version
 // has overtaken may have a later one. No version has an older one than the version before it.
 func revisions(h *history, complain complain) {
-	type file struct{ area, body string }
+	type file struct{ area, content string }
 	numbers, history := map[file]uint64{}, map[string][]record.Call{}
 	for _, call := range h.answered(record.Revise, record.ReadArea) {
 		area := h.group(call)
@@ -178,12 +179,12 @@ func revisions(h *history, complain complain) {
 				complain("%s shows revision %d, after %s showed %d", describe(call), call.Revision, describe(last), last.Revision)
 			}
 		}
-		numbers[file{area, call.Body}], history[area] = call.Revision, append(history[area], call)
+		numbers[file{area, h.content(call.Body)}], history[area] = call.Revision, append(history[area], call)
 	}
 	behind := map[string]map[uint64]uint64{} // By area and version.
 	for _, call := range h.answered(record.ReadInputs) {
 		r, area := h.byKey[call.Request.Key], h.group(call)
-		used, known := numbers[file{area, call.Body}]
+		used, known := numbers[file{area, h.content(call.Body)}]
 		if !known {
 			complain("%s is a file that nobody loaded", describe(call))
 		}
@@ -209,6 +210,25 @@ func revisions(h *history, complain complain) {
 	for area, used := range behind {
 		checkNeverOlder(area, used, complain)
 	}
+}
+
+// content tells an area's files apart. A run's copy has the gateway's record of measurements in place of those that
+// the file states, and carried judges what comes of them.
+func (h *history) content(digest string) string {
+	var file map[string]any
+	if h.Setup.Day == nil || json.Unmarshal(h.Bodies[digest], &file) != nil {
+		return digest
+	}
+	delete(file, "x-events")
+	for _, list := range []string{"thermal_generators", "storage"} {
+		items, _ := file[list].(map[string]any)
+		for _, item := range items {
+			fields, _ := item.(map[string]any)
+			delete(fields, "measured")
+		}
+	}
+	text, _ := json.Marshal(file)
+	return record.Digest(text)
 }
 
 // seenBefore reports whether some client had been told of a version by a time.

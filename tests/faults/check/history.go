@@ -30,6 +30,8 @@ type history struct {
 	areas    []string
 	latest   uint64
 	restores []restore
+	// adoptions are by area.
+	adoptions map[string][]adoption
 	// firstTold has the time at which a client first heard of version 1 or a later one, then of 2, and so on.
 	firstTold []time.Time
 }
@@ -77,6 +79,10 @@ func index(r *record.Record, validate Validate) *history {
 	}
 	for _, call := range h.Calls {
 		h.addPlan(call)
+	}
+	h.adoptions = map[string][]adoption{}
+	for _, area := range h.Setup.Voters {
+		h.adoptions[area] = h.adoptionsOf(area)
 	}
 	return h
 }

@@ -32,7 +32,8 @@ func available(h *history, complain complain) {
 // honestErrors: a fault is never blamed on the request, and an exit status tells the outcome.
 func honestErrors(h *history, complain complain) {
 	for _, call := range h.Calls {
-		deserved := call.Holder != "" || call.Op == record.SubmitDeleted && call.Code == record.BadInput || h.nothingLeftToPlan(call)
+		deserved := call.Holder != "" || call.Op == record.SubmitDeleted && call.Code == record.BadInput || h.nothingLeftToPlan(call) ||
+			nothingToAdopt(call)
 		if (call.Misread() && !deserved || call.Op == record.Command && !h.fitsStatus(call)) && !h.namesADeletedScenario(call) {
 			complain("%s: %q with outcome %q: %s", describe(call), call.Code, call.Run.Outcome, call.Error)
 		}

@@ -178,13 +178,14 @@ func (l *Load) watch(node *testbed.Node, call record.Call) {
 }
 
 // keepRevising loads one forecast after another. No two are alike, and neighbours differ by enough
-// for the validator to tell which one a plan was made for.
+// for the validator to tell which one a plan was made for. Meanwhile the area's operator measures, adopts or does neither.
 func (l *Load) keepRevising(area string, random *rand.Rand) {
 	longestPause := 3 * time.Second
 	if slices.Contains(l.voters, area) { // It must often have the time to plan again before the next file comes.
 		longestPause = 10 * time.Second
 	}
 	var file map[string]any
+	operator := Random(l.seed, "operator of "+area)
 	read := func() record.Call { return l.readArea(area, &file) }
 	for turn, revision := 0, read().Revision; l.working(); turn, revision = turn+1, read().Revision {
 		if l.day.Events && turn%5 == 4 {
@@ -197,8 +198,16 @@ func (l *Load) keepRevising(area string, random *rand.Rand) {
 		for period, mw := range file["demand"].([]any) {
 			file["demand"].([]any)[period] = mw.(float64) + changeMW
 		}
-		l.revise(area, file, revision)
-		Sleep(l.ctx, Between(random, 0, longestPause))
+		var measured record.Measurement
+		if l.day.Events {
+			measured = l.measure(operator, file)
+		}
+		l.revise(area, file, revision, measured)
+		next := record.Now().Add(Between(random, 0, longestPause))
+		if slices.Contains(l.voters, area) && operator.IntN(2) == 0 {
+			l.adopt(area, next)
+		}
+		Sleep(l.ctx, next.Sub(record.Now()))
 	}
 }
 
@@ -213,9 +222,9 @@ func (l *Load) readArea(area string, file *map[string]any) record.Call {
 	})
 }
 
-func (l *Load) revise(area string, file map[string]any, replaces uint64) {
+func (l *Load) revise(area string, file map[string]any, replaces uint64, measured record.Measurement) {
 	text, _ := json.Marshal(file)
-	l.atAny(area, record.Call{Op: record.Revise, Body: l.log.Keep(text)}, func(ctx context.Context, node *testbed.Node, call *record.Call) error {
+	l.atAny(area, record.Call{Op: record.Revise, Body: l.log.Keep(text), Measured: measured}, func(ctx context.Context, node *testbed.Node, call *record.Call) error {
 		reply, err := node.Gateway.LoadArea(ctx, &pb.LoadAreaRequest{Json: text, Replaces: replaces})
 		call.Revision = reply.GetRevision()
 		return err

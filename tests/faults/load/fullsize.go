@@ -92,6 +92,6 @@ func (l *Load) keepAlternating(area string, file map[string]any, random *rand.Ra
 			file["demand"].([]any)[period] = mw.(float64) + float64(turn%2*revisionMW)
 		}
 		file["x-turn"] = turn
-		l.revise(area, file, revision)
+		l.revise(area, file, revision, record.Measurement{})
 	}
 }

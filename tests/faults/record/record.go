@@ -101,6 +101,8 @@ type Call struct {
 	// Outage and Scenario are what the call records, ends, loads or deletes.
 	Outage   Outage `json:",omitzero"`
 	Scenario string `json:",omitempty"`
+	// Measured is what a revision newly states.
+	Measured Measurement `json:",omitzero"`
 
 	// Code is empty on success. Otherwise it is an RPC code, NoReply, or a command's exit status.
 	Code  string `json:",omitempty"`
@@ -111,8 +113,10 @@ type Call struct {
 	// Version and Body are what a read returned. Body is a digest.
 	Version uint64 `json:",omitempty"`
 	Body    string `json:",omitempty"`
-	// Rolled is a digest of the flows in force over the horizon of the next roll.
+	// Rolled is a digest of the flows or the plan in force over the horizon of the next roll.
 	Rolled string `json:",omitempty"`
+	// Adopted is the time for which a plan was put in force.
+	Adopted Span `json:",omitzero"`
 	// Held names the areas that a schedule says were held, as Decision.Held does.
 	Held string `json:",omitempty"`
 	// Absent does the same for absent areas, or names the one whose vote is revoked.
