@@ -228,3 +228,46 @@ Readers who wrote none of them judged each.
 | The tests that lost their marks, or follow a new signature | As strict. |
 
 The tests of W631's fix went with it when that was undone.
+
+## The loosenings between a60cfe41 and 01ec76e4, judged again
+
+This reader wrote none of them. The two new tests in Go and the new *carried* are its own, and have had no second reader.
+
+| Check | Verdict |
+|---|---|
+| *carried* | **Replaced** by [one that keeps each area's record from the calls](carried-from-the-calls.md). |
+| *steady* | The excuse for a store in a passed period went with the planning of such periods. **Tightened:** a timed result with a bound is now judged too. The other three stand: after a roll, new files or a tie's outage the problem is another, and the manual promises only a gap. A measurement that comes due is a cause too. Since files change every few seconds, a day seldom has a case. |
+| *absent* | **Undone** with the guessing. A missed version has its vote's very plan, or one that was adopted, which *carried* compares in every period. |
+| *survives* | The old check was **wrong:** `docs/absence.md` refuses a run that no vote covers, or whose frozen flows cannot be met. The periods are worked out from the record. **Still believed:** that a vote has no tail, and a "no agreement" without an area while any tie may be out. A client cannot know the tail's flows, so only the chains refute those. |
+| The files' revisions | **Undone.** `mayKeepOldFiles` and the simulator's `hadNoPlanFor` are gone, and no version may have older files than the one before. |
+| *honest errors* | The old check was **wrong,** since *deleted* demands that rejection. The excuse is narrower than was reported: the error must call that scenario unknown, its deletion must have been asked for, and the key must have no run. |
+| *admission* | **Never loosened.** The 16 places are in the manual and in P82, but the check allows none of them, since one dispatcher makes all its what-ifs. |
+| The chains' 1% | The old check was **wrong** to demand the plan in force of a version that had another. Missed versions no longer use the allowance. It is **left** for a held area's unread plan and for a final level that gives way, where the manual states no bound, and so cannot be tightened from it. |
+| Five tests of engines and relief | **Restored** for the three of engines: `first_agreement_test.go` has their limits on calls with the default time for improving, up to the first agreement. Later calls are the search that `docs/method.md` promises. The twins' test has default settings in its later runs, but **not** in its first. The relief's limit still holds **only without improving.** |
+| `test_short_deadline.py` | **Right.** As a cluster it timed the machine, and on one core passed once and failed once before the fix. The rehearsal has fixed times, and failed before the fix. |
+| The testbed's relay | The old one was **wrong.** TCP opens no connection across a cut. Nor could one that its caller had left ever carry a request, since TLS needs a reply first. Requests on open connections still arrive late. |
+
+## Changed with the record, the gate closure and the meshed borders
+
+The same reader took the lines that `tests/faults`, `tests/chains`, `tests/differential`, `tests/privacy` and `internal/testonly` had lost or changed since 01ec76e4.
+Of `followed_stories_test.go`, `in_force_stories_test.go` and the simulator's two deleted files it read only the tests' names.
+
+| Change | Verdict |
+|---|---|
+| *carried* let a unit start at any lower output if its plan noted an outage | **Looser,** since it believed the plan. Gone with that check. The record that led to it is right: the unit had been out in a lapse. |
+| *passed hours* goes by the decision | Stricter about the past. **Wider** about keeping too much: any run that took over a period may keep one and a half times as much more. The manual allows that only after it was late twice, which a client cannot count. |
+| `planted/catch` | It still sought the old words of that complaint, and would have missed `rewrites-passed-hours`. **Mended.** |
+| *deadline*, *one outcome*, *survives*, *rolling* | Stricter. No deadline moves, and no slot plans a passed period. |
+| *resumes* excuses a late plain run; `rolledPast` accepts a refusal once the last period has begun | Right by the gate closure. The counts are still checked. |
+| *consistent*, and the simulator's audits, pass over unscheduled periods | As strict. Both work those periods out for themselves. |
+| *revisions* and *outages* hold an absent area only to the time of its vote | Right, since a plan now counts only if it is adopted. |
+| `TestARestoreEndsEveryStandingVote` has one voter | **Weaker. Restored** as `TestARestoreEndsTheStandingVotesOfAllAreas`. |
+| Restore tests expect void numbers or a person's word; the leaving witness has one vote | Right. With two votes one area's word no longer rules a number out, which `TestOneAreaWithoutAStandingVoteRulesNoNumberOut` demands. |
+| The simulator's stories of guessed plans and of deadlines that came forward; its racing slot | Right. They tested rules that are gone, and the stories of adoption and gate closure take their place. |
+| The chains accept a schedule that exists only within the ties' tolerance | Right, since the ends may differ by 0.5 MW. Its limits are still judged, but its bound is not. |
+| The chains' `_can_meet_tail`, and a frozen area's measurements | **Wider.** They excuse a missing tail beside a measurement that lies ahead or a must-run unit's outage, and let a frozen plan ignore a measurement that has come due. The manual states none of these. |
+| The chains accept 0 to 98 numbers more after a restore | New, and loose. The simulator has the exact numbers. |
+| `differential/verdict.py` | Stricter for quick areas and twins: 0.5% for 5%, none for one in a hundred, and any excess of shedding. **Looser** beside a black box at 40 s a call, where one study in 500 may shed needlessly and none could. That is the stated target for that case, so it stays. |
+| `privacy/markers.py` searches the distinct layers as one text | As strict. The depth and all eight offsets are the same, and the separator is no number. |
+| The other privacy tests | Stricter, by a consent more. |
+| Prices beside a reactance are judged centrally to 5%, not locally to 1% | The old check was **wrong:** it passed a price of 10 for 35. |

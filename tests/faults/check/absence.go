@@ -149,8 +149,8 @@ func (h *history) mayHaveChangedFiles(area string, r *run, during record.Span) b
 	})
 }
 
-// plannedIn is the run in which an area made the plan that another has. No operator here adopts one, so a version that went
-// on without the area has the plan of its vote.
+// plannedIn is the earliest run in which an area can have made the plan that another has. A version that went on without
+// the area has the plan of its vote, or one that was adopted since.
 func (h *history) plannedIn(area string, r *run) *run {
 	if r.lacks(area) {
 		return cmp.Or(h.lastVote(area, r.Latest), r)

@@ -33,7 +33,7 @@ func (h *history) adoptionsOf(area string) (adoptions []adoption) {
 			return !wasRead || strings.Contains(entries, fmt.Sprintf("adopted the plan for revision %d,", call.Revision))
 		}
 		switch {
-		case call.Op == record.Adopt && (call.Code == "" || !call.Definite() && !mustWait(call) && isLogged()):
+		case call.Op == record.Adopt && (call.Code == "" || !call.Definite() && !changedNothing(call) && isLogged()):
 			if continues {
 				call.Start, adoptions = adoptions[last].Start, adoptions[:last]
 			}
@@ -45,9 +45,10 @@ func (h *history) adoptionsOf(area string) (adoptions []adoption) {
 	return adoptions
 }
 
-// mustWait reports whether an adoption was put off, which changes nothing.
-func mustWait(call record.Call) bool {
-	return strings.Contains(call.Error, "has yet to plan") || strings.Contains(call.Error, "until it has heard the outcome")
+// changedNothing reports whether an adoption was put off, or never sent.
+func changedNothing(call record.Call) bool {
+	return strings.Contains(call.Error, "has yet to plan") || strings.Contains(call.Error, "until it has heard the outcome") ||
+		strings.Contains(call.Error, "connect: connection refused")
 }
 
 // nothingToAdopt reports whether an adoption was rejected for one of the reasons in docs/absence.md.
@@ -103,6 +104,11 @@ func (h *history) backBy(area string, r *run) time.Time {
 func (h *history) adoptedSince(area string, r *run) []adoption {
 	given := h.lastVote(area, h.baseOf(r))
 	return slices.DeleteFunc(slices.Clone(h.adoptions[area]), func(a adoption) bool { return given == nil || !h.comesBetween(a, given, r) })
+}
+
+// hadAdopted reports whether there was any adoption before a plan was first read. Carried judges what that plan says of it.
+func (h *history) hadAdopted(area string, r *run) bool {
+	return len(h.adoptions[area]) > 0 && h.adoptions[area][0].Start.Before(h.backBy(area, r))
 }
 
 // baseOf is the version that a result continues.

@@ -175,61 +175,6 @@ def as_followed(base: Result | None, read: Read) -> Result | None:
     return replace(base, plan_json=plan_json)
 
 
-def initial_state(plan: Read) -> dict[str, float]:
-    initial = plan["initial"]
-    units = {name: unit["mw"] for name, unit in initial["thermal"].items()}
-    return {**initial["flows"], **units, **initial.get("storage", {})}
-
-
-def returning_units(plan: Read) -> set[str]:
-    """Those whose state before the horizon a plan has corrected for an outage."""
-    return {
-        name
-        for name, account in plan["initial"].get("x-units", {}).items()
-        if "0" in account.get("openings", {}) and any(int(t) < 0 for t in account.get("out", {}))
-    }
-
-
-def may_have_departed(area: str, last: Read, read: Read) -> bool:
-    """Whether an area may have followed, before `read`'s horizon, a plan that `last` does not show.
-
-    It cannot have if it voted in person for a run that was submitted after that time.
-    """
-    submitted, start = map(datetime.fromisoformat, (last["submitted"], read["start"]))
-    return area in last.get("standing", {}) or submitted < start
-
-
-def miscarried(study: Study, spool: Path, read: Read) -> Iterator[str]:
-    """Where a plan's `initial` is not what was committed for the period before its horizon."""
-    last = base = version_in(spool, read["base"])
-    while last and last["start"] == read["start"]:
-        last = version_in(spool, last["base"])
-    period = periods_between(study, start_of(last or read), start_of(read)) - 1
-    if not base or not last or not 0 <= period < study.grid.periods:
-        return
-    for area, plan in read["plans"].items():
-        then, recorded = last["plans"][area], initial_state(plan)
-        then = overlaid(then, then.get("followed", {}))
-        committed = {name: unit["mw"][period] for name, unit in then["thermal"].items()}
-        committed |= {n: store["level_mwh"][period] for n, store in then.get("storage", {}).items()}
-        # A plan that says so may start its units and stores elsewhere, and later ones inherit that.
-        stated = {}
-        if "followed" in plan and may_have_departed(area, last, read):
-            stated = recorded
-        elif base is not last and may_have_departed(area, last, read):
-            stated = initial_state(base["plans"][area])
-        allowed = {name: [mw, stated.get(name, mw)] for name, mw in committed.items()}
-        allowed |= {tie: [mw[period]] for tie, mw in then["flows"].items()}
-        for name in returning_units(plan) & allowed.keys():  # They may lag behind their plans.
-            allowed[name].append(min(recorded[name], max(allowed[name])))
-        for name in sorted(allowed.keys() & recorded.keys()):
-            if all(abs(recorded[name] - mw) > 0.005 for mw in allowed[name]):
-                yield (
-                    f"carried: {read['name']}: {area} starts {name} from {recorded[name]}, "
-                    f"but {last['name']} left it at {allowed[name][0]}"
-                )
-
-
 def ties_out(read: Read) -> Read:
     return {area: plan.get("x-outages", {}).get("ties", {}) for area, plan in read["plans"].items()}
 
@@ -265,14 +210,16 @@ def violations(folder: Path, read: Read, before: Read | None) -> tuple[list[str]
         least = None if read["full_size"] else rival_cost(study, read, as_followed(base, read))
         if least is not None:
             found += false_bound(read, cost, least)
-        if timed:
-            return found, None  # The files never stay the same, so nothing else compares with it.
 
-    if before and base and has_no_cause_to_move(study, read, before):
+    # A measurement in the same files may have come due.
+    is_moved = bool(verdict.corrected and before and before["from_period"] != from_period)
+    if before and base and not is_moved and has_no_cause_to_move(study, read, before):
         kept = audit(study, base, from_period, base, day_ms=day_of(read))
         if kept.valid and read["flows"] != before["flows"] and cost >= (kept.cost or 0):
             moved = f"its flows moved on unchanged data, from {kept.cost} to {cost}"
             found.append(f"steady: {read['name']}: {moved}")
+    if timed and not read["unbounded"]:
+        return found, None  # It has had a central solve of its own.
     return found, cost if verdict.valid or not read["full_size"] else None
 
 
@@ -296,8 +243,6 @@ def judge(folder: Path, out: Path, path: Path) -> tuple[list[str], Read]:
     (out / f"{name}.scenario").write_text(read["scenario"])
     (out / f"{name}.from-period").write_text(str(read["from_period"]))
     found, cost = violations(folder, read, before)
-    if "start" in read:
-        found += miscarried(study_of(folder, read["scenario"]), spool, read)
     brief = {field: read[field] for field in read.keys() - {"flows", "plans", "files"}}
     return found, brief | {"cost": cost, "problem": problem_of(read)}
 

@@ -35,18 +35,17 @@ func (h *history) followRecords(complain complain, counts map[string]int) {
 		// voted is the record as of the area's last vote. tails has the plans of the versions that it has missed since.
 		voted, tails := areasRecord{}, map[uint64]areasRecord{}
 		for base := range h.latest + 1 {
-			next := voted
+			var next areasRecord // Nothing is known after a version whose plans were never read, which atomic reports.
 			for _, r := range continuing[base] {
 				p := h.planIn(h.plans[r][area])
-				if p.Start.IsZero() { // Atomic and feasible report a plan that is missing.
-					next = areasRecord{}
+				if p.Start.IsZero() { // Feasible reports that.
 					continue
 				}
 				periods, records := h.periodsOf(p), j.records(r, voted, tails)
 				if r.lacks(area) {
 					j.missed(r, p, periods, records)
 					if r.Version != 0 {
-						tails[r.Version] = periods
+						next, tails[r.Version] = voted, periods
 					}
 					continue
 				}
@@ -85,7 +84,7 @@ func (j judge) records(r *run, voted areasRecord, tails map[uint64]areasRecord) 
 	missed := given.Version + 1
 	publishTails := func(until uint64) {
 		for last := &stages[len(stages)-1]; missed <= until; missed++ {
-			last.periods = maps.Clone(last.periods)
+			last.periods = last.periods.replaced(math.MaxInt64, nil)
 			for t, each := range tails[missed] {
 				if old, found := last.periods[t]; old.unpublished {
 					old.unpublished = false

@@ -43,7 +43,7 @@ func (h *history) keepsPlan(area string, r, before *run) bool {
 	shift := h.shift(before, r)
 	samePlan := h.plans[r][area] == h.plans[before][area]
 	if h.Setup.Day != nil { // A held area has planned again on new files, which feasible, revisions and past judge.
-		samePlan = !r.lacks(area)
+		samePlan = !r.lacks(area) || len(h.adoptedSince(area, r)) > 0 // Carried wants that very plan.
 		if h.fileOf(area, r) == h.fileOf(area, before) {
 			samePlan = min(h.firstChange(h.asFollowed, area, before, r), h.firstChange(h.ownPrices, area, before, r)) == h.Setup.Periods-shift
 		}

@@ -10,8 +10,8 @@ import (
 	"tieline/tests/faults/record"
 )
 
-// past: in the periods that its run keeps, a version has every area's plan of the version before. Only an area that
-// gives standing votes, and has been out of reach, says that it followed another.
+// past: in the periods that its run keeps, a version has every area's plan of the version before. Only an area whose
+// operator has adopted a plan says that it followed another.
 func past(h *history, complain complain) {
 	for _, r := range h.scheduled() {
 		before := h.byVersion[r.Version-1]
@@ -22,20 +22,14 @@ func past(h *history, complain complain) {
 			if period := h.firstChange(h.document, area, before, r); period < min(int(r.FromPeriod), h.Setup.Periods-h.shift(before, r)) {
 				complain("%s plans from period %d, but has changed period %d in %s", r, r.FromPeriod, period, area)
 			}
-			if _, departed := h.document(area, r)["followed"]; departed && !h.mayHaveDeparted(area, r) {
-				complain("%s says that %s followed a plan of its own, though it was never cut off with a standing vote", r, area)
+			if _, departed := h.document(area, r)["followed"]; departed && !h.hadAdopted(area, r) {
+				complain("%s says that %s followed a plan of its own, though its operator has adopted none", r, area)
 			}
 			if h.ownPrices(area, r) != nil && !slices.Contains(strings.Fields(r.Held+" "+r.Absent), area) {
 				complain("%s has made the plan of %s, which has the prices of another", r, area)
 			}
 		}
 	}
-}
-
-func (h *history) mayHaveDeparted(area string, by *run) bool {
-	return slices.Contains(h.Setup.Voters, area) && h.faulty(record.Span{End: by.known.End}, func(f record.Fault) bool {
-		return slices.Contains(f.Disables, area) || h.hitsCoordinator(f)
-	})
 }
 
 // shift counts the periods by which the second run's horizon begins later.

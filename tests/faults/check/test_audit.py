@@ -27,8 +27,6 @@ class Spool:
         closed = {tie: {"limit_mw": 0, "reverse_limit_mw": 0} for tie in self.ties}
         write_json(self._study / "scenarios/closed/grid.json", {"ties": closed})
         write_json(self._study / "scenarios/short/areas/south.json", {"demand": 1e6})
-        store = {"charge_mw": 20, "discharge_mw": 20, "capacity_mwh": 20, "initial_mwh": 0}
-        write_json(self._study / "scenarios/store/areas/south.json", {"storage": {"s": store}})
         resting = {"thermal_generators": {"unit-1": {"time_down_minimum": 2, "time_down_t0": 1}}}
         write_json(self._study / "scenarios/resting/areas/north.json", resting)
         write_json(self._study / "scenarios/no-exports/areas/north.json", resting)
@@ -52,7 +50,7 @@ class Spool:
 
     def judged(self, read: dict[str, Any]) -> tuple[list[str], dict[str, Any]]:
         usual = {"scenario": "", "from_period": 0, "start": FIRST, "gap_bound": 0, "base": 0}
-        usual |= dict.fromkeys(("unbounded", "full_size", "follows"), False) | {"submitted": FIRST}
+        usual |= dict.fromkeys(("unbounded", "full_size", "follows"), False)
         write_json(path := self._folder / "spool" / read["name"], usual | read)
         return judge(self._study, self._folder, path)
 
@@ -92,78 +90,10 @@ def test_a_proof_is_refuted_only_if_a_schedule_exists(spool: Spool) -> None:
     assert spool.broken("proofs", claim | {"scenario": "short"}) == []
 
 
-def test_an_area_that_followed_its_own_plan_is_still_judged(spool: Spool) -> None:
-    first = spool.optimum(1)
-    north = first["plans"]["north"]
-    north["followed"] = {"thermal": {name: {"mw": [0, 77]} for name in north["thermal"]}}
-    spool.broken("", first)
-    rolled: dict[str, Any] = spool.optimum(2) | {"start": ROLLED}
-    assert any(line.endswith("left it at 77") for line in spool.broken("carried", rolled))
-    for plan in rolled["plans"].values():
-        plan["followed"], plan["initial"]["flows"] = {}, {spool.ties[0]: 999}
-    assert len(spool.broken("carried", rolled)) == len(rolled["plans"])
-
-
-def test_a_rolled_plan_must_start_from_what_was_committed(spool: Spool) -> None:
+@pytest.mark.parametrize("bound", [{"unbounded": True}, {"gap_bound": 1e9}])
+def test_a_timed_version_must_not_move_its_flows_without_cause(spool: Spool, bound):
     assert spool.broken("", spool.optimum(1)) == []
-    assert spool.broken("carried", spool.optimum(2)) == []
-    assert spool.broken("carried", spool.optimum(2) | {"start": ROLLED})
-
-
-def rolled_with_store(spool: Spool, version: int) -> dict[str, Any]:
-    """A plan for the next horizon that starts exactly where version 1 leaves off."""
-    rolled = spool.optimum(version, "store")
-    rolled.update(scenario="store", start=ROLLED)
-    for area, then in spool.optimum(1, "store")["plans"].items():
-        initial = rolled["plans"][area]["initial"]
-        initial["flows"] = {tie: mw[1] for tie, mw in then["flows"].items()}
-        initial["storage"] = {
-            n: each["level_mwh"][1] for n, each in then.get("storage", {}).items()
-        }
-        for name, unit in then["thermal"].items():
-            initial["thermal"][name]["mw"] = unit["mw"][1]
-    return rolled
-
-
-def start_elsewhere(read: dict[str, Any], by: float) -> None:
-    initial = read["plans"]["south"]["initial"]
-    initial["storage"]["s"] += by
-    next(iter(initial["thermal"].values()))["mw"] += by
-
-
-@pytest.mark.parametrize(
-    ("last", "complaints"),
-    [
-        pytest.param({"submitted": ROLLED}, 2, id="it voted after those periods"),
-        pytest.param({"submitted": ROLLED, "standing": {"south": "store"}}, 0, id="it was absent"),
-        pytest.param({"submitted": ROLLED, "standing": {"north": "store"}}, 2, id="another was"),
-        pytest.param({}, 0, id="no version was committed since"),
-    ],
-)
-def test_followed_excuses_only_a_start_that_no_version_can_have_shown(spool, last, complaints):
-    spool.broken("", spool.optimum(1, "store") | {"scenario": "store"} | last)
-    rolled = rolled_with_store(spool, 2)
-    assert spool.broken("carried", rolled) == []
-    start_elsewhere(rolled, 1)
-    assert len(spool.broken("carried", rolled)) == 2
-    rolled["plans"]["south"]["followed"] = {}
-    assert len(spool.broken("carried", rolled)) == complaints
-
-
-def test_later_plans_keep_the_start_that_an_area_has_stated(spool: Spool) -> None:
-    spool.broken("", spool.optimum(1, "store") | {"scenario": "store"})
-    rolled, later = rolled_with_store(spool, 2), rolled_with_store(spool, 3)
-    rolled["plans"]["south"]["followed"] = {}
-    start_elsewhere(rolled, 1)
-    start_elsewhere(later, 1)
-    assert spool.broken("carried", rolled) == spool.broken("carried", later) == []
-    start_elsewhere(later, 1)
-    assert len(spool.broken("carried", later)) == 2
-
-
-def test_a_timed_version_without_a_bound_must_not_move_its_flows_without_cause(spool: Spool):
-    assert spool.broken("", spool.optimum(1)) == []
-    dearer: dict[str, Any] = spool.optimum(2, "closed") | {"unbounded": True, "follows": True}
+    dearer: dict[str, Any] = spool.optimum(2, "closed") | bound | {"follows": True}
     assert len(spool.broken("steady", dearer)) == 1
     assert spool.broken("steady", dearer | {"start": "2030-01-01T04:00:00Z"}) == []
 
@@ -195,15 +125,3 @@ def test_a_rival_starts_where_an_area_that_was_cut_off_did(spool: Spool) -> None
     assert false_bounds("resting", departed=False) == 1
     assert false_bounds("resting", departed=True) == 0
     assert false_bounds("no-exports", departed=True) == 1
-
-
-@pytest.mark.parametrize(("more_mw", "is_right"), [(-1, True), (1, False)])
-def test_a_unit_back_from_an_outage_may_only_lag_behind(spool, more_mw, is_right):
-    spool.broken("", spool.optimum(1, "store") | {"scenario": "store"})
-    rolled = rolled_with_store(spool, 2)
-    initial = rolled["plans"]["north"]["initial"]
-    name, state = max(initial["thermal"].items(), key=lambda each: each[1]["mw"])
-    state["mw"] += more_mw
-    assert spool.broken("carried", rolled)
-    initial["x-units"] = {name: {"out": {"-2": 0}, "openings": {"0": state}}}
-    assert (spool.broken("carried", rolled) == []) == is_right

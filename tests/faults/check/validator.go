@@ -32,8 +32,6 @@ type Result struct {
 	FullSize bool `json:"full_size"`
 	// Follows says that the run was submitted after the version before its own was committed.
 	Follows bool `json:"follows"`
-	// Submitted is when its run was stored.
-	Submitted time.Time `json:"submitted"`
 	// Base is the version that it continues.
 	Base uint64 `json:"base"`
 	// In a day of operation a result has a horizon, and the files that its areas say they used.
@@ -111,7 +109,6 @@ func (h *history) results() []Result {
 			Name: r.request.Key, Version: r.Version, Scenario: r.studyScenario(),
 			FromPeriod: r.request.FromPeriod, Flows: h.flows(r.Flows), Plans: map[string]json.RawMessage{},
 			GapBound: bound, FullSize: h.Setup.FullSize, Start: r.Start, Files: map[string]json.RawMessage{},
-			Submitted: r.Submitted,
 		}
 		result.Unbounded, result.Closed = h.explainsNoBound(r) || lost, h.mayBeClosed(r)
 		result.Standing, result.Unscheduled = h.standingScenarios(r), h.unscheduled(r)
