@@ -60,4 +60,4 @@ An independent test on three replicas then found five faults, which the chains c
 | W1001: `--over` and a second run from the same period forgot a trip. | An outage that a run has counted stays counted. |
 | W1002: a plan remembered a scenario's measurement for runs without it. | It holds only for the periods that are kept of its run. |
 | W1003: a scenario's initial conditions were ignored beside `"initial_state": "measured"`. | They are that scenario's measurement. |
-| H1004: a folder that had a measurement of its own still met a conflict. | A load records its result without measurements. |
+| H1004: a folder that had a measurement of its own still met a conflict. | Open. To record a load's result without measurements let the folder's old `null` withdraw a later one, so that was undone. The gateway would have to know what the folder's last load stated. |

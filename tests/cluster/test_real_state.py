@@ -247,6 +247,12 @@ def test_a_scenarios_measurement_is_for_its_own_runs(tmp_path, form):
         assert north.coal_mw(None, 0, "--scenario", "cold", "--what-if")[:4] == [0, 0, 100, 200]
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue H1004: If a folder's own file has `measured`, a load of it after `revise` "
+    "has measured anything is a conflict. Leave `measured` out of the folder, and use `revise`.",
+)
 def test_a_folder_with_a_measurement_loads_after_later_ones(tmp_path):
     with North(tmp_path).running(coal=measured(0, 1, 0, mw=300)) as north:
         north.coal_mw()

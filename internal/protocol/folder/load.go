@@ -84,10 +84,10 @@ func (l *Load) Consider(part Part) (bool, error) {
 	if !l.Concerns(part.Path) {
 		return false, nil
 	}
-	isKnown := func(digest Digest) bool { return part.Unmeasured != nil && bytes.Equal(part.Unmeasured, digest) }
-	isNew := !bytes.Equal(part.Source, part.InForce)
-	if isKnown(part.Source) || isKnown(l.own(part).GetResult()) || isNew && isKnown(l.latest.Parts[part.Path].GetResult()) {
-		part.InForce = part.Unmeasured
+	for _, known := range []Digest{part.Source, l.own(part).GetResult(), l.latest.Parts[part.Path].GetResult()} {
+		if part.Unmeasured != nil && bytes.Equal(part.Unmeasured, known) {
+			part.InForce = part.Unmeasured
+		}
 	}
 	l.parts[part.Path] = part
 	verdict := l.verdict(part)

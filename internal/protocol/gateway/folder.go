@@ -88,9 +88,7 @@ func (f *folderChange) considerFile(ctx context.Context, s store.Store, compress
 	if err != nil {
 		return err
 	}
-	if f.results[f.file] = digestOf(withoutMeasurements(next.file), recorded); f.results[f.file] == nil {
-		f.results[f.file] = digestOf(next.file, recorded)
-	}
+	f.results[f.file] = digestOf(next.file, recorded)
 	contents[string(f.results[f.file])] = next.file
 	if !bytes.Equal(next.file, held.file) {
 		f.change.Put = append(f.change.Put, next.entries...)
