@@ -41,3 +41,14 @@ Until then, a reader sees the period that was chosen at submission.
 −40 MW, without a warning. It is now refused if the latest version has a closed period that may differ from N's, unless `--from-period`
 says what to keep. Comparing the flows would refuse less often, but would miss a change to an area's plan. Taking those periods from the
 latest version would give a run two pasts.
+
+## A day-ahead run alone
+
+With a horizon of 48 hours, a lone day-ahead run at 23:00 and a gate closure of 90 minutes, every slot committed and yet each day's first
+hour was never scheduled. Such a timetable is now rejected when it is set. Slots do not repeat the check, since a missed slot would lose
+the whole day. With intraday slots, closures of 90 minutes and 13 hours left nothing unscheduled over two days in the simulator.
+
+## What beginning again costs
+
+In the simulator a negotiation of 54 minutes took 105 with quarter-hours. On three replicas and busy cores, one of about 10 s took 59 s with
+periods of 4 s. An attempt without an agreement hands nothing to the next, which is known issue H1008.

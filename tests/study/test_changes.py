@@ -109,3 +109,11 @@ def test_an_own_engines_file_is_asked_how_its_searches_end(solver):
     assert '"always_finishes": true' in remark
     for file in ({"solver": solver, "always_finishes": False}, {"solver": "pypsa"}):
         assert remarks_on("a.json", file) == []
+
+
+def test_a_networks_measurement_is_no_series():
+    def network(mw):
+        return {"solver": "pypsa", "generators": {"coal": {"measured": {"on": 1, "mw": mw}}}}
+
+    said = Comparison(network(100), network(200), HOUR, periods=24).lines()
+    assert said == ["These have changed: generators.coal.measured.mw."]

@@ -40,12 +40,15 @@ var errSlotInDoubt = errors.New("a slot is opening just now, and the replicas' c
 // SetTimetable replaces the timetable for the slots that have yet to open. Nil stops it. If the
 // timetable has run ahead of the time, setting it opens those slots again.
 func (d Frontend) SetTimetable(ctx context.Context, message *pb.Timetable) error {
+	var t timetable.Timetable
+	var h publish.Horizon
 	if message != nil {
 		grid, _, err := d.gridFor(ctx, &pb.SubmitRunRequest{})
 		if err != nil {
 			return err
 		}
-		if err := timetable.From(message).Check(publish.HorizonOf(grid, nil)); err != nil {
+		t, h = timetable.From(message), publish.HorizonOf(grid, nil)
+		if err := t.Check(h); err != nil {
 			return machine.InputErrorf("timetable: %w", err)
 		}
 		if err := checkImprovement(message.Improvement); err != nil {
@@ -61,6 +64,9 @@ func (d Frontend) SetTimetable(ctx context.Context, message *pb.Timetable) error
 		now := confirmed.Earliest
 		if err != nil || proto.Equal(read.GetTimetable(), message) && !publish.RanAhead(read, now) {
 			return err
+		}
+		if err := t.CheckGateClosure(h, now); err != nil {
+			return machine.InputErrorf("timetable: %w", err)
 		}
 		var set bool
 		switch {

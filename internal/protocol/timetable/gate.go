@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 	_ "time/tzdata" // for machines that have no database of time zones
+
+	"tieline/internal/protocol/publish"
 )
 
 // The gate is the moment at which a day-ahead run closes. It is the only part of a timetable that
@@ -65,4 +67,21 @@ func whenClocksShow(reading time.Time, zone *time.Location) time.Time {
 		return reading.Add(-after)
 	}
 	return reading.Add(-before)
+}
+
+// CheckGateClosure checks, for a year from a time, that each day-ahead run can still plan the first period that the one
+// before it has left. Intraday slots would roll the horizon in time by themselves.
+func (t Timetable) CheckGateClosure(h publish.Horizon, from time.Time) error {
+	if t.intradayEvery != 0 || h.GateClosure == 0 {
+		return nil
+	}
+	for range 366 {
+		last, next := t.gatesAround(from)
+		if left := floor(last, t.day).Add(time.Duration(h.Periods) * h.Period).Sub(next); left < h.GateClosure {
+			return fmt.Errorf("day_ahead_closes: is only %v before the horizon ends, so with a gate closure of %v some periods would never "+
+				"be planned: make it earlier, add intraday runs, or lengthen the horizon", left, h.GateClosure)
+		}
+		from = next
+	}
+	return nil
 }

@@ -276,3 +276,32 @@ func TestASlotKeepsThePeriodsThatCloseByItsDeadline(t *testing.T) {
 		}
 	}
 }
+
+// A horizon of two days ends at midnight, an hour after this deadline.
+func TestALoneDayAheadRunMustBeDueBeforeTheNextDaysGateCloses(t *testing.T) {
+	for closure, fits := range map[time.Duration]bool{time.Hour: true, 61 * time.Minute: false} {
+		s := newStory(t, 1)
+		s.loadPeriods(48, time.Hour, closure)
+		lone := &pb.Timetable{DayAheadCloses: durationpb.New(23 * time.Hour), DayAheadTakes: durationpb.New(time.Hour)}
+		var err error
+		s.do(func() { err = s.frontend(&process{}).SetTimetable(ctx, lone) })
+		if fits != (err == nil) || !fits && !strings.Contains(err.Error(), "gate closure") {
+			t.Errorf("a gate closure of %v gave %v", closure, err)
+		}
+		s.do(func() { s.setTimetable(nil) })
+	}
+}
+
+// The negotiation takes 54 minutes, as the run that names its first period shows.
+func TestARunThatTakesSeveralPeriodsLosesAtMostTwoOfThem(t *testing.T) {
+	s := newPools(t, 5, 2, 10*ms)
+	s.loadPeriods(24, 15*time.Minute, 0)
+	stated := from(dawn, s.slowPlain(9*time.Minute, time.Hour))
+	stated.RewritePast = true
+	s.wantCommitted(s.submit(stated), 1)
+	if run := s.await(s.submit(s.slowPlain(9*time.Minute, 90*time.Minute))); run.Refusal != pb.Run_REFUSAL_DEADLINE {
+		t.Fatalf("known issue H1008 is gone, if this is version 2: %v", run)
+	}
+	t.Skip("known issue H1008: A run by hand that takes several periods begins again at each gate that it misses, " +
+		"and so can need twice as long or more. Give it a longer deadline, or a `--from-period` that will still be open.")
+}

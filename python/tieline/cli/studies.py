@@ -265,7 +265,7 @@ def check(
     from tieline.reference.audit import audit, last_corrected_period
     from tieline.reference.outages import noted_outages
     from tieline.reference.prices import wrong_prices
-    from tieline.study import AreaFile, load_study, read_result
+    from tieline.study import AreaFile, InputError, load_study, read_result
 
     if from_period and base is None:
         raise BadRequestError("--from-period: needs --base")
@@ -276,12 +276,23 @@ def check(
         raise BadRequestError(f"--prices: {result / 'schedule.json'} has no end_prices")
     unjudged: list[str] = []
     also = partial(wrong_prices, unjudged=unjudged) if prices else None
-    verdict = audit(loaded, found, from_period, earlier, also=also, outages=noted_outages(found))
-    if verdict.violations and (first := last_corrected_period(loaded, found)) > from_period:
-        raise BadRequestError(
-            f"{result}: begins period {first} from a measurement or a late outage, and cannot be "
-            f"judged from before that: give --from-period {first} or the run's own, with --base"
-        )
+
+    def ask_for_options(problem: str = "") -> None:
+        if (first := last_corrected_period(loaded, found)) > from_period:
+            raise BadRequestError(
+                f"{problem}{result}: begins period {first} from a measurement or a late outage, "
+                f"and cannot be judged from before that: give --from-period {first} or the run's "
+                "own, with --base"
+            )
+
+    outages = noted_outages(found)
+    try:
+        verdict = audit(loaded, found, from_period, earlier, also=also, outages=outages)
+    except InputError as error:  # A measured file need not have the kept periods.
+        ask_for_options(f"{error}\n")
+        raise
+    if verdict.violations:
+        ask_for_options()
     if verdict.corrected and not as_json:
         print(f"The plans began from the real state of {', '.join(verdict.corrected)}.")
     if verdict.outages and not as_json:

@@ -8,6 +8,7 @@ from typing import Any
 
 from tieline.common.known_fields import COMMENT_PREFIX
 from tieline.study.errors import FieldError
+from tieline.study.measurements import MEASURED
 from tieline.study.usual_values import Path
 
 # For each kind of item in a pglib-uc file, its series and their defaults. None stands for one that
@@ -58,7 +59,8 @@ def series_of(document: dict[str, Any]) -> dict[Path, Any]:
 def _numbers(part: object, path: Path) -> Iterator[tuple[Path, Any]]:
     if isinstance(part, dict):
         for key, inner in part.items():
-            yield from () if key.startswith(COMMENT_PREFIX) else _numbers(inner, (*path, key))
+            if not (key.startswith(COMMENT_PREFIX) or (key == MEASURED and len(path) == 2)):
+                yield from _numbers(inner, (*path, key))
     elif isinstance(part, list):
         if part and {*map(type, part)} <= {int, float, type(None)}:
             yield path, part

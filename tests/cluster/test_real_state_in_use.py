@@ -1,0 +1,102 @@
+"""Where outages and measurements meet scenarios, adoptions, checks and the clock.
+
+The coal unit is that of test_real_state.py, and each expected output follows from its limits.
+"""
+
+import json
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from tests.cluster.rig import NORTH, tieline, write_json
+from tests.cluster.test_real_state import FORMATS, STOPPED, North, hour, measured
+
+AFTER_A_TRIP_AT_2 = [300, 300, 0, 0, 0, 100, 200, 300]
+
+
+def coal_mw(result):
+    plan = json.loads((result / f"dispatch/{NORTH}.json").read_bytes())
+    mw = plan["series"]["generators/coal/p"] if "series" in plan else plan["thermal"]["coal"]["mw"]
+    return [round(each) for each in mw]
+
+
+def with_scenario(folder, patch):
+    north = North(folder)
+    write_json(north.rig.study / f"scenarios/other/areas/{NORTH}.json", patch)
+    return north
+
+
+def test_a_unit_that_is_measured_soon_after_it_stopped_has_its_whole_rest(tmp_path):
+    """Three hours after 01:20, the next period begins at 05:00."""
+    stopped = {"at": "2090-01-01T01:25Z", "on": 0, "since": "2090-01-01T01:20Z"}
+    with North(tmp_path).running() as north:
+        north.coal_mw()
+        north.patch_coal({"measured": stopped}).json()
+        assert north.coal_mw(first=2) == AFTER_A_TRIP_AT_2
+
+
+def test_a_unit_that_is_repaired_within_the_period_has_still_tripped(tmp_path):
+    """It is off for the present hour and two more. Another may begin while the test runs."""
+    start = datetime.now(UTC).replace(minute=0, second=0, microsecond=0) - timedelta(hours=1)
+    with North(tmp_path).running() as north:
+        grid = json.loads((path := north.rig.study / "grid.json").read_bytes())
+        write_json(path, grid | {"start": start.isoformat()})
+        write_json(north.rig.study / f"areas/{NORTH}.json", north.file(start=start.isoformat()))
+        north.rig("load", "--json").json()
+        north.rig.run().json()
+        for options in (), ("--over",):
+            north.rig("outage", "coal", "--area", NORTH, *options, "--json").json()
+            run = north.rig.run("--out", out := north.rig.new_result()).json()
+        assert coal_mw(out)[run["from_period"]] == 0
+
+
+def test_the_next_run_without_a_scenario_undoes_its_measurement(tmp_path):
+    patch = {"thermal_generators": {"coal": measured(2, 0, 2)}}
+    with with_scenario(tmp_path, patch).running() as north:
+        north.coal_mw()
+        options = "--scenario", "other", "--from-period", 2
+        north.rig.run(*options, "--out", out := north.rig.new_result()).json()
+        assert coal_mw(out) == AFTER_A_TRIP_AT_2
+        assert north.coal_mw(first=2) == [300] * 8
+
+
+@pytest.mark.parametrize(
+    ("in_file", "in_patch", "first"),
+    [({"initial_state": "measured"}, {}, 0), ({}, {"initial_state": "measured"}, 1)],
+)
+def test_a_scenario_may_measure_by_its_initial_state(tmp_path, in_file, in_patch, first):
+    patch = {"thermal_generators": {"coal": STOPPED}} | in_patch
+    with with_scenario(tmp_path, patch).running(**in_file) as north:
+        north.coal_mw()
+        options = "--what-if", "--scenario", "other", "--from-period", first
+        north.rig.run(*options, "--out", out := north.rig.new_result()).json()
+        assert coal_mw(out)[1:4] == [0, 100, 200]
+
+
+def test_check_names_its_options_for_a_file_that_begins_with_the_open_periods(tmp_path):
+    with North(tmp_path).running() as north:
+        north.coal_mw()
+        today = north.file(STOPPED, start=hour(2), initial_state="measured")
+        write_json(north.rig.study / f"areas/{NORTH}.json", today)
+        north.rig("load", "--json").json()
+        before, _ = north.result, north.coal_mw(first=2)
+        check = "check", north.rig.study, north.result
+        assert tieline(*check, "--base", before, "--from-period", 2, "--json").json()["valid"]
+        tieline(*check).assert_bad_input("--from-period", "--base")
+
+
+@FORMATS
+@pytest.mark.xfail(
+    strict=True,
+    reason="known issue W1006: `adopt --from-period` ignores a measurement that is later than the "
+    "first period that it could change by default. Check the plan before you follow it.",
+)
+def test_an_adopted_plan_continues_from_a_measurement(tmp_path, form):
+    stated = {"shedding": {}} if form == "pypsa" else {}
+    with North(tmp_path, form).running(standing_vote=True, **stated) as north:
+        north.coal_mw()
+        with north.rig.paused("coordinator-0"):
+            north.patch_coal(measured(2, 0, 2)).json()
+            options = "--area", NORTH, "--from-period", 2, "--json"
+            north.rig("adopt", *options, "--out", out := north.rig.new_result()).json()
+        assert coal_mw(out) == AFTER_A_TRIP_AT_2
