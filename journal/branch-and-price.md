@@ -71,7 +71,7 @@ Scouting and consulting are kept. They still serve every study that is not tiny,
 ## Two small bugs
 
 **Multipliers that were "not finite" (H731).** An engine that was short by less than the validator's tolerance reported no shortfall, but quoted its price. The cap on multipliers applied only while
-an area was short, so they tripled in each round until they passed 1e18. They now stop at 1e15 in any case.
+an area was short, so they tripled in each round until they passed 1e18. They now stop at 1e16 in any case.
 
 **An end's first step ([B57](bugs/b57-an-ends-first-step.md)).** On a tie with a ramp limit of 0, the ends were published 0.17 MW apart, and no later plan could keep the ramp from both. An agreement now needs each end within one ramp
 of the schedule. What is left takes a limit or a ramp that is tightened afterwards.

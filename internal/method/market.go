@@ -149,7 +149,7 @@ func (m *market) clearWithin(accuracy *coupling.Accuracy) {
 // mostPrices, in typical prices, is where multipliers stop while an area is short. An area prices its shortfall above those that it is
 // sent, so they would otherwise grow until its honest answer looked like a faulty one. A shortfall that is within the validator's
 // tolerance is priced too, but not reported. So they stop at largestMultiplier in any case.
-const mostPrices, largestMultiplier = 1e9, largestNumber / 1e3
+const mostPrices, largestMultiplier = 1e9, largestNumber / 100
 
 func (m *market) capped(multipliers table.Table) table.Table {
 	most := float64(largestMultiplier)
