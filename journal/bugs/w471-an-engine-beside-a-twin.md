@@ -1,6 +1,6 @@
 # W471: an engine beside a twin sheds far more load than it must
 
-**State:** fixed by [branch and price](../branch-and-price.md).
+**State:** open. With [branch and price](../branch-and-price.md) its study still costs 1,277,484.
 
 **Found by** an independent test of [scouting](../scouting.md), on a busy cluster.
 

@@ -89,7 +89,11 @@ PATCHES = {
         "network": {"generator_bus": {f"{NAME}-lumpy": f"{NAME}-town"}},
     },
     # A tiny area's gap is closed by alternatives. With more units, the areas trade in turns.
-    "proof": {"thermal_generators": _PARTLY_LOADED},
+    # The cheapest plan stops at a step in the north's costs, and may state the next unit's price.
+    "proof": {
+        "thermal_generators": _PARTLY_LOADED | {f"{NAME}-next": unit_document(0, 5, 80)},
+        "network": {"generator_bus": {f"{NAME}-next": f"{NAME}-plant"}},
+    },
     "wide-gap": {
         "thermal_generators": _PARTLY_LOADED | dict.fromkeys(_SPARES, unit_document(0, 1, 19)),
         "network": {"generator_bus": dict.fromkeys(_SPARES, f"{NAME}-plant")},
