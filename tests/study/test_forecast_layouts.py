@@ -180,6 +180,10 @@ def july(title, header="time,demand"):
         "Timezone: +00:00",
         "Offset -05:00",
         "No daylight saving",
+        "Pacific",
+        "Load forecast (CENTRAL)",
+        "Hours in London",
+        "zulu",
     ],
 )
 def test_a_title_that_speaks_of_times_needs_the_zone_in_the_header(title):
@@ -202,6 +206,10 @@ def test_a_title_that_speaks_of_times_needs_the_zone_in_the_header(title):
         "Load in % of peak",
         "Unit: GJ",
         "Energy per quarter-hour",
+        "kVA",
+        "Load (MVA)",
+        "Load in GJ",
+        "in tens of MW",
     ],
 )
 def test_a_title_that_speaks_of_units_needs_the_unit_in_the_header(title):
@@ -225,6 +233,8 @@ def test_a_title_that_speaks_of_ends_needs_a_header_that_speaks_of_starts(title)
         "NET LOAD FORECAST (DRAFT)",
         "Real-time time series, in megawatts",
         "All times are local",
+        "Eastern",
+        "Load at 380 kV",
         "Time zone: America/New_York",
         "Times are in EDT. Unit: MW",
         "Unit commitment with a farm of 100 MW, at 50% confidence",
@@ -236,6 +246,26 @@ def test_a_title_that_speaks_of_ends_needs_a_header_that_speaks_of_starts(title)
 )
 def test_a_harmless_title_is_read(title):
     assert july(title) == {13: 1}
+
+
+def test_a_zones_short_name_is_held_against_the_zone_given():
+    text = "{}\ntime,demand\n2030-07-15 09:00,1"
+    with pytest.raises(InputError, match=r"line 1.*Eastern.*Berlin"):
+        hours_set(text.format("Eastern"), "2030-07-15")
+    assert hours_set(text.format("Paris"), "2030-07-15") == {7: 1}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="known issue W1020: A forecast's title that gives its zone or unit in words that "
+    "Tieline does not know is skipped as harmless. State both in the header, as in "
+    "`time (UTC),demand [MW]`.",
+)
+@pytest.mark.parametrize("title", ["Horário de Brasília", "負荷 (万キロワット)"])
+def test_a_title_in_unknown_words_is_not_taken_for_a_harmless_one(title):
+    with pytest.raises(InputError, match="line 1"):
+        july(title)
 
 
 @pytest.mark.parametrize("zone", [BERLIN, None])

@@ -8,8 +8,6 @@ from typing import NamedTuple
 from tieline.study.forecast.numbers import Place
 from tieline.study.forecast.written_times import DAY, HOUR, Written, fault
 
-_TICK = timedelta(microseconds=1)
-
 
 class Span(NamedTuple):
     """In UTC. Without an end, it lasts for one period."""
@@ -81,7 +79,7 @@ def _stated_end(
     is_repeated = len(_instants(shown, zone)) > 1
     for end in (until, until + DAY) if may_pass_midnight else (until,):
         instants = _instants(end, zone)
-        reached = [instant + _TICK for instant in _instants(end - _TICK, zone)]
+        reached = [instant + end.resolution for instant in _instants(end - end.resolution, zone)]
         if is_repeated or not instants:
             instants += reached
         elif len(instants) > 1 and len(reached) > 1:
@@ -106,7 +104,7 @@ def _end_after(
     ends, with_its_day = ends | {begins + length}, set()
     for zone in filter(None, zones):
         # A row may begin as the clocks change, and so at two times.
-        for at in (begins.astimezone(zone), (begins - _TICK).astimezone(zone) + _TICK):
+        for at in ((begins - tick).astimezone(zone) + tick for tick in (0 * DAY, DAY.resolution)):
             ends.add(end := (at + length).astimezone(UTC))
             if at.time() == time() and not length % DAY:
                 with_its_day.add(end)

@@ -20,7 +20,6 @@ _PLAIN = re.compile(
 )
 ZONE = re.compile(r"(?i:(?:utc|gmt) ?([-+])(\d\d?)(?::?(\d\d))?)|[A-Z][A-Za-z]+(?:/[A-Z][\w+-]*)+")
 _ABBREVIATION = re.compile(r"[CEW]ES?T|MES?Z|[A-Z]{1,2}[SD]T")
-_IN_ENGLISH = {"MEZ": "CET", "MESZ": "CEST"}
 
 
 class TimeHeader(NamedTuple):
@@ -45,7 +44,7 @@ class TimeHeader(NamedTuple):
             if word.upper() in ("UTC", "GMT", "Z"):
                 zones.add(UTC)
             elif _ABBREVIATION.fullmatch(word.upper()):
-                abbreviations.add(_IN_ENGLISH.get(word.upper(), word.upper()))
+                abbreviations.add(re.sub("ME(S?)Z", r"CE\1T", word.upper()))  # in English
             elif not _PLAIN.fullmatch(word.casefold()[:50]):
                 advice = "give the time at which each row begins, as `time` or `time (UTC)`"
                 raise FieldError(f"{word!r} is not understood: {advice}", f"column {name}")

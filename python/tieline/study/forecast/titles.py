@@ -7,6 +7,7 @@ just repeat how the table is read, the header has to settle the matter.
 import re
 from collections.abc import Mapping, Sequence
 from datetime import datetime, tzinfo
+from zoneinfo import available_timezones
 
 from tieline.study.errors import FieldError
 from tieline.study.forecast.columns import Names, unit_of
@@ -29,9 +30,11 @@ _NAMED_ZONE = re.compile(
     rf"({ZONE.pattern}|(?!NET)[A-Z]{{2}}T|(?:[CE]E|A[ECKW]|NZ)[SD]T|MES?Z|(?i:utc|gmt|[ce]es?t|local))\b"
     r"(?i: times?\b)?"
 )
+_KEYS = filter(re.compile("(US|Canada|Europe|Etc)/[A-Z][a-z]+$").match, available_timezones())
+_ZONE_OF = {key.split("/")[1].lower(): key for key in sorted(_KEYS)}  # as people say `Eastern`
 _TIMES = re.compile(
     r"(?<!real.)\btime(?!.?series|:? \d\d)|zeit(?:en|zone)?\b|daylight"
-    r"|\b(?:heure|hora|ora|tijd|tid|czas|tz|zulu)\b|(?<!\d )(?<!\d)[-+]\d\d:\d\d",
+    r"|\b(?:heure|hora|ora|tijd|tid|czas|tz)\b|(?<!\d )(?<!\d)[-+]\d\d:\d\d",
     re.I,
 )
 _ENDS = re.compile(
@@ -41,7 +44,7 @@ _ENDS = re.compile(
 )
 # Unlike the units in `a farm of 100 MW` and `EUR/MWh`, and the week in `KW 5`
 _UNITS = re.compile(
-    r"(?<![\d/] )(?<![\d/])(?<!per )(?:\b(?!(?-i:KW)\W?\d)[kmgt]wh?\b(?!/)|\b\w*watt|%)"
+    r"(?<![\d/] )(?<![\d/])(?<!per )(?:\b(?!(?-i:KW)\W?\d)[kmgt][wvj][ahr]*\b(?!/)|\b\w*watt|%)"
     r"|\bp\.?u\b|per.?(?:unit|cent)|thousand|tausend|(?:\b(?:in|x|units of)|[*\u00d7(\[]) ?"
     r"1[0,.]*0\b|\b(?:units?|einheit|scale|factor) ?[:=]|energy per",
     re.I,
@@ -68,7 +71,7 @@ def check_units(notes: Mapping[int, str], columns: Mapping[str, Path]) -> None:
     """`columns` are those whose own names have no unit."""
     own = "|".join(_OWN_UNIT[unit_of(path)] for path in columns.values())
     for line, text in notes.items() if columns else ():
-        if _UNITS.search(re.sub(rf"(?i)(\bunits?\W*)?\b(?:{own})\b", " ", text)):
+        if _UNITS.search(re.sub(rf"(?i)(\bunits?\W*|(?<!of ))\b(?:{own})\b", " ", text)):
             column, path = max(columns.items(), key=lambda item: unit_of(item[1]))
             header = f"name the unit in the header, as in `{column} [{unit_of(path)}]`"
             advice = header if unit_of(path) else "remove this line"
@@ -85,6 +88,7 @@ def check_zone(notes: Mapping[int, str], zone: tzinfo | None, local: Sequence[da
     """`local` has the times for which only --zone has said that they are in `zone`."""
     for line, text in notes.items() if local else ():
         rest = _TIME_OF_ISSUE.sub("", re.sub("_(?=(?i:utc|gmt|cet))", " ", text))
+        rest = re.sub(r"[\w/]+", lambda word: _ZONE_OF.get(word[0].lower(), word[0]), rest)
         named = [found[1] for found in _NAMED_ZONE.finditer(rest)]
         is_other = any("/" not in name and not is_time_name(name) for name in named)
         said = TimeHeader.read(" ".join(filter(is_time_name, named)))

@@ -25,7 +25,6 @@ _MOMENT = f"{_DAY}{_CLOCK}{_OFFSET}"
 _PREFERRING_OFFSET = re.compile(f"{_MOMENT}(?:{_UNTIL}{_MOMENT})?", re.I)
 _WITH_END = re.compile(f"{_DAY}{_CLOCK}(){_UNTIL}{_MOMENT}", re.I)
 _DASHED = re.compile(rf"({_DATE})(T|,? +)(\d\d?):(\d\d)( ?)-(\d\d)(?::(\d\d))?", re.I)
-_DATE_ALONE = re.compile(_DATE, re.I)
 
 _PLAIN = "%Y %m %d", "%d %b %Y", "%d %b %y", "%d %B %Y", "%b %d %Y", "%B %d %Y"
 _ORDERED = {"dmy": ("%d %m %Y", "%d %m %y"), "mdy": ("%m %d %Y", "%m %d %y")}
@@ -44,7 +43,7 @@ def parts_of(text: str) -> set[str]:
     text = " ".join(text.split())  # Some programs put a no-break space into a time.
     if found := _PREFERRING_OFFSET.fullmatch(text):
         return {"date", "clock"} if found[1] else {"clock"}
-    return {"date"} if _DATE_ALONE.fullmatch(text) else set()
+    return {"date"} if re.fullmatch(_DATE, text, re.I) else set()
 
 
 def read_offset(text: str) -> timezone:
