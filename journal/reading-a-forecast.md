@@ -69,3 +69,12 @@ in 240 other ways, and none was misread. The reader had 1,108 lines before, and 
 
 A forecast in GW turned a tie round without a word (B711). A rule on the changed periods alone would reject an honest spike in one hour, and one on whole days alone would miss
 three hours in GW. So a day's total counts from tenfold, and the changed periods' from 300 to 3,000 times. A file whose demand was 0 has no scale to slip from.
+
+## Titles again: what no rule can settle
+
+`Eastern`, `kVA`, `MVA` and `in tens of MW` were still skipped. Only two rules leave no silent case: to skip no title, or to allow only known
+words. Both reject `North report`, and a harmless title has to be read. `Eastern` is itself a zone in one file and a region in the next.
+So the rule stayed, and its lists became shapes. A word that ends a zone's name under `US`, `Canada`, `Europe` or `Etc` in the tz database is held against
+`--zone`. The whole database would have rejected `North`, `West`, `Easter` and `Christmas`. A unit is any prefix before `W`, `V` or `J`, and the series' own unit
+excuses nothing after `of`. The price is that `Central forecast` needs a zone in its header. A title in another language is still skipped (W1020).
+The reader still has 1,108 lines.

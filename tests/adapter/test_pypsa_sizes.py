@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from tieline.adapter.pypsa import write_area
 from tieline.area.validator import validate
+from tieline.solvers.problem import InfeasibleAreaError
 
 from tests.adapter.price_taker import PERIODS, by_built_in_solver, by_own_model, inputs
 from tests.adapter.test_pypsa_attributes import network, optimum
@@ -73,6 +74,19 @@ def source(n, mwh):
 def test_an_infinite_capacity_has_room_for_whatever_the_network_has(solve, add, mwh, tmp_path):
     add(n := network(), mwh)
     assert cost(written(n, tmp_path), solve) == pytest.approx(optimum(n), rel=1e-5)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=InfeasibleAreaError,
+    reason="known issue H1022: An infinite PyPSA capacity is written as a large number, so a patch "
+    "that needs more has the run refused. Raise the capacity in that patch too.",
+)
+def test_an_infinite_store_has_room_for_what_a_patch_adds(tmp_path):
+    fuel(n := network(), 1e3)
+    file = written(n, tmp_path)
+    file["stores"]["fuel"]["e_initial"] = n.stores.loc["fuel", "e_initial"] = 1e9
+    assert cost(file, by_built_in_solver) == pytest.approx(optimum(n), rel=1e-5)
 
 
 def with_budget(carrier):

@@ -46,6 +46,7 @@ def read(file, patch=None):
         (ON | {"at": SEVEN, "since": NINE}, "since: must not be after `at`"),
         (ON | {"since": 3}, "since: must be a period if `at` is"),
         ({"at": NINE, "on": 1}, "since: is missing"),
+        ({"at": NINE, "on": 1, "since": SEVEN}, "mw: is missing"),
         (ON | {"MW": 1}, "MW: is an unknown field"),
     ],
 )
@@ -128,6 +129,7 @@ def test_a_table_has_units_and_stores():
         ("unit,at,on\ncoal,1,maybe", "line 2, on: 'maybe' is neither 0 nor 1"),
         ("unit,at,on\ncoal,,1", "line 2, at: is missing"),
         ("unit,at,on\ncoal,2030-01-31 09:00,1", "has no zone"),
+        ("unit,at,level_mwh\nlake,47514,7", "line 2, at: .*format the column as dates"),
         ("unit,at,on,kw\ncoal,1,1,5", "column kw: is none of"),
         ("All in kW\nunit,at,on\ncoal,1,1", "line 1: must be the header"),
         ("unit,at,on\n", "has no measurements"),

@@ -44,6 +44,8 @@ class UnitMeasurement(Model):
 
     @model_validator(mode="after")
     def _check(self) -> Self:
+        if self.on and "mw" not in self.model_fields_set:
+            raise FieldError("is missing, and a unit that is on needs it", "mw")
         if type(self.since) is not type(self.at):
             raise FieldError("must be a period if `at` is, and a time if that is", "since")
         if self.since > self.at:  # type: ignore[operator]

@@ -22,6 +22,7 @@ from tieline.study.times import time_text
 _UNIT, _TIMES, _NUMBERS = "unit", ("at", "since"), ("mw", "level_mwh")
 _COLUMNS = _UNIT, "at", "on", "mw", "since", "level_mwh"
 _FLAGS = {"1": 1, "true": 1, "on": 1, "yes": 1, "0": 0, "false": 0, "off": 0, "no": 0}
+_PERIOD = re.compile(r"-\d{1,6}|\d{1,4}")  # Five digits are a spreadsheet's number for a date.
 
 
 def _field(column: str) -> str:
@@ -102,7 +103,7 @@ def _values(
         if values[at] is None:
             raise FieldError(f"{cell!r} is neither 0 nor 1", str(at))
     times = of(*_TIMES)
-    periods = {at: int(cell) for at, cell in times.items() if re.fullmatch(r"-?\d{1,6}", cell)}
+    periods = {at: int(cell) for at, cell in times.items() if _PERIOD.fullmatch(cell)}
     start = horizon_start() if periods else None
     values |= {at: time_text(start + n * period) if start else n for at, n in periods.items()}
     times = {at: cell for at, cell in times.items() if at not in periods}

@@ -33,6 +33,9 @@ def is_gap_after(plan: Plan, file: AreaFile | OwnFile, brief: Brief) -> bool:
     """Whether there is one, at whose end the file does not say how the area stands."""
     ended_ms = unix_ms(plan.start) + brief.periods * brief.period_ms
     says_how = unix_ms(file.start) > ended_ms and file.initial_state != "planned"
+    if isinstance(file, OwnFile) and file.solver == "model-file":
+        # One that begins with the first open period leaves to the plan whatever it does not fix.
+        says_how &= unix_ms(file.start) != brief.start_unix_ms + brief.from_period * brief.period_ms
     is_between = ended_ms < brief.start_unix_ms and not says_how
     return bool(plan.start and plan.initial and is_between and not brief.rolled)
 

@@ -51,8 +51,8 @@ def check_own_levels_known(name: str, file: OwnFile, brief: Brief, *, has_past: 
     """
     is_lost = not has_past and has_scheduled_past(brief)
     known_at = deepcopy(brief)
-    if has_past:  # From the horizon's start on, its series are held.
-        known_at.from_period = 0
+    if has_past and unix_ms(file.start) < _opens_ms(brief):
+        known_at.from_period = 0  # From the horizon's start on, its series are held.
     if not (has_past or is_lost or brief.from_period) or unix_ms(file.start) == _opens_ms(known_at):
         return
     source = f"areas/{name}.json"

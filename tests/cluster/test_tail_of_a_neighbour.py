@@ -1,0 +1,32 @@
+"""The flows of a standing vote's tail have to suit the neighbour that stays, too."""
+
+import pytest
+
+from tests.catalogue.handmade import unit_document
+from tests.cluster.rig import Rig, write_json
+
+RISING = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue H1021: A roll without an absent area is refused if a neighbour cannot meet "
+    "the tail's flows, which differ from the day before and which it was never asked about. Roll "
+    "when the area is back.",
+)
+
+
+@pytest.mark.parametrize("first_mw", [20, pytest.param(0, marks=RISING)])
+def test_a_day_that_repeats_can_be_rolled_to_without_an_area(tmp_path, first_mw):
+    """Both areas could follow the first day's flows again, which are the town's demand."""
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    rig.study, day = tmp_path / "own", {"time_periods": 8, "reserves": 0}
+    plant = {"demand": 100, "thermal_generators": {"g": unit_document(0, 500, 20)}}
+    town = {"demand": [first_mw, *[20] * 7], "thermal_generators": {"g": unit_document(0, 40, 90)}}
+    write_json(rig.study / "areas/a.json", day | plant | {"standing_vote": True})
+    write_json(rig.study / "areas/b.json", day | town)
+    grid = {"start": "2090-01-01T00:00Z", "periods": 8, "period_minutes": 180, "areas": ["a", "b"]}
+    ties = {"t": {"from": "a", "to": "b", "limit_mw": 100}}
+    write_json(rig.study / "grid.json", grid | {"ties": ties})
+    with rig.running():
+        rig.run().json()
+        rig.kill("a-gateway-0")
+        assert rig.run("--allow-hold", "--start", "2090-01-02T00:00Z").json()["absent"] == ["a"]
