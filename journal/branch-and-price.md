@@ -31,6 +31,7 @@ Rounds are summed over 16 of the harder quick studies. The figures are single ru
 | Splitting a node sooner (roughness 2 for 0.5) | 5,446 to 5,987. |
 | Strong branching on the known columns | 4,385 to 4,588. Not kept. |
 | A soft premium for candidates, remembered holes, and following a slow area | 4,385 to 4,206. Beside a black box, 2 of 53 studies over 5% too dear became 0 of 55, on the same seeds. One study had met the same hole of 4 MW in 25 nodes, at 40 s each. Their gains were not measured apart. |
+| A split wherever a plan missed under the soft premium | Where the columns hardly differed, the same node was split 165 times in a row. The columns must now differ by half the miss. |
 | The premium left out of an answer's change | A change of -9,000 was offset by the premium, and its last digit kept nodes open. |
 | Bids on exports for an engine's draw | Falling prices cannot state losses on both sides of zero: a bound of 27,180 at the optimum. The engine now gets ties without losses. |
 | An ordinary attempt in turn with the proof, and bids without width | Neither mended the next case. Not kept. |
@@ -39,7 +40,7 @@ Rounds are summed over 16 of the harder quick studies. The figures are single ru
 ## Unseen seeds
 
 Seeds 700000 to about 700183 of the trial `costs`, a third of them scarce, were rehearsed once each, with rounded changes and six workers. That is 183 studies, and not the 1,000 that the targets ask for.
-The limit of six units and the grain of a kW were added afterwards. The first column of figures is for 55 studies from seed 400000.
+The limit of six units, the grain of a kW and the rule against that chain of splits were added afterwards. The first column of figures is for 55 studies from seed 400000.
 
 | | Before | Now | Target |
 |---|---|---|---|
@@ -63,7 +64,7 @@ Scouting and consulting are kept. They still serve every study that is not tiny,
 
 ## What is left
 
-- A black box at 40 s a call is often not searched in time. Seed 7161 is 20% too dear, and 7302, which used to be refused, sheds 233 MW needlessly. Both are flagged.
+- A black box at 40 s a call is often not searched in time. Seed 7161 is 10% too dear, and flagged. Seed 7302 is still refused. Small changes to the search moved it between 0.5% too dear, three times the least and a refusal.
 - [W471](bugs/w471-an-engine-beside-a-twin.md) still costs twice the least.
 - An engine that proves nothing can make the tree leave out the optimum. Its runs keep `wide_gap`.
 - Longer horizons get no proof. Among them are a day with five units and five ties with reactances that has no schedule after 30 s (H711), and [H582](bugs/h582-small-shortage-in-a-loop.md).

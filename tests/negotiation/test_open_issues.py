@@ -20,8 +20,8 @@ def known_issue(reason):
 
 @known_issue(
     "known issue W920: Beside a black box at 40 s a call, a tiny study may not be searched in time,"
-    " and can then shed load needlessly or be far too dear, with `wide_gap` set. Give that area a"
-    " twin, more workers or a later deadline."
+    " and can then be refused, or shed load needlessly or be far too dear, with `wide_gap` set."
+    " Give that area a twin, more workers or a later deadline."
 )
 def test_a_tiny_study_beside_a_slow_black_box_is_nearly_the_cheapest(tmp_path, negotiator):
     assert dict(cost_trial(7161, tmp_path, negotiator)).keys() <= HARMLESS

@@ -33,7 +33,8 @@ func (t *Tree) WidestSplit(area int, share Share) (Split, bool) {
 func (t *Tree) SplitAtMiss(area int, share Share, planMW table.Table) (Split, bool) {
 	offMW := func(i, period int) float64 { return math.Abs(planMW[i][period] - share.MW[i][period]) }
 	split, found := t.highest(area, share, func(i, period int) float64 {
-		if offMW(i, period) <= missedMW {
+		// Columns that are far nearer than the plan show that there is no hole. The premium has only been too low.
+		if offMW(i, period) <= missedMW || share.SpreadMW[i][period] < offMW(i, period)/2 {
 			return 0
 		}
 		return min(offMW(i, period), share.SpreadMW[i][period])
