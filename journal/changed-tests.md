@@ -256,7 +256,7 @@ Of `followed_stories_test.go`, `in_force_stories_test.go` and the simulator's tw
 |---|---|
 | *carried* let a unit start at any lower output if its plan noted an outage | **Looser,** since it believed the plan. Gone with that check. The record that led to it is right: the unit had been out in a lapse. |
 | *passed hours* goes by the decision | Stricter about the past. **Wider** about keeping too much: any run that took over a period may keep one and a half times as much more. The manual allows that only after it was late twice, which a client cannot count. |
-| `planted/catch` | It still sought the old words of that complaint, and would have missed `rewrites-passed-hours`. **Mended.** |
+| `planted/catch` | It still sought the old words of that complaint, and would have missed `rewrites-passed-hours`. That patch and `plans-the-past` no longer applied. **Mended.** The second now also exempts slots from the gate closure, which would hide it. |
 | *deadline*, *one outcome*, *survives*, *rolling* | Stricter. No deadline moves, and no slot plans a passed period. |
 | *resumes* excuses a late plain run; `rolledPast` accepts a refusal once the last period has begun | Right by the gate closure. The counts are still checked. |
 | *consistent*, and the simulator's audits, pass over unscheduled periods | As strict. Both work those periods out for themselves. |
@@ -269,5 +269,8 @@ Of `followed_stories_test.go`, `in_force_stories_test.go` and the simulator's tw
 | The chains accept 0 to 98 numbers more after a restore | New, and loose. The simulator has the exact numbers. |
 | `differential/verdict.py` | Stricter for quick areas and twins: 0.5% for 5%, none for one in a hundred, and any excess of shedding. **Looser** beside a black box at 40 s a call, where one study in 500 may shed needlessly and none could. That is the stated target for that case, so it stays. |
 | `privacy/markers.py` searches the distinct layers as one text | As strict. The depth and all eight offsets are the same, and the separator is no number. |
-| The other privacy tests | Stricter, by a consent more. |
+| Any area may give a change of residual for an alternative | **Wider,** as `docs/guarantees.md` now is. The test still demands consent for that field in every other answer. |
+| The other privacy tests | Stricter, by a consent and a run more. |
+| The simulator lets an adoption begin up to 500 ms in the past | A new check, eased by the age of a gateway's time. The record still follows the period that the operator was told. The manual does not state it. |
+| The chains judge a held area's unread plan by limits and cost only | As before for a plan that nobody could read, but now for any that was not adopted. *Carried* judges its past and its start. |
 | Prices beside a reactance are judged centrally to 5%, not locally to 1% | The old check was **wrong:** it passed a price of 10 for 35. |
