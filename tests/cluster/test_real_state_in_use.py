@@ -92,7 +92,7 @@ def test_check_names_its_options_for_a_file_that_begins_with_the_open_periods(tm
     "first period that it could change by default. Check the plan before you follow it.",
 )
 def test_an_adopted_plan_continues_from_a_measurement(tmp_path, form):
-    stated = {"shedding": {}} if form == "pypsa" else {}
+    stated: dict[str, object] = {"shedding": {}} if form == "pypsa" else {}
     with North(tmp_path, form).running(standing_vote=True, **stated) as north:
         north.coal_mw()
         with north.rig.paused("coordinator-0"):

@@ -11,7 +11,7 @@ import (
 var shown = fieldsOf(map[string]string{
 	"AbandonedHorizon": `version start`,
 	"AnsweredRun": `number run received scenario what_if from_period limits calls calls_in_advance short_periods no_schedule
-		declined shed reserve_short overload area_revision for_another_operator`,
+		declined shed reserve_short overload area_revision for_another_operator alternatives`,
 	"CancelRunResponse":             `run`,
 	"CreateLoginResponse":           `links expires may_act`,
 	"EndPrices":                     `from_per_mwh to_per_mwh agreed`,

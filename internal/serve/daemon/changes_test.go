@@ -159,11 +159,20 @@ func gatewayChanges(c *cluster) changeable {
 	}
 }
 
+// adoption needs a standing vote, which the other changes would end.
+func adoption(c *cluster) changeable {
+	group := gatewayChanges(c)
+	group.pairs, group.lasting = nil, []changer{sending(c, c.gateways["north"], gatewayAPI.AdoptPlan, &pb.AdoptPlanRequest{})}
+	return group
+}
+
 func TestEveryChangeTakesEffectAtMostOnceAndNeverAfterALaterOne(t *testing.T) {
 	c := startCluster(t, toy.Method(2), 1, timedGrid(5))
+	must(call(c.Context(), c.gateways["north"], gatewayAPI.LoadArea, &pb.LoadAreaRequest{Json: []byte(`{"standing_vote":true}`)}))(c)
 	c.outcome(c.submit(&pb.SubmitRunRequest{Deadline: durationpb.New(time.Minute)})) // Only an area of a version has votes to revoke.
 	tried, drawn := map[string]bool{}, 0
 	for _, group := range []changeable{
+		adoption(c),
 		coordinatorChanges(c), folderChanges(c, coordinatorChanges(c), identity.Identity{Role: identity.Dispatcher, Name: "d"}),
 		gatewayChanges(c), folderChanges(c, gatewayChanges(c), identity.Identity{Area: "north", Role: identity.Operator, Name: "o"}),
 	} {

@@ -1,5 +1,7 @@
 """A standing plan runs a lake's poorest turbine too, rather than end the vote by shedding load."""
 
+from typing import Any
+
 import numpy as np
 import pytest
 
@@ -16,7 +18,7 @@ from tests.area.tasks.test_frozen import (
 
 def with_a_lake(gas_mw):
     """The last period needs 150 MW for the town and 20 for the tie."""
-    lake = {
+    lake: dict[str, Any] = {
         "bus": "water",
         "e_nom": 9000,
         "e_initial": 9000,
