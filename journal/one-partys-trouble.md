@@ -16,6 +16,10 @@ The half was tried first, since it keeps the promise that a slot has its second 
 The chosen rule costs the timetable at most three slots that could have been met, and only while a run by hand is open that has had under 300 rounds.
 A slot that ends while an area is down resets the count, so the first slot after an outage keeps its place. A new leader counts from zero.
 
+`make faults-copies` ran twice on three cores. At 50ae92e1 it shared them with compilers and tests, and **broke** *available* after 13 versions: four runs committed in
+those two minutes, but three had been submitted before them, and the fourth was decided in the last two seconds. At 1ab988b3, with nothing else of ours on those cores, it kept every promise
+over 35 versions and 101 faults, although 167 of 172 slots were refused. `faults-day` and `faults-events` were not run.
+
 ## An area that cannot serve
 
 With a standing vote and `--allow-hold`, switching a gateway off let runs commit that it had refused while it was on. Now every such trouble takes
