@@ -85,18 +85,27 @@ def test_check_names_its_options_for_a_file_that_begins_with_the_open_periods(tm
         tieline(*check).assert_bad_input("--from-period", "--base")
 
 
+def adopted_mw(north, *options):
+    out = north.rig.new_result()
+    north.rig("adopt", "--area", NORTH, *options, "--out", out, "--json").json()
+    return coal_mw(out)
+
+
 @FORMATS
-@pytest.mark.xfail(
-    strict=True,
-    reason="known issue W1006: `adopt --from-period` ignores a measurement that is later than the "
-    "first period that it could change by default. Check the plan before you follow it.",
-)
 def test_an_adopted_plan_continues_from_a_measurement(tmp_path, form):
     stated: dict[str, object] = {"shedding": {}} if form == "pypsa" else {}
     with North(tmp_path, form).running(standing_vote=True, **stated) as north:
         north.coal_mw()
         with north.rig.paused("coordinator-0"):
             north.patch_coal(measured(2, 0, 2)).json()
-            options = "--area", NORTH, "--from-period", 2, "--json"
-            north.rig("adopt", *options, "--out", out := north.rig.new_result()).json()
-        assert coal_mw(out) == AFTER_A_TRIP_AT_2
+            assert adopted_mw(north, "--from-period", 2) == AFTER_A_TRIP_AT_2
+            again = north.rig("adopt", "--area", NORTH, "--from-period", 2, "--json")
+            assert not again.json()["changed"]
+
+
+def test_a_measurement_that_lay_ahead_of_the_votes_plan_counts_once_it_is_reached(tmp_path):
+    with North(tmp_path).running(coal=measured(2, 0, 2), standing_vote=True) as north:
+        north.coal_mw()
+        with north.rig.paused("coordinator-0"):
+            assert adopted_mw(north) == [300] * 8
+            assert adopted_mw(north, "--from-period", 2) == AFTER_A_TRIP_AT_2

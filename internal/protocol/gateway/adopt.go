@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -46,23 +47,29 @@ func tryToAdopt(ctx context.Context, area publish.Area, request *pb.AdoptPlanReq
 	}
 	var files records.Inputs
 	var revision uint64
-	if err := readFiles(ctx, area.Store, s.Own.Brief.GetScenario(), &files, store.Count(revisionKey, &revision)); err != nil {
+	var measured []byte
+	if err := readFiles(ctx, area.Store, s.Own.Brief.GetScenario(), &files, store.Count(revisionKey, &revision), store.Bytes(eventsKey, &measured)); err != nil {
 		return nil, err
 	}
 	newest := s.Newest()
 	if !bytes.Equal(s.Files(), filesDigest(&files)) || s.AwaitsPlan() {
 		return nil, ErrNotPlanned
 	}
-	if newest.GetAdopted() {
-		plans, err := area.PlansOf(ctx, s, newest)
-		return shown(ctx, adoptionOf(s, turn, plans, newest.FromPeriod, false)), err
-	}
-	from, err := periodToAdoptFrom(s, request, audit.CallerOf(ctx).At)
+	known, err := readEvents(measured)
 	if err != nil {
 		return nil, err
 	}
-	if newest != nil && (from < newest.AskedFromPeriod || from > newest.DepartsPeriod) {
-		asked := &records.Replans_Replan{Files: newest.Files, AskedFromPeriod: from, Stated: request.FromPeriod != nil}
+	from, err := periodToAdoptFrom(s, request, audit.CallerOf(ctx).At)
+	isOutdated := err == nil && known.measuredUpTo(from, s)
+	if newest.GetAdopted() && !(isOutdated && request.FromPeriod != nil) {
+		plans, err := area.PlansOf(ctx, s, newest)
+		return shown(ctx, adoptionOf(s, turn, plans, newest.FromPeriod, false)), err
+	}
+	if err != nil {
+		return nil, err
+	}
+	if isOutdated || newest != nil && (from < newest.AskedFromPeriod || from > newest.DepartsPeriod) {
+		asked := &records.Replans_Replan{Files: s.Files(), AskedFromPeriod: from, Stated: request.FromPeriod != nil}
 		if _, err := area.ListReplan(ctx, s, asked, &files); err != nil {
 			return nil, err
 		}
@@ -78,6 +85,27 @@ func tryToAdopt(ctx context.Context, area publish.Area, request *pb.AdoptPlanReq
 	from = max(from, newest.GetFromPeriod())
 	response := shown(ctx, adoptionOf(s, turn, plans, from, true))
 	return response, area.Adopt(ctx, s, turn, plans, from, adoptionNote(response, revision))
+}
+
+// measuredUpTo reports whether a plan from a period would count a measurement that lay ahead of the newest plan.
+func (all events) measuredUpTo(from uint32, s publish.Standing) bool {
+	planned := s.Own.Vote.GetFromPeriod()
+	if newest := s.Newest(); newest != nil {
+		planned = newest.FromPeriod
+	}
+	var h present
+	if brief := s.Own.Brief; brief.StartUnixMs != 0 {
+		h.Start, h.Period = time.UnixMilli(brief.StartUnixMs), time.Duration(brief.PeriodMs)*time.Millisecond
+	}
+	isBetween := func(m measurement) bool { return float64(planned) < m.place(h) && m.place(h) <= float64(from)+0.5 }
+	for _, table := range []gauges{all.Units, all.Stores} {
+		for _, own := range table {
+			if planned < from && slices.ContainsFunc(own, isBetween) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // periodToAdoptFrom counts from the start of the vote's horizon, as the list of replans does.
