@@ -63,3 +63,10 @@ The same path takes an area that has lost its plan, which [needed a third day's 
 
 `TestEachVersionContinuesExactlyWhatWasAdopted` keeps the operator's own book, through rolls, lapses, cuts, failovers and restores.
 On the old gateway, with an operator who adopts nothing, 60 of 100 seeds broke it. Five bugs were planted in the new one, and it or the story about an adoption beside a vote caught each.
+
+## A measurement that lay ahead of a new plan
+
+A plan for new files stood in for any later first period, up to its first departure from the record. But a plan from period 0 does not
+count a measurement at period 2, so `adopt --from-period 2` put 300 MW in force for a unit that was measured as off, and a hold published
+the same. Both now ask whether a measurement lies between the two periods. Planning again for every later period would be simpler, but
+an area that needs longer than a period would then never finish. Such a measurement can still cost the tail, which is known issue H1012.

@@ -109,3 +109,27 @@ def test_a_measurement_that_lay_ahead_of_the_votes_plan_counts_once_it_is_reache
         with north.rig.paused("coordinator-0"):
             assert adopted_mw(north) == [300] * 8
             assert adopted_mw(north, "--from-period", 2) == AFTER_A_TRIP_AT_2
+
+
+def test_no_area_is_held_at_a_new_plan_that_ignores_a_measurement(tmp_path):
+    with North(tmp_path).running(standing_vote=True) as north:
+        north.coal_mw()
+        north.patch_coal(measured(2, 0, 2)).json()
+        adopted_mw(north)  # That waits for the plan from period 0.
+        north.rig.kill(f"{NORTH}-worker-0")
+        refused = north.rig.run("--allow-hold", "--from-period", 2, deadline=20).json(3)
+        assert "cannot be held" in refused["reason"]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue H1012: A measurement for a later time than the first open period can "
+    "revoke a standing vote, until the next run. Load it once a run can start from it.",
+)
+def test_a_measurement_that_lies_ahead_revokes_no_vote(tmp_path):
+    with North(tmp_path).running(standing_vote=True) as north:
+        north.coal_mw()
+        north.patch_coal(measured(7, 0, 7)).json()
+        adopted = north.rig("adopt", "--area", NORTH, "--json").json()
+        assert adopted["until"] == hour(16)  # It has a tail.

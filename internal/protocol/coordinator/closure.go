@@ -57,10 +57,16 @@ func keepClosedPeriods(run *pb.Run, grid *pb.Grid, past publish.Base, now time.T
 	run.Request, run.FromPeriodChosen = proto.CloneOf(request), true
 	run.Request.FromPeriod = uint32(from)
 	kept, err := gridAfter(grid, from, past)
-	if waiting := without(grid.Areas, kept.GetAreas()); err == nil && len(waiting) > 0 {
-		warn(run, "%q cannot join a run that keeps past periods: start the horizon at the next period whose gate is open", waiting)
+	if err == nil {
+		warnOfWaitingAreas(run, grid, kept)
 	}
 	return err
+}
+
+func warnOfWaitingAreas(run *pb.Run, submitted, kept *pb.Grid) {
+	if waiting := without(submitted.Areas, kept.GetAreas()); len(waiting) > 0 {
+		warn(run, "%q cannot join a run that keeps past periods: start the horizon at the next period whose gate is open", waiting)
+	}
 }
 
 func allClosed(h publish.Horizon, past publish.Base) string {
@@ -186,5 +192,6 @@ func (r *run) keep(periods uint32) {
 func (r *run) warnOfLateness(record *pb.Run) {
 	if from := record.Request.FromPeriod; from > r.storedFrom {
 		warn(record, "the run was too late for period %d, so it keeps %d periods", r.storedFrom, from)
+		warnOfWaitingAreas(record, r.submittedGrid, r.grid)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -60,7 +59,11 @@ func tryToAdopt(ctx context.Context, area publish.Area, request *pb.AdoptPlanReq
 		return nil, err
 	}
 	from, err := periodToAdoptFrom(s, request, audit.CallerOf(ctx).At)
-	isOutdated := err == nil && known.measuredUpTo(from, s)
+	planned := s.Own.Vote.GetFromPeriod()
+	if newest != nil {
+		planned = newest.FromPeriod
+	}
+	isOutdated := err == nil && known.measuredBetween(s.Own.Brief, int(planned), int(from))
 	if newest.GetAdopted() && !(isOutdated && request.FromPeriod != nil) {
 		plans, err := area.PlansOf(ctx, s, newest)
 		return shown(ctx, adoptionOf(s, turn, plans, newest.FromPeriod, false)), err
@@ -85,27 +88,6 @@ func tryToAdopt(ctx context.Context, area publish.Area, request *pb.AdoptPlanReq
 	from = max(from, newest.GetFromPeriod())
 	response := shown(ctx, adoptionOf(s, turn, plans, from, true))
 	return response, area.Adopt(ctx, s, turn, plans, from, adoptionNote(response, revision))
-}
-
-// measuredUpTo reports whether a plan from a period would count a measurement that lay ahead of the newest plan.
-func (all events) measuredUpTo(from uint32, s publish.Standing) bool {
-	planned := s.Own.Vote.GetFromPeriod()
-	if newest := s.Newest(); newest != nil {
-		planned = newest.FromPeriod
-	}
-	var h present
-	if brief := s.Own.Brief; brief.StartUnixMs != 0 {
-		h.Start, h.Period = time.UnixMilli(brief.StartUnixMs), time.Duration(brief.PeriodMs)*time.Millisecond
-	}
-	isBetween := func(m measurement) bool { return float64(planned) < m.place(h) && m.place(h) <= float64(from)+0.5 }
-	for _, table := range []gauges{all.Units, all.Stores} {
-		for _, own := range table {
-			if planned < from && slices.ContainsFunc(own, isBetween) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // periodToAdoptFrom counts from the start of the vote's horizon, as the list of replans does.

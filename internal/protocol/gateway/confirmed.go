@@ -32,7 +32,8 @@ type confirmedEarlier struct {
 
 func readConfirmed(ctx context.Context, area publish.Area, brief *pb.Brief) (c *confirmedEarlier, err error) {
 	c = &confirmedEarlier{}
-	c.standing, err = area.Standing(ctx, store.One(publish.InputsKey(brief), &c.files), store.One(adoptedKey(brief), &c.departed))
+	var measured []byte
+	c.standing, err = area.Standing(ctx, store.One(publish.InputsKey(brief), &c.files), store.One(adoptedKey(brief), &c.departed), store.Bytes(eventsKey, &measured))
 	s, files := c.standing, filesDigest(c.files)
 	if err != nil || s.Vote == nil || s.Own == nil || brief.BackToVersion != 0 || s.Vote.Version > brief.BaseVersion {
 		return c, err
@@ -41,6 +42,11 @@ func readConfirmed(ctx context.Context, area publish.Area, brief *pb.Brief) (c *
 	replan, plans, err := plansForFiles(ctx, area, s, files)
 	onHorizon := publish.OnHorizon(plans, brief)
 	if err != nil || onHorizon == nil || !bytes.Equal(plans.Files, files) || !onSameHours(c.files, onHorizon.Brief, brief) {
+		return c, err
+	}
+	known, err := readEvents(measured)
+	if err != nil || known.measuredBetween(plans.Brief, int(plans.Vote.GetFromPeriod()), frozen.ShiftBetween(plans.Brief, brief)+int(brief.FromPeriod)) {
+		c.hasOtherFiles = true
 		return c, err
 	}
 	vote, run := proto.CloneOf(plans.Vote), runOf(brief)

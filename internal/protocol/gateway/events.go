@@ -53,6 +53,24 @@ func (all events) record() []byte {
 	return nil
 }
 
+// measuredBetween reports whether a plan from a later period of a horizon would count a measurement that lay ahead of a
+// plan from an earlier one. That plan then cannot stand in for it, although it was made on the same files.
+func (all events) measuredBetween(horizon *pb.Brief, earlier, later int) bool {
+	var h present
+	if horizon.GetStartUnixMs() != 0 {
+		h.Start, h.Period = time.UnixMilli(horizon.StartUnixMs), time.Duration(horizon.PeriodMs)*time.Millisecond
+	}
+	isBetween := func(m measurement) bool { return float64(earlier) < m.place(h) && m.place(h) <= float64(later)+0.5 }
+	for _, table := range []gauges{all.Units, all.Stores} {
+		for _, own := range table {
+			if earlier < later && slices.ContainsFunc(own, isBetween) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // eventsAfter returns the record once the next file has replaced the one in force, and says what has changed in it.
 func (h heldFile) eventsAfter(ctx context.Context, s store.Store, now present, path string, file []byte) (record []byte, changes []string, err error) {
 	var old, next document

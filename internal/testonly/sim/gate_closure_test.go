@@ -209,6 +209,15 @@ func TestARollThatIsTooLateForItsStartKeepsThatPeriod(t *testing.T) {
 	s.wantKept(s.submit(from(dawn.Add(15*time.Minute), s.slowPlain(30*time.Second, time.Hour))), 2, 1)
 }
 
+func TestARollThatIsTooLateForAJoiningAreaSaysSo(t *testing.T) {
+	s := newPools(t, 20, 2, 10*ms)
+	s.wantCommitted(s.submit(startingAt(dawn)), 1)
+	s.admit("yonder")
+	s.grow()
+	s.runTo(time.Hour - 10*time.Second)
+	s.wantWarning(s.wantKept(s.submit(from(dawn.Add(time.Hour), s.slowPlain(5*time.Second, time.Hour))), 2, 1), "cannot join")
+}
+
 func TestANewLeaderResumesARunThatWasTooLate(t *testing.T) {
 	s := newQuarterHours(t, 0)
 	s.runTo(15*time.Minute - 10*time.Second)
