@@ -16,7 +16,8 @@ UNKNOWN_SHEDDING = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
     reason="known issue H208: A neighbour whose shedding costs less than a missed final level sheds"
-    " load to refill a store. Give shedding a price above 900 a MWh, and above ten typical prices.",
+    " load to refill a store. Give shedding a price above 900 a MWh, above ten typical prices, and"
+    " above four times the cost of the dearest unit in any area that has a store.",
 )
 TRIP = {"outages": {"large": {"from": 4}}}
 
@@ -73,6 +74,29 @@ def test_a_neighbour_that_sheds_load_cheaply_sheds_none_to_refill_a_store(run):
     a = area([300] * 4 + [0] * 4)
     b = area(100, large=(300, 30), peaker=(150, 250)) | {"shedding_price": 500}
     assert run(a, b | TRIP, run(a, b)[0], 4)[1].shed_mwh == pytest.approx(0, abs=2)
+
+
+@pytest.mark.parametrize("price", [pytest.param(1000, marks=UNKNOWN_SHEDDING), 2000])
+def test_nor_does_it_where_the_stores_area_has_a_dear_unit(run, price):
+    a = area([310] * 4 + [10] * 4, dear=(10, 400))
+    b = area(100, large=(300, 30), peaker=(150, 250)) | {"shedding_price": price}
+    _, checked, level_mwh = run(a, b | TRIP, run(a, b)[0], 4)
+    assert (level_mwh, checked.shed_mwh) == pytest.approx((4 * 50, 0), abs=2)
+
+
+def test_a_neighbours_unit_that_costs_as_much_as_that_shedding_does_refill_it(run):
+    a = area([300] * 4 + [0] * 4)
+    b = area(100, large=(300, 30), peaker=(150, 250), dear=(100, 500))
+    _, checked, level_mwh = run(a, b | TRIP, run(a, b)[0], 4)
+    assert level_mwh == pytest.approx(400, abs=2)
+    assert checked.cost == pytest.approx(4 * (150 * 250 + 50 * 500), rel=0.005)
+
+
+def test_a_neighbour_still_sheds_load_in_place_of_a_dearer_unit_that_serves_load(run):
+    """Even with the store's 100 MW, 50 MW must come from the unit at 700 or be shed at 500."""
+    a = area([0] * 4 + [200] * 4, dear=(200, 700))
+    b = area(100, large=(300, 30), peaker=(150, 250)) | {"shedding_price": 500}
+    assert run(a, b | TRIP, run(a, b)[0], 4)[1].shed_mwh >= 4 * 50 - 2
 
 
 def test_after_a_day_of_nearly_free_power_a_store_still_keeps_its_level(run):
