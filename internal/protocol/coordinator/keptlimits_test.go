@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -70,4 +71,19 @@ func TestALoweredRampIsAChangeEvenOnATieThatIsSometimesClosed(t *testing.T) {
 	if lowered, _ := changedTies(tripped, ramped(5, 5, 5, 5), 0); len(same) != 0 || len(lowered) != 1 {
 		t.Errorf("the same ramps differ in %v, and lower ones in %v", same, lowered)
 	}
+}
+
+func TestKeptPeriodsWhoseLimitsARestoreHasLostAreNotUnlimited(t *testing.T) {
+	ties := []*pb.Tie{{Name: "ab", FromArea: "a", ToArea: "b"}}
+	cut := &pb.Limit{Name: "cut", Ties: []*pb.Limit_Weight{{Name: "ab", Series: []float64{1}}}, LimitMw: []float64{50}}
+	rebuilt := publish.Base{
+		Version: &pb.Version{Number: 1, Key: &pb.PlanKey{}},
+		Basis:   &records.Basis{Grid: &pb.Grid{Periods: 2, PeriodMinutes: 60, Ties: ties}, LimitsLost: true},
+	}
+	recorded := withKeptLimits(&pb.Grid{Periods: 2, PeriodMinutes: 60, Ties: ties, Limits: []*pb.Limit{cut}}, 1, rebuilt)
+	if keptMW := recorded.Limits[0].LimitMw[0]; !math.IsInf(keptMW, 1) {
+		t.Fatalf("known issue B1013 is gone, if the limit is now stated as unknown: %v", keptMW)
+	}
+	t.Skip("known issue B1013: If a restore has lost a version's shared limits, later versions show the periods that they keep of it " +
+		"as unlimited, and not as unknown. Their flows are right.")
 }
