@@ -226,3 +226,48 @@ def test_kept_plans_have_todays_prices(negotiator, tmp_path):
     assert result.end_prices["s"]["from"] == pytest.approx([37], rel=0.01)
     found = Explainer(published(study, result, "a")).explain(0)
     assert found.bus_prices["S"] == pytest.approx(37, rel=0.01)
+
+
+def surplus(north):
+    """The north's power costs -20, and goes round by the link and back by the full tie. A link that
+    could also burn it, by carrying power both ways at once, would take all that is left."""
+    tie = {"from": "north", "to": "south"}
+    ties = {
+        "ac": tie | {"limit_mw": 50, "reactance": 0.1},
+        "dc": tie | {"limit_mw": 2000, "loss_factor": 0.04},
+    }
+    return {
+        "grid.json": {"periods": 1, "areas": ["north", "south"], "ties": ties},
+        "areas/north.json": north,
+        "areas/south.json": area(100, {"oil": 40}),
+    }
+
+
+def assert_priced_as_a_surplus(result):
+    prices = [result.end_prices[tie][end][0] for tie in ("ac", "dc") for end in ("from", "to")]
+    assert prices == pytest.approx([-20, -20 * 1.02 / 0.98, -20 * 1.02, -20 * 1.02], rel=0.005)
+
+
+@pytest.mark.parametrize(
+    "setting",
+    [{}, {"bids_only": ("north",)}, {"bids_only": ("north",), "twins": ("north",)}],
+    ids=["solver", "engine", "twin"],
+)
+def test_no_price_counts_on_burning_energy_in_a_tie(setting, negotiator, tmp_path):
+    study = study_of(tmp_path, surplus(area(880, {"wind": -20})))
+    result = played(study, negotiator, **setting).result
+    assert_priced_as_a_surplus(result)
+    assert audit(study, result, also=wrong_prices).violations == ()
+    for name, price in ("north", -20), ("south", -20 * 1.02 / 0.98):
+        found = Explainer(published(study, result, name)).explain(0)
+        assert found.price == pytest.approx(price, rel=0.005)
+        assert not any("not its published" in note for note in found.notes)
+
+    burnt = {tie: {"from": [0], "to": [0]} for tie in result.end_prices}
+    assert audit(study, replace(result, end_prices=burnt), also=wrong_prices).violations
+
+
+def test_an_own_solver_has_negative_prices_beside_a_tie_with_losses(negotiator, tmp_path):
+    files = surplus(area(880, {"wind": -20}))
+    files["areas/south.json"] = valley() | {"demand_mw": [100]}
+    assert_priced_as_a_surplus(played(study_of(tmp_path, files), negotiator).result)

@@ -15,12 +15,13 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.model.translation import Translates, Translation, UntranslatableError
 from tieline.area.validator import Violation
-from tieline.common.arrays import Floats
+from tieline.common.arrays import Bools, Floats
 from tieline.reference.central.solve import joint_limits
+from tieline.solvers.losses import directions_of
 from tieline.solvers.money import typical_price
 from tieline.solvers.plain.joint import JointLimit, JointModel
 from tieline.solvers.problem import AreaProblem
-from tieline.solvers.program import InfeasibleError, as_highs_indices
+from tieline.solvers.program import InfeasibleError, Optimum, as_highs_indices
 from tieline.solvers.relaxation import Fixings
 from tieline.study import Result, Study
 from tieline.study.meshed import reactance_ties
@@ -29,7 +30,7 @@ STEP_MW, TOLERANCE = 1.0, 0.05
 LEAST_PRICE_SHARE = 0.2  # of the typical price. A smaller one has that one's tolerance.
 # A schedule keeps Kirchhoff's laws only within a tolerance, so its units may need a little too.
 _MOST_SLACK_MW, _SLACK_IN_PRICES = 0.1, 1e6
-_ROOM_MW = 1e-3
+_ROOM_MW, _BURNT_MW = 1e-3, 1e-5
 
 Plans = Mapping[str, tuple[AreaInputs, Plan]]
 
@@ -38,19 +39,26 @@ class CentralDispatch(JointModel):
     """Prices are for a MW in one open period."""
 
     def __init__(
-        self, problems: Mapping[str, AreaProblem], limits: Sequence[JointLimit], on: Fixings
+        self,
+        problems: Mapping[str, AreaProblem],
+        limits: Sequence[JointLimit],
+        on: Fixings,
+        exports_mw: Mapping[str, Floats],
     ) -> None:
+        """Where it would pay to burn energy in ties with losses, they keep these directions."""
         super().__init__(problems, limits)
         self.problems = problems
         units = (unit for problem in problems.values() for unit in problem.units)
         self.least_price = LEAST_PRICE_SHARE * (typical_price(units) or 1.0)
         self._switching.fix(self._program, on)
         self._slack_mw = np.zeros(on.shape[1])
-        try:
-            self.optimum = self._program.solve()
-        except InfeasibleError:
-            self._slack_mw = self._ease(_SLACK_IN_PRICES * self.least_price)
-            self.optimum = self._program.solve()
+        directions = {area: np.zeros_like(mw) for area, mw in exports_mw.items()}
+        self.optimum = self._solve()
+        while burning := dict(self._burning()):
+            for area, burns in burning.items():
+                directions[area][burns] = directions_of(exports_mw[area][burns])
+                self._systems[area].losses.direct(self._program, directions[area])
+            self.optimum = self._solve()
 
     @classmethod
     def of(cls, study: Study, plans: Plans, frozen: Collection[str] = ()) -> "CentralDispatch":
@@ -64,7 +72,8 @@ class CentralDispatch(JointModel):
         for area in frozen:
             problems[area] = _at_planned_flows(problems[area], *plans[area])
         on = np.vstack([on for _, on in parts.values()])
-        return cls(problems, joint_limits(study, first), on)
+        exports_mw = {area: _planned_exports_mw(*plans[area]) for area in study.areas}
+        return cls(problems, joint_limits(study, first), on, exports_mw)
 
     def price_range(self, area: str, bus: int, period: int) -> tuple[float, float]:
         """What a MW less saves, and what a MW more costs. One that cannot be served is infinite."""
@@ -97,6 +106,19 @@ class CentralDispatch(JointModel):
         dual = float(self.optimum.duals[self._systems[area].balances[bus, period]])
         wrong = side(dual) and side(*self.price_range(area, bus, period))
         return wrong and f"is {wrong} the cost of more demand there in the joined network"
+
+    def _solve(self) -> Optimum:
+        try:
+            return self._program.solve()
+        except InfeasibleError:
+            self._slack_mw += self._ease(_SLACK_IN_PRICES * self.least_price)
+            return self._program.solve()
+
+    def _burning(self) -> Iterator[tuple[str, Bools]]:
+        for area, system in self._systems.items():
+            burnt_mw = system.losses.burnt_mw(self.optimum.values)
+            if burnt_mw is not None and (burns := burnt_mw > _BURNT_MW).any():
+                yield area, burns
 
     def _ease(self, price: float) -> Floats:
         """Give the ties' buses the least slack that leaves a solution, and return it by period."""
@@ -148,11 +170,18 @@ def is_joined(inputs: AreaInputs) -> bool:
     return bool(reactance_ties(inputs.brief))
 
 
+def _planned_exports_mw(inputs: AreaInputs, plan: Plan) -> Floats:
+    brief = inputs.brief
+    rows = [
+        (1.0 if tie.from_area == inputs.name else -1.0) * plan.flows_mw[tie.name]
+        for tie in brief.ties
+    ]
+    return np.reshape(rows, (-1, brief.periods))[:, brief.from_period :]
+
+
 def _at_planned_flows(problem: AreaProblem, inputs: AreaInputs, plan: Plan) -> AreaProblem:
     ties = []
-    for tie, end in zip(inputs.brief.ties, problem.ties, strict=True):
-        sign = 1 if tie.from_area == inputs.name else -1
-        mw = sign * plan.flows_mw[tie.name][-problem.periods :]
+    for end, mw in zip(problem.ties, _planned_exports_mw(inputs, plan), strict=True):
         # A tie whose limits are both 0 would be open.
         ties.append(replace(end, minimum_mw=mw - _ROOM_MW, maximum_mw=mw + _ROOM_MW))
     return replace(problem, ties=tuple(ties))

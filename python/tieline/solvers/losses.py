@@ -54,19 +54,41 @@ def without_burning(
         return solution
     if solution.burnt_mw is None or not np.allclose(solution.on, solution.on.round(), atol=1e-6):
         return solution
+    return _directed(solution, terms, solve, None)
+
+
+def as_planned(
+    solution: Solution, terms: Terms, solve: Callable[[Terms, Fixings], Solution], plan_mw: Floats
+) -> Solution:
+    """Where the solution burns energy, solve again with the ties' directions in a plan. For prices
+    those are then given, as the units are."""
+    return solution if solution.burnt_mw is None else _directed(solution, terms, solve, plan_mw)
+
+
+def directions_of(exports_mw: Floats) -> Floats:
+    return np.where(exports_mw < 0, -1.0, 1.0)
+
+
+def _directed(
+    solution: Solution,
+    terms: Terms,
+    solve: Callable[[Terms, Fixings], Solution],
+    plan_mw: Floats | None,
+) -> Solution:
+    assert solution.burnt_mw is not None
     ties = len(solution.burnt_mw)
-    directions = np.zeros(solution.burnt_mw.shape)
+    directions = np.zeros(solution.burnt_mw.shape) if terms.directions is None else terms.directions
     fixings = solution.on.round().astype(np.int8)
     for passes in range(_SPARING_PASSES + 1):
         assert solution.burnt_mw is not None
         burns = (solution.burnt_mw > _ROUNDING_MW).any(axis=0)
         if not burns.any():
             break
-        exports_mw = solution.exports_mw[:ties]
+        exports_mw = (solution.exports_mw if plan_mw is None else plan_mw)[:ties]
         leaning_mw = np.where(
             np.abs(exports_mw) > _ROUNDING_MW, exports_mw, terms.targets_mw[:ties]
         )
         is_new = (directions == 0) & (burns | (passes == _SPARING_PASSES))
-        directions = np.where(is_new, np.where(leaning_mw < 0, -1, 1), directions)
+        directions = np.where(is_new, directions_of(leaning_mw), directions)
         solution = solve(replace(terms, directions=directions), fixings)
     return solution

@@ -101,8 +101,8 @@ class BuiltinEngine:
     ) -> Floats:
         return self._appraiser.end_prices(on, exports_mw, proposed, shortfall_price)
 
-    def redispatch(self, terms: Terms, on: Bools) -> Redispatch:
-        return self._redispatcher.redispatch(terms, on)
+    def redispatch(self, terms: Terms, on: Bools, plan_mw: Floats) -> Redispatch:
+        return self._redispatcher.redispatch(terms, on, plan_mw)
 
     def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:
         """Where the commitments on a loop do not fit together, the prices rise without end. They

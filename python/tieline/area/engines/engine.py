@@ -93,8 +93,11 @@ class Engine(Protocol):
         """The marginal costs of this unit commitment near these exports, on the ties alone."""
         ...
 
-    def redispatch(self, terms: Terms, on: Bools) -> Redispatch:
-        """Solve with this unit commitment, and with room beyond the ties' limits and ramps."""
+    def redispatch(self, terms: Terms, on: Bools, plan_mw: Floats) -> Redispatch:
+        """Solve with this unit commitment, and with room beyond the ties' limits and ramps.
+
+        No energy is burnt in a tie with losses. If that would pay, it keeps the plan's direction.
+        """
         ...
 
     def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:

@@ -11,8 +11,9 @@ import numpy as np
 
 from tieline.area.engines.appraisal import REACH_MW
 from tieline.area.engines.engine import NOISE_MW, Redispatch
-from tieline.common.arrays import Bools
+from tieline.common.arrays import Bools, Floats
 from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
+from tieline.solvers.losses import as_planned
 from tieline.solvers.problem import AreaProblem, TieEnd
 from tieline.solvers.relaxation import Terms
 
@@ -41,8 +42,9 @@ class Redispatcher:
         self._solver = Dispatcher(replace(problem, ties=ties))
         self._ties = ties
 
-    def redispatch(self, terms: Terms, on: Bools) -> Redispatch:
-        solution = self._solver.solve(replace(terms, fineness=_FINENESS), on.astype(np.int8))
+    def redispatch(self, terms: Terms, on: Bools, plan_mw: Floats) -> Redispatch:
+        terms, solve = replace(terms, fineness=_FINENESS), self._solver.solve
+        solution = as_planned(solve(terms, on.astype(np.int8)), terms, solve, plan_mw)
         coupling = self._solver.coupling
         sites = coupling.lines.network.sites.tolist()
         by_site = coupling.prices(coupling.vertex.duals).energy

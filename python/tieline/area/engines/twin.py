@@ -122,8 +122,8 @@ class Twin:
     ) -> tuple[Fixings, Optimum]:
         return np.full_like(fixings, FREE), self.relaxed(terms)
 
-    def redispatch(self, terms: Terms, on: Bools) -> Redispatch:
-        return self._model.redispatch(terms, on)
+    def redispatch(self, terms: Terms, on: Bools, plan_mw: Floats) -> Redispatch:
+        return self._model.redispatch(terms, on, plan_mw)
 
     def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:
         return self.relaxed(terms)

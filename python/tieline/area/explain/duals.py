@@ -16,6 +16,7 @@ from tieline.area.engines.terms import least_shortfall_price
 from tieline.common.arrays import Bools, Floats
 from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
 from tieline.solvers.line_limits import LineLimits, LineRows
+from tieline.solvers.losses import directions_of
 from tieline.solvers.money import typical_price
 from tieline.solvers.problem import AreaProblem, TieEnd, Unit
 from tieline.solvers.relaxation import Solution, prices_only
@@ -66,17 +67,25 @@ def joint_duals_of(problem: AreaProblem, on: Bools, exports_mw: Floats, prices: 
     )
     paid = np.nan_to_num(prices[: None if problem.market_flows else len(ties)])
     targets_mw = np.pad(exports_mw, ((0, len(paid) - len(ties)), (0, 0)))
-    return _duals_at(replace(problem, ties=ties), on, targets_mw, paid)
+    # At a negative price it would pay to turn a tie with losses round.
+    directions = directions_of(exports_mw) * (paid[: len(ties)] < 0)
+    return _duals_at(replace(problem, ties=ties), on, targets_mw, paid, directions)
 
 
-def _duals_at(problem: AreaProblem, on: Bools, exports_mw: Floats, paid: Floats) -> Duals:
+def _duals_at(
+    problem: AreaProblem,
+    on: Bools,
+    exports_mw: Floats,
+    paid: Floats,
+    directions: Floats | None = None,
+) -> Duals:
     highest = float(np.abs(paid).max(initial=0))
     typical = typical_price(problem.units) or highest or 1.0
     dearest = max([highest, *(slopes(unit).max(initial=0) for unit in problem.units)])
     shortfall = max(_SHORTFALL_IN_PRICES * typical, 10 * dearest, least_shortfall_price(problem))
     terms = replace(prices_only(-paid, shortfall), targets_mw=exports_mw, exact_prices=True)
     solver = Dispatcher(problem)
-    solution = solver.solve(terms, on.astype(np.int8))
+    solution = solver.solve(replace(terms, directions=directions), on.astype(np.int8))
 
     noise = _NOISE_IN_PRICES * typical
     demand, reserve = solver.coupling.vertex.duals[: 2 * problem.periods].reshape(2, -1)

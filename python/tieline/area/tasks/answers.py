@@ -248,7 +248,7 @@ class Tasks:
 
     def _dispatch(self, task: Task, state: State) -> FinishJobRequest:
         terms = self._terms.quadratic(task, task.dispatch.terms)
-        return dispatched(self._engine.redispatch(terms, state.on))
+        return dispatched(self._engine.redispatch(terms, state.on, state.planned_mw))
 
     def _end_prices(self, task: Task, state: State) -> Floats:
         """Any rows for market flows are zero."""

@@ -62,7 +62,7 @@ class EngineRedispatcher:
         terms = self._planner.terms.quadratic(task, task.dispatch.terms)
         if not self._inputs.own:
             on = commitment_of(start.plan, self._problem)
-            return dispatched(self._by_file.redispatch(terms, on))
+            return dispatched(self._by_file.redispatch(terms, on, start.exports_mw))
         ties = [replace(tie, ramp_mw=None) for tie in with_room(self._planner.ties)]
         bidding = Bidding(ties, terms, task.typical_price, self._settings)
         found = self._planner.redispatch(bidding.bids, limit_s, start)

@@ -76,7 +76,7 @@ class OwnEngine:
     ) -> Floats:
         return searched_prices(self._model, on, exports_mw, proposed)
 
-    def redispatch(self, terms: Terms, on: Bools) -> Redispatch:
+    def redispatch(self, terms: Terms, on: Bools, plan_mw: Floats) -> Redispatch:
         return redispatched(self._model, terms, on)
 
     def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:
