@@ -23,6 +23,18 @@ period the file's.
 A spill that was planned counts as done, even if the measurement shows that the lake had room. That never makes up water, and the
 next measurement finds it.
 
+## Where a store is full in periods that a roll has dropped
+
+A measurement is followed forward until the store is full. The account at first kept only the changes of level of dropped periods,
+and so gave two wrong levels.
+
+| | What happened | What the account now keeps |
+|---|---|---|
+| W1070 | Chain 101025 measured 791 MWh in a store that was published to reach 832, cut its capacity to 400, and rolled a whole day. The published level no longer counted as fitting, so the store opened at 359 MWh. With those periods in the horizon the same rule gives 400. | The published levels of dropped periods. They do not follow from the changes, since steps lie between them. |
+| W1071 | Found by reading the same code. A roll has no file, so it followed a measurement out of the account with no capacity at all. A later outage was counted from that level, and brought back 90 MWh that a full store had never taken. | The capacity with which the last step was counted. |
+
+Dropped periods have one capacity, the largest of the horizon, even if the file's varies.
+
 ## Stored plans
 
 A plan without accounts may already have counted the file's measurement. [W424](bugs/w424-upgrade-counts-twice.md) says how that is found.

@@ -95,6 +95,26 @@ def test_a_store_has_not_given_what_was_planned_in_its_outage(first, hour):
         assert given.file.storage["s"].initial_mwh == pytest.approx(right_mwh - 15)
 
 
+# With this, the lake is planned to hold 550, 600 and 650 MWh, and then 20 MWh less each hour.
+FLOOD = LAKE | {"inflow_mw": [70] * 3 + [0] * 21}
+
+
+@pytest.mark.parametrize(("first", "hour"), [(4, 0), (2, 2), (0, 4)])
+def test_a_published_level_fits_a_store_that_has_since_shrunk_however_far_the_roll(first, hour):
+    plan = version(FLOOD | {"final_mwh": 590})
+    shrunk = FLOOD | measured(1, 540) | {"capacity_mwh": 530}
+    assert opening_mwh(shrunk, plan, first, hour) == pytest.approx(540 + 50 + 50 - 20)
+
+
+def test_what_a_full_store_could_not_take_stays_lost_when_the_measurement_has_dropped_out():
+    plan = version(FLOOD | measured(1, 990), version(FLOOD | {"final_mwh": 590}), first=3)
+    assert plan.storage["s"].level_mwh[3] == pytest.approx(1000 - 20)
+    for hour, final_mwh in (6, 820), (9, 760):
+        plan = version(FLOOD | {"final_mwh": final_mwh}, plan, hour=hour)
+    given = inputs(FLOOD, plan, 1, 9, outages={"s": {"from": time(8), "until": time(9)}})
+    assert given.file.storage["s"].initial_mwh == pytest.approx(1000 - 7 * 20 + 20)
+
+
 def without_accounts(plan):
     return replace(plan, initial=plan.initial.model_copy(update={"accounts": {}}))
 

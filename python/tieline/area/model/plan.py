@@ -110,10 +110,12 @@ class StoreAccount(Model):
     openings_mwh: dict[_Period, Number] = Field(default_factory=dict)
     # The planned change of level in each period before the horizon, for up to a horizon's length.
     earlier_changes_mwh: list[float] = Field(default_factory=list)
+    earlier_levels_mwh: list[float] = Field(default_factory=list)  # as published for the last ones
     earlier_busy: list[int] = Field(default_factory=list)  # those in which it had any power
     idled: dict[_Period, Idled] = Field(default_factory=dict)
     # Once there is a step: the level as the first of those periods began.
     planned: Reading | None = None
+    capacity_mwh: float | None = None  # when the last step was counted, since a roll has no file
 
 
 class UnitReading(Model):

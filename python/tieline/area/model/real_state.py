@@ -278,9 +278,12 @@ def _store_of(series: str) -> str:
 def _opened(levels_mwh: Floats, first: int) -> StoreAccount:
     """The account of a store that has followed its plans, whose levels lead up to `first`."""
     begins = first + 1 - len(levels_mwh)
-    earlier_mwh = np.diff(levels_mwh)[: max(-begins, 0)].tolist()
-    planned = Reading(period=begins, level_mwh=float(levels_mwh[0]))
-    return StoreAccount(earlier_changes_mwh=earlier_mwh, planned=planned)
+    earlier_mwh = levels_mwh[: max(-begins, 0) + 1]
+    return StoreAccount(
+        earlier_changes_mwh=np.diff(earlier_mwh).tolist(),
+        earlier_levels_mwh=earlier_mwh[1:].tolist(),
+        planned=Reading(period=begins, level_mwh=float(levels_mwh[0])),
+    )
 
 
 def _told_real_state(file: OwnFile, record: Initial, first: int) -> OwnFile:

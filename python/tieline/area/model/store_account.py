@@ -63,7 +63,8 @@ class Ledger:
         planned = None
         if account.planned:
             before = [r for r in account.readings if r.period < begins]
-            level_mwh = self._followed(account.planned, before, account.idled, begins)
+            capacity_mwh = np.inf if account.capacity_mwh is None else account.capacity_mwh
+            level_mwh = self._followed(account.planned, before, account.idled, begins, capacity_mwh)
             planned = Reading(period=begins - shift, level_mwh=level_mwh)
         return StoreAccount(
             readings=[_earlier(r, shift) for r in account.readings[max(dropped - 1, 0) :]],
@@ -73,6 +74,7 @@ class Ledger:
                 if p > shift or (p == shift and planned)
             },
             earlier_changes_mwh=changes_mwh.round(7).tolist(),
+            earlier_levels_mwh=self._published_mwh(shift)[-periods:].tolist(),
             earlier_busy=[period - shift for period in self.busy if begins <= period < shift],
             idled={
                 period - shift: Idled(change_mwh=x.change_mwh, counted_from=x.counted_from - shift)
@@ -80,6 +82,7 @@ class Ledger:
                 if period >= begins
             },
             planned=planned,
+            capacity_mwh=account.capacity_mwh,
         )
 
     def continued(
@@ -108,6 +111,8 @@ class Ledger:
             )
             known = [] if due is None else [readings[due]]
             openings_mwh[first] = self._followed(planned, known, idled, first, capacity_mwh)
+            if np.isfinite(most_mwh := float(capacity_mwh.max())):
+                account = account.model_copy(update={"capacity_mwh": most_mwh})
             if is_new:
                 assert due is not None
                 readings[due] = readings[due].model_copy(update={"counted_from": first})
@@ -120,6 +125,12 @@ class Ledger:
         """What was planned in each known period before this one."""
         changes_mwh = self.ends_mwh[:until] - self.openings_mwh[:until]
         return np.append(self.account.earlier_changes_mwh, changes_mwh)
+
+    def _published_mwh(self, until: int) -> Floats:
+        """The level after each known period before this one, or 0 if none was published."""
+        earlier_mwh = self.account.earlier_levels_mwh
+        unpublished = np.zeros(-self.known_from - len(earlier_mwh))
+        return np.concatenate([unpublished, earlier_mwh, self.ends_mwh[:until]])
 
     def _readings(self, first: int, measured: Iterable[Placed]) -> tuple[dict[int, Reading], bool]:
         """By period. Also says whether one that had been counted is withdrawn."""
@@ -147,18 +158,20 @@ class Ledger:
         readings: list[Reading],
         idled: Mapping[int, Idled],
         until: int,
-        capacity_mwh: Floats | float = np.inf,
+        capacity_mwh: Floats | float,
     ) -> float:
         """From the last of the readings, or else from the plans alone. The store stops at empty and
         at full. A level that was published for it does fit."""
         known = readings[-1] if readings and readings[-1].period >= planned.period else planned
         departs = known.period if known is not planned else min(idled, default=until)
-        level_mwh, most_mwh = known.level_mwh, np.maximum(capacity_mwh, self.ends_mwh)
+        level_mwh, most_mwh = known.level_mwh, np.broadcast_to(capacity_mwh, self.ends_mwh.shape)
         changes_mwh = self.changes_mwh(len(self.ends_mwh))
+        published_mwh = self._published_mwh(len(self.ends_mwh))
         for period in range(known.period, until):
             change_mwh = changes_mwh[period - self.known_from]
             change_mwh = idled[period].change_mwh if period in idled else change_mwh
             full_mwh = most_mwh[period] if period >= 0 else most_mwh.max()
+            full_mwh = max(full_mwh, published_mwh[period - self.known_from])
             limits_mwh = min(level_mwh, 0), max(full_mwh, level_mwh)
             level_mwh += change_mwh
             level_mwh = np.clip(level_mwh, *limits_mwh) if period >= departs else level_mwh
