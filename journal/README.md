@@ -26,4 +26,11 @@ are in [docs/performance.md](../docs/performance.md).
 
 Each page has a chain of fixes that failed, and what ended it. [The single bugs](bugs/README.md) have a folder of their own.
 
-- [An old folder undoes a newer load](old-folders.md)
+| Kind | Pages |
+|---|---|
+| Guessing what has happened | [The past is a record](the-record.md) · [An event gets its time once](an-event-gets-its-time-once.md) · [The real state](the-real-state.md) · [Gate closure](gate-closure.md) · [Checking it from the calls](carried-from-the-calls.md) |
+| Guessing what a file means | [A model states its meaning](stated-meaning.md) · [Trying that from the manual](testing-stated-models.md) · [Reading a forecast](reading-a-forecast.md) · [How an engine ended](how-an-engine-ended.md) |
+| Needless shedding | [Shedding before levels](shedding-before-levels.md) · [Across borders](shedding-across-borders.md) · [Branch and price](branch-and-price.md) |
+| Meshed grids | [Prices](joint-prices.md) · [Security at the border](border-security.md) |
+| Guessing what came first | [An old folder undoes a newer load](old-folders.md) · [What a restore cannot know](what-a-restore-cannot-know.md) |
+| Overload | [One party's trouble stays its own](one-partys-trouble.md) |

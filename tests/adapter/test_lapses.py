@@ -84,8 +84,9 @@ def test_a_level_measured_in_those_hours_is_what_is_left_to_sell(
 NO_STATE = pytest.mark.xfail(
     strict=True,
     raises=InputError,
-    reason="known issue H801: a model file that begins after the last version has ended is "
-    "refused unless it begins with the run's first open period",
+    reason="known issue H801: After a lapse, a model file that begins after the last version has "
+    "ended is refused unless it begins with the run's first open period. Roll with that period as "
+    "`--start`.",
 )
 
 

@@ -13,15 +13,8 @@ from bench.rehearsal import Setting, rehearse
 # By period 8, t0 and t4 have ramped to 18 MW each, and the law holds t3 to 19.25 MW beside t4.
 MOST_SUPPLY_MW = 2400 + 18 + 18 + 19.25
 
-UNPROVED = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue H582: With reactances and ramps, a study that is a few MW short can be"
-    " refused only at its deadline, with no ties or periods named. `tieline central` shows that.",
-)
 
-
-@pytest.mark.parametrize("lack_mw", [60, pytest.param(4.75, marks=UNPROVED)])
+@pytest.mark.parametrize("lack_mw", [60, 4.75, 3])
 def test_a_shortage_behind_ramps_in_a_loop_is_proved(
     lack_mw: float, negotiator: Path, tmp_path: Path
 ) -> None:

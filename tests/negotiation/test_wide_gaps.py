@@ -32,7 +32,7 @@ def test_an_idle_lossy_tie_is_proved_best_at_a_negative_price(tmp_path, negotiat
     demand_gap(tmp_path, negotiator, 0.001)
 
 
-@known_issue("known issue KW5: a congested public grid ends with a wide gap")
+@known_issue("known issue KW5: Some public grids have wide gaps, up to 28%.")
 def test_a_small_public_grid_is_proved_within_half_a_percent(tmp_path, negotiator):
     options = "--reactances", "--areas", 3, "--periods", 2, "--json"
     tieline("import-matpower", "case179_goc", folder := tmp_path / "study", *options).json()

@@ -34,7 +34,7 @@ func TestAnAbsentAreaIsNotPublishedWithThePricesOfAnOlderPlan(t *testing.T) {
 	}
 	prices := fmt.Sprint(run.Flows[0].Prices.FromPerMwh)
 	if prices == "[30 30 30]" {
-		t.Skip("known issue B397: the coordinator cannot tell that an absent area has planned again")
+		t.Skip("known issue B397: If an absent area has planned again, the public schedule still has the prices that it last stated.")
 	}
 	t.Errorf("known issue B397 is gone, if the open periods have 90: %s", prices)
 }

@@ -93,7 +93,7 @@ func TestAVoteHasATailThatOnlyOtherLastPeriodsCanLeadInto(t *testing.T) {
 	s.lose(s.north)
 	run := s.await(s.rollTo(midnight))
 	if s.bringBack(s.north); run.Version == 0 {
-		t.Skip("known issue H203: a vote's own plan does not prepare for its tail")
+		t.Skip("known issue H203: With maintenance from the first period after the horizon, a standing vote may not cover the roll.")
 	}
 	t.Error("known issue H203 is gone")
 }
