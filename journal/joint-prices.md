@@ -51,7 +51,8 @@ The figures are the shares of prices that were over 5% off. All are single runs.
 A proof would need the duality gap to about one unit of money in each period, and residuals cross with two digits for the whole horizon.
 
 In one of about 190 small studies the schedule used the loop law's tolerance, and no exact dispatch existed in one period. The period before it then had prices that depended on
-where the shortfall was put, through the units' ramps. So two periods on either side are withheld too. A store could carry that further, which has not been seen.
+where the shortfall was put, through the units' ramps. So two periods on either side are withheld too. A store carries it further: in a study built for that, the first hour had the shortfall's own charge, 120,000 beside units at 10 and 40, while the eighth was short.
+So once any period is short, one with a price over 20 typical ones counts as short too. Withholding the whole horizon would be simpler, but one hour would then cost a large grid all its prices.
 
 ## Results
 
@@ -79,6 +80,13 @@ All 489 feasible runs published, cold and intraday. Their 12,986 prices were rig
 Of those 245 studies, 69 had a first agreement that was over 0.5% dear, and were run again with the usual search. It brought 39 within 0.5%. The other 30 were stopped after a minute on one core,
 so their cost is not known. Three that were examined were in the simplex of branch and price. One of them, on a real cluster, ended 0.07% dear after 35 s.
 A second checker, which knows no intraday runs, objected to two of the 489, in which a store's final level gave way. Five more studies passed the check of prices on three replicas, across a failover in the joint dispatch and intraday.
+
+## Losses at negative prices
+
+The joint dispatch first used the convex hull of the ties' losses. At a negative price it burnt the surplus in a tie that carried power both ways, and published 0 where a MWh cost -20.
+The check had the same hull, and passed that. A separate central model with a binary for each direction showed it.
+Now an answer that burns is solved again with the plan's directions, and the check and `explain` take those too. Fixing every direction from the start was not tried: at positive prices the losses
+are convex, and an idle tie must be free to go either way.
 
 ## What was nearly lost
 

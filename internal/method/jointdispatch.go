@@ -29,6 +29,8 @@ const (
 	enoughKnown = 0.97
 	// Units ramp for a period that is short, so the prices this near to it rest on how the shortfall is counted.
 	rampingPeriods = 2
+	// A store carries the charge for a shortfall to any period. That is so high that even a small part of it is over so many typical prices.
+	shortfallPrices = 20
 	// The rounds may take this share of the run's time. They are given up if an operator's own solver could not answer
 	// so many of them in that time. Its first call may have to set up a model, and so counts as several.
 	dispatchShare, leastRounds, firstCallRounds = 0.5, 60, 4
@@ -172,17 +174,28 @@ func (d *jointDispatch) absorb(b *branch) {
 		})
 	}
 	d.Agreed, d.LimitPrices = agreed, b.run.Coupling.LimitPrices(d.Rents)
-	served := d.periodsIn(math.Inf(1), (*dispatchedArea).isServed)
-	d.Short = make([]bool, len(served))
-	for t := range served {
-		d.Short[t] = slices.Contains(served[max(t-rampingPeriods, 0):min(t+rampingPeriods+1, len(served))], false)
-	}
+	d.Short = d.shortPeriods(typical)
 	for _, own := range areas {
 		own.state(typical, func(i, t int) bool { return d.isKnown(t) && (isExact || own.isSteady(i, t, leastShare*typical)) })
 		if d.Rounds%windowRounds == 0 {
 			own.restart(typical)
 		}
 	}
+}
+
+// shortPeriods says in which of them the prices may rest on a shortfall.
+func (d *jointDispatch) shortPeriods(typical float64) []bool {
+	served := d.periodsIn(math.Inf(1), (*dispatchedArea).isServed)
+	if slices.Contains(served, false) {
+		served = d.periodsIn(math.Inf(1), func(own *dispatchedArea, t int) bool {
+			return own.isServed(t) && table.Table{own.Prices.Column(t)}.Largest() <= shortfallPrices*typical
+		})
+	}
+	short := make([]bool, len(served))
+	for t := range served {
+		short[t] = slices.Contains(served[max(t-rampingPeriods, 0):min(t+rampingPeriods+1, len(served))], false)
+	}
+	return short
 }
 
 // periodsIn says in which of them something holds for every area, and the clearing is accurate to some MW.

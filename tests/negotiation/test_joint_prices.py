@@ -271,3 +271,21 @@ def test_an_own_solver_has_negative_prices_beside_a_tie_with_losses(negotiator, 
     files = surplus(area(880, {"wind": -20}))
     files["areas/south.json"] = valley() | {"demand_mw": [100]}
     assert_priced_as_a_surplus(played(study_of(tmp_path, files), negotiator).result)
+
+
+def test_a_store_carries_no_shortfalls_price_to_a_far_period(negotiator, tmp_path):
+    """The ties bring 200 MW, and 0.6 MW more within their tolerance, which the first and the last
+    hour need between them. So the store's energy is worth whatever a shortfall is charged."""
+    tie = {"from": "a", "to": "b", "reactance": 0.1}
+    ties = {"p": tie | {"limit_mw": 100}, "q": tie | {"limit_mw": 500}}
+    store = {"discharge_mw": 50, "capacity_mwh": 20, "initial_mwh": 20, "final_mwh": 0}
+    small = {"gas": unit_document(0, 10, 40)}
+    files = {
+        "grid.json": {"periods": 8, "areas": ["a", "b"], "ties": ties},
+        "areas/a.json": area(100, {"coal": 10}, time_periods=8),
+        "areas/b.json": area([220.3, *[150] * 6, 220.3], {}, time_periods=8)
+        | {"thermal_generators": small, "storage": {"lake": store}},
+    }
+    prices = played(study_of(tmp_path, files), negotiator).result.end_prices["p"]["to"]
+    assert [prices[0], prices[-1]] == [None, None]
+    assert prices[3:5] == pytest.approx([10, 10], rel=0.01)
