@@ -1,0 +1,40 @@
+package replica_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"tieline/internal/platform/replica"
+)
+
+func TestTheUpkeepAfterASmallWriteDoesNotReadTheWholeStore(t *testing.T) {
+	const storedBytes, tries = 4 << 20, 5
+	g := startGroup(t, 1, replica.Hurried)
+	only := g.members[0]
+	readAfter := func(key, value string) (readBytes int) {
+		eventually(t, func() error {
+			_, err := only.Write(t.Context(), put(key, value))
+			return err
+		})
+		written := only.Revision()
+		eventually(t, func() error {
+			var compacted int64
+			if compacted, readBytes = only.LastCompaction(); compacted < written {
+				return errors.New("the history has not been compacted")
+			}
+			return nil
+		})
+		return readBytes
+	}
+	readAfter("old version", strings.Repeat("v", storedBytes))
+	for try := range tries { // The replica's own writes can spoil a proof, by replacing a record.
+		if read := readAfter(fmt.Sprint("round/", try), "1"); read >= storedBytes {
+			t.Logf("%d bytes were read after a write of one", read)
+			t.Skip("known issue B701: While anything is written, each replica reads its whole store every 10 s, and writes wait meanwhile: " +
+				"0.36 s at 1.5 GiB. Archive old versions to keep the store small.")
+		}
+	}
+	t.Error("known issue B701 is gone")
+}
