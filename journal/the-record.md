@@ -68,5 +68,6 @@ On the old gateway, with an operator who adopts nothing, 60 of 100 seeds broke i
 
 A plan for new files stood in for any later first period, up to its first departure from the record. But a plan from period 0 does not
 count a measurement at period 2, so `adopt --from-period 2` put 300 MW in force for a unit that was measured as off, and a hold published
-the same. Both now ask whether a measurement lies between the two periods. Planning again for every later period would be simpler, but
+the same. Both now ask whether a measurement lies between the two periods. A hold still keeps a plan that is
+already in force, since refusing that would stop everybody and change nothing, as a chain showed. Planning again for every later period would be simpler, but
 an area that needs longer than a period would then never finish. Such a measurement can still cost the tail, which is known issue H1012.

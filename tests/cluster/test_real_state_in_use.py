@@ -7,9 +7,12 @@ import json
 from datetime import UTC, datetime, timedelta
 
 import pytest
+from tieline.client import Gateway
+from tieline.operations.cluster import Cluster
 
 from tests.cluster.rig import NORTH, tieline, write_json
 from tests.cluster.test_real_state import FORMATS, STOPPED, North, hour, measured
+from tests.waiting import eventually
 
 AFTER_A_TRIP_AT_2 = [300, 300, 0, 0, 0, 100, 200, 300]
 
@@ -115,7 +118,8 @@ def test_no_area_is_held_at_a_new_plan_that_ignores_a_measurement(tmp_path):
     with North(tmp_path).running(standing_vote=True) as north:
         north.coal_mw()
         north.patch_coal(measured(2, 0, 2)).json()
-        adopted_mw(north)  # That waits for the plan from period 0.
+        with Gateway(Cluster.open(north.rig.folder).endpoint(NORTH)) as gateway:
+            eventually(lambda: gateway.status().standing_votes[0].awaits_adoption)
         north.rig.kill(f"{NORTH}-worker-0")
         refused = north.rig.run("--allow-hold", "--from-period", 2, deadline=20).json(3)
         assert "cannot be held" in refused["reason"]

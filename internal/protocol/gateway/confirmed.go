@@ -44,11 +44,6 @@ func readConfirmed(ctx context.Context, area publish.Area, brief *pb.Brief) (c *
 	if err != nil || onHorizon == nil || !bytes.Equal(plans.Files, files) || !onSameHours(c.files, onHorizon.Brief, brief) {
 		return c, err
 	}
-	known, err := readEvents(measured)
-	if err != nil || known.measuredBetween(plans.Brief, int(plans.Vote.GetFromPeriod()), frozen.ShiftBetween(plans.Brief, brief)+int(brief.FromPeriod)) {
-		c.hasOtherFiles = true
-		return c, err
-	}
 	vote, run := proto.CloneOf(plans.Vote), runOf(brief)
 	vote.Revoked = s.Vote.Revoked
 	confirmed := frozen.Confirmed{Version: brief.BaseVersion, Horizon: plans.Brief, Ties: plans.Brief.Ties, Flows: plans.Flows, Vote: vote}
@@ -57,6 +52,12 @@ func readConfirmed(ctx context.Context, area publish.Area, brief *pb.Brief) (c *
 	}
 	if c.isNew = replan.GetNumber() != s.Replans.GetPublished(); c.isNew || c.departed != nil {
 		if continues, err := c.continuesThePast(ctx, area, plans, brief); err != nil || !continues {
+			return c, err
+		}
+	}
+	if c.isNew && !replan.GetAdopted() { // A plan that is in force may be kept, as in any hold.
+		known, err := readEvents(measured)
+		if err != nil || known.measuredBetween(plans.Brief, int(vote.FromPeriod), frozen.ShiftBetween(plans.Brief, brief)+int(brief.FromPeriod)) {
 			return c, err
 		}
 	}
