@@ -34,7 +34,7 @@ _DAYS = count(1)
 
 
 class Pair:
-    """A cluster. Each test begins on a day of its own, and so from the files."""
+    """A cluster. Each test has a day of its own. Only the first ramps from `flow_t0_mw`."""
 
     def __init__(self, folder: Path) -> None:
         self.study, self.cluster, self.out = folder / "study", folder / "cluster", folder / "out"
@@ -101,13 +101,13 @@ def test_a_tie_whose_ends_are_swapped_goes_on_from_the_same_flow(pair: Pair) -> 
         write_json(pair.study / "grid.json", GRID | {"ties": {"link": link}})
         pair("load")
 
-    pair.run(0)
+    assert pair.run(0, "--scenario", "narrow") == [30, 30, 30, 30]
     load(LINK | {"from": "south", "to": "north"})
     try:
-        assert pair.run(4) == [-160, -180, -200, -220]
+        assert pair.run(4) == [-50, -70, -90, -110]
     finally:
         load(LINK)
-    assert pair.run(4) == [160, 180, 200, 220]
+    assert pair.run(4) == [50, 70, 90, 110]
 
 
 def test_a_tie_trips_in_the_same_way_in_every_run(pair: Pair) -> None:
