@@ -149,6 +149,15 @@ def test_a_trip_that_a_run_has_counted_stays_counted_once_it_is_repaired():
     assert coal_mw(plan)[4:] == [0, 0, 100, 200]
 
 
+@pytest.mark.parametrize(("first", "hour"), [(5, 0), (0, 5), (2, 3)])
+def test_a_unit_rests_while_it_is_left_out_whatever_a_replaced_run_began_from(first, hour):
+    file = pglib_uc({"units": {"coal": [unit(1, 400, 6)]}}, {})
+    plan = by_built_in_solver(inputs(file, at_full_output(pglib_uc), 4, 0, 500), 50)
+    plan = by_built_in_solver(inputs(file | {"thermal_generators": {}}, plan, 2, 0, 500), 50)
+    plan = by_built_in_solver(inputs(file, plan, first, hour, 500), 50)
+    assert coal_mw(plan)[first:][:3] == [100, 200, 300]  # It has had its three hours' rest.
+
+
 def test_a_minimum_time_never_runs_from_before_the_switch():
     file = pglib_uc({"units": {"coal": [unit(3.4, 0, 0.1)]}}, {})
     plan = by_built_in_solver(inputs(file, at_full_output(pglib_uc), 4, 0, 500), 50)

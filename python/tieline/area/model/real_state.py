@@ -74,11 +74,16 @@ def with_units(
     file: AreaFile, brief: Brief, record: Initial, base: Plan | None, planned: Collection[str]
 ) -> Initial:
     """`planned` names the units whose state in the record is not just their file's."""
-    events, first, accounts = file.events, brief.from_period, dict(record.units)
-    names = {*events.units, *events.outages, *accounts} & file.thermal_generators.keys()
+    events, first = file.events, brief.from_period
+    names = {*events.units, *events.outages, *record.units} & file.thermal_generators.keys()
+    accounts = {
+        name: unit_account.left_out(account, first)
+        for name, account in record.units.items()
+        if name not in names
+    }
     states, off = dict(record.thermal), UnitPlan.off(brief.periods)
     for name in sorted(names):
-        account, unit = accounts.pop(name, UnitAccount()), file.thermal_generators[name]
+        account, unit = record.units.get(name, UnitAccount()), file.thermal_generators[name]
         rows = base.thermal.get(name, off) if base else off
         if name not in planned:  # Its file may have changed.
             account = account.model_copy(update={"earlier": []})

@@ -132,6 +132,18 @@ def continued(account: UnitAccount, unit: Unit, first: int) -> UnitAccount | Non
     return UnitAccount(reading=reading, out=out, openings=openings, earlier=earlier)
 
 
+def left_out(account: UnitAccount, first: int) -> UnitAccount:
+    """For a unit that a run lacks. What the periods that it replaces had counted is counted anew
+    when the unit returns."""
+    reading = account.reading
+    return UnitAccount(
+        reading=reading if reading and reading.counted_from <= first else None,
+        out={period: at for period, at in account.out.items() if at <= first},
+        openings={period: state for period, state in account.openings.items() if period <= first},
+        earlier=account.earlier,
+    )
+
+
 def _due(reading: UnitReading | None, unit: Unit, first: int) -> UnitReading | None:
     """The latest measurement makes all earlier ones moot, in whatever order they came."""
     # A scenario's holds only for the periods that are kept of its run.
