@@ -65,3 +65,8 @@ An independent test on three replicas then found five faults, which the chains c
 Chain 101099 found W1072. A run began from a measurement in period 3, and the next, from period 1, left the unit out. The accounts of
 units that a run lacks were copied as they were, so the replaced run's opening survived: the unit seemed to have run until period 3,
 and a must-run unit rested two periods too long. Such an account now loses what the replaced periods had counted, as any other does.
+
+Chain 101114 found W1073, which is open. A unit's outage began in period 9, a run from period 10 left the unit out, and it returned in
+period 16. It had rested for 7 periods and was given 6. Facts are followed with a unit's limits, which a file without the unit lacks, and
+on its return the outage is more than a horizon old. To count it without limits would be wrong whenever the outage ends within the kept
+periods. The account would have to keep the unit's last limits, or all its facts until it returns.

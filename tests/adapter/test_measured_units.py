@@ -158,6 +158,32 @@ def test_a_unit_rests_while_it_is_left_out_whatever_a_replaced_run_began_from(fi
     assert coal_mw(plan)[first:][:3] == [100, 200, 300]  # It has had its three hours' rest.
 
 
+W1073 = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue W1073: If a unit was on outage in kept periods and the next runs leave it "
+    "out for a whole horizon, its rest counts only from when it was left out, so it may start too "
+    "late. Measure it, with its `since`, when it returns.",
+)
+
+
+@pytest.mark.parametrize(
+    ("is_left_out", "measured"),
+    [(False, []), (True, [unit(16, 0, 10)]), pytest.param(True, [], marks=W1073)],
+    ids=["in the file", "left out and measured", "left out"],
+)
+def test_a_unit_has_rested_since_its_outage_began(is_left_out, measured):
+    def write(events, coal):
+        outages = {"coal": [{"from": time(6), "until": time(9), "x-actual_from": time(6)}]}
+        return pglib_uc(events, outages) | {"thermal_generators": coal}
+
+    slow = {"coal": COAL | {"time_down_minimum": 10, "startup": [{"lag": 10, "cost": 0}]}}
+    given = inputs(write({}, {} if is_left_out else slow), at_full_output(pglib_uc), 0, 8, 500)
+    plan = by_built_in_solver(given, 50)
+    file = write({"units": {"coal": measured}}, slow)
+    assert coal_mw(by_built_in_solver(inputs(file, plan, 0, 16, 500), 50))[:2] == [100, 200]
+
+
 def test_a_minimum_time_never_runs_from_before_the_switch():
     file = pglib_uc({"units": {"coal": [unit(3.4, 0, 0.1)]}}, {})
     plan = by_built_in_solver(inputs(file, at_full_output(pglib_uc), 4, 0, 500), 50)
