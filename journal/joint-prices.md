@@ -86,7 +86,7 @@ A second checker, which knows no intraday runs, objected to two of the 489, in w
 The joint dispatch first used the convex hull of the ties' losses. At a negative price it burnt the surplus in a tie that carried power both ways, and published 0 where a MWh cost -20.
 The check had the same hull, and passed that. A separate central model with a binary for each direction showed it.
 Now an answer that burns is solved again with the plan's directions, and the check and `explain` take those too. Fixing every direction from the start was not tried: at positive prices the losses
-are convex, and an idle tie must be free to go either way.
+are convex, and an idle tie must be free to go either way. A first version left the direction's rent out of the multiplier of a tie that it held at zero, and that period never settled.
 
 ## What was nearly lost
 

@@ -72,3 +72,19 @@ def test_a_run_is_refused_once_a_neighbour_withdraws_its_consent(tmp_path):
             "share_equivalent: must be true in the files of b," in refused.stdout + refused.stderr
         )
         assert rig.schedule()["version"] == 1
+
+
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="known issue B1042: After an area withdraws `share_equivalent`, `status` still says that"
+    " the cluster can take a run, although every run is refused. The refusal names the area, so"
+    " make a what-if after such a revision.",
+)
+def test_status_foresees_a_missing_consent(tmp_path):
+    rig = rig_of(tmp_path, detour(), "--replicas", 1)
+    with rig.running():
+        write_json(patch := tmp_path / "patch.json", {"share_equivalent": False})
+        rig("revise", patch, "--patch", "--area", "b", "--json").json()
+        status = rig("status")
+        assert "share_equivalent" in status.stdout + status.stderr

@@ -22,3 +22,8 @@ def test_a_meshed_study_is_valid_cheap_and_rightly_priced(seed, tmp_path, negoti
 @pytest.mark.parametrize(("unknown", "faults"), [(5, set()), (6, {"unknown price"})])
 def test_one_price_in_twenty_may_be_unknown(unknown, faults):
     assert faults_among(Counter({"price": 100 - unknown, "unknown price": unknown})) == faults
+
+
+def test_a_tie_that_its_direction_holds_at_zero_leaves_no_price_unknown(tmp_path, negotiator):
+    findings = meshed_trial(70164, tmp_path, negotiator, improve_for_s=0)
+    assert {kind for kind, _ in findings} == {"published", "price"}

@@ -13,11 +13,12 @@ from tieline.area.engines.appraisal import REACH_MW
 from tieline.area.engines.engine import NOISE_MW, Redispatch
 from tieline.common.arrays import Bools, Floats
 from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
-from tieline.solvers.losses import as_planned
+from tieline.solvers.losses import as_planned, loss_shares
 from tieline.solvers.problem import AreaProblem, TieEnd
 from tieline.solvers.relaxation import Terms
 
 _FINENESS = 64  # With 1, a price near zero wavers too much to be known.
+_IDLE_MW = 1e-5
 
 
 def with_room(ties: Sequence[TieEnd]) -> tuple[TieEnd, ...]:
@@ -32,6 +33,14 @@ def with_room(ties: Sequence[TieEnd]) -> tuple[TieEnd, ...]:
         )
         for tie in ties
     )
+
+
+def slope_of(terms: Terms, exports_mw: Floats, ties: int) -> Floats:
+    """The multipliers that the terms come to at some exports."""
+    off_mw = exports_mw - terms.targets_mw
+    slopes = terms.tie_weights * off_mw
+    slopes[:ties] += terms.net_weights * off_mw[:ties].sum(axis=0)
+    return np.asarray(terms.multipliers + slopes)
 
 
 class Redispatcher:
@@ -54,4 +63,8 @@ class Redispatcher:
             for tie, cost in zip(self._ties, solution.marginal_cost, strict=False)
         ]
         is_short = solution.shortfall_mw > NOISE_MW
-        return Redispatch(solution.exports_mw, -solution.marginal_cost, np.array(prices), is_short)
+        # A direction that holds a tie at zero has a rent, which belongs in the multiplier.
+        exports_mw, multipliers, ties = solution.exports_mw, -solution.marginal_cost, len(prices)
+        is_held = (loss_shares(self._ties) * prices < 0) & (np.abs(exports_mw[:ties]) < _IDLE_MW)
+        multipliers[:ties][is_held] = slope_of(terms, exports_mw, ties)[:ties][is_held]
+        return Redispatch(exports_mw, multipliers, np.array(prices), is_short)

@@ -12,7 +12,7 @@ from tieline.area.engines.appraisal import REACH_MW
 from tieline.area.engines.engine import Redispatch
 from tieline.area.engines.own.bid_curves import bid_curves_for
 from tieline.area.engines.own.model import NoSolutionError, OwnModel
-from tieline.area.engines.redispatch import with_room
+from tieline.area.engines.redispatch import slope_of, with_room
 from tieline.common.arrays import Bools, Floats
 from tieline.common.solver_interface import Charge
 from tieline.solvers.relaxation import Terms, prices_only
@@ -93,14 +93,6 @@ def redispatched(model: OwnModel, terms: Terms, on: Bools) -> Redispatch:
     # A solver that stopped short of its optimum shows no price.
     is_unknown = np.full(model.periods, answer.gap > _ACCURACY * _UNIT * model.solver.typical_price)
     return Redispatch(answer.exports_mw, multipliers, prices, is_unknown, by_own_solver=True)
-
-
-def slope_of(terms: Terms, exports_mw: Floats, ties: int) -> Floats:
-    """The multipliers that the terms come to at some exports."""
-    off_mw = exports_mw - terms.targets_mw
-    slopes = terms.tie_weights * off_mw
-    slopes[:ties] += terms.net_weights * off_mw[:ties].sum(axis=0)
-    return np.asarray(terms.multipliers + slopes)
 
 
 def without_limits(charge: Charge) -> Charge:

@@ -13,10 +13,11 @@ from typing import Any, Protocol, runtime_checkable
 import numpy as np
 
 from tieline.area.engines.engine import NOISE_MW, Bounds, Offer, Optimum, Redispatch
-from tieline.area.engines.own.appraisal import redispatched, searched_prices, slope_of
+from tieline.area.engines.own.appraisal import redispatched, searched_prices
 from tieline.area.engines.own.model import NoSolutionError, OwnAnswer, OwnModel
 from tieline.area.engines.patience import Attempt, relative_gap, until_good
 from tieline.area.engines.recommit import fixed_except, to_release
+from tieline.area.engines.redispatch import slope_of
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.stretch import fractional
