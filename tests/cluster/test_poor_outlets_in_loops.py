@@ -24,7 +24,7 @@ def test_nothing_is_shed_that_the_poor_turbine_can_serve(tmp_path, bus):
     rig = Rig(tmp_path, 1, "--replicas", 1)
     rig.study, turbine = tmp_path / "own", {"bus0": "water", "p_nom": 100}
     lake = {"bus": "water", "e_nom": 4000, "e_initial": 3000, "e_set": [None] * 7 + [3000]}
-    valley = {
+    valley: dict[str, object] = {
         "solver": "pypsa",
         "shedding": {"generators/shed/p": 1},
         "tie_bus": {"ab": "x", "ac": "y"},
@@ -41,7 +41,7 @@ def test_nothing_is_shed_that_the_poor_turbine_can_serve(tmp_path, bus):
         },
         "stores": {"lake": lake},
     }
-    neighbour = {"time_periods": 8, "demand": 50, "reserves": 0}
+    neighbour: dict[str, object] = {"time_periods": 8, "demand": 50, "reserves": 0}
     neighbour["thermal_generators"] = {"g": unit_document(0, 55, 30)}
     for name, file in zip("abc", (valley, neighbour, neighbour), strict=True):
         write_json(rig.study / f"areas/{name}.json", file | {"share_market_flows": True})
