@@ -27,3 +27,15 @@ def test_one_price_in_twenty_may_be_unknown(unknown, faults):
 def test_a_tie_that_its_direction_holds_at_zero_leaves_no_price_unknown(tmp_path, negotiator):
     findings = meshed_trial(70164, tmp_path, negotiator, improve_for_s=0)
     assert {kind for kind, _ in findings} == {"published", "price"}
+
+
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="known issue B1043: Where prices are negative beside ties with losses and ramps, the"
+    " joint dispatch may not settle, and most prices of areas with a reactance are then null."
+    " The schedule is not affected.",
+)
+def test_negative_prices_beside_losses_and_ramps_are_known(tmp_path, negotiator):
+    findings = meshed_trial(70291, tmp_path, negotiator, improve_for_s=0)
+    assert all(kind != "unknown price" for kind, _ in findings)
