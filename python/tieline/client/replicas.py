@@ -38,6 +38,8 @@ _LOOK_S = 5.0
 
 DISTRUSTED = "its certificate is not one that we trust"
 DISTRUSTS_US = "it seems to refuse our certificate, and its log says why"
+# gRPC's TLS connector has no keys. It never gets them later, even if our files are sound.
+_NO_HANDSHAKER = "cannot connect: Failed to create security handshaker."
 
 # Every replica would give the same answer.
 _FINAL_CODES = {
@@ -59,6 +61,7 @@ class Replicas(Generic[Stub]):
         self._endpoint = endpoint
         self._shown: dict[str, str | None] = {}
         self._looked_at: dict[str, float] = {}
+        self._keys: tuple[bytes, ...] = ()  # those that the channels have
         self._connect(endpoint, endpoint.credentials.read())
         self._preferred = next(iter(self._stubs))
         self.answered_at = -math.inf  # by time.monotonic()
@@ -108,11 +111,14 @@ class Replicas(Generic[Stub]):
         """The first answer that any replica gives within `patience_s`."""
         give_up = time.monotonic() + patience_s
         race = _Race(sorted(self._stubs, key=lambda name: name != self._preferred), hedge_s)
+        is_redialled = False  # Only once, since the files may really be bad.
         try:
             while time.monotonic() < give_up:
                 if replica := race.due():
                     if race.failure(replica) == DISTRUSTED:
                         self.look_at(replica)
+                    if race.failure(replica) == _NO_HANDSHAKER and not is_redialled:
+                        self._keys, is_redialled = (), True
                     if race.failure(replica):  # Our certificate may have been replaced.
                         self.refresh()
                     with self._reconnecting, interrupt_deferred():
