@@ -18,6 +18,9 @@ needed opposite answers, so each fix broke another case.
   `null` withdraws one. A run gets the record in place of the file's own statements.
 - **Outages** are dated by the gateway alone, by the horizon in force. The client used to carry them over too, so the gateway
   could not tell a carried outage from a new one. That was why W631 had no fix.
+- **A scenario's outages** are dated by the same rule. Runs used to take one without an end as begun once the horizon had rolled,
+  even if it was stated after the roll (W1086). The dates are kept beside the patch, because a load compares the patch with the
+  folder's. A patch of an earlier format has none, and counts from the first start.
 - **What was loaded before the study had times** counts from its first start, which the gateway notes before that run copies its files.
 - **What an old plan lacks** is asked for. The migration only finds which stores had a measurement in any version of the horizon.
 
@@ -39,7 +42,7 @@ The other two are opposite cases.
 
 ## What is left
 
-- An outage without an end in a scenario's patch, on a file without a start, still has no date. It counts as begun once the horizon has rolled.
-  That rule also reads the versions of earlier releases.
+- The files of a version that an earlier release made have no date for an outage without an end, unless they have a start.
+  `check` and explanations count it from that version's own midnight.
 - Outages that an earlier release had set aside stay there until the area returns to a format that has a place for them.
 - [H566](bugs/h566-a-level-above-a-cut-capacity.md) is narrower. A level that was recorded before the capacity was cut now counts, since it is judged as it is loaded.

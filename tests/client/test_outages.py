@@ -137,7 +137,7 @@ def test_a_scenario_that_removes_the_start_keeps_a_dated_outage_in_a_run_without
     brief = Brief(periods=24, period_ms=3_600_000)
     area = parse_area("a", brief, base, b'{"start": null}')
     assert isinstance(area, AreaFile)
-    assert place("a", area, brief, rolled=False).out("g").nonzero()[0].tolist() == [20, 21]
+    assert place("a", area, brief).out("g").nonzero()[0].tolist() == [20, 21]
 
 
 @pytest.mark.parametrize("field", ["outages", "recorded_outages"])
@@ -150,7 +150,7 @@ def test_a_scenario_that_removes_the_start_moves_no_outage(field: str) -> None:
     brief = Brief(periods=24, period_ms=3_600_000, start_unix_ms=noon)
     area = parse_area("north", brief, base, patch)
     assert isinstance(area, AreaFile)
-    placed = place("north", area, brief, rolled=False)
+    placed = place("north", area, brief)
     assert placed.out("g").nonzero()[0].tolist() == [8, 9]
     assert placed.out("h").nonzero()[0].tolist() == [20, 21]  # The scenario's own has no date.
 
@@ -284,7 +284,7 @@ def test_a_run_that_goes_back_to_a_forgotten_outage_is_refused(
     assert isinstance(area, AreaFile)
     reason = f"from {time_text(starts[0])} to {time_text(starts[2])} are no longer kept"
     with pytest.raises(InputError, match=reason) if refused else nullcontext():
-        place("north", area, brief, rolled=False)
+        place("north", area, brief)
 
 
 def test_over_spares_a_closure_that_a_file_states_in_a_study_without_times() -> None:

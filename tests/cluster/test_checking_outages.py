@@ -38,4 +38,4 @@ def test_a_result_is_checked_under_its_recorded_outages(tmp_path):
 
 def test_an_idle_tie_to_a_held_area_is_not_noted_as_out():
     ties = [Tie(name=n, from_area="a", to_area=n, limit_mw=[0], reverse_limit_mw=[0]) for n in "bc"]
-    assert list(note_of(b"{}", Brief(ties=ties, held=["c"])).ties) == ["b"]
+    assert list(note_of(b"{}", b"", Brief(ties=ties, held=["c"])).ties) == ["b"]

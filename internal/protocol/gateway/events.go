@@ -219,10 +219,11 @@ func noteFirstStart(ctx context.Context, s store.Store, brief *pb.Brief) error {
 		return nil
 	}
 	var record []byte
-	if err := store.Read(ctx, s, store.Bytes(eventsKey, &record)); err != nil {
+	var patches []string // Any of them may have an outage without a date.
+	if err := store.Read(ctx, s, store.Bytes(eventsKey, &record), store.Names(patchPrefix, &patches)); err != nil {
 		return err
 	}
-	if all, err := readEvents(record); err != nil || !all.Undated {
+	if all, err := readEvents(record); err != nil || !all.Undated && len(patches) == 0 {
 		return err
 	}
 	now, err := readPresent(ctx, s)

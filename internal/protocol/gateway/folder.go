@@ -51,6 +51,8 @@ type folderChange struct {
 	results map[string]folder.Digest
 	notes   []string
 	subject pb.AuditEntry_Subject
+	// nextFile is nil if the file in force stays.
+	nextFile []byte
 	// patches has the compressed ones to store, by scenario. Nil deletes one.
 	patches map[string][]byte
 }
@@ -88,7 +90,7 @@ func (f *folderChange) considerFile(ctx context.Context, s store.Store, compress
 	if err != nil {
 		return err
 	}
-	f.results[f.file] = digestOf(next.file, recorded)
+	f.nextFile, f.results[f.file] = next.file, digestOf(next.file, recorded)
 	contents[string(f.results[f.file])] = next.file
 	if !bytes.Equal(next.file, held.file) {
 		f.change.Put = append(f.change.Put, next.entries...)
@@ -130,6 +132,9 @@ func (f *folderChange) considerPatches(ctx context.Context, s store.Store, scena
 				return err
 			}
 			f.notes = append(f.notes, "loaded "+path)
+		}
+		if err := datePatch(ctx, s, name, source, f.nextFile, &f.change); err != nil {
+			return err
 		}
 		f.results[path] = part.Source
 	}

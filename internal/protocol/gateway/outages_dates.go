@@ -43,7 +43,9 @@ func dateNew(old, next document, key string, own outagesByUnit, now present) {
 	earlier, _ := old.outages(key)
 	for unit, outages := range own {
 		for _, o := range outages {
-			repeats := slices.IndexFunc(earlier[unit], func(was outage) bool { return was["from"] == o["from"] })
+			repeats := slices.IndexFunc(earlier[unit], func(was outage) bool {
+				return was["from"] == o["from"] && (was["counted_from"] != nil || was.awaitsDate(key)) // A daily one has no time to keep.
+			})
 			switch {
 			case !o.awaitsDate(key):
 			case repeats >= 0 && old.text("start") == "":

@@ -35,14 +35,17 @@ func isStaged(value []byte) bool { return bytes.HasPrefix(value, []byte(stagedPr
 
 // readFiles reads the area's file and its patch for a scenario, all as of one instant with some other things.
 func readFiles(ctx context.Context, s store.Store, scenario string, into *records.Inputs, also ...store.Query) error {
-	var mark, events, firstStart []byte
-	err := store.Read(ctx, s, append(also, store.Bytes(eventsKey, &events), store.Bytes(firstStartKey, &firstStart),
+	var mark, events, firstStart, dates []byte
+	err := store.Read(ctx, s, append(also, store.Bytes(eventsKey, &events), store.Bytes(firstStartKey, &firstStart), store.Bytes(patchDatesPrefix+scenario, &dates),
 		store.Bytes(areaKey, &into.AreaGzip), store.Bytes(patchPrefix+scenario, &into.PatchGzip), store.Bytes(formerstart.Key(scenario), &mark))...)
 	if err == nil {
 		into.AreaGzip, err = withEvents(into.AreaGzip, events, firstStart)
 	}
 	if err == nil {
 		into.PatchGzip, err = resolve(ctx, s, into.PatchGzip)
+	}
+	if err == nil {
+		into.PatchGzip, err = withDates(into.PatchGzip, into.AreaGzip, dates, firstStart)
 	}
 	if err == nil {
 		into.PatchGzip, err = withFormerStart(into.PatchGzip, mark)
@@ -150,6 +153,7 @@ func setPatch(ctx context.Context, s store.Store, file string, request *pb.LoadA
 	} else {
 		change.Delete = append(change.Delete, store.Key(revisedKey))
 	}
+	err = datePatch(ctx, s, request.Scenario, request.Json, nil, &change)
 	for done := false; !done && err == nil; {
 		var current []byte
 		var wasRevised, marked bool

@@ -170,7 +170,7 @@ def _check_stated(name: str, file: OwnFile, horizon: Brief, ties: list[Tie]) -> 
 def _check_reach(area: str, file: AreaFile | OwnFile, horizon: Brief) -> None:
     name = f"areas/{area}.json"
     if isinstance(file, AreaFile):
-        place(area, file, horizon, rolled=False)
+        place(area, file, horizon)
     else:
         validated(lambda _: file.check_reach(horizon), file.document, name)
         if horizon.start_unix_ms and (start := _start_of(file)):

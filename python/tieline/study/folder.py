@@ -65,7 +65,7 @@ class Study:
         """Raise InputError if a file does not reach over the horizon of grid.json."""
         for name, file in self.areas.items() if self.grid.start else ():
             if isinstance(file, AreaFile):
-                place(name, file, self.brief(name), rolled=False)
+                place(name, file, self.brief(name))
             elif file.document.get("start") or since_midnight_ms(self.brief(name)):
                 # The empty document is the past.
                 validated(partial(file.open, self.brief(name)), {}, f"areas/{name}.json")
@@ -94,7 +94,7 @@ class Study:
         brief.day_ms = run.day_ms
         if isinstance(file, OwnFile):
             return own_network(file.check(brief), brief)
-        network = place(area, file, brief, rolled=run.rolled).network
+        network = place(area, file, brief).network
         return network and network.on_base(base_of_ties(brief))
 
 

@@ -1,6 +1,6 @@
 """Placing an area's file in time: from its own series to those of a run's horizon."""
 
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from datetime import datetime
 from typing import TypeVar
 
@@ -22,18 +22,10 @@ from tieline.v1 import border_pb2
 Item = TypeVar("Item", bound=Model)
 
 
-def place(
-    name: str,
-    file: AreaFile,
-    brief: border_pb2.Brief,
-    *,
-    rolled: bool,
-    running: Collection[str] = (),
-) -> AreaFile:
+def place(name: str, file: AreaFile, brief: border_pb2.Brief) -> AreaFile:
     """Return the file with one number for each of the run's periods, and outages by period.
 
     A file must reach over all the periods that the run may change: no forecast is ever made up.
-    `rolled` says that the horizon continues an earlier one, which left the `running` units on.
     """
     is_later_in_the_day = bool(since_midnight_ms(brief))
     if not (file.start or file.outages or file.recorded_outages or is_later_in_the_day):
@@ -43,9 +35,7 @@ def place(
     _check_outages_known(source, file, brief)
     outages, equipment = {}, file.equipment()
     for unit in filter(file.outages_of, equipment):
-        # Within a day, a unit that still runs has yet to begin an outage without an end.
-        began_earlier = rolled and not (is_later_in_the_day and unit in running)
-        dated = _dated(file.outages_of(unit), file, brief, began_earlier=began_earlier)
+        dated = _dated(file.outages_of(unit), file, brief)
         outages[unit] = [_by_period(source, unit, outage, file, brief) for outage in dated]
     placed = {"start": start_of(brief), "outages": outages, "recorded_outages": {}}
     file = at_periods(file, periods).model_copy(update=placed | {"time_periods": len(periods)})
@@ -64,7 +54,7 @@ def outages_before(
         period_ms=brief.period_ms, start_unix_ms=brief.start_unix_ms - periods * brief.period_ms
     )
     touched = []
-    for outage in _dated(file.outages_of(unit), file, brief, began_earlier=False):
+    for outage in _dated(file.outages_of(unit), file, brief):
         if isinstance(outage.since, datetime) or outage.counted_from or file.start:
             placed = _by_period(f"areas/{area}.json", unit, outage, file, earlier)
             assert isinstance(placed.since, int)
@@ -112,12 +102,10 @@ def _span(begins: datetime, ends: datetime) -> str:
     return f"{time_text(begins)} to {time_text(ends)}"
 
 
-def _dated(
-    outages: list[Outage], file: AreaFile, brief: border_pb2.Brief, *, began_earlier: bool
-) -> Iterator[Outage]:
+def _dated(outages: list[Outage], file: AreaFile, brief: border_pb2.Brief) -> Iterator[Outage]:
     """Periods that have no date count from midnight, and recur with the file's series.
 
-    A gateway dates each outage without an end. A scenario's has no date, nor has an old version's.
+    A gateway dates each outage without an end, in a file or in a scenario's patch.
     """
     for outage in outages:
         if outage.daily:
@@ -127,8 +115,6 @@ def _dated(
             (outage.counted_from or file.start) and (start_of(brief) or file.own_start())
         ):
             yield outage
-        elif outage.until is None and began_earlier:  # It must not begin anew in each horizon.
-            yield outage.model_copy(update={"since": 0})
         elif since_midnight_ms(brief):
             for midnight in midnights(brief):
                 yield outage.model_copy(update={"counted_from": midnight})

@@ -43,7 +43,7 @@ def test_a_line_is_out_of_service_in_its_outage_unless_that_splits_the_network()
 
     def placed(**outages):
         given = inputs(network=network, recorded_outages=outages)
-        return place("a", given.file, given.brief, rolled=False).network
+        return place("a", given.file, given.brief).network
 
     in_turn = placed(one={"from": 1, "until": 3}, two={"from": 5})
     assert in_turn.in_service().tolist() == [[1, 0, 0, 1, 1, 1], [1, 1, 1, 1, 1, 0]]

@@ -94,13 +94,11 @@ def test_its_outages_keep_their_hours(tmp_path: Path, since: int, out: list[int]
     assert at(study, 18).file.out("oil").tolist() == out
 
 
-@pytest.mark.parametrize(("running", "out"), [("oil", [0, 0, 1, 1]), ("gas", [1, 1, 1, 1])])
-def test_a_roll_does_not_bring_forward_the_outage_of_a_running_unit(
-    tmp_path: Path, running: str, out: list[int]
-) -> None:
+@pytest.mark.parametrize("running", ["oil", "gas"])
+def test_a_roll_does_not_bring_an_outage_forward(tmp_path: Path, running: str) -> None:
     study = study_of(tmp_path, outages={"oil": {"from": 3}})
     base = plan_of(at(study, 0), hour(0), running)
-    assert at(study, 6, base=base).file.out("oil").tolist() == out
+    assert at(study, 6, base=base).file.out("oil").tolist() == [0, 0, 1, 1]
 
 
 @pytest.mark.parametrize(("day_ms", "first_mw"), [(DAY_MS, 40), (0, 10)])

@@ -38,7 +38,7 @@ def unit_limits(inputs: GetInputsResponse, only_solver: str | None = None) -> di
     name = inputs.area
     file = parse_area(name, brief, inputs.area_json, inputs.patch_json, only_solver, stored=True)
     if isinstance(file, AreaFile):
-        ratings = _ratings(place(name, file, brief, rolled=False), brief.from_period)
+        ratings = _ratings(place(name, file, brief), brief.from_period)
     elif issubclass(find_solver(file.solver), StatesRatings):
         solver = validated(lambda _: file.open(brief, {}), {}, f"areas/{name}.json")
         assert isinstance(solver, StatesRatings)

@@ -114,8 +114,7 @@ class AreaInputs:
         # An area that has lost its plan in a restore learns of a roll from the brief.
         rolled = brief.rolled or bool(initial and initial.carried)
         if isinstance(file, AreaFile):
-            running = {unit for unit, was in initial.thermal.items() if was.on} if initial else ()
-            file = place(name, file, brief, rolled=rolled, running=running)
+            file = place(name, file, brief)
         if not (brief.start_unix_ms or brief.from_period):
             initial = None  # Without times, a run from period 0 takes nothing from the past.
         record = initial_of(file, brief, initial)

@@ -25,11 +25,16 @@ class OutageNote(Model):
     ties: dict[str, ClosedTie] = Field(default_factory=dict)
 
 
-def note_of(area_json: bytes, brief: Brief) -> OutageNote:
+def note_of(area_json: bytes, patch_json: bytes, brief: Brief) -> OutageNote:
     recorded, ties = {}, {}
     if b'outages"' in area_json:  # A file has megabytes.
         file = Source("", area_json).decode()
         recorded = _dated_by_gateway(file) if takes_measurements(file) else {}
+    if b'"counted_from"' in patch_json:  # Nor has the study's own patch the gateway's dates.
+        for unit, own in (Source("", patch_json).decode().get(STATED) or {}).items():
+            for each in own if isinstance(own, list) else [own or {}]:
+                if each.get("counted_from") and "from" in each and not each.get("until"):
+                    recorded.setdefault(unit, []).append(each)
     for tie in brief.ties:
         if {tie.from_area, tie.to_area} & {*brief.held}:  # Its limits are just its flows.
             continue

@@ -99,11 +99,13 @@ class Responder:
 
     def _note_for(self, job: Job) -> OutageNote:
         """A frozen job's ties allow only their flows, so an idle one need not be out."""
-        return note_of(self._message.area_json, Brief()) if job.HasField("frozen") else self._note
+        if job.HasField("frozen"):
+            return note_of(self._message.area_json, self._message.patch_json, Brief())
+        return self._note
 
     @cached_property
     def _note(self) -> OutageNote:
-        return note_of(self._message.area_json, self._message.brief)
+        return note_of(self._message.area_json, self._message.patch_json, self._message.brief)
 
     def _do_or_repeat(self, job: Job) -> FinishJobRequest:
         """A twin's first task is often the very one that its original has just solved."""
