@@ -274,3 +274,27 @@ Of `followed_stories_test.go`, `in_force_stories_test.go` and the simulator's tw
 | The simulator lets an adoption begin up to 500 ms in the past | A new check, eased by the age of a gateway's time. The record still follows the period that the operator was told. The manual does not state it. |
 | The chains judge a held area's unread plan by limits and cost only | As before for a plan that nobody could read, but now for any that was not adopted. *Carried* judges its past and its start. |
 | Prices beside a reactance are judged centrally to 5%, not locally to 1% | The old check was **wrong:** it passed a price of 10 for 35. |
+
+## Changed in the areas' own tests, the stand-in and *carried*
+
+A further reader, who wrote none of this, took the lines that `tests/adapter`, `tests/area`, `tests/client` and the tests of `internal/protocol` had lost or changed since 01ec76e4.
+"Tried" means that it ran the deleted case once, with the statements that a file now needs.
+
+| Change | Verdict |
+|---|---|
+| `test_what_a_full_lake_spills_is_not_in_such_a_level` | **Deleted to fit the code.** Tried: a full lake of 1,500 MWh that may spill has a last level that is the number 700. 01ec76e4 opens the next day at 1,500. Now the report and the next day have 700, as if 800 MWh had been spilled needlessly. No test or upgrade step has this. |
+| Ramps from negative numbers in four spellings, also with a look ahead; a minimum time of three days; a lake with no first balance | **Lost their own tests.** Tried: the ramps hold, and the others are still refused. `reaches back` keeps one test, of a river. |
+| A river above a pond; `coal["a+", t]` beside `coal["a", t]` with a look ahead; a store's reserve just before a measurement | **Lost their own tests.** Not tried. Simpler cases remain. |
+| The other guesses of openings, shedding, totals and an engine's ending | Right. Each is now stated, and a missing or contradicted statement has a test. |
+| Stores in passed periods, and `unplanned_test.go` | Right. No run plans those periods, and `test_lapses.py` has exact levels. It has no river in a lapse. |
+| Stored plans without accounts | **Weaker promise.** Three tests had a run go on by itself from a measured store's old plan. It is now refused until the level is stated. |
+| An old plan without marks, whose store returns | **Weaker.** It is noticed only with `stores`. |
+| `test_a_revised_store_does_not_change_what_a_stored_plan_has_counted` | **Weaker.** Its cyclic half has gone. Not tried. |
+| Measurements, outages and the rolls' expected statuses | Right by the new rules. The outages' dates are now tested in the gateway. Withdrawal only by `null` has its upgrade step. |
+| The poor outlet's cost; the basin's flood | The cost follows the new price, and is still exact. The flood was **eased** as its mark came off, with a reason. |
+| Restores in `publish` | As strict, but for the leaving witness, which is judged above. |
+| The reader of an area without a worker | Right. It no longer waits for a worker's plan. |
+| The `--bids-only` stand-in solves exactly after a tiny dive ends on a deterrent bid | No assertion changed, but **the tests became easier.** The method had lost the optimum when an engine missed such a bid, and a real engine still can. The tiny studies no longer show that, and no test names the new branch. |
+| *carried* | **Stricter** on the whole: it judges kept periods, minimum times and absent areas, and each story has a wrong twin. Two gaps: `carried_test.go` has no tie, so the complaint about a starting flow **lost its only test;** and a measurement stops binding after four later ones, which copies the gateway's limit, the cause of W960. |
+
+Not read: the added test files, apart from `test_lapses.py` and most of `test_model_statements.py`; changes that only add lines; and the planted bugs. No fault run was made.
