@@ -63,6 +63,27 @@ saw no worker before that change, and none of 2,504 after it. A new test looks t
 
 **Left as it is.** The runbook's test of a dead replica fails if it is run alone, because it expects a version that the tests before it have committed.
 
+## Twenty-four minutes
+
+At 01ec76e4 the suite had 4,543 Python cases, and took 24 minutes on 14 cores. One run of those cases on 22 processes, beside other work, showed
+that most processes had finished after 400 s. Three groups, each pinned to one process, went on.
+
+| What limited it | Before | Change | After |
+|---|---|---|---|
+| The page's tests were one group. | Over 1,000 s | Only those that share a cluster are grouped. | Not timed alone |
+| So were sixteen files of PyPSA tests, which share nothing. | 525 s | No group | Not timed alone |
+| The search for private markers made 32 NumPy calls for each of millions of tiny layers. | 517 s for its file | It searches the distinct layers as one text. | 159 s |
+| Where Python may not write bytecode, every command compiled the sources again. | 0.45 s for `tieline --version` | `make install` compiles them. | 0.27 s |
+| All four steps shared every core, and the fault tests judge seconds. | | Steps that run side by side have cores of their own. | |
+
+What is left is processor time, and its profile is flat. In a sample of the cluster tests, most of it went to starting solver processes and commands.
+The Go tests take 1,800 core-seconds. Forking the solvers from one loaded process would gain most, and is a change to the product.
+
+**Not done.** Some rehearsals end their searches by counted work (`floors_only`). The others still go by processor time.
+
+**What failed.** Grouping `test_starting_state.py` showed that one of its tests passed only as its cluster's first. It now begins from a known flow.
+The profile ran at the lowest priority, which failed six tests that compare priorities.
+
 ## All the runs
 
 Other programs were using the same cores in every run. Before these, the Go tests and the Python tests each passed once by themselves.

@@ -185,7 +185,10 @@ def test_the_builder_and_the_validator_agree_on_a_must_run_unit_with_any_outages
 def test_an_outage_without_a_date_or_an_end_does_not_begin_anew_in_each_horizon() -> None:
     first = timed(0, outages={"g": {"from": 4}})
     assert first.file.start
-    as_sent = {"outages": {"g": {"from": 4}}, "x-events": {"first_start": str(first.file.start)}}
+    as_sent: Any = {
+        "outages": {"g": {"from": 4}},
+        "x-events": {"first_start": str(first.file.start)},
+    }
     rolled = timed(PERIODS, base=version(first, plan([0] * PERIODS)), **as_sent)
     assert (first.file.out("g").sum(), rolled.file.out("g").sum()) == (2, PERIODS)
 
