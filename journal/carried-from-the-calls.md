@@ -26,5 +26,5 @@ It is in Go and needs no solver, so a planted bug can end its run at the first e
 **Runs, on three cores.** With far fewer readers and dispatchers, 46 versions with absences, stores and nine adoptions kept it, and it caught `measurement-lost` and `adoption-ignored`.
 A first try at the second missed it, since that run was stopped before most plans had been read. `make faults-events` was stopped after 64 of its 100 versions.
 
-**It found W960 there, which is open and has no test yet.** A unit was measured as on, and an outage then stopped it, so a version began it as off for one period. After four later measurements
+**It found W960 there, which [is fixed](the-real-state.md).** A unit was measured as on, and an outage then stopped it, so a version began it as off for one period. After four later measurements
 the gateway had dropped that one. A run with `--from-period 1` went back behind all four, and began the unit as off for 158 periods. So its minimum time down no longer bound it.

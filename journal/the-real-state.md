@@ -70,3 +70,9 @@ Chain 101114 found W1073, which is open. A unit's outage began in period 9, a ru
 period 16. It had rested for 7 periods and was given 6. Facts are followed with a unit's limits, which a file without the unit lacks, and
 on its return the outage is more than a horizon old. To count it without limits would be wrong whenever the outage ends within the kept
 periods. The account would have to keep the unit's last limits, or all its facts until it returns.
+
+The fault check *carried* found W960. An account had only its latest reading, and relied on the gateway's last four for a run that went
+back behind it. A unit that had been off for 2 periods then began as off for 158. The account now keeps the superseded readings, with
+their outages, back to the last one at or before period 0. A store's account already did. To keep more at the gateway would only move the
+limit. The price is about 130 bytes for each measurement within the horizon, until a roll passes it. A measurement that only replaced
+periods had counted is still known to the gateway alone, so it counts again only if it is among the last four.

@@ -5,14 +5,6 @@ import pytest
 from tests.adapter.price_taker import by_built_in_solver, inputs
 from tests.adapter.test_measured_units import at_full_output, coal_mw, pglib_uc, pypsa, time, unit
 
-W960 = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue W960: A run whose `--from-period` lies before a unit's last four "
-    "measurements forgets an older one, so the unit may break its minimum up or down time. "
-    "Measure it again for that run's first open period.",
-)
-
 
 def after_each(write, events, base, hour, runs):
     for first, kept in runs:
@@ -24,7 +16,6 @@ def of_coal(measured):
     return {"units": {"coal": measured[-4:]}}
 
 
-@W960
 @pytest.mark.parametrize("write", [pglib_uc, pypsa])
 def test_a_unit_rests_from_a_stop_that_the_gateway_has_dropped(write):
     """It stopped as period 1 began, must rest for three periods, and ramps by 100 MW."""
@@ -36,7 +27,6 @@ def test_a_unit_rests_from_a_stop_that_the_gateway_has_dropped(write):
         assert coal_mw(plan) == [400, 0, 0, 0, 100, 200, 300, 400]
 
 
-@W960
 @pytest.mark.parametrize("write", [pglib_uc, pypsa])
 def test_a_stop_before_the_horizon_stays_counted(write):
     """It stopped as hour 7 began, which is period -1."""
@@ -46,7 +36,6 @@ def test_a_stop_before_the_horizon_stays_counted(write):
     assert coal_mw(plan)[:4] == [0, 0, 100, 200]
 
 
-@W960
 @pytest.mark.parametrize("write", [pglib_uc, pypsa])
 def test_a_unit_that_ran_unplanned_until_an_outage_rests_from_then(write):
     """Its plans had it off. It was running as hour 7 began, and was out in that hour."""

@@ -190,12 +190,15 @@ def test_a_minimum_time_never_runs_from_before_the_switch():
     assert coal_mw(plan)[4:] == [0, 0, 0, 100]
 
 
-def test_a_plan_does_not_grow_with_every_measurement():
+def test_a_plan_keeps_four_openings_and_the_readings_that_a_run_can_go_back_to():
     plan = at_full_output(pglib_uc)
     for first in range(1, PERIODS):
         file = pglib_uc({"units": {"coal": [unit(first, 390, 9)]}}, {})
         plan = by_built_in_solver(inputs(file, plan, first, 0, 500), 50)
     assert [*plan.initial.units["coal"].openings] == [4, 5, 6, 7]
+    assert [each.period for each in plan.initial.units["coal"].superseded] == [1, 2, 3, 4, 5, 6]
+    rolled = by_built_in_solver(inputs(file, plan, 0, 7, 500), 50)
+    assert not rolled.initial.units["coal"].superseded
 
 
 @pytest.mark.parametrize("seed", range(8))

@@ -131,6 +131,8 @@ class UnitAccount(Model):
     """What a unit's published plan does not say. unit_account.py keeps it."""
 
     reading: UnitReading | None = None  # the latest that has been counted
+    # The older ones that a run may go back to, oldest first. A gateway may have dropped them.
+    superseded: list[UnitReading] = Field(default_factory=list)
     # Each later kept period of an outage, with the first period whose plan follows from that.
     out: dict[_Period, int] = Field(default_factory=dict)
     # Each period whose plan began in another state than the period before had ended in.

@@ -17,7 +17,7 @@ from tieline.study.fields import LARGEST_COUNT
 from tieline.study.measurements import METER_ERROR, LevelMeasurement
 
 _LONG_PERIODS = 1_000_000
-# As many as a gateway keeps of the measurements. A unit may be measured before each of 96 runs.
+# A unit may be measured before each of 96 runs. An older opening is worked out again if needed.
 _OPENINGS_KEPT = 4
 
 
@@ -102,10 +102,12 @@ def opened(unit: Unit, *, is_first_run: bool) -> UnitAccount:
 def continued(account: UnitAccount, unit: Unit, first: int) -> UnitAccount | None:
     """The account of a run that plans from period `first`, or None if there is nothing to say."""
     openings = {period: state for period, state in account.openings.items() if period < first}
-    reading = _due(account.reading, unit, first)
+    reading, superseded = _readings(account, unit, first)
     out = dict.fromkeys(unit.out, first) | {t: at for t, at in account.out.items() if at <= first}
     since = reading.period if reading else unit.planned.known_from
-    out = {period: at for period, at in sorted(out.items()) if period >= since}
+    oldest = superseded[0].period if superseded else since
+    on_record = {period: at for period, at in sorted(out.items()) if period >= oldest}
+    out = {period: at for period, at in on_record.items() if period >= since}
     counted_from = {*out.values(), *([reading.counted_from] if reading else [])}
     # What was counted before the horizon is in its initial state.
     begins = min((t for t, at in out.items() if at >= 0), default=first)
@@ -125,11 +127,14 @@ def continued(account: UnitAccount, unit: Unit, first: int) -> UnitAccount | Non
     if not (reading or openings):
         return None
     # A later run may have to count these again.
+    begins = min([begins, *(each.period for each in superseded)])
     known = (
         range(max(min(begins, 0) - 1, unit.planned.first), 0) if begins < 0 or 0 in openings else ()
     )
     earlier = [unit.planned.after(period, 0).recorded() for period in known]
-    return UnitAccount(reading=reading, out=out, openings=openings, earlier=earlier)
+    return UnitAccount(
+        reading=reading, superseded=superseded, out=on_record, openings=openings, earlier=earlier
+    )
 
 
 def left_out(account: UnitAccount, first: int) -> UnitAccount:
@@ -138,10 +143,37 @@ def left_out(account: UnitAccount, first: int) -> UnitAccount:
     reading = account.reading
     return UnitAccount(
         reading=reading if reading and reading.counted_from <= first else None,
+        superseded=[each for each in account.superseded if each.period <= first],
         out={period: at for period, at in account.out.items() if at <= first},
         openings={period: state for period, state in account.openings.items() if period <= first},
         earlier=account.earlier,
     )
+
+
+def _readings(
+    account: UnitAccount, unit: Unit, first: int
+) -> tuple[UnitReading | None, list[UnitReading]]:
+    """The one that counts, and the older ones that a later run may go back to."""
+    withdrawn = [(m.period, _as_measured(m, unit)) for m in unit.measured if m.withdrawn]
+
+    def holds(each: UnitReading) -> bool:
+        is_replaced = each.period > first or (each.of_scenario and each.counted_from >= first)
+        return not is_replaced and (each.period, each.state) not in withdrawn
+
+    reading = _due(account.reading, unit, first)
+    older = [each for each in account.superseded if holds(each)]
+    if older and not (reading and reading.period >= older[-1].period):
+        reading = older[-1]
+        # Only the opening of period 0 is sure to be on record still.
+        if reading.counted_from > (first if reading.of_scenario else 0):
+            reading = reading.model_copy(update={"counted_from": first})
+    if account.reading and holds(account.reading):
+        older.append(account.reading)
+    if not reading:
+        return None, []
+    # No run goes back behind period 0.
+    floor = max((each.period for each in (*older, reading) if each.period <= 0), default=0)
+    return reading, [each for each in older if floor <= each.period < reading.period]
 
 
 def _due(reading: UnitReading | None, unit: Unit, first: int) -> UnitReading | None:
@@ -246,14 +278,16 @@ def _towards(aim: State, state: State, limits: Limits) -> State:
 def later(account: UnitAccount, shift: int, earlier: list[State], periods: int) -> UnitAccount:
     """The account as seen from a horizon that begins so many periods later. It reaches a horizon
     back, and `earlier` has the planned states at the ends of the periods that drop out."""
-    reading = (
-        account.reading if account.reading and account.reading.period >= shift - periods else None
-    )
-    if reading:
-        moved = {"period": reading.period - shift, "counted_from": reading.counted_from - shift}
-        reading = reading.model_copy(update=moved)
+
+    def moved(reading: UnitReading | None) -> UnitReading | None:
+        if not reading or reading.period < shift - periods:
+            return None
+        update = {"period": reading.period - shift, "counted_from": reading.counted_from - shift}
+        return reading.model_copy(update=update)
+
     return UnitAccount.model_construct(
-        reading=reading,
+        reading=moved(account.reading),
+        superseded=[*filter(None, map(moved, account.superseded))],
         out={t - shift: at - shift for t, at in account.out.items() if t >= shift - periods},
         openings={t - shift: x for t, x in account.openings.items() if t >= shift - periods},
         earlier=[state.recorded() for state in earlier[-periods - 1 :]],
