@@ -66,10 +66,13 @@ Chain 101099 found W1072. A run began from a measurement in period 3, and the ne
 units that a run lacks were copied as they were, so the replaced run's opening survived: the unit seemed to have run until period 3,
 and a must-run unit rested two periods too long. Such an account now loses what the replaced periods had counted, as any other does.
 
-Chain 101114 found W1073, which is open. A unit's outage began in period 9, a run from period 10 left the unit out, and it returned in
+Chain 101114 found W1073. A unit's outage began in period 9, a run from period 10 left the unit out, and it returned in
 period 16. It had rested for 7 periods and was given 6. Facts are followed with a unit's limits, which a file without the unit lacks, and
 on its return the outage is more than a horizon old. To count it without limits would be wrong whenever the outage ends within the kept
-periods. The account would have to keep the unit's last limits, or all its facts until it returns.
+periods. To keep its last limits would burden every unit, since an outage may be reported after the unit has gone. So the account of a
+unit that a run lacks is *pending*: rolls keep its planned states, and on its return its facts count as far back as those reach. A unit
+may never return, so this ends after 1,000 periods. Its rest is by then about that long either way. For PyPSA the fault is open: a
+generator's planned states are in the plan's series, which reach only a horizon back.
 
 The fault check *carried* found W960. An account had only its latest reading, and relied on the gateway's last four for a run that went
 back behind it. A unit that had been off for 2 periods then began as off for 158. The account now keeps the superseded readings, with

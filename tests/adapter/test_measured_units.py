@@ -158,18 +158,9 @@ def test_a_unit_rests_while_it_is_left_out_whatever_a_replaced_run_began_from(fi
     assert coal_mw(plan)[first:][:3] == [100, 200, 300]  # It has had its three hours' rest.
 
 
-W1073 = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue W1073: If a unit was on outage in kept periods and the next runs leave it "
-    "out for a whole horizon, its rest counts only from when it was left out, so it may start too "
-    "late. Measure it, with its `since`, when it returns.",
-)
-
-
 @pytest.mark.parametrize(
     ("is_left_out", "measured"),
-    [(False, []), (True, [unit(16, 0, 10)]), pytest.param(True, [], marks=W1073)],
+    [(False, []), (True, [unit(16, 0, 10)]), (True, [])],
     ids=["in the file", "left out and measured", "left out"],
 )
 def test_a_unit_has_rested_since_its_outage_began(is_left_out, measured):
@@ -179,6 +170,47 @@ def test_a_unit_has_rested_since_its_outage_began(is_left_out, measured):
 
     slow = {"coal": COAL | {"time_down_minimum": 10, "startup": [{"lag": 10, "cost": 0}]}}
     given = inputs(write({}, {} if is_left_out else slow), at_full_output(pglib_uc), 0, 8, 500)
+    plan = by_built_in_solver(given, 50)
+    file = write({"units": {"coal": measured}}, slow)
+    assert coal_mw(by_built_in_solver(inputs(file, plan, 0, 16, 500), 50))[:2] == [100, 200]
+
+
+@pytest.mark.parametrize("hours", [[8], [7, 14, 21], [8, 16, 24]])
+def test_a_unit_that_was_left_out_has_rested_on_after_a_short_outage(hours):
+    outages = {"coal": [{"from": time(4), "until": time(5), "x-actual_from": time(4)}]}
+    file, plan = pglib_uc({}, outages), at_full_output(pglib_uc)
+    for hour in hours:
+        plan = by_built_in_solver(inputs(file | {"thermal_generators": {}}, plan, 0, hour, 500), 50)
+    back = hours[-1] + 8
+    rest = back + 2 - 4  # It could not restart in period 5, and may do so two after its return.
+    slow = COAL | {"time_down_minimum": rest, "startup": [{"lag": rest, "cost": 0}]}
+    for _ in range(2):  # A second run from the same period finds the same.
+        given = inputs(file | {"thermal_generators": {"coal": slow}}, plan, 0, back, 500)
+        plan = by_built_in_solver(given, 50)
+        assert coal_mw(plan)[:4] == [0, 0, 100, 200]
+
+
+W1073 = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue W1073: If a PyPSA generator was on outage in kept periods and the next "
+    "runs leave it out for a whole horizon, its rest counts only from when it was left out, so it "
+    "may start too late. Measure it, with its `since`, when it returns.",
+)
+
+
+@pytest.mark.parametrize(
+    ("is_left_out", "measured"),
+    [(False, []), (True, [unit(16, 0, 10)]), pytest.param(True, [], marks=W1073)],
+    ids=["in the file", "left out and measured", "left out"],
+)
+def test_a_pypsa_generator_has_rested_since_its_outage_began(is_left_out, measured):
+    def write(events, coal):
+        outages = {"coal": [{"from": time(6), "until": time(9), "x-actual_from": time(6)}]}
+        return pypsa(events, outages) | {"generators": coal}
+
+    slow = {"coal": PYPSA_COAL | {"min_down_time": 10}}
+    given = inputs(write({}, {} if is_left_out else slow), at_full_output(pypsa), 0, 8, 500)
     plan = by_built_in_solver(given, 50)
     file = write({"units": {"coal": measured}}, slow)
     assert coal_mw(by_built_in_solver(inputs(file, plan, 0, 16, 500), 50))[:2] == [100, 200]

@@ -139,6 +139,8 @@ class UnitAccount(Model):
     openings: dict[_Period, UnitState] = Field(default_factory=dict)
     # The planned states at the ends of the last periods before the horizon, while they are needed.
     earlier: list[UnitState] = Field(default_factory=list)
+    # The run lacked the unit, and so the limits with which its facts are counted.
+    is_pending: bool = False
 
 
 # A plan has these fields of `Initial` only if they are set, and as notes that readers may skip.

@@ -101,9 +101,11 @@ def _unit(
     name: str, events: Events, brief: Brief, record: Initial, limits: Limits, past: Planned
 ) -> unit_account.Unit:
     measured = events.placed(events.units.get(name), brief, record.day_began_after)
-    kept = range(-brief.periods * record.carried, brief.from_period)
+    # Facts count a horizon back, and as much further as the account has kept the unit's plans.
+    reach = max(brief.periods, len(record.units.get(name, UnitAccount()).earlier) - 1)
+    kept = range(-reach * record.carried, brief.from_period)
     out = periods_out(events.outages.get(name, ()), events.file_start, brief, kept)
-    recent = [each for each in measured if each.period >= -brief.periods]
+    recent = [each for each in measured if each.period >= -reach]
     gaps = {period for period in kept for begins, stop in record.gaps if begins <= period < stop}
     if record.reach_mw or record.series.get(GAP, [0])[-1]:  # That of a whole day is not in `gaps`.
         gaps.add(-1)

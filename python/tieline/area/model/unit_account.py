@@ -19,6 +19,8 @@ from tieline.study.measurements import METER_ERROR, LevelMeasurement
 _LONG_PERIODS = 1_000_000
 # A unit may be measured before each of 96 runs. An older opening is worked out again if needed.
 _OPENINGS_KEPT = 4
+# A unit may never return, and its account must not grow for ever: ten days of quarter hours.
+_PENDING_PERIODS = 1000
 
 
 class State(NamedTuple):
@@ -139,7 +141,7 @@ def continued(account: UnitAccount, unit: Unit, first: int) -> UnitAccount | Non
 
 def left_out(account: UnitAccount, first: int) -> UnitAccount:
     """For a unit that a run lacks. What the periods that it replaces had counted is counted anew
-    when the unit returns."""
+    when the unit returns, and so is whatever no run has counted yet."""
     reading = account.reading
     return UnitAccount(
         reading=reading if reading and reading.counted_from <= first else None,
@@ -147,6 +149,7 @@ def left_out(account: UnitAccount, first: int) -> UnitAccount:
         out={period: at for period, at in account.out.items() if at <= first},
         openings={period: state for period, state in account.openings.items() if period <= first},
         earlier=account.earlier,
+        is_pending=True,
     )
 
 
@@ -277,7 +280,10 @@ def _towards(aim: State, state: State, limits: Limits) -> State:
 
 def later(account: UnitAccount, shift: int, earlier: list[State], periods: int) -> UnitAccount:
     """The account as seen from a horizon that begins so many periods later. It reaches a horizon
-    back, and `earlier` has the planned states at the ends of the periods that drop out."""
+    back from the first run that could not count its facts, or else from this one. `earlier` has the
+    planned states at the ends of the periods that drop out."""
+    if account.is_pending and any(state.on for state in earlier[-_PENDING_PERIODS:]):
+        periods = max(periods, min(len(earlier) - 1, _PENDING_PERIODS))
 
     def moved(reading: UnitReading | None) -> UnitReading | None:
         if not reading or reading.period < shift - periods:
@@ -291,4 +297,5 @@ def later(account: UnitAccount, shift: int, earlier: list[State], periods: int) 
         out={t - shift: at - shift for t, at in account.out.items() if t >= shift - periods},
         openings={t - shift: x for t, x in account.openings.items() if t >= shift - periods},
         earlier=[state.recorded() for state in earlier[-periods - 1 :]],
+        is_pending=account.is_pending,
     )
