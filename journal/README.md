@@ -33,4 +33,5 @@ Each page has a chain of fixes that failed, and what ended it. [The single bugs]
 | Needless shedding | [Shedding before levels](shedding-before-levels.md) · [Across borders](shedding-across-borders.md) · [Branch and price](branch-and-price.md) |
 | Meshed grids | [Prices](joint-prices.md) · [Security at the border](border-security.md) |
 | Guessing what came first | [An old folder undoes a newer load](old-folders.md) · [What a restore cannot know](what-a-restore-cannot-know.md) |
+| What these fixes cost | [The brief's size, and 200 chains](cost-of-stated-facts.md) |
 | Overload | [One party's trouble stays its own](one-partys-trouble.md) |

@@ -113,5 +113,7 @@ Other programs were using the same cores in every run. Before these, the Go test
 | 62a64af9 | 12 | Side by side | 15 min | One story of the simulator, in which a slot committed before a run by hand. It failed 20 times in 20 there, and never in 1,500 once [that commit's change to a recovery](bugs/h35-restore-after-areas-left.md#the-fix-is-undone) was undone. |
 | d001542b | 32, with 18 Python processes | Side by side | 9 min, installed already | None |
 | cffa3ee6, fresh clone | 12, shared with the race detector | Side by side | 28 min | None |
+| After the stated facts, fresh clone | 14 | Go beside the fault tests, then Python | 21 min, installed already | The swapped tie, and two tests' types |
+| 5455b8ee, fresh clone | 32 | Side by side | 10.3 min, installed already | A page's format. Python took 618 s on 21 cores, Go 461 s on six, and the fault tests 206 s on five. |
 
 The runs between d503a6e and aebb2a37 are not listed. **Ten passes in a row have not been reached.**

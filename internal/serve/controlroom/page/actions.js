@@ -24,7 +24,9 @@ export function startRun(whatIf) {
   const marked = ([t, name]) => [t, t < begun(latest) ? `${name}, which has begun` : name];
   const later = latestVersion() ? periodChoices(latest).slice(1).map(marked) : [];
   const keeps = latest?.startMs && latestVersion() && !(whatIf && hasEnded(latest));
-  const first = keeps ? `the first that has not ${latest.gateClosureMs ? "closed" : "begun"}` : "the first of the horizon";
+  const first = keeps
+    ? `the first that has not ${latest.gateClosureMs ? "closed" : "begun"}`
+    : "the first of the horizon";
   const fields = () => html`
     ${choice("Scenario", "scenario", [["", scenarios ? "none" : "none (the list is loading)"], ...(scenarios ?? []).map((name) => [name, name])])}
     ${choice("First period to plan", "from", [[0, first], ...later])}
@@ -74,7 +76,9 @@ function proposeRun(whatIf, { scenario, from, minutes, hold }, latest) {
 
 /** How many periods of a horizon have begun, or begin within some time. */
 const begun = (shown, withinMs = 0) =>
-  shown.startMs === null ? 0 : Math.min(shown.periods, Math.max(0, periodAt(shown, now() + withinMs) + 1));
+  shown.startMs === null
+    ? 0
+    : Math.min(shown.periods, Math.max(0, periodAt(shown, now() + withinMs) + 1));
 
 /** What the coordinator would warn of, or reject, only once it has the request. */
 function warningsOf({ whatIf, scenario, fromPeriod }, chosenOn, minutes) {
