@@ -78,11 +78,12 @@ func (c *Coupling) fill(p *period, curves []Curve, t int) {
 // ClearApart clears the chosen periods without their ramps, and leaves the others as they are.
 func (c *Coupling) ClearApart(curves []Curve, startMW table.Table, chosen []bool) table.Table {
 	h := c.newHorizon(startMW, nil, func(p *period, t int) { c.fill(p, curves, t) })
-	for t, p := range h.periods {
+	h.each(h.Periods, func(t int) {
 		if chosen[t] {
-			p.solve()
+			h.periods[t].solve()
+			h.periods[t].dropFactors()
 		}
-	}
+	})
 	return h.flowsMW()
 }
 

@@ -75,7 +75,10 @@ func (h *horizon) rents() table.Table {
 
 // clearApart clears each period by itself, and reports whether those flows keep the ramps.
 func (h *horizon) clearApart() bool {
-	h.each(h.Periods, func(t int) { h.periods[t].solve() })
+	h.each(h.Periods, func(t int) {
+		h.periods[t].solve()
+		h.periods[t].dropFactors()
+	})
 	return !h.passesRamps(h.flowsMW(), rampNoiseMW)
 }
 

@@ -208,7 +208,7 @@ type Wall struct {
 
 // Within returns a coupling that also keeps each period's walls. The nth walls of all periods make one more limit.
 func (c *Coupling) Within(walls [][]Wall) *Coupling {
-	walled := &Coupling{Periods: c.Periods, Ties: c.Ties, Ends: c.Ends, Meshes: c.Meshes, Limits: slices.Clone(c.Limits)}
+	walled := &Coupling{Periods: c.Periods, Ties: c.Ties, Ends: c.Ends, Meshes: c.Meshes, Limits: slices.Clone(c.Limits), loops: c.prepared().loops}
 	for t, own := range walls {
 		for n, cut := range own {
 			if len(c.Limits)+n == len(walled.Limits) {

@@ -19,9 +19,7 @@ func (p *period) solveOneByOne() {
 		p.hold(k, p.low[k] == p.high[k])
 	}
 	for i := range p.rows {
-		if !p.rows[i].equal {
-			p.letGo(len(p.z) + i)
-		}
+		p.letGo(len(p.z) + i)
 	}
 	multipliers := make([]float64, len(p.z)+len(p.rows))
 	goBack := p.remember()
@@ -43,7 +41,14 @@ func (p *period) solveOneByOne() {
 // remember returns a way back to the present flows, working set and prices.
 func (p *period) remember() (goBack func()) {
 	z, held, rows := slices.Clone(p.z), slices.Clone(p.held), slices.Clone(p.rows)
+	var pulls []float64
+	if p.law != nil {
+		pulls = slices.Clone(p.law.pulls)
+	}
 	return func() {
+		if p.law != nil {
+			copy(p.law.pulls, pulls)
+		}
 		copy(p.z, z)
 		copy(p.held, held)
 		copy(p.rows, rows)
@@ -68,9 +73,7 @@ func (p *period) multipliers() []float64 {
 		multipliers[k] = pull + roundingMW*p.slope(k)
 	}
 	for _, i := range p.binding {
-		if !p.rows[i].equal {
-			multipliers[len(p.z)+i] = p.rows[i].price
-		}
+		multipliers[len(p.z)+i] = p.rows[i].price
 	}
 	return multipliers
 }

@@ -74,19 +74,24 @@ func (o *Outside) add(susceptances []float64) int {
 func (c *Coupling) admittanceBeyond(area, t int) (mat.Matrix, error) {
 	law, mesh := c.law(t), c.Meshes[area]
 	ends := table.Each(mesh.Ends, func(i int) End { return c.Ends[area][i] })
-	if len(law.cycles) == 0 {
+	if len(law.loops) == 0 {
 		return mat.NewDense(len(ends), len(ends), nil), nil
 	}
 	own := table.Each(mesh.in(t).Reactance, slices.Clone)
 	for i, end := range ends {
 		own[i][i] += (nearShare - 0.5) * c.Ties[end.Tie].Reactance
 	}
-	exports := dense(table.Of(len(law.cycles), len(ends), func(l, i int) float64 { return ends[i].Sign * law.cycles[l][ends[i].Tie] }))
+	exports := mat.NewDense(len(law.loops), len(ends), nil)
+	for l, loop := range law.loops {
+		for _, leg := range loop {
+			if i := slices.IndexFunc(ends, func(end End) bool { return end.Tie == leg.Tie }); i >= 0 {
+				exports.Set(l, i, ends[i].Sign*leg.Sign)
+			}
+		}
+	}
 	var inside, beyond, round, admittance mat.Dense
 	inside.Product(exports, dense(own), exports.T())
-	beyond.Mul(dense(law.rows), dense(law.cycles).T())
-	beyond.Add(&beyond, &inside)
-	beyond.Scale(-1, &beyond)
+	beyond.Sub(law.between(), &inside)
 	err := round.Solve(&beyond, exports)
 	if err == nil {
 		admittance.Mul(exports.T(), &round)

@@ -20,15 +20,19 @@ type period struct {
 	linear, split, low, high, z []float64
 	net                         []float64
 	rows                        []row
+	// law is nil unless ties with a reactance form a loop.
+	law *lawFactor
 	// noiseMW is how far the flows may pass a row before it binds.
 	noiseMW float64
 
-	// The working set has the ties that are held at a limit, and the rows that bind.
-	held    []bool
-	binding []int
-	// factored says that the next four belong to the working set and the weights.
+	// The working set has the ties that are held at a limit, and the rows that bind. A held tie has no compliance, or else is one
+	// of the stops, which come before those rows in the Schur complement.
+	held           []bool
+	stops, binding []int
+	// factored says that the next five belong to the working set and the weights.
 	factored                             bool
 	compliances, shares, inverses, schur []float64
+	reduced                              [][]float64
 
 	step, gradient, potentials, prices []float64
 }
@@ -36,11 +40,11 @@ type period struct {
 // roundingMW is a flow's distance from its best that is only rounding.
 const roundingMW = 1e-7
 
-// A row is the constraint weights·z ≤ mostMW + (leastGive + give)·price, or with `equal` the same equation.
+// A row is the constraint weights·z ≤ mostMW + (leastGive + give)·price.
 type row struct {
 	weights                        []float64
 	mostMW, leastGive, give, price float64
-	equal, binds                   bool
+	binds                          bool
 }
 
 func (r *row) excessMW(z []float64) float64 { return floats.Dot(r.weights, z) - r.mostMW }
@@ -140,7 +144,7 @@ func (p *period) release() (released bool) {
 		}
 	}
 	for _, i := range p.binding {
-		if r := &p.rows[i]; r.price < 0 && !r.equal {
+		if r := &p.rows[i]; r.price < 0 {
 			r.binds, r.price, p.factored, released = false, 0, false, true
 		}
 	}
@@ -154,23 +158,43 @@ func (p *period) findStep() {
 		p.factor()
 	}
 	p.findGradient()
-	if p.respond(p.gradient); len(p.binding) == 0 {
+	if p.respond(p.gradient); len(p.binding) == 0 && p.law == nil {
 		return
 	}
 	floats.Add(p.step, p.z)
-	prices := p.prices[:0]
-	for n, i := range p.binding {
+	angles, prices := p.law.reduce(p.step), p.prices[:0]
+	substitute := func(excessMW float64) {
+		n := len(prices)
 		factors := p.schurRow(n)
-		prices = append(prices, (p.rows[i].excessMW(p.step)-floats.Dot(factors[:n], prices))/factors[n])
+		prices = append(prices, (excessMW+floats.Dot(p.reduced[n], angles)-floats.Dot(factors[:n], prices))/factors[n])
+	}
+	for _, k := range p.stops {
+		substitute(p.step[k] - p.z[k])
+	}
+	for _, i := range p.binding {
+		substitute(p.rows[i].excessMW(p.step))
 	}
 	for n := len(prices) - 1; n >= 0; n-- {
 		factors := p.schurRow(n)
-		p.rows[p.binding[n]].price = prices[n] / factors[n]
-		floats.AddScaled(prices[:n], -prices[n]/factors[n], factors[:n])
+		prices[n] /= factors[n]
+		floats.AddScaled(prices[:n], -prices[n], factors[:n])
+		floats.AddScaled(angles, prices[n], p.reduced[n])
 	}
-	p.prices = prices
+	for n, i := range p.binding {
+		p.rows[i].price = prices[len(p.stops)+n]
+	}
+	if p.prices = prices; p.law != nil {
+		p.law.price(angles)
+	}
 	p.addRowPrices()
-	p.respond(p.gradient)
+	copy(p.step, p.gradient)
+	for n, k := range p.stops {
+		p.step[k] += prices[n]
+	}
+	p.respond(p.step)
+	for _, k := range p.stops {
+		p.step[k] = 0
+	}
 }
 
 func (p *period) findGradient() {
@@ -188,6 +212,9 @@ func (p *period) findGradient() {
 }
 
 func (p *period) addRowPrices() {
+	if p.law != nil {
+		floats.Add(p.gradient, p.law.pulls)
+	}
 	for _, i := range p.binding {
 		floats.AddScaled(p.gradient, p.rows[i].price, p.rows[i].weights)
 	}
@@ -212,18 +239,22 @@ func (p *period) respond(gradient []float64) {
 }
 
 func (p *period) factor() {
-	clear(p.shares)
-	for k, edge := range p.network.edge {
-		if p.compliances[k] = 0; !p.held[k] {
-			p.compliances[k] = 1 / p.split[k]
-			p.shares[edge] += p.compliances[k]
+	const leastPivotShare = 1e-8
+	p.factorTies()
+	p.stops, p.binding, p.schur, p.reduced, p.factored = p.stops[:0], p.binding[:0], p.schur[:0], p.reduced[:0], true
+	for k, held := range p.held {
+		if !held || p.compliances[k] == 0 {
+			continue
+		}
+		clear(p.step)
+		p.step[k] = 1
+		p.respond(p.step)
+		if p.stops = append(p.stops, k); p.extend(k, -p.step[k], 0) < leastPivotShare {
+			p.law.absorbsHolds = true
+			p.factor()
+			return
 		}
 	}
-	for n, net := range p.net {
-		p.inverses[n] = 1 / (net + 1e-100) // An area may have no weight on its net export.
-	}
-	p.network.factor(p.shares, p.inverses)
-	p.binding, p.schur, p.factored = p.binding[:0], p.schur[:0], true
 	for i := range p.rows {
 		if p.rows[i].binds {
 			p.factorRow(i)
@@ -231,18 +262,55 @@ func (p *period) factor() {
 	}
 }
 
-// factorRow extends the Cholesky factor of the Schur complement. Rows may depend on each other, where a library would
-// give up, so each pivot has a floor above its rounding error.
-func (p *period) factorRow(i int) {
-	r, first := &p.rows[i], len(p.schur)
-	p.respond(r.weights)
-	for n, j := range p.binding {
-		factors := p.schurRow(n)
-		p.schur = append(p.schur, -(floats.Dot(p.rows[j].weights, p.step)+floats.Dot(factors[:n], p.schur[first:]))/factors[n])
+// factorTies keeps the law's factor for as long as no compliance changes.
+func (p *period) factorTies() {
+	stale := p.law == nil || p.law.lower == nil
+	for k, was := range p.compliances {
+		if p.compliances[k] = 1 / p.split[k]; p.held[k] && (p.law == nil || p.law.absorbsHolds || p.low[k] == p.high[k]) {
+			p.compliances[k] = 0
+		}
+		stale = stale || p.compliances[k] != was
 	}
-	own := -floats.Dot(r.weights, p.step)
-	pivot := max(own-floats.Dot(p.schur[first:], p.schur[first:]), 1e-12*own, 1e-100) + r.leastGive + r.give
-	p.schur, p.binding = append(p.schur, math.Sqrt(pivot)), append(p.binding, i)
+	if !stale {
+		return
+	}
+	clear(p.shares)
+	for k, edge := range p.network.edge {
+		p.shares[edge] += p.compliances[k]
+	}
+	for n, net := range p.net {
+		p.inverses[n] = 1 / (net + 1e-100) // An area may have no weight on its net export.
+	}
+	if p.network.factor(p.shares, p.inverses); p.law != nil {
+		p.law.factor(p)
+	}
+}
+
+func (p *period) factorRow(i int) {
+	r := &p.rows[i]
+	p.respond(r.weights)
+	p.binding = append(p.binding, i)
+	p.extend(len(p.z)+i, -floats.Dot(r.weights, p.step), r.leastGive+r.give)
+}
+
+// extend adds the working set's last constraint to the Cholesky factor of the Schur complement. The step must be the answer to its price, by
+// which it falls by `own`. Constraints may depend on each other, where a library would give up, so each pivot has a floor above its
+// rounding error. It returns the share of `own` that the others leave.
+func (p *period) extend(constraint int, own, give float64) float64 {
+	reduced, first := p.law.reducedOf(constraint, p.step), len(p.schur)
+	for n, other := range p.reduced {
+		var moveMW float64
+		if n < len(p.stops) {
+			moveMW = p.step[p.stops[n]]
+		} else {
+			moveMW = floats.Dot(p.rows[p.binding[n-len(p.stops)]].weights, p.step)
+		}
+		factors := p.schurRow(n)
+		p.schur = append(p.schur, -(moveMW+floats.Dot(other, reduced)+floats.Dot(factors[:n], p.schur[first:]))/factors[n])
+	}
+	pivot := max(own-floats.Dot(reduced, reduced)-floats.Dot(p.schur[first:], p.schur[first:]), 1e-12*own, 1e-100)
+	p.schur, p.reduced = append(p.schur, math.Sqrt(pivot+give)), append(p.reduced, reduced)
+	return pivot / own
 }
 
 func (p *period) schurRow(n int) []float64 { return p.schur[n*(n+1)/2:][:n+1] }
