@@ -48,6 +48,26 @@ func TestTheMethodAndTheProtocolsDoNoInputOrOutput(t *testing.T) {
 	})
 }
 
+// The parties share no store, so code for one of them has no business with the other's records.
+func TestTheCoordinatorAndTheAreasShareOnlyWhatCrossesTheBorder(t *testing.T) {
+	sideOf := func(path string) string {
+		for side, folders := range map[string][]string{
+			"the coordinator": {"coordinator", "publish/ledger", "publish/recovery"},
+			"an area":         {"gateway", "absence", "publish/participant"},
+		} {
+			if slices.ContainsFunc(folders, func(folder string) bool { return strings.HasPrefix(path+"/", "protocol/"+folder+"/") }) {
+				return side
+			}
+		}
+		return ""
+	}
+	eachImport(t, func(file, _, imported string) {
+		if own, other := sideOf(file), sideOf(strings.TrimPrefix(imported, "tieline/internal/")); own != "" && other != "" && own != other {
+			t.Errorf("%s is for %s, but imports %s", file, own, imported)
+		}
+	})
+}
+
 // eachImport visits the imports of every file that is not a test.
 func eachImport(t *testing.T, visit func(file, layer, imported string)) {
 	err := fs.WalkDir(os.DirFS("."), ".", func(file string, _ fs.DirEntry, err error) error {

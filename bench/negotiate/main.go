@@ -16,7 +16,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method"
-	"tieline/internal/protocol/tryout"
+	"tieline/internal/protocol/acceptance"
 )
 
 // Protobuf messages travel in their binary form.
@@ -145,7 +145,7 @@ type gateways map[uint64]*pb.Answer
 func (g gateways) answerRecalls(run *method.Run) (err error) {
 	for _, open := range run.Calls() {
 		if open.Task.GetAppraise().GetRecall() {
-			err = errors.Join(err, run.Receive(open.CallName, tryout.Recalled(g[open.Task.FromState]), run.Budget.Left))
+			err = errors.Join(err, run.Receive(open.CallName, acceptance.Recalled(g[open.Task.FromState]), run.Budget.Left))
 		}
 	}
 	return err
@@ -164,7 +164,7 @@ func (g gateways) apply(run *method.Run, next event) error {
 	sent := answer
 	for _, open := range run.Calls() {
 		if open.CallName == next.CallName {
-			sent = tryout.Blurred(open.Task, answer)
+			sent = acceptance.Blurred(open.Task, answer)
 		}
 	}
 	if sent.PricesKeptBack {

@@ -14,11 +14,11 @@ import (
 
 	records "tieline/internal/gen/tieline/records/v1"
 	"tieline/internal/host/store"
-	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/replica"
 	"tieline/internal/platform/replica/disk"
 	"tieline/internal/platform/replica/rejoin"
+	"tieline/internal/platform/shelf"
 )
 
 // maintenanceCommands are the procedures of docs/runbook.md.
@@ -90,7 +90,7 @@ func backup(command *cobra.Command, node *config.Node, args []string) error {
 		return err
 	}
 	var source rejoin.Report
-	generations := archive.Generations(path)
+	generations := shelf.Generations(path)
 	kept, _ := command.Flags().GetUint16(keep) // The flag exists.
 	bounded := command.Flags().Changed(keep)
 	if bounded { // This frees a disk that has filled before the flag was given.
@@ -106,7 +106,7 @@ func backup(command *cobra.Command, node *config.Node, args []string) error {
 			if !includesArchive(command) {
 				return nil
 			}
-			if err := archive.Pack(command.Context(), copied, node, file); err != nil {
+			if err := shelf.Pack(command.Context(), copied, node, file); err != nil {
 				return fmt.Errorf("the archive: %w. To back up the store alone, add --%s", err, withoutArchive)
 			}
 			return nil
@@ -186,12 +186,12 @@ func restore(command *cobra.Command, node *config.Node, args []string, orders *r
 		return err
 	}
 	defer file.Close()
-	state, archived, err := archive.Split(file)
+	state, archived, err := shelf.Split(file)
 	if err != nil {
 		return fmt.Errorf("restoring %s: the backup cannot be read: %w", args[0], err)
 	}
 	if includesArchive(command) {
-		err = archive.CheckPacked(archived, node)
+		err = shelf.CheckPacked(archived, node)
 	}
 	if err == nil { // The archive goes first, since a store that is in place passes for a finished restore.
 		err = replica.Restore(node, state, orders, func(copied store.Store) error { return restoreArchive(command, node, archived, copied) })
@@ -203,12 +203,12 @@ func restore(command *cobra.Command, node *config.Node, args []string, orders *r
 }
 
 func restoreArchive(command *cobra.Command, node *config.Node, archived *io.SectionReader, copied store.Store) error {
-	discarded, err := archive.Discard(command.Context(), node, includesArchive(command) && archive.HasFiles(archived), copied)
+	discarded, err := shelf.Discard(command.Context(), node, includesArchive(command) && shelf.HasFiles(archived), copied)
 	if err == nil && discarded {
 		command.Println("This backup does not know the files that an earlier restore had left waiting in the archive. They are now in its folder set-aside-*.")
 	}
 	if err == nil && includesArchive(command) {
-		err = archive.Unpack(archived, node)
+		err = shelf.Unpack(archived, node)
 	}
 	if err != nil {
 		return fmt.Errorf("the archive: %w", err)

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/protocol/tryout"
+	"tieline/internal/protocol/acceptance"
 )
 
 const exactPrice = 7777.77
@@ -22,10 +22,10 @@ func scoutedToTheEnd(t *testing.T, d day) *trial {
 		}
 		m.border = func(call Call, answer *pb.Answer) *pb.Answer {
 			if call.Task.GetAppraise().GetRecall() {
-				return tryout.Recalled(kept[fmt.Sprint(call.Area, "/", call.Task.FromState)])
+				return acceptance.Recalled(kept[fmt.Sprint(call.Area, "/", call.Task.FromState)])
 			}
 			kept[fmt.Sprint(call.Area, "/", answer.State)] = answer
-			return tryout.Blurred(call.Task, answer)
+			return acceptance.Blurred(call.Task, answer)
 		}
 		if calls := untilAppraisal(m).run.Calls(); len(calls) > 0 && calls[0].Area == "0" && calls[0].Task.GetAppraise().GetRecall() {
 			m.answers = func(call Call) bool { return call.Task.GetAppraise().GetRecall() }

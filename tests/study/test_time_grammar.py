@@ -6,7 +6,7 @@ import pytest
 from tieline.study.errors import FieldError
 from tieline.study.times import read_time
 
-FORMS = Path(__file__).parents[2] / "internal/protocol/gateway/testdata/times.json"
+FORMS = Path(__file__).parents[2] / "internal/protocol/gateway/areafiles/testdata/times.json"
 
 
 def test_times_are_read_as_the_gateway_reads_them():

@@ -13,7 +13,7 @@ import (
 	"tieline/internal/host/once"
 	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 type group struct {
@@ -93,7 +93,7 @@ func TestARestoreVoidsTheRequestsThatItsBackupDoesNotHave(t *testing.T) {
 		g.expect(lost, true, "two")
 		g.Memory = maps.Clone(backup)
 		g.Memory[store.RestoredKey] = store.Entry{Key: store.RestoredKey}
-		area := publish.Area{Store: g.Memory, Inquire: func(context.Context, *pb.Inquiry) (*pb.Decisions, error) { return &pb.Decisions{}, nil }}
+		area := participant.Area{Store: g.Memory, Inquire: func(context.Context, *pb.Inquiry) (*pb.Decisions, error) { return &pb.Decisions{}, nil }}
 		if err := area.Follow(t.Context(), &pb.Agenda{}); err != nil {
 			t.Fatal(err)
 		}

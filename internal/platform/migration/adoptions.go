@@ -7,7 +7,7 @@ import (
 
 	records "tieline/internal/gen/tieline/records/v1"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/absence"
 )
 
 // adoptWhatWasFollowed converts an area's lists of replans. Format 7 had the gateway decide which of them were followed, in
@@ -32,7 +32,7 @@ func adoptWhatWasFollowed(ctx context.Context, s store.Store) error {
 		list, change := &records.Replans{}, store.Change{}
 		for _, replan := range old.Replans {
 			change.Delete = append(change.Delete, store.Key(keyOf("reopening", replan.Number)))
-			if replan.State == publish.Planned && (replan.Adopted || replan.Number == old.Published) {
+			if replan.State == absence.Planned && (replan.Adopted || replan.Number == old.Published) {
 				list.Replans = append(list.Replans, &records.Replans_Replan{Number: replan.Number, State: replan.State, Files: replan.Files, Adopted: true})
 			} else {
 				change.Delete = append(change.Delete, store.Key(keyOf("plan", replan.Number)), store.Key(keyOf("sources", replan.Number)))
@@ -41,8 +41,8 @@ func adoptWhatWasFollowed(ctx context.Context, s store.Store) error {
 		if slices.ContainsFunc(list.Replans, func(replan *records.Replans_Replan) bool { return replan.Number == old.Published }) {
 			list.Published = old.Published
 		}
-		if old.FollowedTail && len(list.Replans) == 0 && own != nil && publish.ReplansKey(own) == listPrefix+vote {
-			list.Replans = []*records.Replans_Replan{{State: publish.Planned, Files: own.Files, Adopted: true}}
+		if old.FollowedTail && len(list.Replans) == 0 && own != nil && absence.ReplansKey(own) == listPrefix+vote {
+			list.Replans = []*records.Replans_Replan{{State: absence.Planned, Files: own.Files, Adopted: true}}
 			change.Put = append(change.Put, store.Record(keyOf("plan", 0), own))
 		}
 		if len(list.Replans) > 0 {

@@ -8,14 +8,14 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 func TestAnUpgradedAreaDoesNotRepeatItsOldConsentToLeave(t *testing.T) {
 	o, consents := newOld(t, "west"), []bool(nil)
 	o.put(store.Counter("leaving", 1), store.Entry{Key: "member"}, store.Counter(formatKey, 6))
 	o.migrate()
-	area := publish.Area{Store: o.Memory, Inquire: func(_ context.Context, inquiry *pb.Inquiry) (*pb.Decisions, error) {
+	area := participant.Area{Store: o.Memory, Inquire: func(_ context.Context, inquiry *pb.Inquiry) (*pb.Decisions, error) {
 		consents = append(consents, inquiry.Leaving)
 		return &pb.Decisions{}, nil
 	}}

@@ -12,7 +12,8 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/clock"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/archive"
+	"tieline/internal/protocol/publish/ledger"
 )
 
 const (
@@ -34,8 +35,8 @@ func migrateCoordinator(ctx context.Context, s store.Store, now clock.Source, lo
 }
 
 // flowsBeforeHorizon completes the latest version's basis, if it does not say where the ties' ramps start.
-func flowsBeforeHorizon(ctx context.Context, a publish.Archive) ([]store.Entry, error) {
-	ledger := publish.Ledger{Store: a}
+func flowsBeforeHorizon(ctx context.Context, a archive.Archive) ([]store.Entry, error) {
+	ledger := ledger.Ledger{Store: a}
 	base, err := ledger.LatestBase(ctx)
 	if err != nil || !base.LacksCarried() {
 		return nil, err
@@ -132,6 +133,6 @@ func refuseOpenRuns(ctx context.Context, s store.Store, now clock.Source) error 
 	if err := store.Read(ctx, s, store.Has(store.RestoredKey, &restored)); err != nil || restored {
 		return err
 	}
-	refusal := publish.Refusal{Kind: pb.Run_REFUSAL_OTHER_PROTOCOL, Reason: "the run was open when the coordinator was upgraded: submit it again with a new key"}
-	return publish.Ledger{Store: s}.RefuseOpenRuns(ctx, func(*pb.Run) bool { return true }, refusal, now)
+	refusal := ledger.Refusal{Kind: pb.Run_REFUSAL_OTHER_PROTOCOL, Reason: "the run was open when the coordinator was upgraded: submit it again with a new key"}
+	return ledger.Ledger{Store: s}.RefuseOpenRuns(ctx, func(*pb.Run) bool { return true }, refusal, now)
 }

@@ -13,8 +13,8 @@ import (
 
 	records "tieline/internal/gen/tieline/records/v1"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/gateway"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/gateway/areafiles"
+	"tieline/internal/protocol/publish/participant"
 )
 
 // measurementsKey had each store's latest measurement, and the one before it.
@@ -29,11 +29,11 @@ func dateEvents(ctx context.Context, s store.Store) error {
 	if err != nil || isDone {
 		return err
 	}
-	var gauges map[string]struct{ Before, Latest *gateway.EarlierLevel }
+	var gauges map[string]struct{ Before, Latest *areafiles.EarlierLevel }
 	readJSON(record, &gauges)
-	levels := map[string][]gateway.EarlierLevel{}
+	levels := map[string][]areafiles.EarlierLevel{}
 	for name, gauge := range gauges {
-		for _, level := range []*gateway.EarlierLevel{gauge.Before, gauge.Latest} {
+		for _, level := range []*areafiles.EarlierLevel{gauge.Before, gauge.Latest} {
 			if level != nil {
 				levels[name] = append(levels[name], *level)
 			}
@@ -44,7 +44,7 @@ func dateEvents(ctx context.Context, s store.Store) error {
 	if err = errors.Join(err, unstatedErr); err != nil {
 		return err
 	}
-	entries, err := gateway.FirstEvents(ctx, s, levels, unstated, start)
+	entries, err := areafiles.FirstEvents(ctx, s, levels, unstated, start)
 	if err != nil {
 		return err
 	}
@@ -54,7 +54,7 @@ func dateEvents(ctx context.Context, s store.Store) error {
 // firstStart returns that of the oldest version with times whose files are still kept. Earlier releases took an undated
 // outage to have begun once the horizon had rolled, so an older one would date it no differently.
 func firstStart(ctx context.Context, s store.Store, installed uint64) (time.Time, error) {
-	for number := max(installed, publish.RunsKept) - publish.RunsKept + 1; number <= installed; number++ {
+	for number := max(installed, participant.RunsKept) - participant.RunsKept + 1; number <= installed; number++ {
 		sources, err := keptSources(ctx, s, number)
 		if err != nil {
 			return time.Time{}, err
@@ -68,7 +68,7 @@ func firstStart(ctx context.Context, s store.Store, installed uint64) (time.Time
 
 // unstatedLevels returns nil unless the latest plan has stores and no accounts. Such a plan does not say where it has counted
 // a measurement, so a store that any version of its horizon had one for must be measured again.
-func unstatedLevels(ctx context.Context, s store.Store, installed uint64) (*gateway.UnstatedLevels, error) {
+func unstatedLevels(ctx context.Context, s store.Store, installed uint64) (*areafiles.UnstatedLevels, error) {
 	var latest *records.Prepared
 	var file []byte
 	if err := store.Read(ctx, s, store.One(numbered("plan", installed), &latest), store.Bytes("area", &file)); err != nil {
@@ -107,7 +107,7 @@ func unstatedLevels(ctx context.Context, s store.Store, installed uint64) (*gate
 			}
 		}
 	}
-	return &gateway.UnstatedLevels{Version: installed, FromPeriod: last.GetBrief().GetFromPeriod(), Stores: slices.Sorted(maps.Keys(measured))}, err
+	return &areafiles.UnstatedLevels{Version: installed, FromPeriod: last.GetBrief().GetFromPeriod(), Stores: slices.Sorted(maps.Keys(measured))}, err
 }
 
 func keptSources(ctx context.Context, s store.Store, number uint64) (sources *records.Inputs, err error) {

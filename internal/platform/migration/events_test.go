@@ -10,7 +10,7 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/gateway/areafiles"
 )
 
 func zipped(text string) []byte {
@@ -70,7 +70,7 @@ func TestALevelThatAPlanWithoutAccountsMayHaveCountedIsAskedFor(t *testing.T) {
 		`"pond":{"measured":{"at":"2029-12-31T23:00Z"}}`: "2030-01-01T00:00:00Z or later",
 		`"pond":{"measured":{"at":"2030-01-01T01:00Z"}}`: "",
 	} {
-		_, err := gateway.LoadArea(t.Context(), o.Memory, "north", &pb.LoadAreaRequest{Json: []byte(`{"storage":{` + measured + `}}`)})
+		_, err := areafiles.LoadArea(t.Context(), o.Memory, "north", &pb.LoadAreaRequest{Json: []byte(`{"storage":{` + measured + `}}`)})
 		if (err == nil) != (wanted == "") || err != nil && !strings.Contains(err.Error(), wanted) {
 			t.Errorf("%s: %v", measured, err)
 		}

@@ -8,7 +8,8 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/archive"
+	"tieline/internal/protocol/publish/participant"
 )
 
 func migrateGateway(ctx context.Context, s store.Store) error {
@@ -27,19 +28,19 @@ func migrateGateway(ctx context.Context, s store.Store) error {
 
 // planBeforeRoll copies the area's plan from before the last roll into the store, and records up to which version
 // the plans may need it. See publish.Area.RolledFromPlan.
-func planBeforeRoll(ctx context.Context, a publish.Archive) ([]store.Entry, error) {
+func planBeforeRoll(ctx context.Context, a archive.Archive) ([]store.Entry, error) {
 	var installed uint64
 	if err := store.Read(ctx, a, store.Count("installed", &installed)); err != nil || installed == 0 {
 		return nil, err
 	}
-	entries := []store.Entry{store.Counter(publish.LastOldPlanKey, installed+1)} // That one may be prepared.
+	entries := []store.Entry{store.Counter(participant.LastOldPlanKey, installed+1)} // That one may be prepared.
 	number, err := beforeRoll(ctx, a, installed)
 	var plan *records.Prepared
 	if err == nil && number > 0 {
 		err = store.Read(ctx, a, store.One(numbered("plan", number), &plan))
 	}
 	if plan != nil {
-		entries = append(entries, store.Record(publish.RolledFromKey(number), &records.Prepared{PlanGzip: plan.PlanGzip}))
+		entries = append(entries, store.Record(participant.RolledFromKey(number), &records.Prepared{PlanGzip: plan.PlanGzip}))
 	}
 	return entries, err
 }
@@ -93,10 +94,10 @@ func renameSources(ctx context.Context, s store.Store) error {
 		run, _, _ := strings.Cut(name, "/")
 		var brief *pb.Brief
 		var inputs []byte
-		err := store.Read(ctx, s, store.One(publish.Scratch(run)+"brief", &brief), store.Bytes(publish.Scratch(run)+"inputs", &inputs))
+		err := store.Read(ctx, s, store.One(participant.Scratch(run)+"brief", &brief), store.Bytes(participant.Scratch(run)+"inputs", &inputs))
 		if err == nil && brief != nil && inputs != nil {
 			err = write(ctx, s, store.Change{Put: []store.Entry{
-				store.Record(publish.Scratch(run)+"brief/prepared/"+name, brief), {Key: publish.InputsKey(brief), Value: inputs},
+				store.Record(participant.Scratch(run)+"brief/prepared/"+name, brief), {Key: participant.InputsKey(brief), Value: inputs},
 			}})
 		}
 		if err != nil {

@@ -16,10 +16,10 @@ import (
 
 	"tieline/internal/host/clock"
 	"tieline/internal/host/store"
-	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/release"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/platform/shelf"
+	"tieline/internal/protocol/publish/archive"
 )
 
 const (
@@ -36,12 +36,12 @@ func Check(ctx context.Context, s store.Store, node *config.Node) error {
 	if format, err := formatOf(ctx, s); err != nil || format >= 6 {
 		return err
 	}
-	_, err := fromArchive(ctx, archive.Behind(s, node))
+	_, err := fromArchive(ctx, shelf.Behind(s, node))
 	return err
 }
 
 // fromArchive returns the records that runs need in the store, and that may so far be only in the archive.
-func fromArchive(ctx context.Context, a publish.Archive) ([]store.Entry, error) {
+func fromArchive(ctx context.Context, a archive.Archive) ([]store.Entry, error) {
 	find := flowsBeforeHorizon
 	if a.Area != "" {
 		find = planBeforeRoll
@@ -64,7 +64,7 @@ func isOfStore(err error) bool {
 // A gateway needs no clock.
 func Run(ctx context.Context, term store.Store, node *config.Node, now clock.Source, log *slog.Logger) error {
 	for logged := ""; ; {
-		err := migrate(ctx, archive.Behind(term, node), now, log)
+		err := migrate(ctx, shelf.Behind(term, node), now, log)
 		if err == nil || isOfStore(err) {
 			return err
 		}
@@ -80,7 +80,7 @@ func Run(ctx context.Context, term store.Store, node *config.Node, now clock.Sou
 	}
 }
 
-func migrate(ctx context.Context, a publish.Archive, now clock.Source, log *slog.Logger) error {
+func migrate(ctx context.Context, a archive.Archive, now clock.Source, log *slog.Logger) error {
 	format, err := formatOf(ctx, a.Store)
 	if err != nil || format >= release.Format {
 		return err
@@ -103,7 +103,7 @@ func migrate(ctx context.Context, a publish.Archive, now clock.Source, log *slog
 	return err
 }
 
-func toFormat6(ctx context.Context, a publish.Archive, now clock.Source, log *slog.Logger) error {
+func toFormat6(ctx context.Context, a archive.Archive, now clock.Source, log *slog.Logger) error {
 	found, err := fromArchive(ctx, a) // This comes before any write.
 	if err != nil {
 		return err
@@ -119,7 +119,7 @@ func toFormat6(ctx context.Context, a publish.Archive, now clock.Source, log *sl
 	return write(ctx, a.Store, store.Change{Put: append(found, store.Counter(formatKey, 6))})
 }
 
-func toFormat7(ctx context.Context, a publish.Archive) (err error) {
+func toFormat7(ctx context.Context, a archive.Archive) (err error) {
 	if a.Area == "" {
 		err = errors.Join(completeVotes(ctx, a), dropRepeatedConsents(ctx, a.Store))
 	} else {
@@ -131,7 +131,7 @@ func toFormat7(ctx context.Context, a publish.Archive) (err error) {
 	return write(ctx, a.Store, store.Change{Put: []store.Entry{store.Counter(formatKey, 7)}})
 }
 
-func toFormat8(ctx context.Context, a publish.Archive) error {
+func toFormat8(ctx context.Context, a archive.Archive) error {
 	if err := adoptWhatWasFollowed(ctx, a.Store); err != nil {
 		return err
 	}

@@ -20,10 +20,13 @@ import (
 	"tieline/internal/host/clock"
 	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
-	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
-	"tieline/internal/protocol/coordinator"
+	"tieline/internal/platform/shelf"
+	"tieline/internal/protocol/coordinator/frontend"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/archive"
+	"tieline/internal/protocol/publish/ledger"
+	"tieline/internal/protocol/publish/participant"
 )
 
 // tests/upgrade has the stores that earlier builds really wrote.
@@ -63,7 +66,7 @@ func (o old) put(entries ...store.Entry) {
 }
 
 func (o old) migrateThrough(s store.Store) error {
-	return migrate(o.Context(), archive.Behind(s, o.node), atNoon, slog.New(slog.DiscardHandler))
+	return migrate(o.Context(), shelf.Behind(s, o.node), atNoon, slog.New(slog.DiscardHandler))
 }
 
 func (o old) migrate() { o.Helper(); must(o.T, o.migrateThrough(o.Memory)) }
@@ -71,8 +74,8 @@ func (o old) migrate() { o.Helper(); must(o.T, o.migrateThrough(o.Memory)) }
 // shelve moves all versions but the latest to the archive, with no thought for what they alone record.
 func (o old) shelve(latest uint64) {
 	for key, entry := range o.Memory {
-		if kind, _, _ := strings.Cut(key, "/"); kind != "run" && publish.Archivable(key) && key < numbered(kind, latest) {
-			must(o.T, archive.Folder(o.node.Archive.Dir).Put(key, "", entry.Value))
+		if kind, _, _ := strings.Cut(key, "/"); kind != "run" && archive.Archivable(key) && key < numbered(kind, latest) {
+			must(o.T, shelf.Folder(o.node.Archive.Dir).Put(key, "", entry.Value))
 			delete(o.Memory, key)
 		}
 	}
@@ -219,7 +222,7 @@ func TestAStoreWithoutTimesNeedsNoArchive(t *testing.T) {
 func TestTheRampsStartFromTheFlowsThatOnlyTheArchiveHad(t *testing.T) {
 	o := oldCoordinator(t)
 	o.migrate()
-	latest, err := publish.Ledger{Store: o.Memory}.LatestBase(t.Context())
+	latest, err := ledger.Ledger{Store: o.Memory}.LatestBase(t.Context())
 	must(t, err)
 	grid := latest.Basis.Grid
 	if flows := latest.StartingFlows(grid.Ties, publish.HorizonOf(grid, publish.StartOf(latest.Version.Key)), 0); len(flows) != 1 || flows[0].Mw[0] != 20 {
@@ -244,7 +247,7 @@ func TestAnOpenRunIsRefusedUnlessItIsABackups(t *testing.T) {
 			o.put(store.Entry{Key: store.RestoredKey})
 		}
 		o.migrate()
-		run, err := publish.Ledger{Store: o.Memory}.Run(t.Context(), "open")
+		run, err := ledger.Ledger{Store: o.Memory}.Run(t.Context(), "open")
 		if _, proposed := o.Memory["work/open/proposal"]; err != nil || run.Outcome != want || proposed != restored {
 			t.Errorf("restored: %v: %v, %v", restored, run, err)
 		}
@@ -264,14 +267,14 @@ func TestAScenariosCopyOfTheGridBecomesAPatchThatGivesTheSameTies(t *testing.T) 
 			o := newOld(t, "")
 			o.put(store.Record("grid/stale", gridOf(copied...)), store.Record("grid/", gridOf(inForce...)), store.Record("grid/storm", gridOf(copied...)))
 			o.migrate()
-			frontend := coordinator.Frontend{Ledger: publish.Ledger{Store: o.Memory}, Clock: atNoon, Random: func() uint64 { return 1 }}
+			frontend := frontend.Frontend{Ledger: ledger.Ledger{Store: o.Memory}, Clock: atNoon, Random: func() uint64 { return 1 }}
 			if listed, err := frontend.Scenarios(t.Context()); err != nil || fmt.Sprint(listed.Scenarios) != "[storm]" {
 				t.Fatal(listed, err)
 			}
 			run, err := frontend.Submit(t.Context(), &pb.SubmitRunRequest{Key: "key", Scenario: "storm", Deadline: durationpb.New(time.Hour)})
 			must(t, err)
 			var grid *pb.Grid
-			must(t, store.Read(t.Context(), o.Memory, store.One(publish.OpenKey(run.Id), &grid)))
+			must(t, store.Read(t.Context(), o.Memory, store.One(ledger.OpenKey(run.Id), &grid)))
 			if !proto.Equal(&pb.Grid{Ties: grid.Ties}, &pb.Grid{Ties: copied}) {
 				t.Errorf("on %v, the copy %v gives %v", inForce, copied, grid.Ties)
 			}
@@ -280,7 +283,7 @@ func TestAScenariosCopyOfTheGridBecomesAPatchThatGivesTheSameTies(t *testing.T) 
 }
 
 func (o old) rolledFrom(number, base uint64) (string, error) {
-	plan, err := publish.Area{Store: archive.Behind(o.Memory, o.node)}.RolledFromPlan(o.Context(), &pb.Brief{RolledFromVersion: number, BaseVersion: base})
+	plan, err := participant.Area{Store: shelf.Behind(o.Memory, o.node)}.RolledFromPlan(o.Context(), &pb.Brief{RolledFromVersion: number, BaseVersion: base})
 	return string(plan), err
 }
 

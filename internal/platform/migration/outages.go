@@ -7,7 +7,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/gateway/areafiles"
 )
 
 // separateOutages is for an area's file of format 1. That format alone kept no log of its files.
@@ -20,7 +20,7 @@ func separateOutages(ctx context.Context, s store.Store) error {
 	if err != nil || slices.ContainsFunc(log.Entries, func(entry *pb.AuditEntry) bool { return entry.Subject != pb.AuditEntry_SUBJECT_TRUST }) {
 		return err
 	}
-	entries, err := gateway.SeparateOutages(ctx, s)
+	entries, err := areafiles.SeparateOutages(ctx, s)
 	if err != nil {
 		return err
 	}

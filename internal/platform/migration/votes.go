@@ -9,14 +9,16 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/frozen"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/archive"
+	"tieline/internal/protocol/publish/ledger"
+	"tieline/internal/protocol/publish/participant"
 )
 
 // Up to format 6, a standing vote did not say from which period its plan was confirmed.
 
 // completeVotes gives the latest version's votes the first open period of the run in which each was given.
-func completeVotes(ctx context.Context, a publish.Archive) error {
-	base, err := publish.Ledger{Store: a}.LatestBase(ctx)
+func completeVotes(ctx context.Context, a archive.Archive) error {
+	base, err := ledger.Ledger{Store: a}.LatestBase(ctx)
 	votes := base.Basis.GetStandingVotes()
 	if err != nil || len(votes) == 0 {
 		return err
@@ -46,7 +48,7 @@ func completeOffers(ctx context.Context, s store.Store) error {
 	for i, name := range slices.Sorted(slices.Values(prepared)) {
 		var offer *records.StandingPlan
 		run, _, _ := strings.Cut(name, "/")
-		key := publish.Scratch(run) + "offer/prepared/" + name
+		key := participant.Scratch(run) + "offer/prepared/" + name
 		if err == nil {
 			err = store.Read(ctx, s, store.One(key, &offer))
 		}
@@ -87,5 +89,5 @@ func markOldVersions(ctx context.Context, s store.Store) error {
 	if err := store.Read(ctx, s, store.Count("installed", &installed)); err != nil || installed == 0 {
 		return err
 	}
-	return write(ctx, s, store.Change{Put: []store.Entry{store.Counter(publish.LastOfFormat6Key, installed)}})
+	return write(ctx, s, store.Change{Put: []store.Entry{store.Counter(participant.LastOfFormat6Key, installed)}})
 }

@@ -7,7 +7,9 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/absence"
+	"tieline/internal/protocol/publish/ledger"
+	"tieline/internal/protocol/publish/participant"
 )
 
 func TestAVoteGetsTheFirstPeriodOfTheRunThatGaveIt(t *testing.T) {
@@ -20,7 +22,7 @@ func TestAVoteGetsTheFirstPeriodOfTheRunThatGaveIt(t *testing.T) {
 		o.put(store.Record(numbered("version", number), &pb.Version{Number: number, Key: key, Origin: &pb.Origin{FromPeriod: from}}))
 	}
 	o.migrate()
-	ledger := publish.Ledger{Store: o.Memory}
+	ledger := ledger.Ledger{Store: o.Memory}
 	latest, err := ledger.LatestVotes(t.Context())
 	must(t, err)
 	base, err := ledger.LatestBase(t.Context())
@@ -41,8 +43,8 @@ func TestAnAreaKeepsThePlansOfItsVote(t *testing.T) {
 		o.put(store.Counter(formatKey, 6))
 		o.migrate()
 	}
-	area := publish.Area{Store: o.Memory}
-	s, err := area.Standing(t.Context())
+	area := participant.Area{Store: o.Memory}
+	s, err := absence.ReadStanding(t.Context(), area)
 	must(t, err)
 	if string(s.Own.PlanGzip) != "own" || s.Vote.FromPeriod != 1 || s.Replans != nil {
 		t.Errorf("the area has %v", s)
@@ -50,30 +52,30 @@ func TestAnAreaKeepsThePlansOfItsVote(t *testing.T) {
 }
 
 func TestWhatAnAreaHadFollowedStaysInItsRecord(t *testing.T) {
-	followed := &records.Replans_Replan{Number: 2, State: publish.Planned, Adopted: true}
+	followed := &records.Replans_Replan{Number: 2, State: absence.Planned, Adopted: true}
 	for want, list := range map[string]*records.Replans{
-		"2":   {Replans: []*records.Replans_Replan{{Number: 1, State: 4}, followed, {Number: 3, State: publish.Planned}}},
-		"3":   {Replans: []*records.Replans_Replan{followed, {Number: 3, State: publish.Planned}}, Published: 3},
+		"2":   {Replans: []*records.Replans_Replan{{Number: 1, State: 4}, followed, {Number: 3, State: absence.Planned}}},
+		"3":   {Replans: []*records.Replans_Replan{followed, {Number: 3, State: absence.Planned}}, Published: 3},
 		"own": {FollowedTail: true},
-		"":    {Replans: []*records.Replans_Replan{{Number: 3, State: publish.Planned}}},
+		"":    {Replans: []*records.Replans_Replan{{Number: 3, State: absence.Planned}}},
 	} {
 		o, vote := newOld(t, "north"), &pb.StandingVote{Version: 1, LastVersion: 97}
 		own := &records.StandingPlan{Vote: vote, Brief: &pb.Brief{}, PlanGzip: []byte("own")}
-		o.put(store.Record("standing/vote", vote), store.Record("standing/plan", own), store.Record(publish.ReplansKey(own), list))
+		o.put(store.Record("standing/vote", vote), store.Record("standing/plan", own), store.Record(absence.ReplansKey(own), list))
 		for _, replan := range list.Replans {
-			key, _ := publish.ReplanKeys(own, replan.Number)
+			key, _ := absence.ReplanKeys(own, replan.Number)
 			o.put(store.Record(key, &records.StandingPlan{PlanGzip: fmt.Append(nil, replan.Number)}))
 		}
 		for range 2 {
 			o.put(store.Counter(formatKey, 7))
 			o.migrate()
 		}
-		area := publish.Area{Store: o.Memory}
-		s, err := area.Standing(t.Context())
+		area := participant.Area{Store: o.Memory}
+		s, err := absence.ReadStanding(t.Context(), area)
 		must(t, err)
 		var got *records.StandingPlan
 		if s.Record() != nil {
-			got, err = area.PlansOf(t.Context(), s, s.Record())
+			got, err = absence.PlansOf(t.Context(), area, s, s.Record())
 		}
 		if string(got.GetPlanGzip()) != want || s.Newest() != s.Record() {
 			t.Errorf("the record is %v, and not %q, in %v (%v)", got, want, s.Replans, err)

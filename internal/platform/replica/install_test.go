@@ -7,16 +7,16 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 // An area that could not install a committed version could never take part in another.
 func TestTheLargestFilesAndPlanCanBeInstalled(t *testing.T) {
-	area := publish.Area{Store: startGroup(t, 1).members[0]}
+	area := participant.Area{Store: startGroup(t, 1).members[0]}
 	file, plan := make([]byte, store.MaxChangeBytes/3), make([]byte, store.MaxChangeBytes/2)
 	brief, key := &pb.Brief{Run: "run"}, &pb.PlanKey{Run: "run"}
-	join := publish.JoinAs(brief)
-	join.Put = append(join.Put, store.Record(publish.InputsKey(brief), &records.Inputs{AreaGzip: file, PatchGzip: file}))
+	join := participant.JoinAs(brief)
+	join.Put = append(join.Put, store.Record(participant.InputsKey(brief), &records.Inputs{AreaGzip: file, PatchGzip: file}))
 	_, err := area.Store.Write(t.Context(), join)
 	if err := errors.Join(err, area.Prepare(t.Context(), brief, &pb.Prepare{Key: key}, plan, nil)); err != nil {
 		t.Fatal(err)

@@ -11,9 +11,10 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
-	"tieline/internal/platform/archive"
 	"tieline/internal/platform/replica"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/platform/shelf"
+	"tieline/internal/protocol/publish/archive"
+	"tieline/internal/protocol/publish/ledger"
 )
 
 func TestAFullStoreRefusesWritesAndRecoversWhenEmptied(t *testing.T) {
@@ -73,9 +74,9 @@ func TestArchivingIsAWayOutOfAFullStore(t *testing.T) {
 				t.Fatalf("a new run in a full store gave %v", err)
 			}
 
-			shelved := publish.Archive{Store: g.members[0], Shelf: archive.Folder(t.TempDir())}
+			shelved := archive.Archive{Store: g.members[0], Shelf: shelf.Folder(t.TempDir())}
 			eventually(t, func() error {
-				_, moving := shelved.MoveOne(t.Context(), 2, publish.Alone)
+				_, moving := shelved.MoveOne(t.Context(), 2, archive.Alone, ledger.KeptCarried)
 				_, err := shelved.Write(t.Context(), run)
 				return errors.Join(moving, err)
 			})

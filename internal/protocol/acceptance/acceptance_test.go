@@ -17,6 +17,7 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 const answers = pb.Decline_CAUSE_UNSPECIFIED
@@ -50,13 +51,13 @@ func (n *north) acceptGrids(grids map[string]*pb.Grid) { n.accept(&pb.AcceptTies
 func (n *north) newRun(grid *pb.Grid) *pb.Brief {
 	n.runs++
 	brief := &pb.Brief{Run: fmt.Sprint("run-", n.runs), Periods: 2, PeriodMs: 3_600_000, Ties: publish.TiesOf("north", grid)}
-	_, _ = n.store.Write(n.Context(), publish.Join(brief.Run))
+	_, _ = n.store.Write(n.Context(), participant.Join(brief.Run))
 	return brief
 }
 
 func (n *north) want(want pb.Decline_Cause, brief *pb.Brief) *pb.AnsweredRun {
 	n.Helper()
-	entry, objection, err := Admit(n.Context(), publish.Area{Store: n.store}, brief, true, time.Unix(1e9, 0))
+	entry, objection, err := Admit(n.Context(), participant.Area{Store: n.store}, brief, true, time.Unix(1e9, 0))
 	got := answers
 	if objection != nil {
 		got = objection.Decline.Cause

@@ -15,10 +15,10 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/publish"
-	"tieline/internal/protocol/ration"
+	"tieline/internal/protocol/publish/participant"
 )
 
-const whatIfStartsKey, operatorsStartsKey = publish.WhatIfStartsKey, publish.OperatorsStartsKey
+const whatIfStartsKey, operatorsStartsKey = participant.WhatIfStartsKey, participant.OperatorsStartsKey
 
 // limitsKeptFor is how long a run keeps the limits and the consent that it began with, whatever the operator withdraws
 // meanwhile. It cannot be for ever, because it is the coordinator that says when a run is over.
@@ -31,11 +31,11 @@ func KeepsItsLimits(run *pb.AnsweredRun, now time.Time) bool {
 
 // numberKey is the key which says that the area has joined a run. Its value is the run's number in the list
 // of answered runs, by which a new leader finds the entry to continue.
-func numberKey(run string) string { return publish.Joined(run).Key }
+func numberKey(run string) string { return participant.Joined(run).Key }
 
 // Admit decides whether the area answers the orders that have a brief, and enters the run in the
 // list. The area must have joined the run. The objection is nil if it answers.
-func Admit(ctx context.Context, area publish.Area, brief *pb.Brief, sharesMarketFlows bool, now time.Time) (*pb.AnsweredRun, *Objection, error) {
+func Admit(ctx context.Context, area participant.Area, brief *pb.Brief, sharesMarketFlows bool, now time.Time) (*pb.AnsweredRun, *Objection, error) {
 	for {
 		a := admission{area: area, brief: brief, sharesMarketFlows: sharesMarketFlows, now: now}
 		if err := a.read(ctx); err != nil {
@@ -54,7 +54,7 @@ func Admit(ctx context.Context, area publish.Area, brief *pb.Brief, sharesMarket
 // admission is one attempt by Admit. It is repeated if another run has taken the next number meanwhile,
 // which also keeps two what-ifs from taking the cap's last place.
 type admission struct {
-	area  publish.Area
+	area  participant.Area
 	brief *pb.Brief
 	now   time.Time
 	// sharesMarketFlows is what the area's file says.
@@ -74,9 +74,9 @@ func (a *admission) read(ctx context.Context) error {
 	var number uint64
 	var inputs *records.Inputs
 	err := store.Read(ctx, a.area.Store,
-		store.One(acceptanceKey, &a.accepted), store.Count(countKey, &a.count), store.Count(publish.ChargeCountKey, &a.charges),
+		store.One(acceptanceKey, &a.accepted), store.Count(countKey, &a.count), store.Count(participant.ChargeCountKey, &a.charges),
 		store.One(whatIfStartsKey, &a.starts), store.One(operatorsStartsKey, &a.operatorsStarts),
-		store.Has(numberKey(a.brief.Run), &joined), store.Count(numberKey(a.brief.Run), &number), store.One(publish.InputsKey(a.brief), &inputs))
+		store.Has(numberKey(a.brief.Run), &joined), store.Count(numberKey(a.brief.Run), &number), store.One(participant.InputsKey(a.brief), &inputs))
 	if err == nil && !joined {
 		err = publish.ErrRunOver
 	}
@@ -172,7 +172,7 @@ func (a *admission) countWhatIf() *Objection {
 		{a.brief.ForAnotherOperator, a.accepted.GetOperatorsCap(), a.operatorsStarts, operatorsStartsKey, "what-ifs of other operators", pb.Decline_CAUSE_OPERATORS_CAP},
 		{true, a.accepted.GetWhatIfCap(), a.starts, whatIfStartsKey, "what-ifs", pb.Decline_CAUSE_WHAT_IF_CAP},
 	} {
-		switch starts, hasRoom := ration.Take(c.limit, c.starts, a.now); {
+		switch starts, hasRoom := TakeStart(c.limit, c.starts, a.now); {
 		case !c.applies || c.limit == nil || counted && (c.limit.Most > 0 || KeepsItsLimits(a.entry, a.now)):
 		case c.limit.Most == 0:
 			return object(c.cause, 0, "%s are refused", c.kind)
@@ -192,12 +192,12 @@ func (a *admission) write(ctx context.Context) (bool, error) {
 		return true, nil
 	}
 	change, number := a.change, a.entry.Number
-	change.If = []store.Condition{publish.Joined(a.brief.Run), store.CounterAt(countKey, a.count)}
+	change.If = []store.Condition{participant.Joined(a.brief.Run), store.CounterAt(countKey, a.count)}
 	change.Put = append(change.Put, Entry(a.entry))
 	if a.stored == nil {
 		change.Put = append(change.Put, store.Counter(countKey, number), store.Counter(numberKey(a.brief.Run), number))
 		if a.brief.Charge != nil {
-			change.Put = append(change.Put, publish.KeepingCharge(a.charges, a.brief.Charge)...)
+			change.Put = append(change.Put, participant.KeepingCharge(a.charges, a.brief.Charge)...)
 		}
 		if number > RunsKept {
 			change.Delete = []store.Span{store.Key(answeredKey(number - RunsKept))}

@@ -16,11 +16,11 @@ import (
 	"tieline/internal/host/once"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/publish"
-	"tieline/internal/protocol/ration"
+	"tieline/internal/protocol/publish/participant"
 )
 
 const (
-	acceptanceKey = publish.AcceptanceKey
+	acceptanceKey = participant.AcceptanceKey
 	editsKey      = acceptanceKey + "-edits"
 )
 
@@ -126,7 +126,7 @@ func CapOperators(ctx context.Context, s store.Store, limit *pb.WhatIfCap) (*pb.
 }
 
 func setCap(ctx context.Context, s store.Store, kind string, limit *pb.WhatIfCap, edit func(*pb.Acceptance)) (*pb.Acceptance, error) {
-	if err := ration.Check(limit); err != nil {
+	if err := CheckLimit(limit); err != nil {
 		return nil, err
 	}
 	note := audit.Files("lifted the cap on %s", kind)

@@ -12,7 +12,9 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method"
+	"tieline/internal/protocol/coordinator/gridrules"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
 )
 
 // A run that allows it goes on around an area whose solver is down. That area is held: it keeps its plan
@@ -34,9 +36,9 @@ type holding struct {
 	// standing has the areas whose gateways have said that their plans stand.
 	standing []string
 	// obstacles says why areas cannot be held.
-	obstacles map[string]publish.Refusal
+	obstacles map[string]ledger.Refusal
 	// unable has the areas that are known to be unable to serve the run, and the refusal if it cannot go on without them.
-	unable map[string]publish.Refusal
+	unable map[string]ledger.Refusal
 	// tried has the absent areas of a negotiation that found no agreement.
 	tried []string
 	// unanswered has the areas that are down, and whose gateways are being asked.
@@ -75,15 +77,15 @@ func (l *Leader) reviewHolding(r *run) {
 			down = append(down, l.downAreas(r, failure)...)
 		}
 		for _, d := range l.areasToHold(r, down) {
-			if held = union(held, []string{d.area}); d.silent {
-				absent = union(absent, []string{d.area})
+			if held = gridrules.Union(held, []string{d.area}); d.silent {
+				absent = gridrules.Union(absent, []string{d.area})
 			}
 		}
 	}
 	if !r.asksAreas() || slices.Equal(held, r.held) && slices.Equal(absent, r.absent) {
 		return
 	}
-	l.Log.Warn("going on with other areas frozen", "run", r.Id, "held", without(held, absent), "absent", absent)
+	l.Log.Warn("going on with other areas frozen", "run", r.Id, "held", gridrules.Without(held, absent), "absent", absent)
 	r.withdraw()
 	if r.absent = absent; !slices.Equal(held, r.held) {
 		r.held, r.unanswered = held, nil
@@ -95,7 +97,7 @@ func (l *Leader) reviewHolding(r *run) {
 func (l *Leader) freezeAbsent(r *run) {
 	if r.Request.AllowHold {
 		for _, d := range l.areasToHold(r, l.silentAreas(r)) {
-			r.held, r.absent = union(r.held, []string{d.area}), union(r.absent, []string{d.area})
+			r.held, r.absent = gridrules.Union(r.held, []string{d.area}), gridrules.Union(r.absent, []string{d.area})
 		}
 	}
 }
@@ -112,7 +114,7 @@ func (l *Leader) reviewObstacles(r *run, failure *method.Failure) {
 			r.noteObstacle(area, failure.Refusal, flowsFixedClause+failure.Reason)
 		}
 	} else if slices.ContainsFunc(r.tried, func(area string) bool { return !isAway(area) }) { // With its flows free, the others' may do.
-		maps.DeleteFunc(r.obstacles, func(area string, _ publish.Refusal) bool { return slices.Contains(r.tried, area) })
+		maps.DeleteFunc(r.obstacles, func(area string, _ ledger.Refusal) bool { return slices.Contains(r.tried, area) })
 		r.tried = nil
 	}
 	for _, area := range r.held { // A vote may have been revoked, or the grid read again.
@@ -124,18 +126,18 @@ func (l *Leader) reviewObstacles(r *run, failure *method.Failure) {
 
 // areasToHold returns those of the areas that are down whose plans stand, and deals with the others.
 func (l *Leader) areasToHold(r *run, down []downArea) (areas []downArea) {
-	left := without(r.grid.Areas, r.held)
+	left := gridrules.Without(r.grid.Areas, r.held)
 	for _, d := range down {
-		left = without(left, []string{d.area})
+		left = gridrules.Without(left, []string{d.area})
 	}
 	settler, canSettle := r.negotiation.(Settler)
 	if len(down) == 0 || canSettle && !down[0].silent && settler.SettleForBest() {
 		return nil
 	}
 	for _, d := range down {
-		obstacle := publish.Refusal{Kind: pb.Run_REFUSAL_AREA_FAILED}
+		obstacle := ledger.Refusal{Kind: pb.Run_REFUSAL_AREA_FAILED}
 		switch past := l.pastOfProposal(r); {
-		case len(left) == 0 || d.silent && len(without(left, past.Areas())) == len(left) && len(past.Areas()) > 0:
+		case len(left) == 0 || d.silent && len(gridrules.Without(left, past.Areas())) == len(left) && len(past.Areas()) > 0:
 			obstacle.Reason, d.final = "no other area is left to take part", d.final && !d.silent // It may be the leader that is cut off.
 		case publish.CarriesLoopFlows(publish.TiesOf(d.area, r.grid)):
 			obstacle.Reason = "it has several ties with a reactance, whose flows depend on its neighbours' plans"
@@ -169,9 +171,9 @@ func (r *run) hasObstacle(area string) bool { return r.obstacles[area].Reason !=
 
 func (r *run) noteObstacle(area string, kind pb.Run_Refusal, reason string) {
 	if r.obstacles == nil {
-		r.obstacles = map[string]publish.Refusal{}
+		r.obstacles = map[string]ledger.Refusal{}
 	}
-	r.obstacles[area] = publish.Refusal{Kind: kind, Reason: reason}
+	r.obstacles[area] = ledger.Refusal{Kind: kind, Reason: reason}
 }
 
 // awaitsHoldVote reports whether a negotiation has failed for an area that may yet be held.
@@ -253,7 +255,7 @@ func (l *Leader) stateHolding(r *run, proposal *records.Proposal) {
 		return
 	}
 	key := proposal.Key
-	key.Held, key.Absent = without(r.held, r.absent), r.absent
+	key.Held, key.Absent = gridrules.Without(r.held, r.absent), r.absent
 	if !r.progress.Warm { // Then there are no real prices on the frozen ties.
 		proposal.Basis.WarmStart = l.inherited(r)
 	}

@@ -1,85 +1,13 @@
 package coordinator
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
-	"time"
-
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/timestamppb"
+	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method"
+	"tieline/internal/protocol/coordinator/gridrules"
 	"tieline/internal/protocol/publish"
 )
-
-var errHorizonMoved = errors.New("the horizon has moved on")
-
-// checkStart checks a time at which a grid's periods are to begin. Any two that pass are a whole
-// number of periods apart, and near enough for a time.Duration.
-func checkStart(grid *pb.Grid, start *timestamppb.Timestamp) error {
-	h := publish.HorizonOf(grid, start)
-	switch {
-	case start == nil:
-	case !start.IsValid() || h.Start.Year() < 2000 || h.Start.Year() >= 2200:
-		return errors.New("start: must be in the years 2000 to 2199")
-	case h.Period <= 0 || grid.PeriodMinutes > 24*60:
-		return errors.New("start: needs periods of a millisecond to a day")
-	case h.Start.UnixNano()%int64(h.Period) != 0:
-		return fmt.Errorf("start: must be a multiple of %v after midnight UTC, not %s", h.Period, h.Start.Format(time.RFC3339Nano))
-	}
-	return nil
-}
-
-// place returns a grid as it stands over a run's horizon. That begins when the request says, or else
-// when the latest version's does, or else when the grid's own series do.
-//
-// Whether the grid's series cover the run is for checkCovered to say, once it is known which periods the run keeps.
-func place(grid *pb.Grid, request *pb.SubmitRunRequest, latest publish.Base) (*pb.Grid, error) {
-	start := cmp.Or(request.Start, publish.StartOf(latest.Version.Key), grid.Start)
-	if err := checkStart(grid, start); err != nil {
-		return nil, err
-	}
-	placed := gridOver(grid, start)
-	dropStaleFlows(placed, grid, latest)
-	if start != nil && !request.WhatIf {
-		placed.Rolled = rolledGrid(grid, placed)
-	}
-	return placed, nil
-}
-
-func gridOver(grid *pb.Grid, start *timestamppb.Timestamp) *pb.Grid {
-	placed := proto.CloneOf(grid)
-	if placed.Start, placed.ListedSeries, placed.Rolled = start, nil, nil; start == nil {
-		return placed
-	}
-	for k, tie := range grid.Ties {
-		placed.Ties[k] = tieOver(grid, tie, start.AsTime(), int(grid.Periods))
-	}
-	for _, limit := range placed.Limits {
-		for _, s := range seriesOfLimit(limit) {
-			if len(*s.mw) > 1 {
-				s.place(grid, start.AsTime(), int(grid.Periods))
-			}
-		}
-	}
-	placed.TiesBefore = tiesBefore(grid, placed)
-	return placed
-}
-
-// checkHorizon checks that a run over a horizon can follow a version, and keep its periods before `from`.
-func checkHorizon(h publish.Horizon, from int, base publish.Base) error {
-	shift, leadsIn := base.Shift(h)
-	switch {
-	case shift < 0 || !h.Timed() && !leadsIn:
-		return fmt.Errorf("start: %w: version %d begins at %s", errHorizonMoved,
-			base.Version.Number, publish.StartOf(base.Version.Key).AsTime().Format(time.RFC3339))
-	case from > 0 && !leadsIn && shift == 0: // That version has no times.
-		return errLacksPeriods(base, from)
-	}
-	return nil
-}
 
 func (r *run) horizon() publish.Horizon { return publish.HorizonOf(r.submittedGrid, r.Start) }
 
@@ -93,11 +21,17 @@ func (l *Leader) inherited(r *run) []byte {
 	return method.Roll(past.Basis.GetWarmStart(), shift)
 }
 
-// withStartingFlows has the ties' ramps start from the flows that were committed before a horizon, if any were.
-func withStartingFlows(grid *pb.Grid, base publish.Base) *pb.Grid {
-	grid = proto.CloneOf(grid)
-	for k, flow := range base.StartingFlows(grid.Ties, publish.HorizonOf(grid, grid.Start), 0) {
-		grid.Ties[k].FlowT0Mw = proto.Float64(flow.Mw[0])
+func (r *run) unscheduled() []int32 {
+	return gridrules.Unscheduled(r.horizon(), int(r.Request.FromPeriod), r.past)
+}
+
+// keptFlows is the base's FlowsIn, with zeros from its end up to a run's first open period.
+func keptFlows(base publish.Base, grid *pb.Grid, from int) (flows []*pb.Flow) {
+	for _, flow := range base.FlowsIn(grid) {
+		if lacking := from - len(flow.Mw); lacking > 0 {
+			flow = &pb.Flow{Tie: flow.Tie, Mw: slices.Concat(flow.Mw, make([]float64, lacking))}
+		}
+		flows = append(flows, flow)
 	}
-	return grid
+	return flows
 }

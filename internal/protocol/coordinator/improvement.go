@@ -5,21 +5,8 @@ import (
 	"time"
 
 	records "tieline/internal/gen/tieline/records/v1"
-	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/host/machine"
 	"tieline/internal/method"
 )
-
-// checkImprovement checks a user's settings for how long a run looks for a cheaper agreement.
-func checkImprovement(wanted *pb.Improvement) error {
-	if gap := wanted.GetGap() + wanted.GetGapShare(); !(gap >= 0) || math.IsInf(gap, 0) {
-		return machine.InputErrorf("improvement: the good-enough gap must be finite and not negative, not %v", gap)
-	}
-	if most := wanted.GetMostTime().AsDuration(); most < 0 || most > maxDeadline {
-		return machine.InputErrorf("improvement: most_time: must be from 0 to %v, not %v", maxDeadline, most)
-	}
-	return nil
-}
 
 // settingsFor returns the method's settings for a negotiation that starts now.
 func (l *Leader) settingsFor(r *run) *method.Settings {

@@ -16,7 +16,10 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/clock"
 	"tieline/internal/host/machine"
+	"tieline/internal/protocol/coordinator/frontend"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/archive"
+	"tieline/internal/protocol/publish/ledger"
 )
 
 const (
@@ -39,9 +42,9 @@ type Term struct {
 	Host  machine.Host
 	Clock clock.Source
 	// Ledger's store must refuse everything once a later epoch has been claimed.
-	Ledger publish.Ledger
+	Ledger ledger.Ledger
 	Method Method
-	Limits Limits
+	Limits frontend.Limits
 	// Send must not block. It may lose the instruction.
 	Send func(area string, instruction *pb.Instruction)
 	Log  *slog.Logger
@@ -219,7 +222,7 @@ type snapshot struct {
 	votes []*pb.StandingVote
 	// Of the new runs, the what-ifs join the queue. All is read of the others, which start at once.
 	whatIfs []*pb.Run
-	fresh   []*publish.Work
+	fresh   []*ledger.Work
 }
 
 // refresh returns the effect that brings the leader up to date with the ledger.
@@ -239,27 +242,27 @@ func (l *Leader) refresh() machine.Effect {
 	}
 }
 
-func readSnapshot(ctx context.Context, ledger publish.Ledger, latest publish.Base, known []*run) (s snapshot, err error) {
-	ctx = publish.UntilTheArchiveFails(ctx)
-	if s.agenda, err = ledger.Agenda(ctx); err != nil {
+func readSnapshot(ctx context.Context, book ledger.Ledger, latest publish.Base, known []*run) (s snapshot, err error) {
+	ctx = archive.UntilTheArchiveFails(ctx)
+	if s.agenda, err = book.Agenda(ctx); err != nil {
 		return s, err
 	}
 	if s.latest = latest; latest.Version == nil || latest.Version.Number != s.agenda.LatestVersion || latest.LacksCarried() {
-		if s.latest, err = ledger.Continuable(ctx, s.agenda.LatestVersion); err != nil && !errors.Is(err, publish.ErrCarriedArchived) {
+		if s.latest, err = book.Continuable(ctx, s.agenda.LatestVersion); err != nil && !errors.Is(err, ledger.ErrCarriedArchived) {
 			return s, err
 		}
 	}
-	if s.votes, err = ledger.StandingVotes(ctx, s.latest); err != nil {
+	if s.votes, err = book.StandingVotes(ctx, s.latest); err != nil {
 		return s, err
 	}
 	isKnown := func(id string) bool { return slices.ContainsFunc(known, func(r *run) bool { return r.Id == id }) }
 	unknown := slices.DeleteFunc(slices.Clone(s.agenda.OpenRuns), isKnown)
 	if len(unknown) <= fewNewRuns {
-		if ledger, err = ledger.ForResuming(ctx, unknown); err != nil {
+		if book, err = book.ForResuming(ctx, unknown); err != nil {
 			return s, err
 		}
 	}
-	runs, err := ledger.Undecided(ctx, unknown)
+	runs, err := book.Undecided(ctx, unknown)
 	if err != nil {
 		return s, err
 	}
@@ -271,7 +274,7 @@ func readSnapshot(ctx context.Context, ledger publish.Ledger, latest publish.Bas
 			publishing = append(publishing, record.Id)
 		}
 	}
-	s.fresh, err = ledger.Resume(ctx, publishing...)
+	s.fresh, err = book.Resume(ctx, publishing...)
 	return s, err
 }
 
@@ -325,8 +328,27 @@ func (l *Leader) drop(decided func(*run) bool) {
 }
 
 func (l *Leader) prune(ctx context.Context) func() {
-	if err := errors.Join(l.Ledger.Prune(ctx, SpentRunsKept), l.Ledger.PruneSlots(ctx, slotsKept)); err != nil {
+	if err := errors.Join(l.Ledger.Prune(ctx, SpentRunsKept), l.Ledger.PruneSlots(ctx, frontend.SlotsKept)); err != nil {
 		l.Log.Warn("cannot prune old runs", "error", err)
 	}
 	return func() {}
+}
+
+// noteInstalled lets clients be told of the latest version once an area has it: see
+// publish.UnheardKey. Receipts keep coming, so a write that fails is tried again.
+func (l *Leader) noteInstalled(receipt *pb.Receipt) {
+	number := l.latest.Version.GetNumber()
+	if l.heard >= number || receipt.GetInstalledVersion() < number || receipt.Ahead {
+		return
+	}
+	before := l.heard
+	l.heard = number
+	l.Host.Go(func(ctx context.Context) func() {
+		err := l.Ledger.Heard(ctx, number)
+		return func() {
+			if err != nil && l.heard == number {
+				l.heard = before
+			}
+		}
+	})
 }

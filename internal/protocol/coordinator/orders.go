@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/coordinator/gridrules"
 	"tieline/internal/protocol/publish"
 )
 
@@ -63,7 +64,7 @@ func (l *Leader) order(r *run, area string, want *pb.Order) {
 		Periods: r.grid.Periods, FromPeriod: r.Request.FromPeriod, Ties: ties, StartingFlows: publish.FlowsOn(ties, r.startingFlows),
 		StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(), Held: heldAt(area, ties, r.held),
 		RolledFromVersion: r.past.Basis.GetCarried().GetVersion(), Rolled: r.past.RollsInto(r.horizon()),
-		DayMs: dayOf(r.submittedGrid).Milliseconds(), Unscheduled: r.unscheduled(),
+		DayMs: gridrules.DayOf(r.submittedGrid).Milliseconds(), Unscheduled: r.unscheduled(),
 	}
 	if surveyor, surveys := r.negotiation.(Surveyor); surveys {
 		want.Brief.Outside = surveyor.Outside(area)
@@ -76,7 +77,7 @@ func (l *Leader) order(r *run, area string, want *pb.Order) {
 // hold costs them neither their models nor a call that the new negotiation also makes.
 func heldAt(area string, ties []*pb.Tie, held []string) []string {
 	return slices.DeleteFunc(slices.Clone(held), func(other string) bool {
-		return other != area && !slices.ContainsFunc(ties, func(tie *pb.Tie) bool { return endsIn(tie, []string{other}) })
+		return other != area && !slices.ContainsFunc(ties, func(tie *pb.Tie) bool { return gridrules.EndsIn(tie, []string{other}) })
 	})
 }
 

@@ -1,10 +1,8 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -12,7 +10,8 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/coordinator/frontend"
+	"tieline/internal/protocol/coordinator/gridrules"
 )
 
 // A publishing run is overtaken when another version commits while it is under way. That version may
@@ -127,11 +126,11 @@ func (l *Leader) awaitsGrid(r *run) bool {
 func (l *Leader) readGridAgain(r *run) {
 	latest, now := l.latest, l.timeOfDay()
 	r.readingGrid.Start(l.Host, 0, l.guarded(r, func(ctx context.Context) func() {
-		work, err := Frontend{Ledger: l.Ledger}.updateGrid(ctx, r.Id, latest, now)
+		work, err := frontend.Frontend{Ledger: l.Ledger}.UpdateGrid(ctx, r.Id, latest, now)
 		return func() {
 			switch {
 			case r.phase == refusing || r.busy:
-			case errors.Is(err, errHorizonMoved):
+			case errors.Is(err, gridrules.ErrHorizonMoved):
 				r.refuse(pb.Run_REFUSAL_HORIZON_MOVED, err.Error())
 			case errors.As(err, &machine.InputError{}):
 				r.refuse(pb.Run_REFUSAL_BAD_INPUT, err.Error())
@@ -146,66 +145,6 @@ func (l *Leader) readGridAgain(r *run) {
 			}
 		}
 	}))
-}
-
-// updateGrid returns an undecided run once its stored grid is new enough to follow a version.
-func (d Frontend) updateGrid(ctx context.Context, id string, latest publish.Base, now time.Time) (*publish.Work, error) {
-	for {
-		works, err := d.Ledger.Resume(ctx, id)
-		if err != nil || len(works) == 0 {
-			return nil, err
-		}
-		work := works[0]
-		if work.GridReadAfter >= latest.Version.Number {
-			return work, nil
-		}
-		grid, revision, err := d.gridFor(ctx, work.Run.Request)
-		if err == nil {
-			work.Run, grid, err = d.catchUp(ctx, work, grid, latest, now)
-		}
-		if err == nil {
-			grid, err = d.fixShape(ctx, grid, revision, latest)
-		}
-		if err == nil {
-			_, err = d.Ledger.UpdateGrid(ctx, work, grid, revision, latest.Version.Number)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-}
-
-// catchUp returns a run as it follows a version that has overtaken it, and the grid over its horizon.
-func (d Frontend) catchUp(ctx context.Context, work *publish.Work, grid *pb.Grid, latest publish.Base, now time.Time) (*pb.Run, *pb.Grid, error) {
-	takenBack, err := d.horizonTakenBack(ctx, work, latest)
-	if err != nil {
-		return nil, nil, err
-	}
-	run := caughtUp(work.Run, grid, latest, takenBack, now)
-	if takenBack && proto.Equal(run.Start, work.Run.Start) {
-		return nil, nil, fmt.Errorf("%w: version %d has taken it back to %s", errHorizonMoved,
-			latest.Version.Number, publish.StartOf(latest.Version.Key).AsTime().Format(time.RFC3339))
-	}
-	placed, err := overHorizonOf(run, grid, continued(work.BackTo, latest))
-	if err != nil {
-		return nil, nil, err
-	}
-	if err := checkCovered(grid, run.Start, run.Request); err != nil {
-		return nil, nil, machine.InputErrorf("%w", err)
-	}
-	return run, placed, nil
-}
-
-// overHorizonOf returns a grid as a run would get it if it were submitted now, for the same horizon.
-func overHorizonOf(run *pb.Run, grid *pb.Grid, latest publish.Base) (*pb.Grid, error) {
-	placed, err := place(grid, &pb.SubmitRunRequest{Start: cmp.Or(run.Start, grid.Start)}, latest)
-	if err != nil {
-		return nil, machine.InputErrorf("%w", err)
-	}
-	if run.Start == nil {
-		placed.Start, placed.TiesBefore, placed.Rolled = nil, nil, nil
-	}
-	return placed, nil
 }
 
 // waitsItsTurn reports whether a run that has reached agreement waits for an earlier run, which a stream of

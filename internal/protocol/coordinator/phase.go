@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
 )
 
 // A phase says what the leader is doing about a run. Publishing runs and what-ifs go through the same ones.
@@ -61,7 +61,7 @@ func (r *run) refuse(kind pb.Run_Refusal, reason string, areas ...string) {
 	if r.phase != refusing && r.phase != over {
 		r.phase, r.refusedIn = refusing, r.phase
 	}
-	r.refusal = publish.Refusal{Kind: kind, Reason: reason, Areas: areas}
+	r.refusal = ledger.Refusal{Kind: kind, Reason: reason, Areas: areas}
 	clear(r.orders)
 }
 

@@ -7,6 +7,7 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method"
+	"tieline/internal/protocol/coordinator/gridrules"
 	"tieline/internal/protocol/publish"
 )
 
@@ -104,7 +105,7 @@ func priceOf(tie string, prices []*pb.Price) *pb.Price {
 func shadowPrices(grid *pb.Grid, from int, agreed, base map[string][]float64) (prices []*pb.ShadowPrice) {
 	for _, limit := range grid.Limits {
 		open := agreed[limit.Name]
-		if isRemoved(limit) {
+		if gridrules.IsRemoved(limit) {
 			open = make([]float64, int(grid.Periods)-from)
 		}
 		perMWh := publish.KeptPast(base[limit.Name], int(grid.Periods)-len(open))

@@ -3,10 +3,15 @@ package coordinator
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method"
+	"tieline/internal/protocol/coordinator/frontend"
+	"tieline/internal/protocol/coordinator/gridrules"
+	"tieline/internal/protocol/publish"
 )
 
 func describePrice(p *pb.Price) string {
@@ -64,5 +69,34 @@ func TestAHeldAreaWithAReactanceKeepsOnlyItsPast(t *testing.T) {
 	keepHeldEnds(prices, base, grid, []string{"held"}, 1)
 	if got, want := describePrice(prices[0]), "[1 NaN] [3 50] [2 NaN] [2 NaN] [false false]"; got != want {
 		t.Errorf("it has %s, want %s", got, want)
+	}
+}
+
+func TestALimitThatIsRemovedKeepsItsPastShadowPrices(t *testing.T) {
+	lifted := &pb.Grid{Periods: 2, PeriodMinutes: 60, Ties: []*pb.Tie{{Name: "ab", FromArea: "a", ToArea: "b"}}}
+	cut := &pb.Limit{Name: "cut", Ties: []*pb.Limit_Weight{{Name: "ab", Series: []float64{1}}}, LimitMw: []float64{50}}
+	base := publish.Base{
+		Version: &pb.Version{Number: 1, Key: &pb.PlanKey{}, Flows: []*pb.Flow{{Tie: "ab", Mw: []float64{50, 50}}}},
+		Basis: &records.Basis{
+			Grid:         &pb.Grid{Periods: 2, PeriodMinutes: 60, Areas: []string{"a", "b"}, Ties: lifted.Ties, Limits: []*pb.Limit{cut}},
+			ShadowPrices: []*pb.ShadowPrice{{Limit: "cut", PerMwh: []float64{80, 80}}},
+		},
+	}
+	lifted.Areas = base.Basis.Grid.Areas
+	grid := gridrules.WithKeptLimits(lifted, 1, base)
+	prices := shadowPrices(grid, 1, nil, base.ShadowPricesIn(grid))
+	if len(prices) != 1 || !slices.Equal(prices[0].PerMwh, []float64{80, 0}) || len(lifted.Limits) > 0 {
+		t.Fatalf("the prices are %v", prices)
+	}
+	if changed := frontend.ChangedLimits(grid, lifted, 1); len(changed) > 0 {
+		t.Errorf("the version counts as out of date for %v", changed)
+	}
+	if afresh := gridrules.WithKeptLimits(lifted, 0, base); len(afresh.Limits) > 0 {
+		t.Errorf("a version without a past has %v", afresh.Limits)
+	}
+	again, second := base.Basis.Grid, publish.Base{Version: base.Version, Basis: &records.Basis{Grid: grid, ShadowPrices: prices}}
+	prices = shadowPrices(gridrules.WithKeptLimits(again, 1, second), 1, map[string][]float64{"cut": {7}}, second.ShadowPricesIn(again))
+	if len(prices) != 1 || !slices.Equal(prices[0].PerMwh, []float64{80, 7}) {
+		t.Errorf("once it is back, the prices are %v", prices)
 	}
 }

@@ -12,8 +12,10 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
 	"tieline/internal/method"
+	"tieline/internal/protocol/coordinator/gridrules"
 	"tieline/internal/protocol/frozen"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
 )
 
 // proposalStride gives each proposal a key of its own, even for the same flows, so that an area which is restored with
@@ -40,11 +42,11 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 			Unscheduled: r.unscheduled(),
 		}
 		r.proposals++
-		recorded := withKeptLimits(r.grid, int(r.Request.FromPeriod), past)
+		recorded := gridrules.WithKeptLimits(r.grid, int(r.Request.FromPeriod), past)
 		r.proposal = &records.Proposal{
 			Key: key, Flows: agreement.Flows, Progress: proto.CloneOf(r.progress), FromPeriod: r.Request.FromPeriod,
 			Basis: &records.Basis{
-				Scenario: r.Request.Scenario, Grid: recorded, WarmStart: method.Backfill(fitted(r.grid, agreement).WarmStart, l.inherited(r)),
+				Scenario: r.Request.Scenario, Grid: recorded, WarmStart: method.Backfill(gridrules.Fitted(r.grid, agreement).WarmStart, l.inherited(r)),
 				Prices:        borderPrices(r.grid, agreement.Prices, past.PricesIn(r.grid)),
 				PhysicalFlows: physicalFlows(r.grid, agreement.PhysicalFlows, past.PhysicalFlowsIn(r.grid)),
 				ShadowPrices:  shadowPrices(recorded, int(r.Request.FromPeriod), agreement.ShadowPrices, past.ShadowPricesIn(recorded)),
@@ -64,7 +66,7 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 		r.votes = map[string]*pb.Report{}
 		clear(r.orders)
 	}
-	for _, area := range without(r.grid.Areas, r.absent) {
+	for _, area := range gridrules.Without(r.grid.Areas, r.absent) {
 		if _, prepared := r.votes[area]; prepared {
 			continue
 		}
@@ -102,11 +104,11 @@ func (r *run) count(area string, report *pb.Report) {
 func (l *Leader) publish(r *run) {
 	record, proposal, closes := proto.CloneOf(r.Run), r.proposal, l.closes(r)
 	r.warnOfLateness(record)
-	warnOfDroppedScenario(record, l.latest) // Another run may have committed since this one was accepted.
+	gridrules.WarnOfDroppedScenario(record, l.latest) // Another run may have committed since this one was accepted.
 	if absent := were(proposal.Key.Absent, "absent"); absent != nil && record.Request.Scenario != "" {
-		warn(record, "%s, so the run has used standing plans, which need not take scenario %q into account", absent[0], record.Request.Scenario)
+		gridrules.Warn(record, "%s, so the run has used standing plans, which need not take scenario %q into account", absent[0], record.Request.Scenario)
 	} else if dropped := l.pastOfProposal(r).Basis.GetScenario(); absent != nil && dropped != "" {
-		warn(record, "%s, so the run has used standing plans, which may still follow scenario %q", absent[0], dropped)
+		gridrules.Warn(record, "%s, so the run has used standing plans, which may still follow scenario %q", absent[0], dropped)
 	}
 	l.decide(r, func(ctx context.Context) (*records.Run, error) {
 		return l.Ledger.Publish(ctx, record, proposal, closes, l.Clock)
@@ -148,7 +150,7 @@ func (l *Leader) decide(r *run, record func(context.Context) (*records.Run, erro
 			case errors.Is(err, publish.ErrVoteFell):
 				r.withdraw()
 				l.Refresh() // This finds the revocation.
-			case errors.Is(err, publish.ErrGateClosed):
+			case errors.Is(err, ledger.ErrGateClosed):
 				l.Refresh() // This corrects timeOfDay, by which the run begins again.
 			case errors.Is(err, errNotDue):
 				r.retractRefusal()
@@ -181,7 +183,7 @@ func (l *Leader) conclude(r *run, outcome *records.Run) {
 		}
 	}
 	for _, area := range grid.GetAreas() { // A queued run has none.
-		news := publish.News(outcome, committed, area)
+		news := ledger.News(outcome, committed, area)
 		l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Decisions{Decisions: news}})
 	}
 	l.drop(func(other *run) bool { return other == r })

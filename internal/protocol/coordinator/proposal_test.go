@@ -10,6 +10,7 @@ import (
 	"tieline/internal/host/store/storetest"
 	"tieline/internal/method"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 func TestAnOvertakenWhatIfKeepsThePricesOfTheVersionWhoseFlowsItKeeps(t *testing.T) {
@@ -43,8 +44,8 @@ func TestAGatewayRestoredWithAWithdrawnPlanDoesNotInstallIt(t *testing.T) {
 	}
 	version := &pb.Version{Number: 1, Key: r.proposal.Key}
 	for i, lastInBackup := range proposals {
-		area, order := publish.Area{Store: storetest.Memory{}}, &pb.Prepare{Key: lastInBackup.Key}
-		_, err := area.Store.Write(t.Context(), publish.Join(r.Id))
+		area, order := participant.Area{Store: storetest.Memory{}}, &pb.Prepare{Key: lastInBackup.Key}
+		_, err := area.Store.Write(t.Context(), participant.Join(r.Id))
 		if err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: r.Id}, order, []byte("plan"), nil)); err != nil {
 			t.Fatal(err)
 		}

@@ -10,7 +10,11 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/coordinator/frontend"
+	"tieline/internal/protocol/coordinator/gridrules"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
+	"tieline/internal/protocol/publish/recovery"
 )
 
 const (
@@ -36,7 +40,7 @@ func Start(ctx context.Context, term Term) (Machine, error) {
 	var nextVoid uint64
 	var err error
 	term.Ledger, err = term.Ledger.Identified(ctx,
-		store.Has(store.RestoredKey, &restored), store.One(shapeKey, &shape), store.One(silencesKey, &silences), store.Count(publish.NextVoidKey, &nextVoid))
+		store.Has(store.RestoredKey, &restored), store.One(frontend.ShapeKey, &shape), store.One(silencesKey, &silences), store.Count(publish.NextVoidKey, &nextVoid))
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +70,7 @@ type Recovery struct {
 
 // Tick asks the areas that have not replied yet.
 func (r *Recovery) Tick() {
-	replies := publish.Recollections{}
+	replies := recovery.Recollections{}
 	var silent []string
 	for _, area := range r.awaited() {
 		if reply := r.replies[area]; reply != nil {
@@ -92,16 +96,16 @@ func (r *Recovery) Tick() {
 // backup, and alone have heard of a version. One that is not trusted may have left for good. It can be
 // passed over once a member has replied without which nothing can have committed.
 func (r *Recovery) awaited() []string {
-	known := union(r.founders, r.members)
+	known := gridrules.Union(r.founders, r.members)
 	stays := func(area string) bool { return r.replies[area] != nil && !r.replies[area].Leaving }
 	if trusted := r.TrustedAreas(); slices.ContainsFunc(trusted, func(area string) bool { return slices.Contains(known, area) && stays(area) }) {
-		return union(trusted)
+		return gridrules.Union(trusted)
 	}
-	return union(known, r.TrustedAreas())
+	return gridrules.Union(known, r.TrustedAreas())
 }
 
 // step is an effect. The epoch comes first: once the ledger is reconciled, nothing would raise it.
-func (r *Recovery) step(ctx context.Context, replies publish.Recollections) func() {
+func (r *Recovery) step(ctx context.Context, replies recovery.Recollections) func() {
 	var highest uint64
 	for _, reply := range replies {
 		highest = max(highest, reply.HighestEpoch)
@@ -110,8 +114,8 @@ func (r *Recovery) step(ctx context.Context, replies publish.Recollections) func
 	if highest >= r.Epoch {
 		err = r.RaiseEpoch(ctx, min(highest, r.Epoch+longestEpochJump))
 	} else if err = passSlots(ctx, r.Ledger, r.Clock); err == nil {
-		err = r.Ledger.Recover(ctx, r.latest, replies, r.founders, r.Clock, func(ctx context.Context) error {
-			return errors.Join(recoverShape(ctx, r.Ledger), takeBack(ctx, r.Ledger, replies), recountQuotas(ctx, r.Ledger, replies))
+		err = recovery.Recover(ctx, r.Ledger, r.latest, replies, r.founders, r.Clock, func(ctx context.Context) error {
+			return errors.Join(recoverShape(ctx, r.Ledger), frontend.TakeBack(ctx, r.Ledger, replies), recountQuotas(ctx, r.Ledger, replies))
 		})
 	}
 	if err != nil {
@@ -121,14 +125,14 @@ func (r *Recovery) step(ctx context.Context, replies publish.Recollections) func
 }
 
 // recoverShape fixes the periods as the first run did, if the backup is older than that run.
-func recoverShape(ctx context.Context, ledger publish.Ledger) error {
+func recoverShape(ctx context.Context, ledger ledger.Ledger) error {
 	var shaped bool
-	if err := store.Read(ctx, ledger.Store, store.Has(shapeKey, &shaped)); err != nil || shaped {
+	if err := store.Read(ctx, ledger.Store, store.Has(frontend.ShapeKey, &shaped)); err != nil || shaped {
 		return err
 	}
 	latest, err := ledger.LatestBase(ctx)
 	if grid := latest.Basis.GetGrid(); err == nil && grid.GetPeriods() > 0 && grid.PeriodMinutes > 0 {
-		_, err = ledger.Store.Write(ctx, store.Change{Put: []store.Entry{store.Record(shapeKey, shapeOf(grid))}})
+		_, err = ledger.Store.Write(ctx, store.Change{Put: []store.Entry{store.Record(frontend.ShapeKey, gridrules.ShapeOf(grid))}})
 	}
 	return err
 }

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -16,7 +15,10 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
 	"tieline/internal/method"
+	"tieline/internal/protocol/coordinator/frontend"
+	"tieline/internal/protocol/coordinator/gridrules"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
 )
 
 // How often a run that is making progress is checkpointed. Nothing waits for a checkpoint, and the
@@ -30,7 +32,7 @@ const (
 
 // run is an undecided run in the leader's memory.
 type run struct {
-	// Run is the record as it was read. Effects may read its id, but the rest can change: see closure.go.
+	// Run is the record as it was read. Effects may read its id, but the rest can change: see gate_closure.go.
 	*pb.Run
 	phase phase
 	// busy is set while an effect has the run: one that steps its negotiation, or records its outcome.
@@ -38,7 +40,7 @@ type run struct {
 	// lingers is set while a what-if's step is long: see passLongStep.
 	lingers bool
 
-	// submittedGrid is the scenario's grid, and grid the one being negotiated: see gridAfter.
+	// submittedGrid is the scenario's grid, and grid the one being negotiated: see GridAfter.
 	submittedGrid, grid *pb.Grid
 	// longestStep is for the watchdog. It is set when the run is taken up, so effects may read it.
 	longestStep time.Duration
@@ -81,7 +83,7 @@ type run struct {
 	// proposals counts those that this leader has made for the run.
 	proposals uint64
 	// refusal and refusedIn count only while it is refusing.
-	refusal   publish.Refusal
+	refusal   ledger.Refusal
 	refusedIn phase
 
 	// unsaved is set if the run has moved on since its checkpoint, which for a what-if was begun at saved.
@@ -134,20 +136,13 @@ func (r *run) refuseForPanic() {
 	r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, "the coordinator met an internal error, which its log describes")
 }
 
-// RefuseStuck decides against a run whose calculation does not end, so that no later leader takes it up. It needs
-// no Leader, since the calculation may be holding that up.
-func (d Frontend) RefuseStuck(ctx context.Context, id string) error {
-	refusal := publish.Refusal{Kind: pb.Run_REFUSAL_COORDINATOR_FAILED, Reason: "the coordinator met an internal error: its calculation for this run did not end"}
-	return d.Ledger.RefuseOpenRuns(ctx, func(run *pb.Run) bool { return run.Id == id }, refusal, d.Clock)
-}
-
 // left is the time that the run still has to get its proposal on disk.
 func (l *Leader) left(r *run) time.Duration {
-	return r.Deadline.AsTime().Sub(l.timeOfDay()) - publish.SkewAllowance
+	return r.Deadline.AsTime().Sub(l.timeOfDay()) - ledger.SkewAllowance
 }
 
 // takeUp ends a run's time in the queue.
-func (l *Leader) takeUp(r *run, work *publish.Work) {
+func (l *Leader) takeUp(r *run, work *ledger.Work) {
 	r.enter(negotiating)
 	r.submittedGrid, r.grid, r.backTo = work.Grid, work.Grid, work.BackTo
 	r.gridReadAfter, r.firstBase = work.GridReadAfter, l.latest.Version.Number
@@ -158,7 +153,7 @@ func (l *Leader) takeUp(r *run, work *publish.Work) {
 }
 
 // resume starts a run, or continues from where an earlier leader left it.
-func (l *Leader) resume(r *run, work *publish.Work) {
+func (l *Leader) resume(r *run, work *ledger.Work) {
 	if work.GridUnconfirmed {
 		r.refuse(pb.Run_REFUSAL_FILES_UNCONFIRMED, awaitsConfirmation("the coordinator", "a dispatcher"))
 	} else if work.Checkpoint.GetBaseVersion() < work.GridChangedAfter || !l.restore(r, work.Checkpoint) {
@@ -172,19 +167,19 @@ func (l *Leader) resume(r *run, work *publish.Work) {
 
 // restore continues from a checkpoint, if there is one that can be used.
 func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
-	base := continued(r.past, l.latest) // Only a what-if has a past yet: see baseOfCheckpoint.
-	r.base = r.past.Version.GetNumber() // If it must begin again after a roll, it stays with that version too.
+	base := gridrules.Continued(r.past, l.latest) // Only a what-if has a past yet: see baseOfCheckpoint.
+	r.base = r.past.Version.GetNumber()           // If it must begin again after a roll, it stays with that version too.
 	if checkpoint == nil || (r.followsOn() || l.outgrown(r.submittedGrid)) && checkpoint.BaseVersion != base.Version.Number {
 		return false
 	}
 	r.keep(checkpoint.FromPeriod)
-	past := continued(r.backTo, base)
+	past := gridrules.Continued(r.backTo, base)
 	if past.LacksFlowsBefore(r.horizon(), int(r.Request.FromPeriod)) {
 		return false
 	}
 	negotiation, err := l.Method.Restore(checkpoint.Negotiation)
 	if err == nil {
-		r.grid, err = gridAfter(r.submittedGrid, int(r.Request.FromPeriod), past)
+		r.grid, err = gridrules.GridAfter(r.submittedGrid, int(r.Request.FromPeriod), past)
 	}
 	if err != nil {
 		l.Log.Warn("cannot resume from the checkpoint", "run", r.Id, "error", err)
@@ -201,11 +196,11 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 func (l *Leader) negotiate(r *run, warmStart []byte) {
 	closedErr := l.keepClosed(r)
 	from, past := int(r.Request.FromPeriod), l.pastOf(r)
-	if past.LacksFlowsBefore(r.horizon(), from) && slices.ContainsFunc(r.submittedGrid.Ties, hasRamp) { // A guess could break a ramp.
-		r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, fmt.Sprintf("%v: mount it, keep a period, or roll the horizon", publish.ErrCarriedArchived))
+	if past.LacksFlowsBefore(r.horizon(), from) && slices.ContainsFunc(r.submittedGrid.Ties, gridrules.HasRamp) { // A guess could break a ramp.
+		r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, fmt.Sprintf("%v: mount it, keep a period, or roll the horizon", ledger.ErrCarriedArchived))
 		return
 	}
-	grid, err := gridAfter(r.submittedGrid, from, past)
+	grid, err := gridrules.GridAfter(r.submittedGrid, from, past)
 	if err == nil && !isWhatIf(r) && l.outgrown(grid) { // Only a version must have every area.
 		err = errJoinedMeanwhile
 	}
@@ -214,16 +209,16 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	}
 	if err == nil && from == 0 {
 		flows := past.StartingFlows(grid.Ties, r.horizon(), 0)
-		err = judgeFirstSteps(r.Run, grid, r.submittedGrid.TiesBefore, flows, past)
+		err = gridrules.JudgeFirstSteps(r.Run, grid, r.submittedGrid.TiesBefore, flows, past)
 	}
-	if l.awaitsGrid(r) && (errors.Is(err, errHorizonMoved) && leavesItsPastOpen(r.Run) || errors.Is(err, errBeyondRamp)) {
+	if l.awaitsGrid(r) && (errors.Is(err, gridrules.ErrHorizonMoved) && gridrules.LeavesItsPastOpen(r.Run) || errors.Is(err, gridrules.ErrBeyondRamp)) {
 		// It may catch up when its grid is read again, and until then this negotiation gives no order.
 		r.negotiation, r.filesRevised = l.Method.New(method.Problem{Grid: r.submittedGrid}), true
 		return
-	} else if errors.Is(err, errHorizonMoved) {
+	} else if errors.Is(err, gridrules.ErrHorizonMoved) {
 		r.refuse(pb.Run_REFUSAL_HORIZON_MOVED, err.Error())
 		return
-	} else if errors.Is(err, errBeyondRamp) {
+	} else if errors.Is(err, gridrules.ErrBeyondRamp) {
 		r.refuse(pb.Run_REFUSAL_NO_AGREEMENT, err.Error())
 		return
 	} else if err != nil {
@@ -292,7 +287,7 @@ func (l *Leader) advance(r *run) {
 		l.noteMismatches(r)
 	}
 	if r.phase != refusing && !l.timeOfDay().Before(r.Deadline.AsTime()) {
-		r.refuse(pb.Run_REFUSAL_DEADLINE, missedDeadline(r.progress, withheld(r.negotiation), r.stuck))
+		r.refuse(pb.Run_REFUSAL_DEADLINE, frontend.MissedDeadline(r.progress, withheld(r.negotiation), r.stuck))
 	}
 	if l.isUntimely(r) && r.phase == publishing {
 		return
@@ -352,29 +347,6 @@ func (r *run) total(current *pb.Progress) *pb.Progress {
 		total.Solves[area] += solves
 	}
 	return total
-}
-
-// WaitingForClause begins the end of a missed deadline's reason, which names areas. Whatever follows it is
-// cut off before an area's operator sees the reason.
-const WaitingForClause = ", waiting for "
-
-func missedDeadline(progress *pb.Progress, withheld, stuck string) string {
-	if progress.GetStage() == pb.Progress_STAGE_QUEUED {
-		return "the deadline passed while the run was queued"
-	}
-	stage := strings.ToLower(strings.TrimPrefix(progress.GetStage().String(), "STAGE_"))
-	reason := fmt.Sprintf("the deadline passed in the %s stage, at round %d", stage, progress.GetRound())
-	if progress.GetRound() > 1 || progress.GetMismatchMw() > 0 { // It is not known until the first round has ended.
-		reason += fmt.Sprintf(", with a mismatch of %.2f MW", progress.GetMismatchMw())
-	}
-	reason += withheld
-	if waiting := progress.GetWaitingFor(); len(waiting) > 0 {
-		reason += WaitingForClause + strings.Join(waiting, ", ")
-		if stuck != "" {
-			reason += "; " + stuck
-		}
-	}
-	return reason
 }
 
 // save checkpoints the run if it has moved on and a checkpoint is due. It returns how much it is writing.

@@ -11,6 +11,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/method"
+	"tieline/internal/protocol/coordinator/gridrules"
 	"tieline/internal/protocol/publish"
 )
 
@@ -42,13 +43,13 @@ func TestNoRecordOrOrderOutgrowsItsLimit(t *testing.T) {
 		{120, 300, 192, 6_200_000, true},
 		{120, 300, 384, 6_200_000, true},
 		{120, 300, 384, 12_400_000, false},
-		{maxAreas, maxTies, maxTiePeriods / maxTies, 12_400_000, false},
+		{gridrules.MaxAreas, gridrules.MaxTies, gridrules.MaxTiePeriods / gridrules.MaxTies, 12_400_000, false},
 	} {
 		grid, agreement := largest(c.areas, c.ties, c.periods, c.warmBytes)
-		if err := checkGrid(grid); err != nil {
+		if err := gridrules.CheckGrid(grid); err != nil {
 			t.Fatal(err)
 		}
-		agreement = fitted(grid, agreement)
+		agreement = gridrules.Fitted(grid, agreement)
 		if (agreement.WarmStart != nil) != c.staysWarm {
 			t.Errorf("%+v: the warm start has %d bytes", c, len(agreement.WarmStart))
 		}
@@ -86,7 +87,7 @@ func namesOf(ties []*pb.Tie) (names []*pb.Tie) {
 }
 
 func TestAGridWhoseVersionCouldNotBeStoredIsRefused(t *testing.T) {
-	if grid, _ := largest(120, 401, 400, 0); checkGrid(grid) == nil {
+	if grid, _ := largest(120, 401, 400, 0); gridrules.CheckGrid(grid) == nil {
 		t.Error("it is accepted")
 	}
 }

@@ -13,21 +13,23 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/archive"
+	"tieline/internal/protocol/publish/ledger"
 )
 
-// hangingShelf gives up on each read when archive.Folder does.
-type hangingShelf struct{ publish.Shelf }
+// hangingShelf gives up on each read when shelf.Folder does.
+type hangingShelf struct{ archive.Shelf }
 
-func (hangingShelf) Get(string) (publish.File, error) {
+func (hangingShelf) Get(string) (archive.File, error) {
 	time.Sleep(3 * time.Second)
-	return publish.File{}, errors.New("it could not be read in time")
+	return archive.File{}, errors.New("it could not be read in time")
 }
 
 func TestALeaderReadsRunsThatGoBackThroughAnUpgradeInTimeThoughTheArchiveHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		grid, s := &pb.Grid{Periods: 4, PeriodMinutes: 60}, storetest.Memory{}
 		change := store.Change{Put: []store.Entry{store.Counter("archived", 1), store.Counter(store.LatestKey, 3)}}
-		ledger := publish.Ledger{Store: publish.Archive{Store: s, Shelf: hangingShelf{}}}
+		book := ledger.Ledger{Store: archive.Archive{Store: s, Shelf: hangingShelf{}}}
 		for number := uint64(2); number <= 3; number++ { // As an earlier release left them.
 			id := fmt.Sprint("run-", number)
 			key := &pb.PlanKey{Run: "earlier", BaseVersion: number - 1, StartUnixMs: 3_600_000, PeriodMs: 3_600_000}
@@ -35,14 +37,14 @@ func TestALeaderReadsRunsThatGoBackThroughAnUpgradeInTimeThoughTheArchiveHangs(t
 			change.Put = append(change.Put,
 				store.Record(fmt.Sprintf("version/%012d", number), base.Version), store.Record(fmt.Sprintf("basis/%012d", number), base.Basis))
 			run := &pb.Run{Id: id, Request: &pb.SubmitRunRequest{BackToVersion: number}}
-			if _, err := ledger.Accept(t.Context(), &publish.Work{Run: run, Grid: grid, BackTo: base}); err != nil {
+			if _, err := book.Accept(t.Context(), &ledger.Work{Run: run, Grid: grid, BackTo: base}); err != nil {
 				t.Fatal(err)
 			}
 		}
 		_, _ = s.Write(t.Context(), change)
 
 		began := time.Now()
-		read, err := readSnapshot(t.Context(), ledger, publish.Base{}, nil)
+		read, err := readSnapshot(t.Context(), book, publish.Base{}, nil)
 		if took := time.Since(began); err != nil || len(read.fresh) != 2 || took >= machine.EffectTimeout {
 			t.Errorf("it read %d runs in %v, and has %v for that: %v", len(read.fresh), took, machine.EffectTimeout, err)
 		}

@@ -2,35 +2,17 @@ package coordinator
 
 import (
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/host/store"
 	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
+	"tieline/internal/protocol/coordinator/gridrules"
 	"tieline/internal/protocol/frozen"
 	"tieline/internal/protocol/publish"
 )
-
-// A version's tail has flows for the periods that the next roll adds. They count only on the ties of an area that is frozen
-// across that roll. The coordinator chooses them, so that two such neighbours have confirmed the same.
-
-// rolledGrid returns a grid over the horizon that begins at the midnight after a placed one's start, or at its end if that
-// is sooner. It is nil if the grid has no data for the new periods, or a version has no room for their flows.
-func rolledGrid(grid, placed *pb.Grid) *pb.Grid {
-	h, day := publish.HorizonOf(placed, placed.Start), dayOf(grid)
-	shift := min(h.PeriodAt(h.Start.Add(day-time.Duration(h.Start.UnixNano())%day)), h.Periods)
-	start := timestamppb.New(h.Start.Add(time.Duration(shift) * h.Period))
-	if checkCovered(grid, start, &pb.SubmitRunRequest{FromPeriod: uint32(h.Periods - shift)}) != nil ||
-		versionBytes(placed)+max(tailBytes(placed), limitBytes(placed)) > store.MaxChangeBytes {
-		return nil
-	}
-	return gridOver(grid, start)
-}
 
 // addTail gives a proposal's flows their tails. A tie that cannot ramp from its last flow into the new periods' limits gets none.
 func (l *Leader) addTail(r *run, proposal *records.Proposal) {
@@ -41,7 +23,7 @@ func (l *Leader) addTail(r *run, proposal *records.Proposal) {
 	from := int(r.grid.Periods - r.tailPeriods())
 	// The roll opens earlier periods than the tail, and so takes no outage that begins with the tail for a trip.
 	open := max(int(r.Request.FromPeriod)-int(r.tailPeriods()), 0)
-	grid, err := gridAfter(leaveOut(r.submittedGrid.Rolled, without(r.submittedGrid.Areas, r.grid.Areas)), open, proposed)
+	grid, err := gridrules.GridAfter(gridrules.LeaveOut(r.submittedGrid.Rolled, gridrules.Without(r.submittedGrid.Areas, r.grid.Areas)), open, proposed)
 	if err != nil {
 		return
 	}
@@ -65,7 +47,7 @@ func (l *Leader) addTail(r *run, proposal *records.Proposal) {
 				grid.Ties[k] = publish.Fixed(tie, slices.Concat(make([]float64, from), was))
 			}
 		}
-		if grid.Ties[k].Reactance = nil; hasRamp(tie) { // An end ramps from its own last flow.
+		if grid.Ties[k].Reactance = nil; gridrules.HasRamp(tie) { // An end ramps from its own last flow.
 			tie.RampMw[from] = max(tie.RampMw[from]-publish.ToleranceMW, 0)
 		}
 	}

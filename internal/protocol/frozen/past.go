@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/gzipped"
 )
 
 // An area that is cut off may follow a plan of its own in periods that later versions keep. Those versions' plans still have
@@ -194,4 +195,12 @@ func overlay(whole, statement document) {
 			copy(row, value)
 		}
 	}
+}
+
+// AsFollowed unpacks a plan as the area follows it, and reports whether it was published with another past.
+func AsFollowed(planGzip []byte) (planJSON []byte, stated bool, err error) {
+	if planJSON, err = gzipped.Decompress(planGzip); err != nil {
+		return nil, false, err
+	}
+	return Followed(planJSON)
 }

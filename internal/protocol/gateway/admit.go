@@ -12,8 +12,11 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/absence"
 	"tieline/internal/protocol/acceptance"
+	"tieline/internal/protocol/gateway/areafiles"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 // admit compares the order's brief with what the operator has accepted, and declines the order if it goes
@@ -30,15 +33,15 @@ func (l *Leader) admit(r *run, b *branch) {
 		var departed *records.StandingPlan
 		var tail []byte
 		var hasVoted bool
-		err := store.Read(ctx, l.Area.Store, store.One(publish.InputsKey(brief), &copied),
-			store.One(adoptedKey(brief), &departed), store.Bytes(tailKey(brief), &tail), publish.HasStandingPlans(&hasVoted))
+		err := store.Read(ctx, l.Area.Store, store.One(participant.InputsKey(brief), &copied),
+			store.One(absence.AdoptedKey(brief), &departed), store.Bytes(absence.TailKey(brief), &tail), participant.HasStandingPlans(&hasVoted))
 		if err == nil && brief.WhatIf && hasVoted && departed == nil {
-			departed, err = fixPastOfWhatIf(ctx, l.Area, brief)
+			departed, err = absence.FixPastOfWhatIf(ctx, l.Area, brief)
 		}
 		if err != nil {
 			return nil, err
 		}
-		given, files := consentOf(copied), filesDigest(copied)
+		given, files := consentOf(copied), areafiles.FilesDigest(copied)
 		// Either can be replaced while a publishing run is open, and workers must then build their models again.
 		if departed != nil || tail != nil && !brief.WhatIf {
 			digest := sha256.Sum256(slices.Concat(departed.GetPlanGzip(), tail))
@@ -82,7 +85,7 @@ func (l *Leader) declineTask(r *run, b *branch, objection *acceptance.Objection)
 	entry.Declined = objection.Text
 	l.stopSolving(b)
 	l.effect(r, &r.writing, func(ctx context.Context) (func(), error) {
-		_, err := l.Area.Store.Write(ctx, store.Change{If: []store.Condition{publish.Joined(r.id)}, Put: []store.Entry{acceptance.Entry(entry)}})
+		_, err := l.Area.Store.Write(ctx, store.Change{If: []store.Condition{participant.Joined(r.id)}, Put: []store.Entry{acceptance.Entry(entry)}})
 		return func() {
 			r.answered = entry
 			l.Log.Warn("declined a run", "run", entry.Run, "scenario", entry.Scenario, "what_if", entry.WhatIf, "reason", objection.Text)
@@ -92,7 +95,7 @@ func (l *Leader) declineTask(r *run, b *branch, objection *acceptance.Objection)
 }
 
 // VerdictOn answers the coordinator's question. The objection's text stays in the area.
-func VerdictOn(ctx context.Context, area publish.Area, question *pb.GridQuestion) (*pb.GridVerdict, error) {
+func VerdictOn(ctx context.Context, area participant.Area, question *pb.GridQuestion) (*pb.GridVerdict, error) {
 	objection, err := objectionOn(ctx, area, question)
 	if objection == nil {
 		return &pb.GridVerdict{}, err
@@ -101,7 +104,7 @@ func VerdictOn(ctx context.Context, area publish.Area, question *pb.GridQuestion
 }
 
 // WhyDecline returns that text, or "" if the area has no objection.
-func WhyDecline(ctx context.Context, area publish.Area, question *pb.GridQuestion) (string, error) {
+func WhyDecline(ctx context.Context, area participant.Area, question *pb.GridQuestion) (string, error) {
 	objection, err := objectionOn(ctx, area, question)
 	if objection == nil {
 		return "", err
@@ -109,7 +112,7 @@ func WhyDecline(ctx context.Context, area publish.Area, question *pb.GridQuestio
 	return objection.Text, err
 }
 
-func objectionOn(ctx context.Context, area publish.Area, question *pb.GridQuestion) (*acceptance.Objection, error) {
+func objectionOn(ctx context.Context, area participant.Area, question *pb.GridQuestion) (*acceptance.Objection, error) {
 	grid := &pb.Grid{Periods: question.Periods, PeriodMinutes: question.PeriodMinutes, Areas: []string{area.Name}, Ties: question.Ties, KeptVersion: question.KeptVersion}
 	for _, i := range question.KeptTies {
 		if int(i) < len(grid.Ties) {
@@ -128,7 +131,7 @@ func objectionOn(ctx context.Context, area publish.Area, question *pb.GridQuesti
 }
 
 // ObjectionTo says why the area would decline a run on a grid without a scenario, or returns nil.
-func ObjectionTo(ctx context.Context, area publish.Area, grid *pb.Grid, accepted *pb.Acceptance) (*acceptance.Objection, error) {
+func ObjectionTo(ctx context.Context, area participant.Area, grid *pb.Grid, accepted *pb.Acceptance) (*acceptance.Objection, error) {
 	var given consent
 	var err error
 	if hasReactance := func(tie *pb.Tie) bool { return tie.Reactance != nil }; slices.ContainsFunc(publish.TiesOf(area.Name, grid), hasReactance) {

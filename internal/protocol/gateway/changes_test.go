@@ -9,11 +9,13 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
 	"tieline/internal/protocol/acceptance"
+	"tieline/internal/protocol/gateway/areafiles"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 func TestARefusalIsFoundBehindAnyNumberOfWhatIfs(t *testing.T) {
-	area := publish.Area{Store: storetest.Memory{}}
+	area := participant.Area{Store: storetest.Memory{}}
 	var answered store.Change
 	for n := range uint64(1000) {
 		answered.Put = append(answered.Put, acceptance.Entry(&pb.AnsweredRun{Number: n + 1, Run: fmt.Sprintf("%04d", n), WhatIf: n > 0}))
@@ -50,7 +52,7 @@ func TestAUnitsOutageIsPlacedOnEveryPeriodThatItTouches(t *testing.T) {
 		{timed, `"2030-01-07T04:00Z"`, `"from": 1, "until": 2, "counted_from": "2030-01-07T08:00Z"`, "3-4"},
 	} {
 		got := ""
-		for _, o := range unitOutages(fmt.Appendf(nil, `{"start": %s, "recorded_outages": {"coal": [{%s}]}}`, c.start, c.outage), c.horizon) {
+		for _, o := range areafiles.UnitOutages(fmt.Appendf(nil, `{"start": %s, "recorded_outages": {"coal": [{%s}]}}`, c.start, c.outage), c.horizon) {
 			got += fmt.Sprintf("%d-%d", o.FromPeriod, o.UntilPeriod)
 		}
 		if got != c.want {

@@ -10,7 +10,9 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/tryout"
+	"tieline/internal/protocol/acceptance"
+	"tieline/internal/protocol/gateway/areafiles"
+	"tieline/internal/protocol/gzipped"
 )
 
 // consent is what an area's files allow to leave besides tie values, multipliers and residuals.
@@ -22,14 +24,14 @@ func (c consent) stillGiven(ctx context.Context, s store.Store, scenario string)
 		return c, nil
 	}
 	var inForce records.Inputs
-	err := readFiles(ctx, s, scenario, &inForce)
+	err := areafiles.ReadFiles(ctx, s, scenario, &inForce)
 	today := consentOf(&inForce)
 	return consent{c.marketFlows && today.marketFlows, c.equivalent && today.equivalent, c.offers && today.offers, c.standingVote}, err // A vote is revoked instead.
 }
 
 func consentOf(inputs *records.Inputs) (given consent) {
 	for _, compressed := range [][]byte{inputs.GetAreaGzip(), inputs.GetPatchGzip()} { // A patch overrides its file.
-		document, err := decompress(compressed)
+		document, err := gzipped.Decompress(compressed)
 		if err != nil {
 			return consent{} // The worker reports the damage.
 		}
@@ -60,7 +62,7 @@ func consentOf(inputs *records.Inputs) (given consent) {
 func (l *Leader) sendAnswer(r *run, b *branch, answer *pb.Answer) {
 	instruction, given := b.order, r.consent
 	task := instruction.GetOrder().GetTask()
-	answer = tryout.Blurred(task, answer)
+	answer = acceptance.Blurred(task, answer)
 	send := func() {
 		l.respond(b, instruction, &pb.Report{Body: &pb.Report_Answer{Answer: given.allowed(task, answer)}})
 	}
@@ -81,7 +83,7 @@ func (c consent) allowed(task *pb.Task, answer *pb.Answer) *pb.Answer {
 	if !c.offers {
 		answer.OfferedMw = nil
 	}
-	if !c.offers && !tryout.IsAlternative(task) {
+	if !c.offers && !acceptance.IsAlternative(task) {
 		answer.ResidualChange, answer.LeastChange = nil, nil
 	}
 	if !c.marketFlows {

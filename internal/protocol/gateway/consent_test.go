@@ -5,6 +5,7 @@ import (
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/gzipped"
 )
 
 func TestOnlyTheFilesCanConsentToAnEquivalent(t *testing.T) {
@@ -19,7 +20,7 @@ func TestOnlyTheFilesCanConsentToAnEquivalent(t *testing.T) {
 		{`{"share_equivalent": true}`, `{"share_equivalent": null}`, false},
 		{`{}`, `{"share_equivalent": true}`, true},
 	} {
-		given := consentOf(&records.Inputs{AreaGzip: compress([]byte(c.file)), PatchGzip: compress([]byte(c.patch))})
+		given := consentOf(&records.Inputs{AreaGzip: gzipped.Compress([]byte(c.file)), PatchGzip: gzipped.Compress([]byte(c.patch))})
 		if given.allowed(survey, &pb.Answer{SharesEquivalent: !c.shares}).SharesEquivalent != c.shares {
 			t.Errorf("%+v does not hold", c)
 		}

@@ -1,25 +1,15 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"slices"
 
-	"google.golang.org/protobuf/proto"
-
-	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/absence"
 	"tieline/internal/protocol/frozen"
+	"tieline/internal/protocol/gzipped"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
-
-// A run may go on around an area whose solver is down. That area is held: it keeps its plan of the base
-// version. No worker can check the plan, so the gateway vouches for it only if nothing has changed that
-// the validator saw when it confirmed the plan. An area with a standing vote can also be held at that vote's plans, which
-// cover the next roll and follow its files.
 
 // sayWhetherPlanStands answers the coordinator's question whether the area can be held.
 func (l *Leader) sayWhetherPlanStands(r *run, b *branch) {
@@ -32,11 +22,11 @@ func (l *Leader) sayWhetherPlanStands(r *run, b *branch) {
 }
 
 // whetherPlanStands gives the end prices too, if the plan has its own.
-func whetherPlanStands(ctx context.Context, area publish.Area, brief *pb.Brief) (*pb.Report, error) {
-	plan, vote, err := heldPlan(ctx, area, brief)
+func whetherPlanStands(ctx context.Context, area participant.Area, brief *pb.Brief) (*pb.Report, error) {
+	plan, vote, err := absence.HeldPlan(ctx, area, brief)
 	reply := voting(vote)
 	if err == nil {
-		plan, err = decompress(plan)
+		plan, err = gzipped.Decompress(plan)
 	}
 	if err == nil {
 		reply.HeldPerMwh, err = frozen.StatedPrices(plan, brief)
@@ -50,167 +40,18 @@ func whetherPlanStands(ctx context.Context, area publish.Area, brief *pb.Brief) 
 // voteToHold prepares the plan at which the area can be held, if that has the agreed flows.
 func (l *Leader) voteToHold(ctx context.Context, b ballot) (*pb.Report, error) {
 	brief, order := b.brief, b.order
-	plan, vote, err := heldPlan(ctx, l.Area, brief)
+	plan, vote, err := absence.HeldPlan(ctx, l.Area, brief)
 	if err != nil || plan == nil {
 		return voting(vote), err
 	}
-	planJSON, stated, err := asFollowed(plan)
+	planJSON, stated, err := frozen.AsFollowed(plan)
 	if err != nil {
 		return nil, err
 	} else if stated {
-		plan = compressPlan(planJSON)
+		plan = gzipped.CompressPlan(planJSON)
 	}
 	if !brief.WhatIf && brief.BaseVersion != order.GetKey().GetBaseVersion() || !publish.Carries(brief, planJSON, order.Flows) {
 		return voting(pb.Vote_VOTE_PLAN_DIFFERS), nil
 	}
 	return l.voteFor(ctx, b, plan, planJSON)
-}
-
-// heldPlan returns the plan at which a run can hold the area, gzipped, or nil. Its vote says the same to the coordinator.
-func heldPlan(ctx context.Context, area publish.Area, brief *pb.Brief) (plan []byte, vote pb.Vote, err error) {
-	if publish.PastVersion(brief) == 0 {
-		return nil, pb.Vote_VOTE_PLAN_LOST, nil
-	}
-	version, err := area.Continued(ctx, brief)
-	var known *confirmedEarlier
-	if err == nil {
-		known, err = readConfirmed(ctx, area, brief)
-	}
-	switch {
-	case err != nil:
-	case known.plans != nil && known.gap == nil:
-		if vote = pb.Vote_VOTE_PLAN_STANDS; known.isNew {
-			vote = pb.Vote_VOTE_NEW_PLAN_STANDS
-		}
-		plan, err = planOn(brief.Ties, known.plans)
-	case known.departed != nil: // The version's plan is no longer what the area follows.
-		return nil, pb.Vote_VOTE_FILES_REVISED, nil
-	default:
-		plan, vote, err = versionsPlan(ctx, area, version, brief, known.files)
-	}
-	if errors.Is(err, publish.ErrNotFound) {
-		return nil, pb.Vote_VOTE_PLAN_LOST, nil
-	} else if vote == pb.Vote_VOTE_OTHER_PERIODS && known.hasOtherFiles {
-		vote = pb.Vote_VOTE_FILES_REVISED
-	}
-	return plan, vote, err
-}
-
-// versionsPlan is heldPlan for the version's own plan, which needs no standing vote.
-func versionsPlan(ctx context.Context, area publish.Area, version *pb.Version, brief *pb.Brief, today *records.Inputs) ([]byte, pb.Vote, error) {
-	_, plan, err := planOf(ctx, area, version.Number)
-	if err != nil {
-		return nil, pb.Vote_VOTE_PLAN_LOST, err
-	}
-	// An intraday run confirms only its open periods. For the earlier ones, go back to the run that did.
-	for number := version.Number; ; {
-		then, err := area.Sources(ctx, number, "")
-		if err != nil {
-			return nil, pb.Vote_VOTE_PLAN_LOST, err
-		}
-		if vote := compareSources(then, today, brief); vote != pb.Vote_VOTE_PLAN_STANDS {
-			return nil, vote, nil
-		}
-		if then.Brief.FromPeriod <= brief.FromPeriod {
-			confirmed := frozen.Confirmed{Version: version.Number, Horizon: then.Brief, Ties: then.Brief.Ties, Flows: version.Flows}
-			if gap := frozen.Covers(confirmed, runOf(brief)); gap != nil {
-				return nil, gap.Reply, nil
-			}
-			return plan, pb.Vote_VOTE_PLAN_STANDS, nil
-		}
-		earlier := publish.PastVersion(then.Brief)
-		if earlier >= number {
-			return nil, pb.Vote_VOTE_PLAN_LOST, nil
-		}
-		number = earlier
-	}
-}
-
-// compareSources compares what a plan was made from with a run's files and brief.
-func compareSources(then, today *records.Inputs, brief *pb.Brief) pb.Vote {
-	was := then.Brief
-	sameTie := func(a, b *pb.Tie) bool { return proto.Equal(openPart(a, brief), openPart(b, brief)) }
-	switch {
-	case was.StartUnixMs != brief.StartUnixMs || was.PeriodMs != brief.PeriodMs || was.Periods != brief.Periods:
-		return pb.Vote_VOTE_OTHER_PERIODS
-	case !onSameHours(then, was, brief):
-		return pb.Vote_VOTE_OTHER_PERIODS
-	case !slices.EqualFunc(was.Ties, brief.Ties, sameTie):
-		return pb.Vote_VOTE_OTHER_TIES
-	case !bytes.Equal(then.AreaGzip, today.GetAreaGzip()) || !bytes.Equal(then.PatchGzip, today.GetPatchGzip()):
-		return pb.Vote_VOTE_FILES_REVISED
-	}
-	return pb.Vote_VOTE_PLAN_STANDS
-}
-
-// onSameHours reports whether two briefs for one horizon give each period the same numbers of some files. They need not if
-// the files have no start, and the length of a day has changed.
-func onSameHours(files *records.Inputs, was, brief *pb.Brief) bool {
-	return sinceMidnightMS(was) == sinceMidnightMS(brief) || hasStart(files)
-}
-
-func hasStart(files *records.Inputs) (has bool) {
-	for _, compressed := range [][]byte{files.GetAreaGzip(), files.GetPatchGzip()} { // A patch overrides its file.
-		var fields document
-		text, err := decompress(compressed)
-		if err != nil || len(text) > 0 && json.Unmarshal(text, &fields) != nil {
-			return false
-		}
-		if start, stated := fields["start"]; stated {
-			has = string(start) != "null"
-		}
-	}
-	return has
-}
-
-// sinceMidnightMS is how far into a file without a start a brief's horizon begins.
-func sinceMidnightMS(brief *pb.Brief) int64 {
-	dayMS := brief.DayMs
-	if dayMS == 0 && brief.AlignedToDay {
-		dayMS = int64(brief.Periods) * brief.PeriodMs
-	}
-	if dayMS <= 0 {
-		return 0
-	}
-	return brief.StartUnixMs % dayMS
-}
-
-// openPart returns a copy of a tie without what concerns only the periods that a run keeps.
-func openPart(tie *pb.Tie, brief *pb.Brief) *pb.Tie {
-	tie = proto.CloneOf(tie)
-	for _, series := range publish.SeriesOf(tie) {
-		*series = (*series)[min(int(brief.FromPeriod), len(*series)):]
-	}
-	if brief.FromPeriod > 0 {
-		tie.FlowT0Mw = nil
-	}
-	return tie
-}
-
-// fixHeldTies has a neighbour's workers keep the flows on its ties to held and absent areas. They are those of the
-// neighbour's own plan, which it is known to be able to meet, or the published ones if that is lost.
-func fixHeldTies(ctx context.Context, area publish.Area, inputs *pb.GetInputsResponse, departed *records.StandingPlan) error {
-	brief := proto.CloneOf(inputs.Brief)
-	kept, shift, err := area.FrozenIn(ctx, brief)
-	if err != nil {
-		return fmt.Errorf("the flows to the held areas: %w", err)
-	}
-	if departed != nil {
-		shift = frozen.ShiftBetween(departed.Brief, brief)
-	}
-	planned := publish.PlannedFlows(inputs.BasePlanJson)
-	for k, tie := range brief.Ties {
-		published := publish.FlowsOn([]*pb.Tie{tie}, kept)
-		if !publish.IsHeld(tie, brief.Held) || len(published) == 0 || len(published[0].Mw) != len(tie.LimitMw) {
-			continue
-		}
-		flowsMW := slices.Clone(published[0].Mw)
-		copy(flowsMW, planned[tie.Name][min(shift, len(planned[tie.Name])):])
-		for period, mw := range flowsMW { // Only the limits have been checked against what the operator accepts.
-			flowsMW[period] = min(max(mw, -tie.ReverseLimitMw[period]), tie.LimitMw[period])
-		}
-		brief.Ties[k] = publish.Fixed(tie, flowsMW)
-	}
-	inputs.Brief = brief
-	return nil
 }

@@ -19,6 +19,7 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/pool"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 // followInterval only backs up the checks made whenever the agenda changes.
@@ -32,7 +33,7 @@ type Term struct {
 	Name string
 	Host machine.Host
 	// Area's store must refuse everything once another replica leads the group.
-	Area publish.Area
+	Area participant.Area
 	// Send must not block. It may lose the report.
 	Send func(*pb.Report)
 	// Random returns 64 random bits.

@@ -5,12 +5,15 @@ import (
 	"fmt"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/absence"
 	"tieline/internal/protocol/frozen"
+	"tieline/internal/protocol/gzipped"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 // ReadPlan reads an area's plan for a version or a what-if, and if asked what it was made from.
-func ReadPlan(ctx context.Context, area publish.Area, name string, request *pb.GetPlanRequest) (*pb.GetPlanResponse, error) {
+func ReadPlan(ctx context.Context, area participant.Area, name string, request *pb.GetPlanRequest) (*pb.GetPlanResponse, error) {
 	response := &pb.GetPlanResponse{}
 	var plan, rolled []byte
 	var err error
@@ -18,20 +21,20 @@ func ReadPlan(ctx context.Context, area publish.Area, name string, request *pb.G
 		plan, err = area.WhatIfPlan(ctx, of.WhatIfRun)
 	} else if request.InForce && request.GetVersion() == 0 {
 		var schedule *pb.Schedule
-		if schedule, _, err = area.InForce(ctx); err == nil && schedule.Version > 0 {
+		if schedule, _, err = absence.InForce(ctx, area); err == nil && schedule.Version > 0 {
 			plan, rolled, err = adoptedInForce(ctx, area, schedule.Version)
 		}
 		if response.Version = schedule.GetVersion(); err == nil && plan == nil {
-			response.Version, plan, err = planOf(ctx, area, response.Version)
+			response.Version, plan, err = absence.PlanOf(ctx, area, response.Version)
 		}
 	} else {
-		response.Version, plan, err = planOf(ctx, area, request.GetVersion())
+		response.Version, plan, err = absence.PlanOf(ctx, area, request.GetVersion())
 	}
 	if err == nil {
-		response.Json, err = decompress(plan)
+		response.Json, err = gzipped.Decompress(plan)
 	}
 	if err == nil {
-		response.RolledJson, err = decompress(rolled)
+		response.RolledJson, err = gzipped.Decompress(rolled)
 	}
 	if err != nil || !request.WithInputs {
 		return response, err
@@ -42,7 +45,7 @@ func ReadPlan(ctx context.Context, area publish.Area, name string, request *pb.G
 	}
 	basePlan := plan // One that states its own past continues that, and so does one whose base had run out.
 	if _, stated, _ := frozen.Followed(response.Json); !stated && len(publish.Unscheduled(sources.Brief)) == 0 {
-		basePlan, err = continuedPlan(ctx, area, sources.Brief, nil)
+		basePlan, err = absence.ContinuedPlan(ctx, area, sources.Brief, nil)
 	}
 	if err == nil {
 		response.Inputs, err = unpack(ctx, area, name, sources.Brief, sources, basePlan)
@@ -52,12 +55,12 @@ func ReadPlan(ctx context.Context, area publish.Area, name string, request *pb.G
 
 // adoptedInForce returns the plans that the operator has adopted, over the horizon of the area's last version and that of
 // the next roll. It returns neither if that version's plan is in force.
-func adoptedInForce(ctx context.Context, area publish.Area, number uint64) (plan, rolled []byte, err error) {
+func adoptedInForce(ctx context.Context, area participant.Area, number uint64) (plan, rolled []byte, err error) {
 	version, err := area.AsInstalled(ctx, number)
 	if err != nil {
 		return nil, nil, err
 	}
-	plans, err := adoptedPlans(ctx, area, version, true)
+	plans, err := absence.AdoptedPlans(ctx, area, version, true)
 	if plans != nil && plans.Brief.StartUnixMs != version.Key.GetStartUnixMs() {
 		return nil, nil, fmt.Errorf("version %d has rolled, and %s", number, endsBeforeRoll)
 	}

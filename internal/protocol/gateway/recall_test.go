@@ -10,7 +10,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store/storetest"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 // deferring is a host that keeps its effects for the test to run.
@@ -23,7 +23,7 @@ func (d *deferring) Go(effect machine.Effect) { d.effects = append(d.effects, ef
 func TestOnlyAQuestionOfTheFirstEpochLetsAnAreaBecomeAFounder(t *testing.T) {
 	cutOff := func(context.Context, *pb.Inquiry) (*pb.Decisions, error) { return nil, errors.New("cut off") }
 	for epoch, founds := range map[uint64]bool{1: true, 2: false} {
-		ctx, host, area := t.Context(), &deferring{}, publish.Area{Store: storetest.Memory{}, Inquire: cutOff}
+		ctx, host, area := t.Context(), &deferring{}, participant.Area{Store: storetest.Memory{}, Inquire: cutOff}
 		l, err := NewLeader(ctx, Term{Host: host, Area: area, Send: func(*pb.Report) {}, Log: slog.New(slog.DiscardHandler)})
 		if err != nil {
 			t.Fatal(err)

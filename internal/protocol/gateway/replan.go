@@ -14,9 +14,13 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
+	"tieline/internal/protocol/absence"
 	"tieline/internal/protocol/frozen"
+	"tieline/internal/protocol/gateway/areafiles"
+	"tieline/internal/protocol/gzipped"
 	"tieline/internal/protocol/pool"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 // When the files behind a standing vote change, the area plans again at the same flows, first over its horizon and then
@@ -38,7 +42,7 @@ const (
 
 // replan is one attempt to confirm a vote's flows on the files of its newest replan.
 type replan struct {
-	standing publish.Standing
+	standing absence.Standing
 	files    *records.Inputs
 	// given has the vote's own plans, and followed those of the record, on the horizon in force.
 	given, followed *records.StandingPlan
@@ -66,40 +70,40 @@ func (p *replan) fail(why string) {
 	}
 }
 
-func (p *replan) revoke(ctx context.Context, area publish.Area, why string) error {
-	files := filesDigest(p.files)
-	return area.Revoke(ctx, p.standing, why, func(copied *records.Inputs) bool { return !bytes.Equal(filesDigest(copied), files) })
+func (p *replan) revoke(ctx context.Context, area participant.Area, why string) error {
+	files := areafiles.FilesDigest(p.files)
+	return absence.Revoke(ctx, area, p.standing, why, func(copied *records.Inputs) bool { return !bytes.Equal(areafiles.FilesDigest(copied), files) })
 }
 
 // finish stores what the attempt has confirmed, which may be nothing, and reports whether that has departed already.
-func (p *replan) finish(ctx context.Context, area publish.Area, m moment) (late bool, err error) {
+func (p *replan) finish(ctx context.Context, area participant.Area, m moment) (late bool, err error) {
 	ended := proto.CloneOf(p.listed())
 	ended.FromPeriod = max(uint32(p.from), ended.AskedFromPeriod)
-	if ended.State, ended.DepartsPeriod = publish.Planned, ended.FromPeriod; p.confirmed == nil {
-		ended.State, ended.Failure = publish.Failed, p.why
-		return false, area.FinishReplan(ctx, p.standing, ended, nil)
+	if ended.State, ended.DepartsPeriod = absence.Planned, ended.FromPeriod; p.confirmed == nil {
+		ended.State, ended.Failure = absence.Failed, p.why
+		return false, absence.FinishReplan(ctx, area, p.standing, ended, nil)
 	}
 	if publish.RollOf(p.confirmed) > 0 && p.confirmed.EvePlanGzip == nil && p.given.EvePlanGzip != nil {
-		if err := area.RevokeEve(ctx, p.standing.Vote); err != nil {
+		if err := absence.RevokeEve(ctx, area, p.standing.Vote); err != nil {
 			return false, err
 		}
 	}
 	ended.DepartsPeriod = max(ended.DepartsPeriod, uint32(p.standing.Shift()+firstDeparture(p.confirmed, p.followed)))
-	first, _ := firstOpen(p.standing, m.now(p.standing.Own))
-	return first > int(ended.DepartsPeriod), area.FinishReplan(ctx, p.standing, ended, p.confirmed)
+	first, _ := absence.FirstOpen(p.standing, m.now(p.standing.Own))
+	return first > int(ended.DepartsPeriod), absence.FinishReplan(ctx, area, p.standing, ended, p.confirmed)
 }
 
 // readPlans completes an attempt that a worker is to be given.
-func (p *replan) readPlans(ctx context.Context, area publish.Area) error {
+func (p *replan) readPlans(ctx context.Context, area participant.Area) error {
 	s := p.standing
-	followed, err := area.PlansOf(ctx, s, s.Record())
+	followed, err := absence.PlansOf(ctx, area, s, s.Record())
 	p.given, p.followed = publish.OnHorizon(s.Own, s.Last.Key), publish.OnHorizon(followed, s.Last.Key)
 	return err
 }
 
 func (l *Leader) replaceReplan(next *replan) {
 	old, since := l.standing.replan, l.Host.Now()
-	if old != nil && next != nil && publish.ReplansKey(old.standing.Own) == publish.ReplansKey(next.standing.Own) {
+	if old != nil && next != nil && absence.ReplansKey(old.standing.Own) == absence.ReplansKey(next.standing.Own) {
 		if old.listed().Number == next.listed().Number {
 			old.standing.Replans = next.standing.Replans // The attempt keeps its horizon.
 			return
@@ -145,7 +149,7 @@ func (l *Leader) advanceReplan() {
 
 // opens is the first period that the attempt may change at some time.
 func (p *replan) opens(at time.Time) int {
-	first, _ := firstOpen(p.standing, at)
+	first, _ := absence.FirstOpen(p.standing, at)
 	return max(first, int(p.listed().AskedFromPeriod))
 }
 
@@ -184,7 +188,7 @@ func (l *Leader) offerReplan(p *replan, shift, from int, base, hint []byte) {
 			task.PeriodsToPrepare = before.Brief.Periods - before.Vote.FromPeriod
 		}
 		if p.given.EvePlanGzip != nil {
-			task.EveOfPlanJson, err = decompress(before.PlanGzip)
+			task.EveOfPlanJson, err = gzipped.Decompress(before.PlanGzip)
 		}
 	}
 	id := fmt.Sprintf("%s-%016x-%d/0", InputsName(task.Brief, p.listed().Files), p.standing.Own.Proposal, p.listed().Number)
@@ -256,7 +260,7 @@ func (l *Leader) replanToSave() machine.Effect {
 			if err == nil && now.failure != "" {
 				l.Log.Warn("revoked the standing vote", "version", now.given.Vote.Version, "reason", now.failure)
 				p.failure = ""
-			} else if !errors.Is(err, publish.ErrRaced) {
+			} else if !errors.Is(err, absence.ErrRaced) {
 				l.warn("cannot bring the standing vote up to date", err)
 			}
 		}
@@ -280,8 +284,8 @@ func (l *Leader) replanInputs() func(context.Context) (*pb.GetInputsResponse, er
 	}
 	brief.Run = replanRun
 	return func(context.Context) (*pb.GetInputsResponse, error) {
-		area, areaErr := decompress(files.AreaGzip)
-		patch, patchErr := decompress(files.PatchGzip)
+		area, areaErr := gzipped.Decompress(files.AreaGzip)
+		patch, patchErr := gzipped.Decompress(files.PatchGzip)
 		return &pb.GetInputsResponse{Area: l.Name, Brief: brief, AreaJson: area, PatchJson: patch}, errors.Join(areaErr, patchErr)
 	}
 }

@@ -17,7 +17,7 @@ import (
 	"tieline/internal/protocol/acceptance"
 	"tieline/internal/protocol/pool"
 	"tieline/internal/protocol/publish"
-	"tieline/internal/protocol/tryout"
+	"tieline/internal/protocol/publish/participant"
 )
 
 // mostWhatIfEffects keeps what-ifs from filling the store's queue ahead of a publishing run.
@@ -73,7 +73,7 @@ func (l *Leader) advance(r *run) {
 		case b.finished != nil:
 			l.keep(r, b)
 		case !b.unanswered() || b.order.Epoch != l.epoch || l.epoch != l.storedEpoch:
-		case !r.joined || r.inputsKey != publish.InputsKey(order.GetBrief()):
+		case !r.joined || r.inputsKey != participant.InputsKey(order.GetBrief()):
 			l.join(r, b)
 		case !r.hasAdmitted(order.Brief), b.admitted != b.order && !acceptance.KeepsItsLimits(r.answered, l.Host.Now()):
 			l.admit(r, b)
@@ -172,7 +172,7 @@ func (l *Leader) join(r *run, b *branch) {
 			return decline(pb.Decline_CAUSE_STORE_FULL), nil
 		}
 		return func() {
-			r.joined, r.inputsKey, r.results = true, publish.InputsKey(brief), results
+			r.joined, r.inputsKey, r.results = true, participant.InputsKey(brief), results
 		}, err
 	})
 }
@@ -222,8 +222,8 @@ func (l *Leader) solve(r *run, b *branch) {
 	switch {
 	case order.GetTask().GetAppraise().GetRecall() && r.indexOf(from) >= 0:
 		l.stopSolving(b)
-		l.sendAnswer(r, b, tryout.Recalled(r.results[r.indexOf(from)].Answer))
-	case tryout.IsAlternative(order.GetTask()) && r.answered.GetAlternatives() >= tryout.MostAlternatives:
+		l.sendAnswer(r, b, acceptance.Recalled(r.results[r.indexOf(from)].Answer))
+	case acceptance.IsAlternative(order.GetTask()) && r.answered.GetAlternatives() >= acceptance.MostAlternatives:
 		l.stopSolving(b)
 		l.sendAnswer(r, b, &pb.Answer{Status: pb.Answer_STATUS_NO_ALTERNATIVE})
 	case b.solving.GetJob() == wanted.Job:
@@ -310,7 +310,7 @@ func (l *Leader) keep(r *run, b *branch) {
 	}
 	finished, expired := b.finished, expiredResults(r.results, b.number(), r.statesInUse())
 	answered := acceptance.WithAnswer(r.answered, finished.result.Answer)
-	if tryout.IsAlternative(b.order.GetOrder().GetTask()) || finished.result.Answer.ResidualChange != nil && !r.consent.offers {
+	if acceptance.IsAlternative(b.order.GetOrder().GetTask()) || finished.result.Answer.ResidualChange != nil && !r.consent.offers {
 		answered.Alternatives++ // The order may since have been replaced.
 	}
 	l.effect(r, &r.writing, func(ctx context.Context) (func(), error) {

@@ -12,6 +12,7 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/acceptance"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 // negligibleShortageMW is the tolerance of the area's validator.
@@ -59,7 +60,7 @@ func summarise(seriesMW []float64, fromPeriod uint32) *pb.Shortage {
 }
 
 // VersionShortages reads the shortages of the area's plan for a version, from its run's first open period on.
-func VersionShortages(ctx context.Context, area publish.Area, version uint64) (Shortages, error) {
+func VersionShortages(ctx context.Context, area participant.Area, version uint64) (Shortages, error) {
 	plan, err := ReadPlan(ctx, area, "", &pb.GetPlanRequest{Of: &pb.GetPlanRequest_Version{Version: version}})
 	if errors.Is(err, publish.ErrNotFound) {
 		return Shortages{}, nil // The area had no part in that version.
@@ -89,7 +90,7 @@ func (l *Leader) recordShortages(r *run, b *branch) {
 	}
 	l.effect(r, &r.writing, func(ctx context.Context) (func(), error) {
 		saved, err := l.Area.Store.Write(ctx, store.Change{
-			If: []store.Condition{publish.Joined(r.id)}, Put: []store.Entry{acceptance.Entry(entry)},
+			If: []store.Condition{participant.Joined(r.id)}, Put: []store.Entry{acceptance.Entry(entry)},
 		})
 		if err == nil && !saved {
 			err = publish.ErrRunOver

@@ -10,7 +10,10 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/absence"
+	"tieline/internal/protocol/gzipped"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 // A ballot is all that an effect needs in order to answer a Prepare.
@@ -24,7 +27,7 @@ type ballot struct {
 	clockOffset time.Duration
 	// The effect reads the rest: whether the run continues an adopted plan, and the plan whose past it keeps. An area that
 	// could adopt one has a turn.
-	turn     []publish.Turn
+	turn     []participant.Turn
 	departed bool
 	kept     *records.Prepared
 }
@@ -73,31 +76,31 @@ func (l *Leader) vote(ctx context.Context, b ballot) (*pb.Report, error) {
 	var result *records.Result
 	var plan []byte
 	var hasVoted, hasTail bool
-	var turn publish.Turn
+	var turn participant.Turn
 	queries := []store.Query{
-		store.One(resultKey(brief.Run, order.State), &result), store.Bytes(planKey(brief.Run, order.State), &plan), store.Has(adoptedKey(brief), &b.departed),
-		store.Has(tailKey(brief), &hasTail), publish.HasStandingPlans(&hasVoted),
+		store.One(resultKey(brief.Run, order.State), &result), store.Bytes(planKey(brief.Run, order.State), &plan), store.Has(absence.AdoptedKey(brief), &b.departed),
+		store.Has(absence.TailKey(brief), &hasTail), participant.HasStandingPlans(&hasVoted),
 	}
 	if brief.FromPeriod > 0 {
-		queries = append(queries, publish.StoredPlan(publish.PastVersion(brief), &b.kept))
+		queries = append(queries, participant.StoredPlan(publish.PastVersion(brief), &b.kept))
 	}
 	err := store.Read(ctx, l.Area.Store, append(queries, turn.Queries()...)...)
 	if hasVoted && !brief.WhatIf {
-		b.turn = []publish.Turn{turn}
+		b.turn = []participant.Turn{turn}
 	}
 	if err == nil && hasTail && !b.departed {
-		b.departed, err = opensInTail(ctx, l.Area, brief)
+		b.departed, err = absence.OpensInTail(ctx, l.Area, brief)
 	}
 	if err == nil && hasVoted && !brief.WhatIf && (brief.FromPeriod > 0 || brief.StartUnixMs != 0) {
 		var outdated bool
-		if outdated, err = continuesAnotherPast(ctx, l.Area, brief); outdated && err != nil {
+		if outdated, err = absence.ContinuesAnotherPast(ctx, l.Area, brief, allResults(brief.Run)); outdated && err != nil {
 			return nil, errors.Join(errAnotherPast, err)
 		} else if outdated {
 			return nil, errAnotherPast
 		}
 	}
 	if err == nil && b.departed {
-		b.kept, err = l.Area.LastKnownPlan(ctx, publish.PastVersion(brief))
+		b.kept, err = absence.LastKnownPlan(ctx, l.Area, publish.PastVersion(brief))
 	}
 	if err == nil && slices.Contains(brief.Held, l.Name) {
 		return l.voteToHold(ctx, b)
@@ -105,7 +108,7 @@ func (l *Leader) vote(ctx context.Context, b ballot) (*pb.Report, error) {
 	if err != nil || plan == nil {
 		return voting(pb.Vote_VOTE_PLAN_LOST), err
 	}
-	planJSON, err := decompress(plan)
+	planJSON, err := gzipped.Decompress(plan)
 	if err != nil {
 		return voting(pb.Vote_VOTE_PLAN_LOST), err
 	}
@@ -137,7 +140,7 @@ func (l *Leader) voteFor(ctx context.Context, b ballot, plan, planJSON []byte) (
 	if err != nil {
 		return nil, err
 	}
-	if plan, err = asPublished(plan, brief, b.kept, b.departed); err != nil {
+	if plan, err = absence.AsPublished(plan, brief, b.kept, b.departed); err != nil {
 		return nil, err
 	}
 	err = l.Area.Prepare(ctx, brief, order, plan, offer, b.turn...)

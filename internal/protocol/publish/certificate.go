@@ -19,35 +19,35 @@ import (
 // Draft completes a proposal that would follow `latest` with its salts, its certificate and its key's digest. No other
 // process may know the seed, and no two proposals may have the same key.
 func (s Secret) Draft(proposal *records.Proposal, service string, latest *pb.Version, seed string) {
-	grid, fresh := proposal.Basis.GetGrid(), fmt.Sprintf("%q %q ", seed, preparedKey(proposal.Key))
+	grid, fresh := proposal.Basis.GetGrid(), fmt.Sprintf("%q %q ", seed, PreparedKey(proposal.Key))
 	certificate := &pb.Certificate{
-		Service: ServiceToken(service), Previous: link(latest), Periods: grid.GetPeriods(),
-		Scenario: proposal.Basis.GetScenario(), Nonce: hash("nonce", []byte(fresh)), Signer: s.signer(),
+		Service: ServiceToken(service), Previous: Link(latest), Periods: grid.GetPeriods(),
+		Scenario: proposal.Basis.GetScenario(), Nonce: hash("nonce", []byte(fresh)), Signer: s.Signer(),
 	}
-	listAreas(certificate, grid.GetAreas())
+	ListAreas(certificate, grid.GetAreas())
 	proposal.Salts = nil
 	for _, flow := range proposal.Flows {
 		salt := hash("salt", []byte(fresh+flow.Tie))
 		proposal.Salts = append(proposal.Salts, salt)
-		certificate.TieHashes = append(certificate.TieHashes, piece{tieNamed(grid.GetTies(), flow.Tie), flow, salt}.hash())
+		certificate.TieHashes = append(certificate.TieHashes, Piece{TieNamed(grid.GetTies(), flow.Tie), flow, salt}.hash())
 	}
 	slices.SortFunc(certificate.TieHashes, compareTokens)
-	proposal.Certificate, proposal.Key.Digest = certificate, digestOf(certificate)
+	proposal.Certificate, proposal.Key.Digest = certificate, DigestOf(certificate)
 }
 
 func areaHash(certificate *pb.Certificate, area string) uint64 {
-	return hash("area", append(encode(certificate.GetNonce()), area...)).High
+	return hash("area", append(Encode(certificate.GetNonce()), area...)).High
 }
 
-func listAreas(certificate *pb.Certificate, areas []string) {
+func ListAreas(certificate *pb.Certificate, areas []string) {
 	for _, area := range areas {
 		certificate.AreaHashes = append(certificate.AreaHashes, areaHash(certificate, area))
 	}
 	slices.Sort(certificate.AreaHashes)
 }
 
-// areasIn returns those of some areas that a certificate lists, and how many others it has.
-func areasIn(certificate *pb.Certificate, candidates []string) (areas []string, others int) {
+// AreasIn returns those of some areas that a certificate lists, and how many others it has.
+func AreasIn(certificate *pb.Certificate, candidates []string) (areas []string, others int) {
 	areas = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(candidates))), func(area string) bool {
 		return !slices.Contains(certificate.GetAreaHashes(), areaHash(certificate, area))
 	})
@@ -56,40 +56,40 @@ func areasIn(certificate *pb.Certificate, candidates []string) (areas []string, 
 
 // Certified returns the version that a run's proposal becomes. The run must have its time of decision.
 func (s Secret) Certified(run *pb.Run, proposal *records.Proposal) Base {
-	version := &pb.Version{Number: proposal.Key.BaseVersion + 1, Key: proposal.Key, Flows: proposal.Flows, Salts: proposal.Salts, Origin: originOf(run)}
-	version.Sealed = s.seal(s.sign(version, proposal.Certificate), proposal)
+	version := &pb.Version{Number: proposal.Key.BaseVersion + 1, Key: proposal.Key, Flows: proposal.Flows, Salts: proposal.Salts, Origin: OriginOf(run)}
+	version.Sealed = s.Seal(s.Sign(version, proposal.Certificate), proposal)
 	return Base{Version: version, Basis: proposal.Basis}
 }
 
-// sign gives a version a signed copy of a certificate.
-func (s Secret) sign(version *pb.Version, certificate *pb.Certificate) *pb.Version {
+// Sign gives a version a signed copy of a certificate.
+func (s Secret) Sign(version *pb.Version, certificate *pb.Certificate) *pb.Version {
 	version.Certificate = &pb.Certificate{}
 	proto.Merge(version.Certificate, certificate)
-	version.Certificate.Signer = s.signer()
+	version.Certificate.Signer = s.Signer()
 	version.Certificate.Signature = toWords(ed25519.Sign(s.key(), signedText(version)))
 	return version
 }
 
-// isSigned reports whether a version is as the signer that its certificate names has signed it.
-func isSigned(version *pb.Version) bool {
+// IsSigned reports whether a version is as the signer that its certificate names has signed it.
+func IsSigned(version *pb.Version) bool {
 	signer := fromWords(version.GetCertificate().GetSigner())
 	return len(signer) == ed25519.PublicKeySize && ed25519.Verify(signer, signedText(version), fromWords(version.Certificate.Signature))
 }
 
-// digestOf is what a PlanKey has of a certificate.
-func digestOf(certificate *pb.Certificate) uint64 {
-	return hash("digest", encode(unsigned(certificate))).High
+// DigestOf is what a PlanKey has of a certificate.
+func DigestOf(certificate *pb.Certificate) uint64 {
+	return hash("digest", Encode(unsigned(certificate))).High
 }
 
-// link is what the next certificate has of a version.
-func link(version *pb.Version) *pb.Token { return hash("link", signedText(version)) }
+// Link is what the next certificate has of a version.
+func Link(version *pb.Version) *pb.Token { return hash("link", signedText(version)) }
 
 func signedText(version *pb.Version) []byte {
-	text := heading(version)
+	text := Heading(version)
 	if version.Certificate != nil { // Without one, a restore may have lost the origin.
 		text.Origin, text.Certificate = version.Origin, unsigned(version.Certificate)
 	}
-	return encode(text)
+	return Encode(text)
 }
 
 func unsigned(certificate *pb.Certificate) *pb.Certificate {
@@ -98,30 +98,30 @@ func unsigned(certificate *pb.Certificate) *pb.Certificate {
 	return certificate
 }
 
-// encode covers every field that a message has or will have. A test pins the encoding, on which old certificates depend.
-func encode(message proto.Message) []byte { return store.Record("", message).Value }
+// Encode covers every field that a message has or will have. A test pins the encoding, on which old certificates depend.
+func Encode(message proto.Message) []byte { return store.Record("", message).Value }
 
-// piece is all that a version has of one tie. Only the coordinator and the tie's two ends know it.
-type piece struct {
-	tie  *pb.Tie
-	flow *pb.Flow
-	salt *pb.Token
+// Piece is all that a version has of one tie. Only the coordinator and the tie's two ends know it.
+type Piece struct {
+	Tie  *pb.Tie
+	Flow *pb.Flow
+	Salt *pb.Token
 }
 
-func (p piece) hash() *pb.Token {
-	return hash("tie", encode(&pb.Version{Ties: []*pb.Tie{p.tie}, Flows: []*pb.Flow{p.flow}, Salts: []*pb.Token{p.salt}}))
+func (p Piece) hash() *pb.Token {
+	return hash("tie", Encode(&pb.Version{Ties: []*pb.Tie{p.Tie}, Flows: []*pb.Flow{p.Flow}, Salts: []*pb.Token{p.Salt}}))
 }
 
-// piecesOf returns those of an area's ties that a certificate proves, and whether the area has a part that is true throughout.
+// PiecesOf returns those of an area's ties that a certificate proves, and whether the area has a part that is true throughout.
 // Without a certificate, it has only to describe its ties.
-func piecesOf(part *pb.Holding, certificate *pb.Certificate) (pieces []piece, sound bool) {
+func PiecesOf(part *pb.Holding, certificate *pb.Certificate) (pieces []Piece, sound bool) {
 	version := part.GetVersion()
 	ties := slices.Concat(version.GetTies(), part.GetTies())
 	if certificate == nil {
 		return nil, part != nil && len(ties) >= len(version.GetFlows())
 	}
 	for i, flow := range version.GetFlows()[:min(len(version.GetFlows()), len(version.GetSalts()), len(certificate.TieHashes))] {
-		p := piece{tieNamed(ties, flow.Tie), flow, version.Salts[i]}
+		p := Piece{TieNamed(ties, flow.Tie), flow, version.Salts[i]}
 		if _, found := slices.BinarySearchFunc(certificate.TieHashes, p.hash(), compareTokens); found {
 			pieces = append(pieces, p)
 		}
@@ -129,9 +129,9 @@ func piecesOf(part *pb.Holding, certificate *pb.Certificate) (pieces []piece, so
 	return pieces, part != nil && len(pieces) == len(version.GetFlows())
 }
 
-// partFor returns a version as an area is told it: with its own ties only.
-func (b Base) partFor(area string) *pb.Version {
-	version := proven(b.Version)
+// PartFor returns a version as an area is told it: with its own ties only.
+func (b Base) PartFor(area string) *pb.Version {
+	version := Proven(b.Version)
 	version.Unread, version.Absent = b.Version.Unread, !version.Void && !slices.Contains(b.Areas(), area)
 	version.Ties, version.StandingThrough = TiesOf(area, b.Basis.GetGrid()), b.StandingVote(area).GetLastVersion()
 	version.Flows, version.Salts = SaltedFlowsOn(version.Ties, b.Version.Flows, b.Version.Salts)
@@ -154,7 +154,7 @@ func compareTokens(a, b *pb.Token) int {
 	return cmp.Or(cmp.Compare(a.High, b.High), cmp.Compare(a.Low, b.Low))
 }
 
-func tieNamed(ties []*pb.Tie, name string) *pb.Tie {
+func TieNamed(ties []*pb.Tie, name string) *pb.Tie {
 	if i := slices.IndexFunc(ties, func(tie *pb.Tie) bool { return tie.Name == name }); i >= 0 {
 		return ties[i]
 	}

@@ -36,7 +36,7 @@ func FlowsOn(ties []*pb.Tie, flows []*pb.Flow) []*pb.Flow {
 	return on
 }
 
-func sameFlows(a, b []*pb.Flow) bool {
+func SameFlows(a, b []*pb.Flow) bool {
 	return slices.EqualFunc(a, b, func(a, b *pb.Flow) bool { return proto.Equal(a, b) })
 }
 

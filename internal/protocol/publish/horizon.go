@@ -60,7 +60,7 @@ func StartOf(key *pb.PlanKey) *timestamppb.Timestamp {
 	return timestamppb.New(time.UnixMilli(key.StartUnixMs))
 }
 
-func periodMinutes(key *pb.PlanKey) float64 {
+func PeriodMinutes(key *pb.PlanKey) float64 {
 	return (time.Duration(key.GetPeriodMs()) * time.Millisecond).Minutes()
 }
 

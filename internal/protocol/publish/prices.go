@@ -35,8 +35,8 @@ func withOneNaN(series []float64) []float64 {
 	return series
 }
 
-// pricesOf returns a version's border prices. One that a restore has rebuilt has them only in its flows.
-func pricesOf(flows []*pb.Flow, basis *records.Basis) (prices []*pb.Price) {
+// PricesOf returns a version's border prices. One that a restore has rebuilt has them only in its flows.
+func PricesOf(flows []*pb.Flow, basis *records.Basis) (prices []*pb.Price) {
 	if len(basis.GetPrices()) > 0 {
 		return basis.Prices
 	}

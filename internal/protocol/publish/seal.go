@@ -28,8 +28,8 @@ const (
 	mostSealedBytes = 256 << 10
 )
 
-// seal returns the `sealed` of a signed version.
-func (s Secret) seal(version *pb.Version, proposal *records.Proposal) []uint64 {
+// Seal returns the `sealed` of a signed version.
+func (s Secret) Seal(version *pb.Version, proposal *records.Proposal) []uint64 {
 	grid := proposal.Basis.GetGrid()
 	content := &records.Sealed{Limits: grid.GetLimits()}
 	room := 2 * proto.Size(content) // The prices have the names again.
@@ -61,8 +61,8 @@ func (s Secret) seal(version *pb.Version, proposal *records.Proposal) []uint64 {
 	return toWords(box.Seal(nil, nonce, padded, nil))
 }
 
-// unseal returns nil unless this service has sealed the words for this version.
-func (s Secret) unseal(version *pb.Version, sealed []uint64) *records.Sealed {
+// Unseal returns nil unless this service has sealed the words for this version.
+func (s Secret) Unseal(version *pb.Version, sealed []uint64) *records.Sealed {
 	box, nonce := s.cipherFor(version)
 	plain, err := box.Open(nil, nonce, fromWords(sealed), nil)
 	if err == nil {
@@ -87,28 +87,7 @@ func (s Secret) cipherFor(version *pb.Version) (box cipher.AEAD, nonce []byte) {
 func deflated(message proto.Message) []byte {
 	var packed bytes.Buffer
 	stream, _ := flate.NewWriter(&packed, flate.BestSpeed) // The level is valid, and a buffer takes every write.
-	_, _ = stream.Write(encode(message))
+	_, _ = stream.Write(Encode(message))
 	_ = stream.Close()
 	return packed.Bytes()
-}
-
-// addSealed completes a rebuilt version from the first true seal that an area has.
-func (r *recovery) addSealed(base Base) {
-	for _, area := range r.areas.areas() {
-		sealed := installed(r.areas[area], base.Version.Number).GetSealed()
-		if content := r.Secret.unseal(base.Version, sealed); content != nil {
-			base.Version.Sealed, base.Basis.ShadowPrices = sealed, content.Figures.GetShadowPrices()
-			base.Basis.Grid.Limits, base.Basis.LimitsLost, base.Basis.Carried = content.Limits, content.Partial, content.Carried
-			return
-		}
-	}
-}
-
-// restoreFigures gives the run of a rebuilt version what that has sealed, and says what is lost.
-func (s Secret) restoreFigures(run *pb.Run, version *pb.Version) {
-	run.Warnings = append(run.Warnings, rebuiltInRestore)
-	if figures := s.unseal(version, version.Sealed).GetFigures(); figures != nil {
-		run.GapBound, run.NoGapBound = 0, ""
-		proto.Merge(run, figures)
-	}
 }

@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -9,7 +8,6 @@ import (
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/host/store"
 )
 
 // Secret is the value of the coordinator's store.IdentityKey. It is drawn at the founding, every backup has it, and no
@@ -17,29 +15,14 @@ import (
 type Secret []byte
 
 // Service returns the public identity of the service that was founded with this secret: see store.ServiceKey.
-func (s Secret) Service() string { return ServiceName(hash("service", fromWords(s.signer()))) }
+func (s Secret) Service() string { return ServiceName(hash("service", fromWords(s.Signer()))) }
 
 func (s Secret) key() ed25519.PrivateKey {
 	seed := sha256.Sum256(append([]byte("tieline signing key\x00"), s...))
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
-func (s Secret) signer() []uint64 { return toWords(s.key().Public().(ed25519.PublicKey)) }
-
-// Identified returns the ledger with its secret and its service, which the first leader names. In a restored ledger
-// that is for the recovery to do. The further queries share its read.
-func (l Ledger) Identified(ctx context.Context, further ...store.Query) (Ledger, error) {
-	var service []byte
-	var restored bool
-	err := store.Read(ctx, l.Store, append(further, store.Bytes(store.IdentityKey, (*[]byte)(&l.Secret)),
-		store.Bytes(store.ServiceKey, &service), store.Has(store.RestoredKey, &restored))...)
-	if err == nil && service == nil && !restored {
-		service = []byte(l.Secret.Service())
-		_, err = l.Store.Write(ctx, store.Change{If: []store.Condition{store.Absent(store.ServiceKey)}, Put: []store.Entry{{Key: store.ServiceKey, Value: service}}})
-	}
-	l.Service = string(service)
-	return l, err
-}
+func (s Secret) Signer() []uint64 { return toWords(s.key().Public().(ed25519.PublicKey)) }
 
 // ServiceName turns an identity that has crossed the border into the form that is stored. It is empty for none.
 func ServiceName(service *pb.Token) string {

@@ -19,7 +19,7 @@ import (
 	"tieline/internal/host/store/storetest"
 	"tieline/internal/platform/identity"
 	"tieline/internal/platform/identity/identitytest"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 // flaky is a store that counts its reads, and fails them while it is down.
@@ -248,7 +248,7 @@ func TestARestoreUndoesNoLogout(t *testing.T) {
 		t.Fatal(err)
 	}
 	g.Memory, backup[store.RestoredKey] = backup, store.Entry{Key: store.RestoredKey}
-	area := publish.Area{
+	area := participant.Area{
 		Store:   g.Memory,
 		Inquire: func(context.Context, *pb.Inquiry) (*pb.Decisions, error) { return &pb.Decisions{}, nil },
 	}

@@ -12,7 +12,10 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/platform/identity"
 	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/coordinator/frontend"
+	"tieline/internal/protocol/coordinator/gridrules"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
 )
 
 // Redact takes out of a response what an area may not know. The coordinator holds nothing private to an area, but it has been
@@ -36,8 +39,8 @@ func Redact(area string, response proto.Message) {
 		case *pb.Run:
 			redactReason(area, m)
 			for i, warning := range m.Warnings {
-				if strings.HasPrefix(warning, coordinator.TakenForTripped) {
-					m.Warnings[i] = coordinator.TakenForTripped
+				if strings.HasPrefix(warning, gridrules.TakenForTripped) {
+					m.Warnings[i] = gridrules.TakenForTripped
 				}
 			}
 			if m.OperatorOf != "" && isOther(m.OperatorOf) { // Names can say what that operator fears or plans.
@@ -52,8 +55,8 @@ func Redact(area string, response proto.Message) {
 				m.Flows, m.ShadowPrices = nil, nil
 			}
 		case *pb.ListTieOutagesResponse:
-			if strings.HasPrefix(m.Uncovered, coordinator.BeyondRamp) {
-				m.Uncovered = coordinator.BeyondRamp
+			if strings.HasPrefix(m.Uncovered, gridrules.BeyondRamp) {
+				m.Uncovered = gridrules.BeyondRamp
 			}
 			maps.DeleteFunc(m.UnfitVotes, func(name, _ string) bool { return isOther(name) })
 		case *pb.ListQuotasResponse:
@@ -92,7 +95,7 @@ func Redact(area string, response proto.Message) {
 
 // KeepOwnFlows takes the flows on others' ties out of a run that an area has asked for. The area gets none for an old
 // what-if whose grid is no longer kept.
-func KeepOwnFlows(ctx context.Context, ledger publish.Ledger, run *pb.Run) error {
+func KeepOwnFlows(ctx context.Context, ledger ledger.Ledger, run *pb.Run) error {
 	area := identity.FromContext(ctx).Area
 	if area == "" || len(run.GetFlows())+len(run.GetShadowPrices()) == 0 {
 		return nil
@@ -139,9 +142,9 @@ func redactReason(area string, run *pb.Run) {
 	case pb.Run_REFUSAL_DEADLINE:
 		var waited bool
 		own := coordinator.WhyNotHeld(run.Reason, area)
-		run.Reason, _, waited = strings.Cut(run.Reason, coordinator.WaitingForClause)
+		run.Reason, _, waited = strings.Cut(run.Reason, frontend.WaitingForClause)
 		if waited && slices.Contains(run.Progress.GetWaitingFor(), area) {
-			run.Reason += coordinator.WaitingForClause + area + " and perhaps others"
+			run.Reason += frontend.WaitingForClause + area + " and perhaps others"
 		}
 		run.Reason += own
 	default:

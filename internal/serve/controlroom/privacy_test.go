@@ -11,6 +11,8 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/coordinator/frontend"
+	"tieline/internal/protocol/coordinator/gridrules"
 )
 
 func TestAnAreaSeesOnlyItsOwnEntries(t *testing.T) {
@@ -20,7 +22,7 @@ func TestAnAreaSeesOnlyItsOwnEntries(t *testing.T) {
 			Progress: &pb.Progress{WaitingFor: []string{"north", "south"}, Solves: map[string]uint32{"north": 3, "south": 4}},
 		}
 	}
-	late := run(pb.Run_REFUSAL_DEADLINE, "the deadline passed"+coordinator.WaitingForClause+"north, south")
+	late := run(pb.Run_REFUSAL_DEADLINE, "the deadline passed"+frontend.WaitingForClause+"north, south")
 	overview := &pb.GetOverviewResponse{
 		OpenRuns: []*pb.Run{run(0, "")}, Refusals: []*pb.Run{late},
 		WhatIfs: []*pb.Run{run(pb.Run_REFUSAL_NO_AGREEMENT, "south has no schedule", "south")},
@@ -49,7 +51,7 @@ func TestOnlyAnAreaItselfIsToldWhyItWasNotHeldBeforeADeadline(t *testing.T) {
 		for _, area := range []string{"south", "far south"} {
 			why := "; " + cause + coordinator.CannotHoldClause + ": other files"
 			run := &pb.Run{
-				Refusal: pb.Run_REFUSAL_DEADLINE, Reason: "the deadline passed" + coordinator.WaitingForClause + "east, far south" + why,
+				Refusal: pb.Run_REFUSAL_DEADLINE, Reason: "the deadline passed" + frontend.WaitingForClause + "east, far south" + why,
 				Progress: &pb.Progress{WaitingFor: []string{"east", "far south"}},
 			}
 			if Redact(area, run); strings.HasSuffix(run.Reason, why) != (area == "far south") || strings.Contains(run.Reason, "east") {
@@ -66,8 +68,8 @@ func TestNoTextOfARunSaysWhoElseIsShortOrSlowOrWhatFlowsElsewhere(t *testing.T) 
 		"south is out of reach" + coordinator.CannotHoldClause + ": its flow of 46 MW on south-east":                        "south is out of reach",
 	} {
 		run := &pb.Run{
-			Refusal: pb.Run_REFUSAL_DEADLINE, Reason: "the deadline passed" + coordinator.WaitingForClause + "east; " + stuck,
-			Progress: &pb.Progress{Stuck: stuck}, Warnings: []string{coordinator.TakenForTripped + ": south-east would have to move by 46 MW"},
+			Refusal: pb.Run_REFUSAL_DEADLINE, Reason: "the deadline passed" + frontend.WaitingForClause + "east; " + stuck,
+			Progress: &pb.Progress{Stuck: stuck}, Warnings: []string{gridrules.TakenForTripped + ": south-east would have to move by 46 MW"},
 		}
 		if Redact("north", run); strings.Contains(prototext.Format(run), "east") || !strings.Contains(run.Progress.Stuck, kept) {
 			t.Errorf("the north is told: %v", run)
@@ -131,7 +133,7 @@ func TestThatAnAreaIsDownStaysPublic(t *testing.T) {
 
 func TestTheOutlookGivesAwayNoFlow(t *testing.T) {
 	listed := &pb.ListTieOutagesResponse{
-		Uncovered:  coordinator.BeyondRamp + ": south-east would have to move by 46 MW",
+		Uncovered:  gridrules.BeyondRamp + ": south-east would have to move by 46 MW",
 		UnfitVotes: map[string]string{"north": "its own", "south": "its flow of 46 MW"},
 	}
 	if Redact("north", listed); strings.Contains(prototext.Format(listed), "46") || listed.Uncovered == "" || len(listed.UnfitVotes) != 1 {

@@ -26,6 +26,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/platform/identity"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
 	"tieline/internal/serve/rpc"
 )
 
@@ -44,7 +45,7 @@ type Frontend interface {
 // Service implements the whole of ControlRoomService, for the coordinator.
 type Service struct {
 	*Group
-	Ledger   publish.Ledger
+	Ledger   ledger.Ledger
 	Frontend Frontend
 }
 

@@ -10,6 +10,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/platform/identity"
 	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/coordinator/frontend"
 )
 
 // longestSilence is eight unanswered agendas.
@@ -55,7 +56,7 @@ func (s *session) areas(admitted []string) []string {
 }
 
 // followGrid keeps the session's grid current.
-func (s *session) followGrid(changed <-chan struct{}, frontend coordinator.Frontend) {
+func (s *session) followGrid(changed <-chan struct{}, frontend frontend.Frontend) {
 	for retry := (<-chan time.Time)(nil); ; {
 		select {
 		case <-s.ctx.Done():

@@ -17,13 +17,16 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
-	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/identity"
 	"tieline/internal/platform/migration"
 	"tieline/internal/platform/replica"
+	"tieline/internal/platform/shelf"
 	"tieline/internal/protocol/coordinator"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/coordinator/frontend"
+	"tieline/internal/protocol/publish/ledger"
+	"tieline/internal/protocol/publish/participant"
+	"tieline/internal/protocol/publish/recovery"
 	"tieline/internal/serve/controlroom"
 	"tieline/internal/serve/presence"
 	"tieline/internal/serve/rpc"
@@ -38,10 +41,10 @@ const whatIfsPerCall = 100
 type border struct {
 	node       *config.Node
 	replica    *replica.Replica
-	ledger     publish.Ledger
-	keeper     *archive.Keeper
+	ledger     ledger.Ledger
+	keeper     *shelf.Keeper
 	method     coordinator.Method
-	limits     coordinator.Limits
+	limits     frontend.Limits
 	log        *slog.Logger
 	mismatches rpc.Mismatches
 	// peers has a client for each replica of the group, in the order of its members.
@@ -50,7 +53,7 @@ type border struct {
 	doubt            doubt
 	filesUnconfirmed atomic.Bool
 	// These serve the areas' own pages.
-	news *sharedRead[coordinator.News]
+	news *sharedRead[frontend.News]
 	room *controlroom.Service
 
 	mu      sync.Mutex
@@ -69,7 +72,7 @@ type session struct {
 	contacts   map[string]contact
 	turnedAway *rpc.Mismatches
 	// recollections has the replies to settleDoubt.
-	recollections publish.Recollections
+	recollections recovery.Recollections
 	// grid is the one in force, for the health report. It may be nil.
 	grid *pb.Grid
 	// questions has those about the grid that await verdicts, by their sequence.
@@ -92,10 +95,10 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	s := &session{
 		ctx: ctx, loop: machine.NewLoop(ctx), epoch: term.Epoch,
 		streams: map[string][]*stream{}, contacts: map[string]contact{}, turnedAway: &b.mismatches,
-		recollections: publish.Recollections{}, questions: map[uint64]*gridQuestion{},
+		recollections: recovery.Recollections{}, questions: map[uint64]*gridQuestion{},
 	}
 	s.machine, err = coordinator.Start(ctx, coordinator.Term{
-		Epoch: term.Epoch, Host: s.loop, Clock: b.replica.Clocks().Now, Ledger: publish.Ledger{Store: archive.Behind(term, b.node)},
+		Epoch: term.Epoch, Host: s.loop, Clock: b.replica.Clocks().Now, Ledger: ledger.Ledger{Store: shelf.Behind(term, b.node)},
 		Method: b.method, Limits: b.limits, Send: s.send, Watch: s.loop.Watch, Briefly: machine.Briefly,
 		Random: rand.Uint64, Secret: cryptorand.Text(),
 		Log: b.log.With("epoch", term.Epoch), Decided: observeUnlessCancelled, Missed: missedSlots.Inc, Mismatch: s.mismatch,
@@ -110,9 +113,9 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	b.mu.Unlock()
 
 	go b.keeper.Keep(ctx, term)
-	go s.followGrid(b.replica.Watch(ctx, coordinator.GridKey), coordinator.Frontend{Ledger: publish.Ledger{Store: term}})
-	go s.watch(b.replica.Watch(ctx, publish.OpenPrefix))
-	go b.settleDoubt(s, publish.Ledger{Store: archive.Behind(term, b.node)})
+	go s.followGrid(b.replica.Watch(ctx, coordinator.GridKey), frontend.Frontend{Ledger: ledger.Ledger{Store: term}})
+	go s.watch(b.replica.Watch(ctx, ledger.OpenPrefix))
+	go b.settleDoubt(s, ledger.Ledger{Store: shelf.Behind(term, b.node)})
 	present := presence.Register{Host: s.loop, Store: term, Epoch: term.Epoch}
 	err = s.loop.Run(func() {
 		s.machine.Tick()
@@ -132,7 +135,7 @@ func (b *border) recordStuck(stuck *machine.Stuck) {
 	ctx, cancel := context.WithTimeout(context.Background(), machine.EffectTimeout)
 	defer cancel()
 	if run := stuck.Subject; run != "" {
-		if err := (coordinator.Frontend{Ledger: b.ledger, Clock: b.replica.Clocks().Now}).RefuseStuck(ctx, run); err != nil {
+		if err := (frontend.Frontend{Ledger: b.ledger, Clock: b.replica.Clocks().Now}).RefuseStuck(ctx, run); err != nil {
 			b.log.Error("cannot refuse a run whose calculation does not end", "run", run, "error", err)
 		}
 	}
@@ -254,13 +257,13 @@ func (b *border) serve(ctx context.Context, caller identity.Identity, relay stri
 }
 
 func (b *border) Inquire(ctx context.Context, inquiry *pb.Inquiry) (*pb.Decisions, error) {
-	if len(inquiry.Runs) > publish.MaxRunsPerInquiry {
-		return nil, machine.InputErrorf("runs: at most %d", publish.MaxRunsPerInquiry)
+	if len(inquiry.Runs) > participant.MaxRunsPerInquiry {
+		return nil, machine.InputErrorf("runs: at most %d", participant.MaxRunsPerInquiry)
 	}
 	if err := rpc.Charge(ctx, len(inquiry.Runs)); err != nil {
 		return nil, err
 	}
-	decisions, err := coordinator.Frontend{Ledger: b.ledger}.Inquire(ctx, identity.FromContext(ctx).Area, inquiry)
+	decisions, err := frontend.Frontend{Ledger: b.ledger}.Inquire(ctx, identity.FromContext(ctx).Area, inquiry)
 	if err == nil && inquiry.WantsEpoch {
 		var claim replica.Claim
 		claim, err = b.replica.LatestClaim(ctx)

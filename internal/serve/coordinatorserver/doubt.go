@@ -15,6 +15,8 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
+	"tieline/internal/protocol/publish/recovery"
 	"tieline/internal/serve/rpc"
 )
 
@@ -148,7 +150,7 @@ func (b *border) admitted(areas []string) []string {
 }
 
 // settleDoubt asks the areas what they hold, until that confirms the ledger or the term ends.
-func (b *border) settleDoubt(s *session, ledger publish.Ledger) {
+func (b *border) settleDoubt(s *session, ledger ledger.Ledger) {
 	leader, reconciled := s.machine.(*coordinator.Leader)
 	if !reconciled {
 		return
@@ -163,7 +165,7 @@ func (b *border) settleDoubt(s *session, ledger publish.Ledger) {
 	var asked time.Time
 	began := time.Now()
 	for last := (state{}); b.doubt.stands() && machine.AwaitBeat(s.ctx, machine.TickInterval); {
-		var replies publish.Recollections
+		var replies recovery.Recollections
 		var attending int
 		s.loop.Do(func() { replies, attending = maps.Clone(s.recollections), len(s.streams) }) // first, or they could know of a version since the read
 		if len(replies) == 0 {                                                                 // The areas may all come back at once, and the first need not know the most.
@@ -184,9 +186,9 @@ func (b *border) settleDoubt(s *session, ledger publish.Ledger) {
 			members = b.node.Credentials.Areas()
 		}
 		witnesses := b.admitted(members)
-		uncontested := len(witnesses) == 0 || now.heardOut && replies.KnowNoLater(latest, witnesses) && ledger.KnowsVotesOf(s.ctx, replies, latest, witnesses)
+		uncontested := len(witnesses) == 0 || now.heardOut && replies.KnowNoLater(latest, witnesses) && recovery.KnowsVotesOf(s.ctx, ledger, replies, latest, witnesses)
 		allHeard := now.heardOut || !slices.ContainsFunc(witnesses, func(area string) bool { return replies[area] == nil })
-		confirmed := allHeard && replies.Confirm(latest, members) && !leader.Ledger.Secret.SignedLater(latest, replies)
+		confirmed := allHeard && replies.Confirm(latest, members) && !recovery.SignedLater(leader.Ledger.Secret, latest, replies)
 		if confirmed || uncontested && !b.doubt.alone {
 			b.doubt.settle()
 			return

@@ -9,7 +9,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/platform/identity"
-	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/coordinator/frontend"
 )
 
 // gridQuestion gathers the areas' verdicts on one grid.
@@ -63,7 +63,7 @@ func (b *border) verdictsOn(ctx context.Context, grid *pb.Grid) (found verdicts,
 	b.ifLeading(func(s *session) {
 		asking, s.questions[id] = s, q
 		for _, area := range grid.Areas {
-			q.awaited[area] = coordinator.QuestionOn(grid, area)
+			q.awaited[area] = frontend.QuestionOn(grid, area)
 			s.send(area, &pb.Instruction{Epoch: s.epoch, Sequence: id, Body: &pb.Instruction_GridQuestion{GridQuestion: q.awaited[area]}})
 		}
 	})
@@ -89,7 +89,7 @@ func (s *session) noteVerdict(area string, report *pb.Report) bool {
 	verdict := report.GetGridVerdict()
 	if q := s.questions[report.Sequence]; verdict != nil && q != nil && q.awaited[area] != nil {
 		if verdict.Decline != nil {
-			q.reasons[area] = coordinator.ReasonToDecline(area, q.awaited[area], verdict.Decline)
+			q.reasons[area] = frontend.ReasonToDecline(area, q.awaited[area], verdict.Decline)
 		}
 		if delete(q.awaited, area); len(q.awaited) == 0 {
 			close(q.answered)

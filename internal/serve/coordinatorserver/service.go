@@ -17,13 +17,15 @@ import (
 	"tieline/internal/host/audit"
 	"tieline/internal/host/clock"
 	"tieline/internal/host/store"
-	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/identity"
 	"tieline/internal/platform/migration"
 	"tieline/internal/platform/replica"
+	"tieline/internal/platform/shelf"
 	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/coordinator/frontend"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
 	"tieline/internal/serve/controlroom"
 	"tieline/internal/serve/presence"
 	"tieline/internal/serve/rpc"
@@ -45,7 +47,7 @@ const (
 type Service struct {
 	node     *config.Node
 	replica  *replica.Replica
-	frontend coordinator.Frontend
+	frontend frontend.Frontend
 	clock    *clock.Watch
 	border   *border
 	room     *controlroom.Service
@@ -61,14 +63,14 @@ type Service struct {
 // NewService returns a service that does nothing until its Handler is served and it is Run.
 func NewService(node *config.Node, r *replica.Replica, method coordinator.Method, log *slog.Logger) *Service {
 	startCounting()
-	ledger, limits := publish.Ledger{Store: archive.Behind(store.Reconciled(migration.Awaited(rpc.Witnessed(r), node)), node), Decided: observe}, coordinator.Limits(node.Limits)
+	ledger, limits := ledger.Ledger{Store: shelf.Behind(store.Reconciled(migration.Awaited(rpc.Witnessed(r), node)), node), Decided: observe}, frontend.Limits(node.Limits)
 	s := &Service{
 		node: node, replica: r, clock: clock.NewWatch(r.Clocks(), log),
-		frontend:       coordinator.Frontend{Ledger: ledger, Limits: limits, Clock: r.Clocks().Now, Random: rand.Uint64, TrustedAreas: node.Credentials.Areas},
+		frontend:       frontend.Frontend{Ledger: ledger, Limits: limits, Clock: r.Clocks().Now, Random: rand.Uint64, TrustedAreas: node.Credentials.Areas},
 		publishingLane: newSubmissionLane(), whatIfLane: newSubmissionLane(), operatorsLane: newSubmissionLane(),
 		border: &border{
 			node: node, replica: r, ledger: ledger, method: method, limits: limits, log: log,
-			peers: rpc.CoordinatorClients(node), keeper: archive.NewKeeper(r, node, log),
+			peers: rpc.CoordinatorClients(node), keeper: shelf.NewKeeper(r, node, log),
 			began: make(chan struct{}), doubt: newDoubt(len(node.Group())),
 		},
 	}
@@ -135,7 +137,7 @@ func (s *Service) SubmitRun(ctx context.Context, request *pb.SubmitRunRequest) (
 func (s *Service) GetRun(ctx context.Context, request *pb.GetRunRequest) (*pb.GetRunResponse, error) {
 	waiting, cancel := context.WithTimeout(ctx, rpc.Wait(request))
 	defer cancel()
-	changed := s.replica.Watch(waiting, publish.OpenKey(request.Run))
+	changed := s.replica.Watch(waiting, ledger.OpenKey(request.Run))
 	if s.replica.Ready() == nil {
 		select { // A watch signals as it begins, so a read before that would only be repeated.
 		case <-changed:
@@ -209,7 +211,7 @@ func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 	if err == nil {
 		s.border.askPeers(ctx, peerPatience)
 	}
-	var votes publish.LatestVotes
+	var votes ledger.LatestVotes
 	if err == nil {
 		votes, err = s.frontend.LatestVotes(ctx)
 	}

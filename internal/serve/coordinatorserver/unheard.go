@@ -8,7 +8,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
 	"tieline/internal/serve/rpc"
 )
 
@@ -99,7 +99,7 @@ func (s *Service) awaitHeard(ctx context.Context, version uint64, patience time.
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for changed := s.replica.Watch(ctx, publish.UnheardKey); ; {
+	for changed := s.replica.Watch(ctx, ledger.UnheardKey); ; {
 		select { // A watch signals as it begins.
 		case <-changed:
 		case <-ctx.Done():

@@ -12,7 +12,7 @@ import (
 	"tieline/internal/platform/replica"
 	"tieline/internal/platform/replica/replicatest"
 	"tieline/internal/protocol/coordinator"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
 	"tieline/internal/testonly/toy"
 )
 
@@ -29,7 +29,7 @@ func TestNoClientIsToldOfAVersionThatNoAreaHas(t *testing.T) {
 	// The store is put back to how the decision left it.
 	bare := must(replica.Start(members[""].Node, slog.New(slog.DiscardHandler)))(t)
 	for written := false; !written; time.Sleep(20 * time.Millisecond) {
-		written, _ = bare.Write(t.Context(), store.Change{Put: []store.Entry{store.Counter(publish.UnheardKey, 1)}})
+		written, _ = bare.Write(t.Context(), store.Change{Put: []store.Entry{store.Counter(ledger.UnheardKey, 1)}})
 	}
 	bare.Close()
 	start := func(area string) {

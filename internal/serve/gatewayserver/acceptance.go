@@ -8,7 +8,7 @@ import (
 	"tieline/internal/host/machine"
 	"tieline/internal/protocol/acceptance"
 	"tieline/internal/protocol/gateway"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 func (s *Service) GetAcceptance(ctx context.Context, request *pb.GetAcceptanceRequest) (*pb.GetAcceptanceResponse, error) {
@@ -32,7 +32,7 @@ func (s *Service) ListAnswered(ctx context.Context, request *pb.ListAnsweredRequ
 const mostQuestions = 8
 
 // questioned returns a receiver that answers the questions about the grid, and passes on every other instruction.
-func questioned(ctx context.Context, area publish.Area, send func(*pb.Report), receive func(*pb.Instruction)) func(*pb.Instruction) {
+func questioned(ctx context.Context, area participant.Area, send func(*pb.Report), receive func(*pb.Instruction)) func(*pb.Instruction) {
 	answering := make(chan struct{}, mostQuestions)
 	return func(instruction *pb.Instruction) {
 		if instruction.GetGridQuestion() == nil {

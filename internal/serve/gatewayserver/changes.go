@@ -10,6 +10,7 @@ import (
 	"tieline/internal/host/once"
 	"tieline/internal/protocol/acceptance"
 	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/gateway/areafiles"
 	"tieline/internal/protocol/publish"
 )
 
@@ -23,14 +24,14 @@ func (s *Service) LoadArea(ctx context.Context, request *pb.LoadAreaRequest) (*p
 		things = append(things, once.Scenarios+request.Scenario)
 	}
 	revision, err := once.Do(ctx, s.area.Store, request, things, func(ctx context.Context) error {
-		_, err := gateway.LoadArea(s.dated(ctx), s.area.Store, s.node.Area, request)
+		_, err := areafiles.LoadArea(s.dated(ctx), s.area.Store, s.node.Area, request)
 		return err
 	})
 	return &pb.LoadAreaResponse{Revision: revision}, err
 }
 
 func (s *Service) LoadFolder(ctx context.Context, request *pb.LoadFolderRequest) (*pb.LoadFolderResponse, error) {
-	return gateway.LoadFolder(s.dated(ctx), s.area.Store, s.node.Area, request)
+	return areafiles.LoadFolder(s.dated(ctx), s.area.Store, s.node.Area, request)
 }
 
 func (s *Service) ConfirmFiles(ctx context.Context, request *pb.ConfirmFilesRequest) (*pb.ConfirmFilesResponse, error) {
@@ -99,9 +100,9 @@ func (s *Service) GetArea(ctx context.Context, request *pb.GetAreaRequest) (*pb.
 	}
 	var file *pb.GetAreaResponse
 	if request.Scenario == "" {
-		file, err = gateway.ReadArea(ctx, s.area.Store)
+		file, err = areafiles.ReadArea(ctx, s.area.Store)
 	} else {
-		file, err = gateway.ReadPatch(ctx, s.area.Store, request.Scenario)
+		file, err = areafiles.ReadPatch(ctx, s.area.Store, request.Scenario)
 	}
 	if err == nil {
 		file.Mark, file.ForProgram = mark, s.leadership.plansByProgram()
@@ -114,7 +115,7 @@ func (s *Service) ListScenarios(ctx context.Context, _ *pb.ListScenariosRequest)
 	if err != nil {
 		return nil, err
 	}
-	listed, err := gateway.Scenarios(ctx, s.area.Store)
+	listed, err := areafiles.Scenarios(ctx, s.area.Store)
 	if err == nil {
 		listed.Mark = mark
 	}

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 // refusalInterval bounds how often a replica that keeps refusing makes the gateway ask the others.
@@ -30,7 +30,7 @@ func (u *uplink) noteRefusal(stream int, err error) {
 
 // heedRefusals keeps an area that may have been expelled from showing its last version as the latest. One replica's
 // refusal may come from its own clock or trust file, so it counts only if no majority answers for the ledger.
-func (u *uplink) heedRefusals(ctx context.Context, area publish.Area) {
+func (u *uplink) heedRefusals(ctx context.Context, area participant.Area) {
 	for heeded := map[int]time.Time{}; ; {
 		select {
 		case <-ctx.Done():
@@ -47,7 +47,7 @@ func (u *uplink) heedRefusals(ctx context.Context, area publish.Area) {
 	}
 }
 
-func confirmMembership(ctx context.Context, area publish.Area) error {
+func confirmMembership(ctx context.Context, area participant.Area) error {
 	ctx, cancel := context.WithTimeout(ctx, ledgerWait)
 	defer cancel()
 	return area.ConfirmMembership(ctx)

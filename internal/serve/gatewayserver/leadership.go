@@ -12,15 +12,15 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/clock"
 	"tieline/internal/host/machine"
-	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/identity"
 	"tieline/internal/platform/migration"
 	"tieline/internal/platform/probe"
 	"tieline/internal/platform/replica"
+	"tieline/internal/platform/shelf"
 	"tieline/internal/protocol/gateway"
 	"tieline/internal/protocol/pool"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 	"tieline/internal/serve/presence"
 	"tieline/internal/serve/questions"
 	"tieline/internal/serve/rpc"
@@ -39,10 +39,10 @@ type leadership struct {
 	node        *config.Node
 	coordinator *coordinatorGroup
 	workerLinks *probe.Links[bool] // A worker answers whether it has a program.
-	keeper      *archive.Keeper
+	keeper      *shelf.Keeper
 	clock       *clock.Keeper
 	hung        func() error
-	doubt       *publish.Doubt
+	doubt       *participant.Doubt
 	log         *slog.Logger
 	mismatches  rpc.Mismatches
 	questions   questions.Service
@@ -68,8 +68,8 @@ func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
 	loop, uplink := machine.NewLoop(ctx), ls.coordinator.newUplink()
 	leader, err := gateway.NewLeader(ctx, gateway.Term{
 		Name: ls.node.Area, Host: loop, TimeOfDay: ls.clock.Now, Hung: ls.hung,
-		Area: publish.Area{
-			Store: archive.Behind(term, ls.node), Doubt: ls.doubt,
+		Area: participant.Area{
+			Store: shelf.Behind(term, ls.node), Doubt: ls.doubt,
 			Inquire: ls.coordinator.inquire, Poll: ls.coordinator.poll, Unconfirmed: ls.coordinator.noteUnconfirmed,
 		},
 		Send: func(report *pb.Report) { uplink.send(ls.explained(report)) }, Random: rand.Uint64, Log: ls.log,

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 const (
@@ -51,7 +51,7 @@ func (r *reception) note(err error) {
 }
 
 // confirm returns once the ledger has answered. The wait begins only when the area's own store could keep that answer.
-func (r *reception) confirm(ctx context.Context, area publish.Area) {
+func (r *reception) confirm(ctx context.Context, area participant.Area) {
 	for pause := redialPause; ctx.Err() == nil; time.Sleep(pause) {
 		if r.isDecided() {
 			pause = refusalInterval
@@ -76,7 +76,7 @@ func (r *reception) isDecided() bool {
 }
 
 // mayBeExpelled returns an area's MayBeExpelled. Refusals after the ledger's word are left to heedRefusals.
-func (r *reception) mayBeExpelled(area publish.Area) func(context.Context) bool {
+func (r *reception) mayBeExpelled(area participant.Area) func(context.Context) bool {
 	return func(ctx context.Context) bool {
 		if !r.isDecided() {
 			if _, err := area.Installed(ctx); err != nil {

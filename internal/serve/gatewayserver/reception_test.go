@@ -11,13 +11,13 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 var errRefused, errReset = errors.New("remote error: tls: bad certificate"), errors.New("connection reset by peer")
 
-func memberOf(t *testing.T, inquire func(context.Context, *pb.Inquiry) (*pb.Decisions, error)) publish.Area {
-	area := publish.Area{Store: storetest.Memory{}, Inquire: inquire}
+func memberOf(t *testing.T, inquire func(context.Context, *pb.Inquiry) (*pb.Decisions, error)) participant.Area {
+	area := participant.Area{Store: storetest.Memory{}, Inquire: inquire}
 	if _, err := area.Store.Write(t.Context(), store.Change{Put: []store.Entry{{Key: "member"}}}); err != nil {
 		t.Fatal(err)
 	}

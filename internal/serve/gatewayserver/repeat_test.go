@@ -10,13 +10,13 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/once"
 	"tieline/internal/host/store/storetest"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 func TestARepeatedTicketGetsTheFirstAnswer(t *testing.T) {
 	hourly := func(most uint32) *pb.WhatIfCap { return &pb.WhatIfCap{Most: most, Per: durationpb.New(time.Hour)} }
 	for _, limit := range []*pb.WhatIfCap{hourly(1), nil} {
-		s := &Service{area: publish.Area{Store: storetest.Memory{}}}
+		s := &Service{area: participant.Area{Store: storetest.Memory{}}}
 		set := func(request *pb.CapWhatIfsRequest) *pb.WhatIfCap {
 			response, err := s.CapWhatIfs(t.Context(), request)
 			if err != nil {

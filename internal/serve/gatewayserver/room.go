@@ -5,14 +5,14 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 	"tieline/internal/serve/controlroom"
 )
 
 // room is a gateway's ControlRoomService.
 type room struct {
 	*controlroom.Group
-	area publish.Area
+	area participant.Area
 }
 
 func (r room) GetDetail(ctx context.Context, request *pb.GetDetailRequest) (*pb.GetDetailResponse, error) {

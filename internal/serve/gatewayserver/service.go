@@ -14,14 +14,17 @@ import (
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/host/clock"
 	"tieline/internal/host/store"
-	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/migration"
 	"tieline/internal/platform/probe"
 	"tieline/internal/platform/replica"
+	"tieline/internal/platform/shelf"
+	"tieline/internal/protocol/absence"
 	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/gateway/areafiles"
 	"tieline/internal/protocol/placement"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 	"tieline/internal/serve/controlroom"
 	"tieline/internal/serve/presence"
 	"tieline/internal/serve/rpc"
@@ -34,7 +37,7 @@ const maxRequestBytes = 64 << 20
 type Service struct {
 	node       *config.Node
 	replica    *replica.Replica
-	area       publish.Area
+	area       participant.Area
 	leadership *leadership
 	room       room
 	gate       rpc.Gate
@@ -53,12 +56,12 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 	})
 	s := &Service{
 		node: node, replica: r,
-		area:       publish.Area{Name: node.Area, Store: archive.Behind(store.Reconciled(migration.Awaited(rpc.Witnessed(r), node)), node), Inquire: coordinator.inquire, Poll: coordinator.poll},
-		leadership: &leadership{node: node, coordinator: coordinator, workerLinks: workerLinks, keeper: archive.NewKeeper(r, node, log), log: log},
+		area:       participant.Area{Name: node.Area, Store: shelf.Behind(store.Reconciled(migration.Awaited(rpc.Witnessed(r), node)), node), Inquire: coordinator.inquire, Poll: coordinator.poll},
+		leadership: &leadership{node: node, coordinator: coordinator, workerLinks: workerLinks, keeper: shelf.NewKeeper(r, node, log), log: log},
 	}
 	s.area.MayBeExpelled = coordinator.reception.mayBeExpelled(s.area)
 	if len(node.Group()) == 1 {
-		s.area.Doubt = &publish.Doubt{}
+		s.area.Doubt = &participant.Doubt{}
 		s.leadership.doubt = s.area.Doubt
 	}
 	s.gate = rpc.Gate{Policy: Policy, Area: node.Area, Mismatches: &s.leadership.mismatches, Store: r}
@@ -100,7 +103,7 @@ func (s *Service) Run(ctx context.Context) error {
 
 func (s *Service) GetSchedule(ctx context.Context, request *pb.GetScheduleRequest) (*pb.GetScheduleResponse, error) {
 	if request.InForce && request.Version == 0 && request.After == nil {
-		schedule, _, err := s.area.InForce(ctx)
+		schedule, _, err := absence.InForce(ctx, s.area)
 		return &pb.GetScheduleResponse{Schedule: schedule}, err
 	}
 	return rpc.GetSchedule(ctx, s.area, s.replica, request)
@@ -131,7 +134,7 @@ func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 	}
 	var noFile, noTies bool
 	if err == nil {
-		noFile, noTies, err = gateway.Lacks(ctx, s.area.Store)
+		noFile, noTies, err = areafiles.Lacks(ctx, s.area.Store)
 	}
 	var votes []*pb.StandingVote
 	if err == nil {

@@ -13,7 +13,7 @@ import (
 	"tieline/internal/host/clock"
 	"tieline/internal/host/store/storetest"
 	"tieline/internal/platform/config"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 func TestAChangeIsDatedByTheGroupsClocks(t *testing.T) {
@@ -25,7 +25,7 @@ func TestAChangeIsDatedByTheGroupsClocks(t *testing.T) {
 					return slices.Values([]clock.Reply{{Time: time.Now()}, {Time: time.Now()}})
 				},
 			}
-			s := &Service{node: &config.Node{Area: "north"}, area: publish.Area{Store: storetest.Memory{}}, leadership: &leadership{clock: clock.NewKeeper(clocks)}}
+			s := &Service{node: &config.Node{Area: "north"}, area: participant.Area{Store: storetest.Memory{}}, leadership: &leadership{clock: clock.NewKeeper(clocks)}}
 			ctx := audit.WithCaller(t.Context(), audit.Caller{Name: "operator", At: clocks.Own()})
 			if _, err := s.LoadArea(ctx, &pb.LoadAreaRequest{Json: []byte(`{}`)}); err != nil {
 				t.Fatal(err)

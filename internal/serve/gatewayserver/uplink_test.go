@@ -19,6 +19,7 @@ import (
 	"tieline/internal/platform/config"
 	"tieline/internal/protocol/placement"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 // replying is a coordinator that gives one reply, which it compresses.
@@ -86,7 +87,7 @@ func TestOneReplicasWordInstallsNoVersionThatTheAreaHasNotVotedFor(t *testing.T)
 		"true, of a group of one": {[]*pb.Decisions{version(5)}, 1},
 	} {
 		group := groupOf(t, c.replies)
-		inquiries, area := 0, publish.Area{Store: storetest.Memory{}, Poll: group.poll}
+		inquiries, area := 0, participant.Area{Store: storetest.Memory{}, Poll: group.poll}
 		area.Inquire = func(ctx context.Context, inquiry *pb.Inquiry) (*pb.Decisions, error) {
 			if inquiries++; inquiries > 1 {
 				t.Fatalf("%s: the area keeps asking", name)
@@ -111,8 +112,8 @@ func TestOneReplicasWordDropsNoPreparedPlan(t *testing.T) {
 		"committed": {[]*pb.Decisions{over, committed, nil}, 1},
 		"refused":   {[]*pb.Decisions{over, nil, over}, 0},
 	} {
-		area := publish.Area{Store: storetest.Memory{}, Poll: groupOf(t, c.replies).poll}
-		_, err := area.Store.Write(t.Context(), publish.Join("r"))
+		area := participant.Area{Store: storetest.Memory{}, Poll: groupOf(t, c.replies).poll}
+		_, err := area.Store.Write(t.Context(), participant.Join("r"))
 		err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: "r"}, &pb.Prepare{Key: &pb.PlanKey{Run: "r"}}, []byte("plan"), nil))
 		_, applied := area.ApplyNews(t.Context(), over)
 		held, recalled := area.Recall(t.Context(), 0)
@@ -123,7 +124,7 @@ func TestOneReplicasWordDropsNoPreparedPlan(t *testing.T) {
 }
 
 // prepare has an area vote for a version 1 of run r, which it returns.
-func prepare(t *testing.T, area publish.Area) *pb.Version {
+func prepare(t *testing.T, area participant.Area) *pb.Version {
 	grid := &pb.Grid{Ties: []*pb.Tie{{Name: "t"}}}
 	proposal := &records.Proposal{Key: &pb.PlanKey{Run: "r"}, Flows: []*pb.Flow{{Tie: "t", Mw: []float64{5}}}, Basis: &records.Basis{Grid: grid}}
 	secret := publish.Secret("the service's")
@@ -131,7 +132,7 @@ func prepare(t *testing.T, area publish.Area) *pb.Version {
 	version := secret.Certified(&pb.Run{}, proposal).Version
 	version.Ties = grid.Ties
 	order := &pb.Prepare{Key: version.Key, Flows: version.Flows}
-	_, err := area.Store.Write(t.Context(), publish.Join("r"))
+	_, err := area.Store.Write(t.Context(), participant.Join("r"))
 	if err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: "r"}, order, []byte("plan"), nil)); err != nil {
 		t.Fatal(err)
 	}
@@ -139,8 +140,8 @@ func prepare(t *testing.T, area publish.Area) *pb.Version {
 }
 
 // hearingFirst returns an area to which the first replica always replies first.
-func hearingFirst(group *coordinatorGroup) publish.Area {
-	return publish.Area{Store: storetest.Memory{}, Inquire: group.replicas[0].Inquire, Poll: group.poll, Unconfirmed: group.noteUnconfirmed}
+func hearingFirst(group *coordinatorGroup) participant.Area {
+	return participant.Area{Store: storetest.Memory{}, Inquire: group.replicas[0].Inquire, Poll: group.poll, Unconfirmed: group.noteUnconfirmed}
 }
 
 func upTo(versions ...*pb.Version) *pb.Decisions {
@@ -148,7 +149,7 @@ func upTo(versions ...*pb.Version) *pb.Decisions {
 }
 
 func TestOneReplicaCannotPassOffAVotedVersionAsArchived(t *testing.T) {
-	committed := upTo(prepare(t, publish.Area{Store: storetest.Memory{}}))
+	committed := upTo(prepare(t, participant.Area{Store: storetest.Memory{}}))
 	group := groupOf(t, []*pb.Decisions{upTo(&pb.Version{Number: 1, Unread: true}), committed, committed})
 	area := hearingFirst(group)
 	prepare(t, area)
@@ -160,7 +161,7 @@ func TestOneReplicaCannotPassOffAVotedVersionAsArchived(t *testing.T) {
 }
 
 func TestOneReplicaCannotCommitAVotedVersionWithoutItsCertificate(t *testing.T) {
-	area := publish.Area{Store: storetest.Memory{}}
+	area := participant.Area{Store: storetest.Memory{}}
 	version := prepare(t, area)
 	guess := proto.CloneOf(version)
 	guess.Certificate = nil
@@ -238,8 +239,8 @@ func TestOneReplicasWordDropsNoPlanThatIsPreparedMeanwhile(t *testing.T) {
 	open := &pb.Decisions{OpenRuns: []string{"r"}}
 	for _, runs := range [][]*pb.Decisions_Ending{{{Run: "r"}}, {{Run: "other"}, {Run: "r"}}} {
 		area := hearingFirst(groupOf(t, []*pb.Decisions{open, open, open}))
-		_, _ = area.Store.Write(t.Context(), publish.Join("r"))
-		_, _ = area.Store.Write(t.Context(), publish.Join("other"))
+		_, _ = area.Store.Write(t.Context(), participant.Join("r"))
+		_, _ = area.Store.Write(t.Context(), participant.Join("other"))
 		slow := area
 		slow.Store = beforeWrites{area.Store, sync.OnceFunc(func() { prepare(t, area) })}
 		_, err := slow.ApplyNews(t.Context(), &pb.Decisions{Endings: runs})
@@ -272,7 +273,7 @@ func TestALeaderThatReachesTooFewReplicasToCatchUpGivesWay(t *testing.T) {
 }
 
 func TestOneReplicaCannotPassOffAnOldVersionAsTheLatest(t *testing.T) {
-	committed := upTo(prepare(t, publish.Area{Store: storetest.Memory{}}))
+	committed := upTo(prepare(t, participant.Area{Store: storetest.Memory{}}))
 	for name, c := range map[string]struct {
 		replies []*pb.Decisions
 		known   bool
@@ -297,14 +298,14 @@ func TestOneReplicaCannotPassOffAnOldVersionAsTheLatest(t *testing.T) {
 // It may have forgotten its vote for run s, and must not answer alone while that is open.
 func TestOneReplicaCannotHideAnOpenRunFromAGatewayThatHasGoneBack(t *testing.T) {
 	for _, restored := range []bool{false, true} {
-		area := publish.Area{Store: storetest.Memory{}}
+		area := participant.Area{Store: storetest.Memory{}}
 		_, err := area.ApplyNews(t.Context(), upTo(prepare(t, area)))
 		group := groupOf(t, []*pb.Decisions{{LatestVersion: 1}, {LatestVersion: 1, OpenRuns: []string{"s"}}, nil})
 		area.Inquire, area.Poll = group.replicas[0].Inquire, group.poll
 		if restored {
 			_, _ = area.Store.Write(t.Context(), store.Change{Put: []store.Entry{{Key: store.RestoredKey}}})
 		} else {
-			area.Doubt = &publish.Doubt{}
+			area.Doubt = &participant.Doubt{}
 		}
 		if err = errors.Join(err, area.Follow(t.Context(), &pb.Agenda{LatestVersion: 1})); err != nil {
 			t.Fatal(err)
@@ -357,7 +358,7 @@ func TestOneReplicasWordDropsNoPlanOfAWhatIf(t *testing.T) {
 		"true, of two plans":     {two, []*pb.Decisions{truth, nil, truth}, true},
 	} {
 		area := hearingFirst(groupOf(t, c.replies))
-		_, err := area.Store.Write(t.Context(), publish.Join("r"))
+		_, err := area.Store.Write(t.Context(), participant.Join("r"))
 		for _, key := range c.votes {
 			err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: "r", WhatIf: true}, &pb.Prepare{Key: key}, []byte{byte(key.Epoch)}, nil))
 		}
@@ -367,7 +368,7 @@ func TestOneReplicasWordDropsNoPlanOfAWhatIf(t *testing.T) {
 		if _, err := area.WhatIfPlan(t.Context(), "r"); (err == nil) != c.served || errors.Is(err, publish.ErrNotFound) {
 			t.Errorf("%s: the first read gave %v", name, err)
 		}
-		plan, err := publish.Area{Store: area.Store, Inquire: replying{decisions: truth}.Inquire}.WhatIfPlan(t.Context(), "r")
+		plan, err := participant.Area{Store: area.Store, Inquire: replying{decisions: truth}.Inquire}.WhatIfPlan(t.Context(), "r")
 		if !slices.Equal(plan, []byte{2}) {
 			t.Errorf("%s: the area has the plan %v (%v)", name, plan, err)
 		}
@@ -385,7 +386,7 @@ func TestOneReplicasWordThatTheAreaIsLeavingDoesNotHoldUpItsFirstVote(t *testing
 		"undecided": {[]*pb.Decisions{yes, no, nil}, false, false},
 	} {
 		group, stored := groupOf(t, c.replies), storetest.Memory{}
-		err := publish.Area{Store: stored, Inquire: group.replicas[0].Inquire, Poll: group.poll}.AskWhetherLeaving(t.Context())
+		err := participant.Area{Store: stored, Inquire: group.replicas[0].Inquire, Poll: group.poll}.AskWhetherLeaving(t.Context())
 		if _, leaving := stored["leaving"]; (err == nil) != c.votes || leaving != c.leaving {
 			t.Errorf("%s: leaving is %v (%v)", name, leaving, err)
 		}
@@ -406,7 +407,7 @@ func TestAReplicaThatSaysLeavingAndFallsSilentDoesNotHoldUpTheFirstVote(t *testi
 	lie := replying{decisions: &pb.Decisions{Leaving: true}}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if err := (publish.Area{Store: stored, Inquire: lie.Inquire, Poll: group.poll}).AskWhetherLeaving(ctx); err != nil || len(stored) > 0 {
+	if err := (participant.Area{Store: stored, Inquire: lie.Inquire, Poll: group.poll}).AskWhetherLeaving(ctx); err != nil || len(stored) > 0 {
 		t.Errorf("it has stored %v (%v)", stored, err)
 	}
 }
@@ -415,7 +416,7 @@ func TestAMajorityDecidesWhetherANewStoreIsLeaving(t *testing.T) {
 	for _, leaving := range []bool{false, true} {
 		liar, honest, stored := saying{leaving: !leaving}, saying{leaving: leaving}, storetest.Memory{}
 		group := groupWith([]api.BorderServiceClient{honest, honest, liar})
-		area := publish.Area{Store: stored, Inquire: liar.Inquire, Poll: group.poll}
+		area := participant.Area{Store: stored, Inquire: liar.Inquire, Poll: group.poll}
 		err := area.Follow(t.Context(), &pb.Agenda{LatestVersion: 1})
 		if _, left := stored["leaving"]; err != nil || left != leaving {
 			t.Errorf("leaving is %v, and it has stored %v (%v)", leaving, left, err)

@@ -5,7 +5,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/archive"
 )
 
 // Watcher signals as a watch begins, and after each write under its prefix.
@@ -14,7 +14,7 @@ type Watcher interface {
 }
 
 // GetSchedule serves that call for either kind of group.
-func GetSchedule(ctx context.Context, versions publish.Versions, w Watcher, request *pb.GetScheduleRequest) (*pb.GetScheduleResponse, error) {
+func GetSchedule(ctx context.Context, versions archive.Versions, w Watcher, request *pb.GetScheduleRequest) (*pb.GetScheduleResponse, error) {
 	switch {
 	case request.After != nil && (request.Version != 0 || request.InForce):
 		return nil, machine.InputErrorf("after: cannot go with version or in_force")
@@ -28,7 +28,7 @@ func GetSchedule(ctx context.Context, versions publish.Versions, w Watcher, requ
 	defer cancel()
 	for changed := w.Watch(waiting, versions.CountKey()); ; {
 		last := waiting.Err() != nil
-		schedule, err := publish.Next(ctx, versions, *request.After)
+		schedule, err := archive.Next(ctx, versions, *request.After)
 		if err != nil || schedule != nil || last {
 			return &pb.GetScheduleResponse{Schedule: schedule}, err
 		}

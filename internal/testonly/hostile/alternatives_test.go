@@ -6,7 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/protocol/tryout"
+	"tieline/internal/protocol/acceptance"
 )
 
 func TestAGatewayGivesOnlySoManyAlternativesInARun(t *testing.T) {
@@ -15,7 +15,7 @@ func TestAGatewayGivesOnlySoManyAlternativesInARun(t *testing.T) {
 		k.isAnswered(&pb.Task{ExpectedResidual: expected, Kind: &pb.Task_Confirm{Confirm: &pb.ConfirmTask{TargetsMw: make([]float64, 3)}}})
 		return k.reports[0].GetAnswer()
 	}
-	for given := range tryout.MostAlternatives {
+	for given := range acceptance.MostAlternatives {
 		if answer := answerTo(proto.Float64(float64(given))); answer.GetStatus() != pb.Answer_STATUS_SOLVED || !answer.PricesKeptBack {
 			t.Fatalf("after %d alternatives the north sent %v", given, answer)
 		}

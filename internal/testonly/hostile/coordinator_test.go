@@ -13,13 +13,14 @@ import (
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store/storetest"
 	"tieline/internal/protocol/coordinator"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/coordinator/frontend"
+	"tieline/internal/protocol/publish/ledger"
 	"tieline/internal/testonly/toy"
 )
 
 // bench is the production coordinator on one thread, with the toy method. It is its machine.Host.
 type bench struct {
-	coordinator.Frontend
+	frontend.Frontend
 	t       testing.TB
 	store   storetest.Memory
 	now     time.Time
@@ -38,7 +39,7 @@ type letter struct {
 
 func newBench(t testing.TB) *bench {
 	b := &bench{t: t, store: storetest.Memory{}, now: time.Unix(1e9, 0)}
-	b.Frontend = coordinator.Frontend{Ledger: publish.Ledger{Store: b.store}, Clock: clock.Alone(b.Now), Random: func() uint64 { return 0 }}
+	b.Frontend = frontend.Frontend{Ledger: ledger.Ledger{Store: b.store}, Clock: clock.Alone(b.Now), Random: func() uint64 { return 0 }}
 	return b
 }
 

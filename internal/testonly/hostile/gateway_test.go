@@ -17,15 +17,16 @@ import (
 	"tieline/internal/protocol/acceptance"
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/gateway/areafiles"
 	"tieline/internal/protocol/pool"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 	"tieline/internal/testonly/toy"
 )
 
 // border is a bench whose north is the production gateway, with a toy worker.
 type border struct {
 	*bench
-	area    publish.Area
+	area    participant.Area
 	north   *gateway.Leader
 	reports []*pb.Report
 	// forged, if set, is the reply to the north's next inquiry.
@@ -49,9 +50,9 @@ func (p panicLog) Write(line []byte) (int, error) {
 
 func newBorder(t testing.TB) *border {
 	b, grid := &border{bench: newBench(t)}, toy.Grid("north", "south")
-	b.area = publish.Area{Store: storetest.Memory{}, Inquire: b.inquire}
+	b.area = participant.Area{Store: storetest.Memory{}, Inquire: b.inquire}
 	must(t, b.LoadGrid(t.Context(), grid))
-	_, err := gateway.LoadArea(t.Context(), b.area.Store, "north", &pb.LoadAreaRequest{Json: []byte(`{}`)})
+	_, err := areafiles.LoadArea(t.Context(), b.area.Store, "north", &pb.LoadAreaRequest{Json: []byte(`{}`)})
 	must(t, err)
 	_, err = acceptance.AcceptTies(t.Context(), b.area.Store, "north", &pb.AcceptTiesRequest{Grids: map[string]*pb.Grid{"": grid}})
 	must(t, err)

@@ -8,7 +8,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/acceptance"
-	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/gateway/areafiles"
 	"tieline/internal/protocol/publish"
 	"tieline/internal/testonly/toy"
 )
@@ -95,7 +95,7 @@ func TestAWorkerGetsNewInputsWhenABriefIsNarrowed(t *testing.T) {
 
 func TestARunThatIsKeptOpenLosesTheConsentThatWasWithdrawn(t *testing.T) {
 	load := func(k *keptOpen, document string) {
-		_, err := gateway.LoadArea(t.Context(), k.area.Store, "north", &pb.LoadAreaRequest{Json: []byte(document)})
+		_, err := areafiles.LoadArea(t.Context(), k.area.Store, "north", &pb.LoadAreaRequest{Json: []byte(document)})
 		must(t, err)
 	}
 	quote := &pb.Task{Kind: &pb.Task_Quote{Quote: &pb.QuoteTask{TargetsMw: []float64{0, 0, 0}}}}
@@ -132,7 +132,7 @@ func TestNoOfferLeavesOnceItsConsentIsWithdrawn(t *testing.T) {
 	k := &keptOpen{border: newBorder(t)}
 	k.offeredMW = []float64{1, 2, 3}
 	offersWith := func(document string) bool {
-		_, err := gateway.LoadArea(t.Context(), k.area.Store, "north", &pb.LoadAreaRequest{Json: []byte(document)})
+		_, err := areafiles.LoadArea(t.Context(), k.area.Store, "north", &pb.LoadAreaRequest{Json: []byte(document)})
 		must(t, err)
 		k.now = k.now.Add(time.Minute)
 		quote := &pb.Task{Kind: &pb.Task_Quote{Quote: &pb.QuoteTask{TargetsMw: []float64{0, 0, 0}}}}

@@ -11,7 +11,7 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/platform/identity"
 	"tieline/internal/protocol/coordinator"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
 	"tieline/internal/testonly/toy"
 )
 
@@ -70,7 +70,7 @@ func TestAPanicWhileARunIsStoredRefusesThatRunAlone(t *testing.T) {
 		b.lead()
 		struck, bystander := b.submit(), b.submit()
 		leader := b.machine.(*coordinator.Leader)
-		leader.Ledger, leader.Log = publish.Ledger{Store: panicking{b.store, "work/" + struck + "/" + part}}, slog.New(slog.DiscardHandler)
+		leader.Ledger, leader.Log = ledger.Ledger{Store: panicking{b.store, "work/" + struck + "/" + part}}, slog.New(slog.DiscardHandler)
 		for range 3 {
 			b.serve(b.obey)
 		}

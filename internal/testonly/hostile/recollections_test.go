@@ -12,6 +12,7 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
 	"tieline/internal/testonly/toy"
 )
 
@@ -94,7 +95,7 @@ func FuzzRecollections(f *testing.F) {
 		h.recover(lie)
 		h.recover(nil)
 
-		latest, err := publish.Ledger{Store: store.Reconciled(h.store)}.Latest(t.Context())
+		latest, err := ledger.Ledger{Store: store.Reconciled(h.store)}.Latest(t.Context())
 		if err != nil || latest != 3 {
 			t.Fatalf("the latest version is %d: %v", latest, err)
 		}

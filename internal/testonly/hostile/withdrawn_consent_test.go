@@ -6,7 +6,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/acceptance"
-	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/gateway/areafiles"
 	"tieline/internal/testonly/toy"
 )
 
@@ -29,7 +29,7 @@ func TestAYoungRunLosesTheConsentThatWasWithdrawn(t *testing.T) {
 			_, err := acceptance.AcceptTies(t.Context(), k.area.Store, "north", &pb.AcceptTiesRequest{Grids: map[string]*pb.Grid{"": grid}})
 			must(t, err)
 			sharesWith := func(document string) bool {
-				_, err := gateway.LoadArea(t.Context(), k.area.Store, "north", &pb.LoadAreaRequest{Json: []byte(document)})
+				_, err := areafiles.LoadArea(t.Context(), k.area.Store, "north", &pb.LoadAreaRequest{Json: []byte(document)})
 				must(t, err)
 				k.now = k.now.Add(time.Minute)
 				return c.isShared(k)

@@ -19,7 +19,10 @@ import (
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/frozen"
 	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/gateway/areafiles"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/archive"
+	"tieline/internal/protocol/publish/ledger"
 	"tieline/internal/testonly/toy"
 )
 
@@ -415,7 +418,7 @@ func TestAnAreaRevokesAVoteThatItCannotOrWillNotKeep(t *testing.T) {
 	for why, change := range map[string]func(*story){
 		"no longer sets standing_vote": func(s *story) {
 			s.must(func() error {
-				_, err := gateway.LoadArea(ctx, s.anyReplica(s.north), "north", &pb.LoadAreaRequest{Json: []byte(`{"standing_vote": false}`)})
+				_, err := areafiles.LoadArea(ctx, s.anyReplica(s.north), "north", &pb.LoadAreaRequest{Json: []byte(`{"standing_vote": false}`)})
 				return err
 			})
 		},
@@ -528,7 +531,7 @@ func TestAVoteLasts96VersionsAndTheAreaCatchesUpFromTheArchive(t *testing.T) {
 	for range 96 {
 		s.wantAbsent(s.goOn(), time.Second, "north")
 		s.must(func() error {
-			_, err := publish.Archive{Store: replica{s.world, s.coordinator, 0, nil}, Shelf: s.coordinator.shelf}.MoveOne(ctx, 10, publish.Alone)
+			_, err := archive.Archive{Store: replica{s.world, s.coordinator, 0, nil}, Shelf: s.coordinator.shelf}.MoveOne(ctx, 10, archive.Alone, ledger.KeptCarried)
 			return err
 		})
 	}

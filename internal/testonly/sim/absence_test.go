@@ -14,6 +14,7 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/absence"
 	"tieline/internal/protocol/publish"
 	"tieline/internal/testonly/toy"
 )
@@ -151,7 +152,7 @@ func (p *promises) voted(s step) {
 // readInForce compares an area's flows in force with those of the newest version that anybody had seen before.
 func (w *world) readInForce(g *group) error {
 	newest := w.promises.newestSeen
-	inForce, _, err := w.gateway(g).InForce(ctx)
+	inForce, _, err := absence.InForce(ctx, w.gateway(g))
 	if err != nil || inForce.Version >= newest {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/absence"
 	"tieline/internal/protocol/gateway"
 )
 
@@ -19,10 +20,10 @@ import (
 // adoption that it does not report has not happened.
 func (w *world) adoptAt(g *group, request *pb.AdoptPlanRequest) (response *pb.AdoptPlanResponse, served *pb.GetPlanResponse, err error) {
 	for giveUp := w.now + 40*time.Second; ; w.sleep(pollEvery) {
-		if response, err = gateway.Adopt(w.dated(), w.gateway(g), request); err == nil {
+		if response, err = absence.Adopt(w.dated(), w.gateway(g), request); err == nil {
 			served, _ = gateway.ReadPlan(ctx, w.gateway(g), g.area, &pb.GetPlanRequest{InForce: true})
 			return response, served, nil
-		} else if !errors.Is(err, gateway.ErrNotPlanned) || w.now > giveUp {
+		} else if !errors.Is(err, absence.ErrNotPlanned) || w.now > giveUp {
 			return nil, nil, err
 		}
 	}
@@ -96,7 +97,7 @@ func TestAPlanIsAdoptedAtAFollowerThatAloneIsCutOff(t *testing.T) {
 	follower := s.gateway(s.north)
 	follower.Inquire = func(context.Context, *pb.Inquiry) (*pb.Decisions, error) { return nil, errors.New("no reply") }
 	s.setOutput(7)
-	s.must(func() error { _, err := gateway.Adopt(s.dated(), follower, &pb.AdoptPlanRequest{}); return err })
+	s.must(func() error { _, err := absence.Adopt(s.dated(), follower, &pb.AdoptPlanRequest{}); return err })
 	s.runTo(70 * time.Second)
 	s.wantCommitted(s.submit(keeping(2)), 2)
 	s.wantOutputs("[0 0 7] after [0 7]")

@@ -11,14 +11,18 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/coordinator/frontend"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/archive"
+	"tieline/internal/protocol/publish/ledger"
 	"tieline/internal/testonly/toy"
 )
 
 func (s *story) archiveAllButOne(g *group) {
 	for moved := true; moved; {
-		s.do(func() { moved, _ = s.anyReplica(g).(publish.Archive).MoveOne(ctx, 1, publish.Alone) })
+		s.do(func() {
+			moved, _ = s.anyReplica(g).(archive.Archive).MoveOne(ctx, 1, archive.Alone, ledger.KeptCarried)
+		})
 	}
 }
 
@@ -181,7 +185,7 @@ func TestAnAreaJoinsAlthoughAnArchivedVersionCannotBeRead(t *testing.T) {
 func TestAWhatIfThatWasQueuedThroughARollDoesNotWaitForTheArchive(t *testing.T) {
 	s := newPools(t, 20, 2, 10*ms)
 	s.coordinator.shelf = shelf{}
-	s.limit(coordinator.Limits{RunningWhatIfs: 1})
+	s.limit(frontend.Limits{RunningWhatIfs: 1})
 	restore := s.backUp(s.coordinator)
 	s.wantCommitted(s.submit(startingAt(dawn)), 1)
 	s.wantCommitted(s.submit(startingAt(dawn.Add(time.Hour))), 2)
@@ -190,7 +194,9 @@ func TestAWhatIfThatWasQueuedThroughARollDoesNotWaitForTheArchive(t *testing.T) 
 	restore()
 	s.runFor(restoreTakes + 10*time.Second)
 	for moved := true; moved; {
-		s.do(func() { moved, _ = s.anyReplica(s.coordinator).(publish.Archive).MoveOne(ctx, 1, publish.Alone) })
+		s.do(func() {
+			moved, _ = s.anyReplica(s.coordinator).(archive.Archive).MoveOne(ctx, 1, archive.Alone, ledger.KeptCarried)
+		})
 	}
 	unmounted := maps.Clone(s.coordinator.shelf)
 	clear(s.coordinator.shelf)
@@ -211,7 +217,7 @@ func TestAWhatIfThatWasQueuedThroughARollDoesNotWaitForTheArchive(t *testing.T) 
 func TestAWhatIfWhoseVersionIsInAMissingArchiveDoesNotHoldUpTheQueue(t *testing.T) {
 	s := newPools(t, 20, 2, 10*ms)
 	s.coordinator.shelf = shelf{}
-	s.limit(coordinator.Limits{RunningWhatIfs: 1})
+	s.limit(frontend.Limits{RunningWhatIfs: 1})
 	s.wantCommitted(s.submit(startingAt(dawn)), 1)
 
 	request := s.slowScenario(2*time.Second, 5*time.Minute)
@@ -223,7 +229,9 @@ func TestAWhatIfWhoseVersionIsInAMissingArchiveDoesNotHoldUpTheQueue(t *testing.
 	s.wantCommitted(s.submit(startingAt(dawn.Add(time.Hour))), 2)
 	s.wantLatest(2, s.groups()...)
 	for moved := true; moved; {
-		s.do(func() { moved, _ = s.anyReplica(s.coordinator).(publish.Archive).MoveOne(ctx, 1, publish.Alone) })
+		s.do(func() {
+			moved, _ = s.anyReplica(s.coordinator).(archive.Archive).MoveOne(ctx, 1, archive.Alone, ledger.KeptCarried)
+		})
 	}
 	unmounted := maps.Clone(s.coordinator.shelf)
 	clear(s.coordinator.shelf)
@@ -251,7 +259,9 @@ func TestARestoreOfAStudyThatNeverHadATimetableDoesNotWaitForTheArchive(t *testi
 	s.wantCommitted(s.submit(startingAt(offMidnight)), 1)
 	s.wantCommitted(s.submit(startingAt(offMidnight)), 2)
 	for moved := true; moved; {
-		s.do(func() { moved, _ = s.anyReplica(s.coordinator).(publish.Archive).MoveOne(ctx, 1, publish.Alone) })
+		s.do(func() {
+			moved, _ = s.anyReplica(s.coordinator).(archive.Archive).MoveOne(ctx, 1, archive.Alone, ledger.KeptCarried)
+		})
 	}
 	restore := s.backUp(s.coordinator)
 	s.wantCommitted(s.submit(backTo(1)), 3)
@@ -270,7 +280,7 @@ func TestARestoreOfAStudyThatNeverHadATimetableDoesNotWaitForTheArchive(t *testi
 func TestAWhatIfWhoseVersionIsDamagedDoesNotHoldUpOneWhoseVersionIsBack(t *testing.T) {
 	s := newPools(t, 20, 2, 10*ms)
 	s.coordinator.shelf = shelf{}
-	s.limit(coordinator.Limits{RunningWhatIfs: 1})
+	s.limit(frontend.Limits{RunningWhatIfs: 1})
 	s.wantCommitted(s.submit(startingAt(dawn)), 1)
 	request := s.slowScenario(2*time.Second, 5*time.Minute)
 	request.FromPeriod = 1
@@ -286,20 +296,22 @@ func TestAWhatIfWhoseVersionIsDamagedDoesNotHoldUpOneWhoseVersionIsBack(t *testi
 	}
 	s.wantLatest(3, s.groups()...)
 	for moved := true; moved; {
-		s.do(func() { moved, _ = s.anyReplica(s.coordinator).(publish.Archive).MoveOne(ctx, 1, publish.Alone) })
+		s.do(func() {
+			moved, _ = s.anyReplica(s.coordinator).(archive.Archive).MoveOne(ctx, 1, archive.Alone, ledger.KeptCarried)
+		})
 	}
 	unmounted := maps.Clone(s.coordinator.shelf)
 	clear(s.coordinator.shelf)
 	s.await(first)
 	s.runFor(10 * time.Second)
-	if !s.coordinator.has(publish.OpenKey(queued[1].run.Id)) {
+	if !s.coordinator.has(ledger.OpenKey(queued[1].run.Id)) {
 		t.Fatal("the what-if did not need the archive")
 	}
 
 	maps.Copy(s.coordinator.shelf, unmounted)
 	delete(s.coordinator.shelf, "basis/000000000001")
 	s.runFor(30 * time.Second)
-	if s.coordinator.has(publish.OpenKey(queued[1].run.Id)) {
+	if s.coordinator.has(ledger.OpenKey(queued[1].run.Id)) {
 		t.Error("the what-if whose version is back still waits")
 	}
 	maps.Copy(s.coordinator.shelf, unmounted)

@@ -12,8 +12,8 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/coordinator"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/coordinator/frontend"
+	"tieline/internal/protocol/publish/ledger"
 	"tieline/internal/testonly/toy"
 )
 
@@ -95,7 +95,7 @@ func (c *callChecks) replied(at step, order *pb.Order) {
 	from := order.GetTask().GetFromState()
 	mayBeLost := order.Brief.WhatIf && from != 0 && c.givers[from] != at.leader && !c.onDisk[from]
 	lost := answer.GetStatus() == pb.Answer_STATUS_STATE_LOST && !mayBeLost || at.report.GetVote() == pb.Vote_VOTE_PLAN_LOST
-	if undecided := c.world.coordinator.has(publish.OpenKey(order.Brief.Run)); lost && undecided {
+	if undecided := c.world.coordinator.has(ledger.OpenKey(order.Brief.Run)); lost && undecided {
 		c.world.promises.broken(statesKept, "%v", at)
 	}
 }
@@ -120,7 +120,7 @@ func (c *callChecks) stored(g *group, key string, result *records.Result) {
 func newBranchingPools(t *testing.T, b toy.Branching, workers int, solveTime time.Duration) *story {
 	s := newPools(t, 0, workers, solveTime)
 	s.method, s.onStep = b.Method(), newCallChecks(s.world).watch
-	s.limit(coordinator.Limits{})
+	s.limit(frontend.Limits{})
 	return s
 }
 

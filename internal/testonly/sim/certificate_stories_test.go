@@ -18,6 +18,8 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
+	"tieline/internal/protocol/publish/recovery"
 	"tieline/internal/testonly/toy"
 )
 
@@ -27,17 +29,17 @@ func (p *promises) auditCertificates() {
 	for _, key := range []string{store.IdentityKey, store.ServiceKey} {
 		backup[key] = w.coordinator.read(store.Key(key))[0]
 	}
-	restored, err := publish.Ledger{Store: backup}.Identified(ctx)
+	restored, err := ledger.Ledger{Store: backup}.Identified(ctx)
 	for steps := 0; err == nil && backup[store.RestoredKey].Key != "" && steps < 100; steps++ {
 		latest, _ := restored.Latest(ctx)
-		replies := publish.Recollections{}
+		replies := recovery.Recollections{}
 		for _, g := range w.areas {
 			if replies[g.area], err = w.gateway(g).Recall(ctx, latest); err != nil {
 				p.broken(allOrNone, "%s cannot recall its versions: %v", g.area, err)
 				return
 			}
 		}
-		err = restored.Recover(ctx, latest, replies, nil, clock.Alone(func() time.Time { return dawn }), func(context.Context) error { return nil })
+		err = recovery.Recover(ctx, restored, latest, replies, nil, clock.Alone(func() time.Time { return dawn }), func(context.Context) error { return nil })
 	}
 	for number := uint64(1); number <= p.newestSeen; number++ {
 		got, _ := restored.Base(ctx, number)

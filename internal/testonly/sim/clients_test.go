@@ -14,7 +14,8 @@ import (
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/coordinator"
-	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/coordinator/frontend"
+	"tieline/internal/protocol/gateway/areafiles"
 	"tieline/internal/protocol/publish"
 	"tieline/internal/testonly/toy"
 )
@@ -55,8 +56,8 @@ func (w *world) do(calls func()) {
 }
 
 // frontend is one replica's, with that replica's clock.
-func (w *world) frontend(replica *process) coordinator.Frontend {
-	return coordinator.Frontend{Ledger: w.ledger(), Limits: w.limits, Clock: w.clocks(replica, nil).Now, Random: w.Uint64}
+func (w *world) frontend(replica *process) frontend.Frontend {
+	return frontend.Frontend{Ledger: w.ledger(), Limits: w.limits, Clock: w.clocks(replica, nil).Now, Random: w.Uint64}
 }
 
 // load gives the coordinator its grid, and each area its file and its ties.
@@ -84,7 +85,7 @@ func (w *world) loadAreaWith(g *group, keys string) error {
 		keys += `, "standing_vote": true`
 	}
 	file := fmt.Appendf(nil, `{"%s": %d%s}`, secret, w.now, keys)
-	_, err := gateway.LoadArea(w.dated(), w.anyReplica(g), g.area, &pb.LoadAreaRequest{Json: file})
+	_, err := areafiles.LoadArea(w.dated(), w.anyReplica(g), g.area, &pb.LoadAreaRequest{Json: file})
 	return err
 }
 

@@ -9,7 +9,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/clock"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
 )
 
 const (
@@ -88,11 +88,11 @@ func (w *world) handOverWrongLeaders() {
 func (p *promises) stamped(run *pb.Run) {
 	now := dawn.Add(p.world.now)
 	// Stamps may be off by what the tolerance and a slow answer let pass. Only promise 4 is exact.
-	slack := publish.SkewAllowance + clock.Tolerance + clock.Patience
+	slack := ledger.SkewAllowance + clock.Tolerance + clock.Patience
 	switch submitted, decided := run.Submitted.AsTime(), run.Decided.AsTime(); {
-	case submitted.After(now.Add(publish.SkewAllowance)), submitted.Before(dawn.Add(-slack)):
+	case submitted.After(now.Add(ledger.SkewAllowance)), submitted.Before(dawn.Add(-slack)):
 		p.broken(trueTimes, "%s was submitted at %v, and it is %v", run.Id, submitted, now)
-	case run.Decided != nil && (decided.After(now.Add(slack)) || decided.Before(submitted.Add(-publish.SkewAllowance))):
+	case run.Decided != nil && (decided.After(now.Add(slack)) || decided.Before(submitted.Add(-ledger.SkewAllowance))):
 		p.broken(trueTimes, "%s was decided at %v, and it is %v", run.Id, decided, now)
 	case run.Refusal == pb.Run_REFUSAL_DEADLINE && now.Add(slack).Before(run.Deadline.AsTime()):
 		p.broken(trueTimes, "%s was refused as late at %v, before %v", run.Id, now, run.Deadline.AsTime())

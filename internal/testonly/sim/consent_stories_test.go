@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/gateway/areafiles"
 )
 
 func TestAGatewayLetsOutOnlyWhatItsFilesConsentTo(t *testing.T) {
@@ -38,7 +38,7 @@ func TestAGatewayLetsOutOnlyWhatItsFilesConsentTo(t *testing.T) {
 					t.Error(err)
 				}
 				for _, request := range []*pb.LoadAreaRequest{{Json: []byte(c.file)}, {Scenario: "s", Json: []byte(c.patch)}} {
-					if _, err := gateway.LoadArea(ctx, s.anyReplica(s.north), "north", request); err != nil {
+					if _, err := areafiles.LoadArea(ctx, s.anyReplica(s.north), "north", request); err != nil {
 						t.Error(err)
 					}
 				}

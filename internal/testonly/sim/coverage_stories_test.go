@@ -7,14 +7,14 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
 )
 
 func TestAStatusSaysWhichVotesWouldNotCoverTheNextRun(t *testing.T) {
 	s := newVoting(t)
 	wantUncovered := func(areas string) {
 		t.Helper()
-		var listed publish.LatestVotes
+		var listed ledger.LatestVotes
 		s.must(func() (err error) { listed, err = s.frontend(&process{}).LatestVotes(ctx); return err })
 		var got []string
 		for _, vote := range listed.Votes {

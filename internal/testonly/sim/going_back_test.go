@@ -13,7 +13,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
-	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/coordinator/frontend"
 	"tieline/internal/protocol/publish"
 )
 
@@ -125,7 +125,7 @@ func TestARunThatAsksForARollMakesItAfterAnotherHasGoneBack(t *testing.T) {
 
 func TestAQueuedWhatIfKeepsItsVersionThoughAnotherRunHasGoneBack(t *testing.T) {
 	s := newPools(t, 10, 2, 10*ms)
-	s.limit(coordinator.Limits{RunningWhatIfs: 1})
+	s.limit(frontend.Limits{RunningWhatIfs: 1})
 	s.wantCommitted(s.submit(startingAt(dawn)), 1)
 	second := s.wantCommitted(s.submit(startingAt(dawn.AddDate(0, 0, 10))), 2)
 	s.submit(s.slowScenario(time.Second, time.Minute))

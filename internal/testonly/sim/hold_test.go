@@ -16,6 +16,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/gateway/areafiles"
 	"tieline/internal/protocol/publish"
 	"tieline/internal/testonly/toy"
 )
@@ -322,7 +323,7 @@ func TestAShorterDayEndsOnlyTheHoldOfAFileWithoutAStart(t *testing.T) {
 				first.Scenario, next.Scenario = gale, gale
 				s.must(func() error { return s.frontend(&process{}).LoadScenario(ctx, gale, nil) })
 				s.must(func() error {
-					_, err := gateway.LoadArea(s.dated(), s.anyReplica(s.north), "north", &pb.LoadAreaRequest{Scenario: gale, Json: []byte(c.patch)})
+					_, err := areafiles.LoadArea(s.dated(), s.anyReplica(s.north), "north", &pb.LoadAreaRequest{Scenario: gale, Json: []byte(c.patch)})
 					return err
 				})
 			}

@@ -11,7 +11,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 // Whatever an operator has adopted, the next run continues.
@@ -97,7 +97,7 @@ func TestAVersionThatWasPassedOverBeforeAnUpgradeKeepsItsPlan(t *testing.T) {
 	s.planOf(4)
 	s.must(func() error { // This is what the migration leaves of a store of format 6.
 		_, err := s.anyReplica(s.north).Write(ctx, store.Change{
-			Put: []store.Entry{store.Counter(publish.LastOfFormat6Key, 4)}, Delete: []store.Span{store.Under("passed-over")},
+			Put: []store.Entry{store.Counter(participant.LastOfFormat6Key, 4)}, Delete: []store.Span{store.Under("passed-over")},
 		})
 		return err
 	})

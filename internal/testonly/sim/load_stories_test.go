@@ -7,7 +7,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
 )
 
 // Each read is a round trip between replicas, and effects and calls time out within seconds. One
@@ -59,7 +59,7 @@ func TestCallsAboutManyRunsTakeAFewReads(t *testing.T) {
 	s := newStory(t, 1)
 	ids := s.submitMany(3 * time.Second)
 	counted := &countingStore{Store: replica{world: s.world, group: s.coordinator}}
-	ledger := publish.Ledger{Store: counted}
+	ledger := ledger.Ledger{Store: counted}
 
 	var open []*pb.Run
 	s.do(func() { open, _ = ledger.Runs(ctx, "", manyRuns) })

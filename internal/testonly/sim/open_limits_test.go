@@ -10,7 +10,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/acceptance"
-	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/gateway/areafiles"
 )
 
 func TestCancelledRunsDoNotGetRoundACapOnWhatIfs(t *testing.T) {
@@ -91,7 +91,7 @@ func TestRunsGoOnWithoutAnAreaThatCarriesLoopFlows(t *testing.T) {
 	for _, g := range s.areas {
 		s.must(func() error {
 			file := []byte(`{"standing_vote": true, "share_market_flows": true}`)
-			_, err := gateway.LoadArea(ctx, s.anyReplica(g), g.area, &pb.LoadAreaRequest{Json: file})
+			_, err := areafiles.LoadArea(ctx, s.anyReplica(g), g.area, &pb.LoadAreaRequest{Json: file})
 			return err
 		})
 	}

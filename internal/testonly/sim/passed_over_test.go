@@ -7,7 +7,7 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/archive"
 )
 
 func TestAnAreaThatHadNotVotedDoesNotAnswerAloneOnceARestoreHasPassedANumberOver(t *testing.T) {
@@ -57,8 +57,8 @@ func TestARestoreThatKnowsNoVersionPublishesNone(t *testing.T) {
 	s.wantLatest(0, s.groups()...)
 	wantNext := func(want uint64) {
 		s.do(func() {
-			for _, versions := range []publish.Versions{s.ledger(), s.gateway(s.north)} {
-				if next, err := publish.Next(ctx, versions, 3); err != nil || next.GetVersion() != want {
+			for _, versions := range []archive.Versions{s.ledger(), s.gateway(s.north)} {
+				if next, err := archive.Next(ctx, versions, 3); err != nil || next.GetVersion() != want {
 					t.Errorf("a follower gets %v: %v", next, err)
 				}
 			}

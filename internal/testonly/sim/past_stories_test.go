@@ -14,7 +14,9 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/coordinator/frontend"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 )
 
 // plain says nothing of the past. Its horizon of three hours began so many hours before dawn.
@@ -104,7 +106,7 @@ func TestWorkersAreToldWhatCameBeforeTheHorizon(t *testing.T) {
 	s := newStory(t, 3)
 	first := s.wantCommitted(s.submit(startingAt(dawn)), 1)
 	s.wantCommitted(s.submit(startingAt(dawn.Add(2*time.Hour))), 2)
-	s.north.write(store.Change{Put: []store.Entry{store.Counter(publish.LastOldPlanKey, 3)}}) // An earlier build made both plans.
+	s.north.write(store.Change{Put: []store.Entry{store.Counter(participant.LastOldPlanKey, 3)}}) // An earlier build made both plans.
 	third := s.submit(startingAt(dawn.Add(2 * time.Hour)))
 	s.until(ordersPrepare, carryOn)
 	told := false
@@ -121,7 +123,7 @@ func TestWorkersAreToldWhatCameBeforeTheHorizon(t *testing.T) {
 
 func TestWhatIfsOutliveARollAndAFailover(t *testing.T) {
 	s := newStory(t, 3)
-	s.limit(coordinator.Limits{RunningWhatIfs: 1})
+	s.limit(frontend.Limits{RunningWhatIfs: 1})
 	s.slowDown()
 	first := s.wantCommitted(s.submit(startingAt(dawn)), 1)
 	rolling := s.submit(startingAt(dawn.Add(time.Hour)))
@@ -162,7 +164,7 @@ func TestAWhatIfResumesOnItsOwnVersionThoughAnotherHasCommitted(t *testing.T) {
 func TestAWhatIfThatCannotResumeAfterARollBeginsAgainOnItsOwnVersion(t *testing.T) {
 	s := newPools(t, 20, 2, 10*ms)
 	s.method.Restore = func([]byte) (coordinator.Negotiation, error) { return nil, errors.New("it is of another build") }
-	s.limit(coordinator.Limits{})
+	s.limit(frontend.Limits{})
 	first := s.wantCommitted(s.submit(startingAt(dawn)), 1)
 	request := s.slowScenario(time.Second, time.Hour)
 	request.FromPeriod = 1
@@ -238,7 +240,7 @@ func TestARunThatFollowsARollKeepsTheHourThatHasBegunMeanwhile(t *testing.T) {
 func TestARunThatFindsNoLeaderUntilItsDeadlineIsRefusedForThat(t *testing.T) {
 	s := newPools(t, 5, 2, 10*ms)
 	s.method.Restore = func([]byte) (coordinator.Negotiation, error) { return nil, errors.New("it is of another build") }
-	s.limit(coordinator.Limits{})
+	s.limit(frontend.Limits{})
 	s.wantCommitted(s.submit(startingAt(dawn)), 1)
 	submitted := s.submit(s.slowPlain(time.Second, 110*time.Minute))
 	s.until(ordersRound(1), func(*leader) { s.loseMajority(s.coordinator, 2*time.Hour) })
@@ -259,7 +261,7 @@ func TestAWhatIfThatWasQueuedThroughARollNamesTheVersionThatItContinues(t *testi
 	for name, before := range map[string]uint64{"a version": 1, "no version": 0} {
 		t.Run(name, func(t *testing.T) {
 			s := newPools(t, 20, 2, 10*ms)
-			s.limit(coordinator.Limits{RunningWhatIfs: 1})
+			s.limit(frontend.Limits{RunningWhatIfs: 1})
 			if before > 0 {
 				s.wantCommitted(s.submit(startingAt(dawn)), 1)
 			}

@@ -7,6 +7,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method"
 	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/coordinator/frontend"
 	"tieline/internal/testonly/toy"
 )
 
@@ -15,7 +16,7 @@ import (
 func newFarCoordinator(t *testing.T, solveTime time.Duration) (*story, *int) {
 	s, rounds := newPools(t, 0, 1, solveTime), 2
 	s.method.New = func(problem method.Problem) coordinator.Negotiation { return toy.Method(rounds).New(problem) }
-	s.limit(coordinator.Limits{})
+	s.limit(frontend.Limits{})
 	m := s.addMesh()
 	for _, g := range s.areas {
 		for _, near := range m.sites[g] {
@@ -63,7 +64,7 @@ func TestARunIsNotRefusedForWantOfAWorkerThatIsMostlyIdle(t *testing.T) {
 		s.method.New = func(problem method.Problem) coordinator.Negotiation {
 			return converging{toy.Method(*rounds).New(problem)}
 		}
-		s.limit(coordinator.Limits{})
+		s.limit(frontend.Limits{})
 		*rounds = 230
 		earlier := s.submit(first)
 		s.runFor(3 * time.Second)

@@ -19,27 +19,27 @@ var plantedBugs = []struct {
 		"if instruction.Epoch < l.epoch {", "if false {", oneRound,
 	},
 	{
-		"a decision is acknowledged before it is durable", "protocol/publish/decide.go",
+		"a decision is acknowledged before it is durable", "protocol/publish/ledger/commit.go",
 		"decided, err := l.Store.Write(ctx, decision)", "_, _ = l.Store.Write(ctx, decision); decided, err := true, error(nil)", "BROKEN",
 	},
 	{
-		"an area in doubt gives a stale read", "protocol/publish/latest.go",
+		"an area in doubt gives a stale read", "protocol/publish/participant/latest.go",
 		"s.member && len(s.prepared) == 0 && !doubted,", "s.member && len(s.prepared) >= 0 && !doubted,", wholeVersions,
 	},
 	{
-		"an area votes before its plan is durable", "protocol/publish/area.go",
+		"an area votes before its plan is durable", "protocol/publish/participant/area.go",
 		"if err != nil || stored {\n\t\treturn err", "if err != nil || stored {\n\t\treturn nil", "BROKEN",
 	},
 	{
-		"the deadline has no allowance for skew", "protocol/publish/decide.go",
+		"the deadline has no allowance for skew", "protocol/publish/ledger/commit.go",
 		"durable.Add(SkewAllowance).Before", "durable.Before", inTime,
 	},
 	{
-		"a decision ignores the gate closure", "protocol/publish/decide.go",
+		"a decision ignores the gate closure", "protocol/publish/ledger/commit.go",
 		"if IsTooLate(durable, closes) {", "if false {", closedPeriods,
 	},
 	{
-		"a decision trusts the earliest reading of the clocks", "protocol/publish/decide.go",
+		"a decision trusts the earliest reading of the clocks", "protocol/publish/ledger/commit.go",
 		"durable := read.Latest", "durable := read.Earliest", "BROKEN",
 	},
 	{
@@ -47,8 +47,8 @@ var plantedBugs = []struct {
 		"if g.Size == 1 {", "if g.Size >= 1 {", trueTimes,
 	},
 	{
-		"a decision does not compare the base version", "protocol/publish/decide.go",
-		", store.CounterAt(latestKey, latest)}", "}", "BROKEN",
+		"a decision does not compare the base version", "protocol/publish/ledger/commit.go",
+		", store.CounterAt(publish.LatestKey, latest)}", "}", "BROKEN",
 	},
 	{
 		"an area prepares an overtaken run's plan from older files", "protocol/gateway/workspace.go",
@@ -60,15 +60,15 @@ var plantedBugs = []struct {
 		"if result.Job == wanted.Job && (same || reusable) || result.Epoch == wanted.Epoch && result.Round == wanted.Round {", ownAnswer,
 	},
 	{
-		"a gateway holds a plan from other files", "protocol/gateway/hold.go",
+		"a gateway holds a plan from other files", "protocol/absence/hold.go",
 		"!bytes.Equal(then.AreaGzip, today.GetAreaGzip()) || ", "", heldAsItWas,
 	},
 	{
-		"a gateway installs a version on a liar's word", "protocol/publish/news.go",
+		"a gateway installs a version on a liar's word", "protocol/publish/participant/corroborate.go",
 		"return version.Number <= installed || voted && ", "return version.Number <= installed || (voted || true) && ", "BROKEN",
 	},
 	{
-		"a gateway takes a liar's word for the latest version", "protocol/publish/latest.go",
+		"a gateway takes a liar's word for the latest version", "protocol/publish/participant/latest.go",
 		"a.Inquire = a.inquireOfMajority", "_ = a.inquireOfMajority", wholeVersions,
 	},
 	{
@@ -76,7 +76,7 @@ var plantedBugs = []struct {
 		"for _, flow := range proposal.Flows {", "for _, flow := range proposal.Flows[min(1, len(proposal.Flows)):] {", "a restore would give",
 	},
 	{
-		"a restore uses a number that is in doubt", "protocol/publish/restore.go",
+		"a restore uses a number that is in doubt", "protocol/publish/recovery/recovery.go",
 		"ceiling > latest ||", "", "BROKEN",
 	},
 	{
@@ -84,19 +84,19 @@ var plantedBugs = []struct {
 		"answer.OfferedMw = nil", "_ = answer", private,
 	},
 	{
-		"an absent area answers alone", "protocol/publish/latest.go",
+		"an absent area answers alone", "protocol/publish/participant/latest.go",
 		"alone && s.standing.GetLastVersion() <= s.installed,", "alone,", wholeVersions,
 	},
 	{
-		"an absent area names its flows while it awaits a decision", "protocol/publish/standingplan.go",
+		"an absent area names its flows while it awaits a decision", "protocol/absence/standing.go",
 		"} else if !knows {", "} else if !knows && false {", ownFlows,
 	},
 	{
-		"an absent area keeps no plan", "protocol/publish/standingplan.go",
-		", store.Record(standingPlanKey, offer))", ")", confirmedFlows,
+		"an absent area keeps no plan", "protocol/publish/participant/standing_vote.go",
+		", store.Record(StandingPlanKey, offer))", ")", confirmedFlows,
 	},
 	{
-		"a decision without an absent area does not compare the revocations", "protocol/publish/decide.go",
+		"a decision without an absent area does not compare the revocations", "protocol/publish/ledger/commit.go",
 		"append(decision.If, provided...)", "append(decision.If, provided[:0]...)", votesEnd,
 	},
 	{
@@ -104,11 +104,11 @@ var plantedBugs = []struct {
 		"if !(beyondMW(mw, period) <= slackMW+roundingMW) {", "if false {", withinLimits,
 	},
 	{
-		"a restore skips one number, whoever was absent", "protocol/publish/recollections.go",
+		"a restore skips one number, whoever was absent", "protocol/publish/recovery/replies.go",
 		"newest+1+frozen.VoteLasts)", "newest+1)", "BROKEN",
 	},
 	{
-		"a slot is started without comparing the timetable", "protocol/publish/slots.go",
+		"a slot is started without comparing the timetable", "protocol/publish/ledger/slots.go",
 		"If: []store.Condition{unchanged}", "If: []store.Condition{unchanged}[:0]", onceASlot,
 	},
 }

@@ -12,6 +12,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method"
 	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/coordinator/frontend"
 	"tieline/internal/protocol/publish"
 	"tieline/internal/testonly/toy"
 )
@@ -74,7 +75,7 @@ func (s *story) slowScenario(solveTime, deadline time.Duration) *pb.SubmitRunReq
 }
 
 // limit changes the coordinator's limits, which takes a restart.
-func (s *story) limit(limits coordinator.Limits) {
+func (s *story) limit(limits frontend.Limits) {
 	s.limits = limits
 	s.kill(s.coordinator.leader())
 	s.runFor(3 * time.Second)
@@ -178,7 +179,7 @@ func TestWhatIfsThatNeverConvergeGiveUpTheirSeats(t *testing.T) {
 	s := newPools(t, 0, 1, 10*ms)
 	rounds := 1_000_000
 	s.method.New = func(problem method.Problem) coordinator.Negotiation { return toy.Method(rounds).New(problem) }
-	s.limit(coordinator.Limits{})
+	s.limit(frontend.Limits{})
 	for range seats {
 		s.submit(whatIf(30 * time.Second))
 	}
@@ -192,7 +193,7 @@ func TestAPublishingRunThatNeverConvergesDoesNotStarveTheNext(t *testing.T) {
 	s := newPools(t, 0, 1, 10*ms)
 	rounds := 1_000_000
 	s.method.New = func(problem method.Problem) coordinator.Negotiation { return toy.Method(rounds).New(problem) }
-	s.limit(coordinator.Limits{})
+	s.limit(frontend.Limits{})
 	s.submit(dayAhead(time.Minute))
 	s.runFor(time.Second)
 
@@ -209,7 +210,7 @@ func TestARunThatMakesNoHeadwayLeavesALaterOneHalfOfItsTime(t *testing.T) {
 			s := newPools(t, 0, 1, 400*ms) // The deadlines pass long before 300 rounds have.
 			rounds := 1_000_000
 			s.method.New = func(problem method.Problem) coordinator.Negotiation { return toy.Method(rounds).New(problem) }
-			s.limit(coordinator.Limits{})
+			s.limit(frontend.Limits{})
 			for range c.hopeless {
 				s.submit(dayAhead(time.Minute))
 				s.runFor(time.Second)
@@ -237,7 +238,7 @@ func (c converging) Progress() *pb.Progress {
 func TestARunThatMakesHeadwayKeepsItsWorker(t *testing.T) {
 	s := newPools(t, 0, 1, 400*ms)
 	s.method.New = func(problem method.Problem) coordinator.Negotiation { return converging{toy.Method(110).New(problem)} }
-	s.limit(coordinator.Limits{})
+	s.limit(frontend.Limits{})
 	first := s.submit(dayAhead(time.Minute))
 	s.runFor(time.Second)
 
@@ -314,7 +315,7 @@ func TestASlowSolverIsRacedOnceAndNeverStopped(t *testing.T) {
 
 func TestBeyondTheLimitsWhatIfsAreQueuedAndThenTurnedAway(t *testing.T) {
 	s := newPools(t, 5, 4, time.Second)
-	s.limit(coordinator.Limits{RunningWhatIfs: 1, QueuedWhatIfs: 2, PublishingRuns: 1})
+	s.limit(frontend.Limits{RunningWhatIfs: 1, QueuedWhatIfs: 2, PublishingRuns: 1})
 	var open []*submission
 	for _, deadline := range []time.Duration{time.Hour, 3 * time.Second, time.Hour} {
 		open = append(open, s.submit(whatIf(deadline)))

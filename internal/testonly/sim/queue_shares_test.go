@@ -8,7 +8,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
-	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/coordinator/frontend"
 	"tieline/internal/protocol/publish"
 )
 
@@ -16,7 +16,7 @@ func TestAFullQueueHasALittleRoomForOtherDispatchers(t *testing.T) {
 	for name, newRequest := range map[string]func(time.Duration) *pb.SubmitRunRequest{"what-ifs": whatIf, "publishing runs": dayAhead} {
 		t.Run(name, func(t *testing.T) {
 			s := newPools(t, 5, 1, time.Second)
-			s.limit(coordinator.Limits{RunningWhatIfs: 2, QueuedWhatIfs: 6, PublishingRuns: 8})
+			s.limit(frontend.Limits{RunningWhatIfs: 2, QueuedWhatIfs: 6, PublishingRuns: 8})
 			var open []*submission
 			flood := func(dispatcher string) (accepted int) {
 				for err := error(nil); ; accepted++ {

@@ -12,7 +12,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store/storetest"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
 )
 
 const readsAsBefore = "a rebuilt version reads as it did, but for the fields that it says are lost"
@@ -27,7 +27,7 @@ func (p *promises) noteDetails() {
 		p.details = map[uint64]*pb.GetDetailResponse{}
 	}
 	for number := uint64(1); number <= p.newestSeen; number++ {
-		detail, err := publish.Ledger{Store: disk}.VersionDetail(context.Background(), number)
+		detail, err := ledger.Ledger{Store: disk}.VersionDetail(context.Background(), number)
 		unpublished := func(flow *pb.Flow) bool { // A story may give the coordinator another service's disk.
 			seen := p.flows[versionTie{number, flow.Tie}]
 			return seen != nil && !slices.Equal(seen, flow.Mw)

@@ -11,6 +11,7 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/method"
 	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/coordinator/frontend"
 	"tieline/internal/testonly/toy"
 )
 
@@ -146,7 +147,7 @@ func newHastyGale(t *testing.T, quickRounds int) *story {
 	s.method.New = func(problem method.Problem) coordinator.Negotiation {
 		return &hasty{toy.Method(9).New(problem), toy.Method(quickRounds).New(problem)}
 	}
-	s.limit(coordinator.Limits{})
+	s.limit(frontend.Limits{})
 	return s
 }
 

@@ -17,6 +17,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/gateway/areafiles"
 	"tieline/internal/protocol/publish"
 	"tieline/internal/testonly/toy"
 )
@@ -209,7 +210,7 @@ func (w *world) reviseGrid() error {
 // revisePatch loads a new revision of an area's part of the gale.
 func (w *world) revisePatch(g *group) error {
 	patch := fmt.Appendf(nil, `{"%s": %d}`, gale, w.now)
-	_, err := gateway.LoadArea(w.dated(), w.anyReplica(g), g.area, &pb.LoadAreaRequest{Scenario: gale, Json: patch})
+	_, err := areafiles.LoadArea(w.dated(), w.anyReplica(g), g.area, &pb.LoadAreaRequest{Scenario: gale, Json: patch})
 	return err
 }
 

@@ -15,6 +15,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/coordinator/frontend"
 	"tieline/internal/testonly/toy"
 )
 
@@ -207,7 +208,7 @@ func TestSchedulesWithACrowdOfWhatIfs(t *testing.T) { simulateAll(t, *schedules/
 
 // crowd has more what-ifs than the limits and the seats allow, and workers that come and go.
 func crowd(s *schedule) {
-	s.limits = coordinator.Limits{RunningWhatIfs: 1 + s.IntN(2*seats), QueuedWhatIfs: 1 + s.IntN(3)}
+	s.limits = frontend.Limits{RunningWhatIfs: 1 + s.IntN(2*seats), QueuedWhatIfs: 1 + s.IntN(3)}
 	s.kill(s.coordinator.leader())
 	for range 3 * seats {
 		s.sometime(storm, func() {

@@ -11,13 +11,14 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/gateway"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
 	"tieline/internal/testonly/toy"
 )
 
 // An area's report must price a plan by the file that its worker saw, not by a later forecast.
 func TestAnAreaKeepsTheFilesBehindItsLastVersions(t *testing.T) {
 	s := newStory(t, 1)
-	const last = publish.RunsKept + 1
+	const last = participant.RunsKept + 1
 	for version := uint64(1); version <= last; version++ {
 		run := s.submit(dayAhead(time.Minute))
 		s.until(ordersPrepare, carryOn)
@@ -49,7 +50,7 @@ func TestAnAreaKeepsTheFilesBehindItsLastVersions(t *testing.T) {
 			t.Errorf("version %d was made from %s, not from %v", version, plan.Data, inputs)
 		}
 	}
-	if kept := len(s.north.read(store.Under("sources/"))); kept != publish.RunsKept {
+	if kept := len(s.north.read(store.Under("sources/"))); kept != participant.RunsKept {
 		t.Errorf("the files of %d versions are kept", kept)
 	}
 }

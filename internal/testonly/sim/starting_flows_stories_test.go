@@ -9,6 +9,8 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/archive"
+	"tieline/internal/protocol/publish/ledger"
 )
 
 // A rebuilt version does not record the flows before its horizon, and the versions that have them may be archived.
@@ -20,7 +22,9 @@ func (s *story) latestBase() (base publish.Base) {
 
 func (s *story) archiveAllButTheLatest() {
 	for moved := true; moved; {
-		s.do(func() { moved, _ = s.anyReplica(s.coordinator).(publish.Archive).MoveOne(ctx, 1, publish.Alone) })
+		s.do(func() {
+			moved, _ = s.anyReplica(s.coordinator).(archive.Archive).MoveOne(ctx, 1, archive.Alone, ledger.KeptCarried)
+		})
 	}
 }
 

@@ -18,6 +18,8 @@ import (
 	"tieline/internal/method"
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/archive"
+	"tieline/internal/protocol/publish/ledger"
 	"tieline/internal/testonly/toy"
 )
 
@@ -34,21 +36,21 @@ var everyPeriod = &pb.Timetable{
 }
 
 // shelf is an archive, which outlives its group.
-type shelf map[string]publish.File
+type shelf map[string]archive.File
 
 func (s shelf) Put(key, owner string, value []byte) error {
 	if _, found := s[key]; found {
 		return fs.ErrExist
 	}
-	s[key] = publish.File{Value: value, Owner: owner}
+	s[key] = archive.File{Value: value, Owner: owner}
 	return nil
 }
 
-func (s shelf) Get(key string) (publish.File, error) {
+func (s shelf) Get(key string) (archive.File, error) {
 	if file, found := s[key]; found {
 		return file, nil
 	}
-	return publish.File{}, fs.ErrNotExist
+	return archive.File{}, fs.ErrNotExist
 }
 
 // archived puts the group's shelf behind its store, if it has one.
@@ -56,7 +58,7 @@ func (g *group) archived(s store.Store) store.Store {
 	if g.shelf == nil {
 		return s
 	}
-	return publish.Archive{Store: s, Shelf: g.shelf, Area: g.area}
+	return archive.Archive{Store: s, Shelf: g.shelf, Area: g.area}
 }
 
 // setTimetable calls any replica until one has answered.
@@ -83,7 +85,7 @@ func (p *promises) opened(entry store.Entry) {
 	if earlier := p.runOfSlot[opens]; earlier != "" && earlier != record.Run.Id {
 		p.broken(onceASlot, "the slot at %v started both %s and %s", opens, earlier, record.Run.Id)
 	}
-	if now.Add(publish.SkewAllowance).Before(opens) {
+	if now.Add(ledger.SkewAllowance).Before(opens) {
 		p.broken(onceASlot, "the slot at %v was started at %v", opens, now)
 	}
 	p.runOfSlot[opens], p.deadlines[record.Run.Id] = record.Run.Id, record.Run.Slot.Closes.AsTime()
@@ -99,7 +101,7 @@ func (w *world) auditSlots() (slots []*pb.Slot) {
 	w.runFor(2 * period)
 	w.do(func() { slots, _ = w.ledger().Slots(ctx, "", 0) })
 	slices.Reverse(slots)
-	if len(slots) == 0 || slots[len(slots)-1].Closes.AsTime().Add(publish.SkewAllowance).Before(stopped) {
+	if len(slots) == 0 || slots[len(slots)-1].Closes.AsTime().Add(ledger.SkewAllowance).Before(stopped) {
 		p.broken(onceASlot, "by %v the record has only %v", stopped, slots)
 	}
 	outcomes := map[string]*pb.Run{}
@@ -168,7 +170,7 @@ func simulateDays(seed uint64, twist func(*schedule), trace func(string, ...any)
 		s.weather.solverErrors = 0
 		for _, g := range s.groups() {
 			s.sometime(storm, func() {
-				_, _ = publish.Archive{Store: replica{s.world, g, g.life, nil}, Shelf: g.shelf, Area: g.area}.MoveOne(ctx, 1, publish.Alone)
+				_, _ = archive.Archive{Store: replica{s.world, g, g.life, nil}, Shelf: g.shelf, Area: g.area}.MoveOne(ctx, 1, archive.Alone, ledger.KeptCarried)
 			})
 		}
 		s.runFor(storm)
@@ -487,7 +489,9 @@ func TestARunThatWentBackToAHorizonOffMidnightIsRecoveredWithoutTheArchive(t *te
 	s.runTo(6*period + period/2)
 	s.wantLatest(6, s.groups()...)
 	for moved := true; moved; {
-		s.do(func() { moved, _ = s.anyReplica(s.coordinator).(publish.Archive).MoveOne(ctx, 1, publish.Alone) })
+		s.do(func() {
+			moved, _ = s.anyReplica(s.coordinator).(archive.Archive).MoveOne(ctx, 1, archive.Alone, ledger.KeptCarried)
+		})
 	}
 	restore := s.backUp(s.coordinator)
 	if submit(backTo(5), 7); !aligned() {

@@ -7,14 +7,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/coordinator/frontend"
 )
 
 func TestWhatIfsOnAnEarlierVersionOutliveTheJoiningOfAnArea(t *testing.T) {
 	for name, backTo := range map[string]uint64{"left behind": 0, "gone back": 1} {
 		t.Run(name, func(t *testing.T) {
 			s := newPools(t, 20, 2, 10*ms)
-			s.limit(coordinator.Limits{RunningWhatIfs: 1})
+			s.limit(frontend.Limits{RunningWhatIfs: 1})
 			s.wantCommitted(s.submit(startingAt(dawn)), 1)
 			s.admit("yonder")
 			s.grow()

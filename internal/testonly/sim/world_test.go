@@ -16,8 +16,10 @@ import (
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/coordinator"
+	"tieline/internal/protocol/coordinator/frontend"
 	"tieline/internal/protocol/gateway"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
+	"tieline/internal/protocol/publish/participant"
 	"tieline/internal/testonly/toy"
 )
 
@@ -32,7 +34,7 @@ type world struct {
 	scheduler
 	expelled    []string
 	method      coordinator.Method
-	limits      coordinator.Limits
+	limits      frontend.Limits
 	coordinator *group
 	areas       []*group
 	workers     []*worker
@@ -152,7 +154,7 @@ func (w *world) clock(p *process) time.Time { return dawn.Add(w.now + p.skew) }
 // newProcess sets the clock so that any two are as far apart as the service allows, at worst.
 func (w *world) newProcess(name string) process {
 	machine := w.IntN(groupSize)
-	return process{name: name, machine: machine, skew: time.Duration(machine-1) * publish.SkewAllowance / 2}
+	return process{name: name, machine: machine, skew: time.Duration(machine-1) * ledger.SkewAllowance / 2}
 }
 
 func (w *world) latency() time.Duration {
@@ -217,7 +219,7 @@ func (w *world) start(l *leader) {
 
 func (w *world) coordinatorTerm(l *leader, fenced replica) coordinator.Term {
 	return coordinator.Term{
-		Epoch: l.epoch, Host: l, Clock: w.clocks(&l.process, l).Now, Ledger: publish.Ledger{Store: l.group.archived(fenced)}, Method: w.method, Limits: w.limits, Random: w.Uint64, Log: withoutPanics,
+		Epoch: l.epoch, Host: l, Clock: w.clocks(&l.process, l).Now, Ledger: ledger.Ledger{Store: l.group.archived(fenced)}, Method: w.method, Limits: w.limits, Random: w.Uint64, Log: withoutPanics,
 		Send: func(area string, instruction *pb.Instruction) {
 			w.send(step{leader: l, area: area, instruction: instruction})
 		},
@@ -252,7 +254,7 @@ func (w *world) coordinatorTerm(l *leader, fenced replica) coordinator.Term {
 
 func (w *world) gatewayTerm(l *leader, fenced replica) gateway.Term {
 	return gateway.Term{
-		Name: l.group.area, Host: l, Area: publish.Area{Store: l.group.archived(fenced), Inquire: w.inquirer(l.group), Poll: w.poller(l.group)}, Random: w.Uint64, Log: withoutPanics,
+		Name: l.group.area, Host: l, Area: participant.Area{Store: l.group.archived(fenced), Inquire: w.inquirer(l.group), Poll: w.poller(l.group)}, Random: w.Uint64, Log: withoutPanics,
 		Send: func(report *pb.Report) { w.send(step{leader: l, area: l.group.area, report: report}) },
 		Hung: func() error {
 			if w.now < l.group.hungUntil {
@@ -331,10 +333,10 @@ func (w *world) anyReplica(g *group) store.Store {
 	return g.archived(store.Reconciled(replica{w, g, g.life, nil}))
 }
 
-func (w *world) ledger() publish.Ledger { return publish.Ledger{Store: w.anyReplica(w.coordinator)} }
+func (w *world) ledger() ledger.Ledger { return ledger.Ledger{Store: w.anyReplica(w.coordinator)} }
 
-func (w *world) gateway(g *group) publish.Area {
-	return publish.Area{Name: g.area, Store: w.anyReplica(g), Inquire: w.inquirer(g), Poll: w.poller(g)}
+func (w *world) gateway(g *group) participant.Area {
+	return participant.Area{Name: g.area, Store: w.anyReplica(g), Inquire: w.inquirer(g), Poll: w.poller(g)}
 }
 
 func (w *world) inquirer(g *group) func(context.Context, *pb.Inquiry) (*pb.Decisions, error) {
@@ -352,7 +354,7 @@ func (w *world) askCoordinator(ctx context.Context, g *group, inquiry *pb.Inquir
 		return nil, errors.New("no reply")
 	}
 	g.inquiries++
-	decisions, err := coordinator.Frontend{Ledger: w.ledger()}.Inquire(ctx, g.area, inquiry)
+	decisions, err := frontend.Frontend{Ledger: w.ledger()}.Inquire(ctx, g.area, inquiry)
 	w.promises.told(g.area, decisions)
 	if w.now < g.misledUntil {
 		decisions = &pb.Decisions{}

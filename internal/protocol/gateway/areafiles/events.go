@@ -1,0 +1,238 @@
+package areafiles
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/audit"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/gzipped"
+	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/participant"
+)
+
+// An outage or a measurement is a fact about the plant, and not about one file. It gets its time once, when it is
+// loaded, and no later file moves or drops it. See journal/an-event-gets-its-time-once.md.
+const (
+	EventsKey = "events"
+	// firstStartKey has the start of the study's first horizon with times. It dates what was loaded before that.
+	firstStartKey = "first-start"
+	// eventsField is added to a run's copy of the area's file. tieline/study/events.py reads it.
+	eventsField = "x-events"
+)
+
+// events is what the gateway knows beyond the file in force.
+type events struct {
+	Units  gauges `json:"units,omitempty"`
+	Stores gauges `json:"stores,omitempty"`
+	// Undated says that an outage in the file in force, or a measurement, counts from the first start.
+	Undated bool `json:"undated,omitempty"`
+	// Unstated is set by the migration of plans that have no accounts.
+	Unstated *UnstatedLevels `json:"unstated,omitempty"`
+	// FirstStart is only in a run's copy.
+	FirstStart string `json:"first_start,omitempty"`
+}
+
+func ReadEvents(record []byte) (all events, err error) {
+	text, err := gzipped.Decompress(record)
+	if err == nil && len(text) > 0 {
+		err = json.Unmarshal(text, &all)
+	}
+	return all, err
+}
+
+// record returns nil if there is nothing to remember.
+func (all events) record() []byte {
+	if text, _ := json.Marshal(all); string(text) != "{}" { // All of it was JSON a moment ago.
+		return gzipped.Compress(text)
+	}
+	return nil
+}
+
+// MeasuredBetween reports whether a plan from a later period of a horizon would count a measurement that lay ahead of a
+// plan from an earlier one. That plan then cannot stand in for it, although it was made on the same files.
+func (all events) MeasuredBetween(horizon *pb.Brief, earlier, later int) bool {
+	var h present
+	if horizon.GetStartUnixMs() != 0 {
+		h.Start, h.Period = time.UnixMilli(horizon.StartUnixMs), time.Duration(horizon.PeriodMs)*time.Millisecond
+	}
+	isBetween := func(m measurement) bool { return float64(earlier) < m.place(h) && m.place(h) <= float64(later)+0.5 }
+	for _, table := range []gauges{all.Units, all.Stores} {
+		for _, own := range table {
+			if earlier < later && slices.ContainsFunc(own, isBetween) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// eventsAfter returns the record once the next file has replaced the one in force, and says what has changed in it.
+func (h heldFile) eventsAfter(ctx context.Context, s store.Store, now present, path string, file []byte) (record []byte, changes []string, err error) {
+	var old, next document
+	_, _ = json.Unmarshal(h.file, &old), json.Unmarshal(file, &next) // There may be no old one, and the next has been read.
+	all, err := ReadEvents(h.events)
+	all.Units, all.Stores = all.Units.unmarked(), all.Stores.unmarked()
+	if err == nil {
+		err = all.takeInitialState(ctx, s, now, path, old, next)
+	}
+	if err == nil {
+		changes, err = all.measure(ctx, s, now, path, old, next)
+	}
+	all.Undated = next.hasUndatedOutage() || all.Units.hasUndated() || all.Stores.hasUndated()
+	return all.record(), changes, err
+}
+
+// EarlierLevel is a store's measurement from a record of an earlier format. At is a time, or a period from CountedFrom.
+type EarlierLevel struct {
+	At          any     `json:"at"`
+	LevelMWh    float64 `json:"level_mwh"`
+	CountedFrom string  `json:"counted_from"`
+}
+
+// FirstEvents returns what must be stored to begin the record, with the file in force and these earlier measurements.
+func FirstEvents(ctx context.Context, s store.Store, levels map[string][]EarlierLevel, unstated *UnstatedLevels, firstStart time.Time) ([]store.Entry, error) {
+	held, err := readHeld(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	now, err := readPresent(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	var file document
+	_ = json.Unmarshal(held.file, &file) // There may be none.
+	all := events{Stores: gauges{}, Unstated: unstated}
+	for _, said := range statementsOf(file) {
+		if said.isStore && said.measured != nil {
+			all.Stores.add(said.name, said.dated(now))
+		}
+	}
+	for name, own := range levels {
+		for _, level := range own {
+			m := measurement{Measured: map[string]any{"at": level.At, "level_mwh": level.LevelMWh}, CountedFrom: level.CountedFrom}
+			all.Stores.add(name, m)
+		}
+	}
+	all.Undated = file.hasUndatedOutage() || all.Stores.hasUndated()
+	entries := []store.Entry{{Key: EventsKey, Value: all.record()}}
+	if !firstStart.IsZero() {
+		entries = append(entries, store.Entry{Key: firstStartKey, Value: []byte(timeText(firstStart))})
+	}
+	return entries, nil
+}
+
+// withEvents adds the recorded events to a run's copy of the area's file.
+func withEvents(fileGzip, record, firstStart []byte) ([]byte, error) {
+	if len(record) == 0 || len(fileGzip) == 0 {
+		return fileGzip, nil
+	}
+	all, recordErr := ReadEvents(record)
+	file, err := gzipped.Decompress(fileGzip)
+	if err = errors.Join(err, recordErr); err != nil || !takesEvents(file) {
+		return fileGzip, err
+	}
+	if all.Undated {
+		all.FirstStart = string(firstStart)
+	}
+	field, _ := json.Marshal(all) // It was JSON a moment ago.
+	file = bytes.TrimSpace(file[:bytes.LastIndexByte(file, '}')])
+	if !bytes.HasSuffix(file, []byte("{")) {
+		file = append(file, ',')
+	}
+	file = slices.Concat(file, []byte(`"`+eventsField+`":`), field, []byte("}"))
+	if compressed := gzipped.Compress(file); len(compressed) <= maxFileGzipBytes {
+		return compressed, nil
+	}
+	return gzipped.CompressTightly(file), nil
+}
+
+// takesEvents spares most files the decoding.
+func takesEvents(file []byte) bool {
+	var fields document
+	return !bytes.Contains(file, []byte(`"solver"`)) || json.Unmarshal(file, &fields) == nil && fields.takesOutages()
+}
+
+// present is the horizon in force as a file is loaded. Before the first version it has only the clock.
+type present struct {
+	publish.Horizon
+	version    uint64
+	firstStart time.Time
+	clock      time.Time
+}
+
+// readPresent asks nothing of the coordinator, since an outage must not wait for it.
+func readPresent(ctx context.Context, s store.Store) (now present, err error) {
+	area, first := participant.Area{Store: s}, []byte(nil)
+	if err = store.Read(ctx, s, store.Bytes(firstStartKey, &first)); err == nil {
+		now.version, err = area.Installed(ctx)
+	}
+	now.firstStart, now.clock = timeOf(string(first)), audit.CallerOf(ctx).At
+	if err != nil || now.version == 0 {
+		return now, err
+	}
+	schedule, err := area.Schedule(ctx, now.version)
+	if errors.Is(err, publish.ErrNotFound) {
+		return now, nil
+	} else if err != nil {
+		return now, err
+	}
+	var brief *pb.Brief
+	if len(schedule.Flows) == 0 { // Only the brief then has the number of periods.
+		if brief, err = now.brief(ctx, s); err != nil {
+			return now, err
+		}
+	}
+	now.Horizon = HorizonOf(schedule, brief)
+	return now, nil
+}
+
+// brief returns that of the version in force, or nil if it is no longer kept.
+func (p present) brief(ctx context.Context, s store.Store) (*pb.Brief, error) {
+	sources, err := participant.Area{Store: s}.Sources(ctx, p.version, "")
+	if errors.Is(err, publish.ErrNotFound) {
+		return nil, nil
+	}
+	return sources.GetBrief(), err
+}
+
+func (p present) startOf(period int) time.Time { return p.Start.Add(time.Duration(period) * p.Period) }
+
+// isLive is false in a study of other days than the clock's.
+func (p present) isLive() bool {
+	return p.Timed() && !p.clock.Before(p.Start) && p.clock.Before(p.startOf(p.Periods))
+}
+
+// midnight is where the periods of a file without a start count from.
+func midnight(t time.Time) string { return timeText(t.UTC().Truncate(24 * time.Hour)) }
+
+func timeText(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
+
+// NoteFirstStart comes before a run copies the area's files. Until a version has times, each publishing run that has
+// them may become the first.
+func NoteFirstStart(ctx context.Context, s store.Store, brief *pb.Brief) error {
+	if brief.GetStartUnixMs() == 0 || brief.GetWhatIf() {
+		return nil
+	}
+	var record []byte
+	var patches []string // Any of them may have an outage without a date.
+	if err := store.Read(ctx, s, store.Bytes(EventsKey, &record), store.Names(patchPrefix, &patches)); err != nil {
+		return err
+	}
+	if all, err := ReadEvents(record); err != nil || !all.Undated && len(patches) == 0 {
+		return err
+	}
+	now, err := readPresent(ctx, s)
+	if err != nil || now.Timed() && !now.firstStart.IsZero() {
+		return err
+	}
+	start := cmp.Or(now.Start, time.UnixMilli(brief.StartUnixMs))
+	_, err = s.Write(ctx, store.Change{Put: []store.Entry{{Key: firstStartKey, Value: []byte(timeText(start))}}})
+	return err
+}
