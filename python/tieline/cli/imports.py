@@ -29,26 +29,52 @@ def import_matpower(
     ],
     out: Folder,
     by: Annotated[
-        Literal["area", "zone"] | None,
+        Literal["area", "zone", "network"] | None,
         Option(
-            help="Form areas from the buses' area or zone numbers. The default is area, or zone "
-            "if the case has only one area."
+            help="Form areas from the buses' area or zone numbers, or by cutting the network where "
+            "few lines cross. The default is area, or zone if the case has only one area."
         ),
     ] = None,
     areas: Annotated[
-        int | None, Option(help="Merge the smallest areas into neighbours until this many remain.")
+        int | None,
+        Option(help="Merge the smallest areas, or cut the largest, until there are this many."),
     ] = None,
     date: Annotated[
         str, Option(help="The day in pglib-uc's FERC data whose load profile is used.")
     ] = "2015-07-01",
     periods: Annotated[int, Option(help="Hours in the horizon.")] = 48,
     reactances: Reactances = None,
+    contingencies: Annotated[
+        bool,
+        Option(
+            "--contingencies",
+            help="Give every branch an emergency rating, and have each area survive the loss of "
+            "any of its own (N-1). With --reactances, this implies --share-equivalent.",
+        ),
+    ] = False,
+    share_equivalent: Annotated[
+        bool,
+        Option(
+            "--share-equivalent",
+            help="With --reactances, have every area consent to sharing its equivalent.",
+        ),
+    ] = False,
+    regional_loads: Annotated[
+        bool, Option("--regional-loads", help="Give each area a load shape of its own.")
+    ] = False,
+    wind: Annotated[
+        float, Option(help="Wind power to install in each area, as a share of its peak load.")
+    ] = 0,
+    seed: Annotated[int, Option(help="The seed of the load shapes and the wind.")] = 1,
     as_json: options.Json = False,
 ) -> None:
-    """Write a study from a MATPOWER case whose buses have area or zone labels."""
-    from tieline.generate.public import matpower_study
+    """Write a study from a MATPOWER case."""
+    from tieline.generate.public import Additions, matpower_study
 
-    study, remarks = matpower_study(case, by, areas, date, periods, reactances=reactances)
+    additions = Additions(contingencies, share_equivalent, regional_loads, wind, seed)
+    study, remarks = matpower_study(
+        case, by, areas, date, periods, reactances=reactances, additions=additions
+    )
     _write(study, out, remarks, as_json=as_json)
 
 

@@ -1,8 +1,9 @@
-"""Studies from public grids: any MATPOWER case with area labels, and RTS-GMLC.
+"""Studies from public grids: any MATPOWER case, and RTS-GMLC.
 
 A case is a `.m` or `.mat` file in version 2 of MATPOWER's format. Its tables must be plain numbers,
 so write one that has code with `savecase` first. Each area keeps its largest connected piece, and
-any other piece joins the neighbour with which it shares the most lines.
+any other piece joins the neighbour with which it shares the most lines. If more areas are wanted
+than the labels give, the largest is cut in two, again and again, where few lines cross.
 
 - A branch becomes a line or an AC tie, named `l` and its row's number. Its reactance is multiplied
   by its tap ratio, and 0 becomes 0.00001. Its limit is `RATE_A`, or the flow at `ANGMIN` or
@@ -23,11 +24,15 @@ Loads follow one day of pglib-uc's FERC data, and each area holds up to 3% in re
 its ramps, its minimum times of at most 24 hours and any missing start-up cost from the FERC unit
 nearest in size. Its initial state comes from a DC optimal power flow of the first hour.
 
+With `--contingencies`, each area must survive the loss of any of its lines or ties. A branch's
+emergency rating is `RATE_C` if that is above `RATE_A`, and otherwise 130% of its limit. A rating
+that only a dear dispatch could keep is raised, to stand for a switching scheme that the case lacks.
+
 RTS-GMLC keeps its battery, and each hydro unit gets a half-full reservoir of 1,000 MWh. An external
 program for pglib-uc files needs `--no-storage`.
 """
 
 from tieline.generate.public.rts_gmlc import rts_gmlc_study
-from tieline.generate.public.snapshot import matpower_study
+from tieline.generate.public.snapshot import Additions, matpower_study
 
-__all__ = ["matpower_study", "rts_gmlc_study"]
+__all__ = ["Additions", "matpower_study", "rts_gmlc_study"]

@@ -21,6 +21,7 @@ LEAST_REACTANCE = 1e-5  # per unit; a switch has none at all, which a power flow
 FULL_TURN = 360  # degrees; a limit on an angle that reaches it is none
 UNLIMITED_MW = 1e6  # a PMAX that reaches it stands for none
 HEADROOM = 1.1  # times the system's load: a generator without a limit can also hold the reserve
+EMERGENCY_RATING = 1.3  # times a branch's limit, if its RATE_C is no higher than its RATE_A
 # How many columns a table needs, and how many MATPOWER defines. Any after those are the user's own.
 _COLUMNS = {"bus": (11, 17), "gen": (10, 25), "branch": (11, 21), "dcline": (11, 23)}
 
@@ -47,6 +48,7 @@ class Branch:
     limit_mw: float
     reverse_limit_mw: float
     shift_degrees: float = 0
+    emergency_limit_mw: float = math.inf
 
 
 @dataclass(frozen=True)
@@ -60,6 +62,10 @@ class Case:
     generators: list[Generator]
     base_mva: float | None  # only if a branch has a phase shift
     simplified: Counter[str]  # how often each of the documented simplifications applied
+
+    @property
+    def lines(self) -> list[Branch]:
+        return [branch for branch in self.branches if branch.reactance]
 
 
 def read_case(name: str) -> Case:
@@ -169,9 +175,10 @@ class _Reader:
         limits_mw = min(high_mw, rating_mw), min(-low_mw, rating_mw)
         if sum(limits_mw) < 0:
             raise row.error("has no flow within both RATE_A and its limits on the angle")
-        return Branch(
-            f"l{row.number}", *self._ends(row), reactance, *limits_mw, row.finite("SHIFT")
-        )
+        has_own = rating_mw < row.get("RATE_C") < math.inf
+        emergency_mw = row.get("RATE_C") if has_own else EMERGENCY_RATING * max(limits_mw)
+        name, shift = f"l{row.number}", row.finite("SHIFT")
+        return Branch(name, *self._ends(row), reactance, *limits_mw, shift, emergency_mw)
 
     def _flows_within_angles(self, row: Row, reactance: float) -> list[float]:
         """In a DC power flow, the angle across a branch is its flow times its reactance, plus its

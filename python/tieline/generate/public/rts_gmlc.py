@@ -48,7 +48,7 @@ def rts_gmlc_study(
     stores = BATTERIES | _reservoirs(farms) if storage else {}
     demand_mw = np.array(instance["demand"])
     day = SystemDay(
-        load_shape=demand_mw / case.load_mw.sum(),
+        load_shapes=dict.fromkeys(case.labels["area"].tolist(), demand_mw / case.load_mw.sum()),
         reserve_share=instance["reserves"] / demand_mw,
         thermal=thermal,
         renewable={name: farm for name, farm in farms.items() if name not in stores},

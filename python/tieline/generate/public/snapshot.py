@@ -1,26 +1,42 @@
 """A MATPOWER case is one hour. A day of pglib-uc's FERC data supplies all that concerns time."""
 
-from typing import Any
+from dataclasses import dataclass, replace
 
 import numpy as np
-from scipy.optimize import linprog
-from scipy.sparse import block_array, csr_array, diags_array, eye_array
-from scipy.sparse.csgraph import connected_components
 
 from tieline.common.arrays import Floats, Ints
-from tieline.common.power_flow import incidence
 from tieline.generate.files import Document, GeneratedStudy
 from tieline.generate.pglib import pglib_day
 from tieline.generate.public.case import Case, Generator, read_case
+from tieline.generate.public.dispatch import OptimalPowerFlow, outage_factors
 from tieline.generate.public.partition import NO_AREA, partition
+from tieline.generate.public.regions import WindFarms, draw_wind, regional_shape
 from tieline.generate.public.split import SystemDay, split
 from tieline.study import InputError
 from tieline.study.fields import MOST_PERIODS
 
 RESERVE_SHARE = 0.03  # of demand
 LONGEST_SPELL_HOURS = 24  # a minimum time up or down; a nuclear unit's week suits few of its size
-IMBALANCE_PRICE = 100  # times the dearest unit's, in the dispatch before the first period
 ROUNDING_MW = 1e-3
+RAISED_RATING = 1.05  # times the flow that made it necessary
+MOST_WIND = 10  # times the peak load
+
+
+@dataclass(frozen=True)
+class Additions:
+    """What a study may have beyond its case."""
+
+    contingencies: bool = False
+    share_equivalent: bool = False
+    regional_loads: bool = False
+    wind: float = 0  # installed in each area, as a share of its peak load
+    seed: int = 1
+
+    def __post_init__(self) -> None:
+        if not 0 <= self.wind <= MOST_WIND:
+            raise InputError("", "--wind", f"must be 0 to {MOST_WIND}")
+        if self.seed < 0:
+            raise InputError("", "--seed", "must not be negative")
 
 
 def matpower_study(
@@ -31,36 +47,88 @@ def matpower_study(
     periods: int,
     *,
     reactances: bool | None,
+    additions: Additions | None = None,
 ) -> tuple[GeneratedStudy, list[str]]:
     """Return the study, and a sentence on each thing in the case that it changes or leaves out."""
     if areas is not None and areas < 1:
         raise InputError("", "--areas", "must be at least 1")
     if not 1 <= periods <= MOST_PERIODS:
         raise InputError("", "--periods", f"must be 1 to {MOST_PERIODS}")
+    more = additions or Additions()
     case, instance = read_case(name), pglib_day("ferc", date, "--date")
-    by = by or ("area" if np.ptp(case.labels["area"]) else "zone")
-    labels = case.labels[by]
-    if not np.ptp(labels) or labels.min() < 0:
-        raise InputError(name, "mpc.bus", f"needs at least two {by} numbers, none negative")
+    labels = _labels(name, case, by, areas)
     area = partition(case, labels, areas)
     _check_lines(name, case, area)
+    remarks = _remarks(case, labels, area, reactances=bool(reactances))
 
     shape = np.resize(instance["demand"], periods) / np.max(instance["demand"])
+    random, numbers = np.random.default_rng(more.seed), np.unique(area[area != NO_AREA]).tolist()
+    shapes = {n: regional_shape(shape, random) if more.regional_loads else shape for n in numbers}
+    load_mw = case.load_mw[:, None] * [shapes.get(number, shape) for number in area.tolist()]
+    wind = draw_wind(case, area, numbers, more.wind, periods, more.seed)
+    if more.contingencies:
+        case, before_mw, raised = _secured(case, area, load_mw, wind, joined=bool(reactances))
+        remarks += [f"Emergency ratings, raised for switching schemes: {raised}."] * bool(raised)
+    else:
+        before_mw, _ = OptimalPowerFlow(case, wind.bus).solve(
+            load_mw[:, 0], wind.available_mw[:, 0]
+        )
+
     models = list(instance["thermal_generators"].values())
-    before_mw = _dispatch_mw(case, shape[0])
     thermal = {
         generator.name: _unit(generator, models, float(mw))
         for generator, mw in zip(case.generators, before_mw, strict=True)
     }
     bus = {generator.name: generator.bus for generator in case.generators}
+    renewable: dict[str, Document] = {}
     # A negative load is generation that cannot be controlled.
-    renewable = {}
     for index in np.flatnonzero(case.load_mw < 0).tolist():
-        key, mw = f"infeed-b{case.numbers[index]}", (-case.load_mw[index] * shape).round(3).tolist()
+        key, mw = f"infeed-b{case.numbers[index]}", (-load_mw[index]).round(3).tolist()
         renewable[key], bus[key] = {"power_output_minimum": mw, "power_output_maximum": mw}, index
-    day = SystemDay(shape, np.full(periods, RESERVE_SHARE), thermal, renewable, bus)
-    remarks = _remarks(case, labels, area, reactances=bool(reactances))
-    return split(case, area, day, reactances=reactances), remarks
+    for index, mw in zip(wind.bus.tolist(), wind.available_mw.tolist(), strict=True):
+        key, none = f"wind-b{case.numbers[index]}", [0.0] * periods
+        renewable[key], bus[key] = {"power_output_minimum": none, "power_output_maximum": mw}, index
+    study = split(
+        case,
+        area,
+        SystemDay(shapes, np.full(periods, RESERVE_SHARE), thermal, renewable, bus),
+        reactances=reactances,
+        contingencies=more.contingencies,
+        share_equivalent=more.share_equivalent,
+    )
+    return study, remarks
+
+
+def _labels(file: str, case: Case, by: str | None, areas: int | None) -> Ints:
+    if by == "network":
+        if areas is None:
+            raise InputError("", "--by", "network needs --areas")
+        return np.ones(len(case.numbers), np.int64)
+    by = by or ("area" if np.ptp(case.labels["area"]) else "zone")
+    labels = case.labels[by]
+    if not (areas or np.ptp(labels)) or labels.min() < 0:
+        reason = f"needs at least two {by} numbers, none negative. Or give --by network and --areas"
+        raise InputError(file, "mpc.bus", reason)
+    return labels
+
+
+def _secured(
+    case: Case, area: Ints, load_mw: Floats, wind: WindFarms, *, joined: bool
+) -> tuple[Case, Floats, int]:
+    """Return the case with emergency ratings that a dispatch keeps in every period, that dispatch's
+    first outputs, and how many ratings had to be raised."""
+    owners = area[np.array([(line.start, line.end) for line in case.lines], int).reshape(-1, 2)]
+    outages = outage_factors(len(area), case.lines, owners, joined=joined)
+    power_flow = OptimalPowerFlow(case, wind.bus, outages)
+    hours = [power_flow.solve(*now) for now in zip(load_mw.T, wind.available_mw.T, strict=True)]
+    highest_mw = np.max([hour.after_loss_mw for hour in hours], axis=0).tolist()
+    raised = {
+        line.name: replace(line, emergency_limit_mw=RAISED_RATING * mw)
+        for line, mw in zip(case.lines, highest_mw, strict=True)
+        if mw > line.emergency_limit_mw + 10 * ROUNDING_MW
+    }
+    branches = [raised.get(branch.name, branch) for branch in case.branches]
+    return replace(case, branches=branches), hours[0].output_mw, len(raised)
 
 
 def _check_lines(file: str, case: Case, area: Ints) -> None:
@@ -77,7 +145,7 @@ def _check_lines(file: str, case: Case, area: Ints) -> None:
 def _remarks(case: Case, labels: Ints, area: Ints, *, reactances: bool) -> list[str]:
     shifters = [b for b in case.branches if b.shift_degrees and area[b.start] != NO_AREA]
     links = [b for b in case.branches if not b.reactance and area[b.start] == area[b.end]]
-    strays = np.isin(labels, area) & (area != labels) & (area != NO_AREA)
+    strays = np.isin(labels, area) & np.isin(area, labels) & (area != labels)
     counts = {
         "Buses on islands, left out with their load and generators": (area == NO_AREA).sum(),
         "Buses that are cut off from the rest of their area, given to a neighbour": strays.sum(),
@@ -121,31 +189,3 @@ def _unit(generator: Generator, models: list[Document], before_mw: float) -> Doc
         "startup": [{"lag": down, "cost": float(startup_cost)}],
         "piecewise_production": [{"mw": mw, "cost": cost} for mw, cost in points],
     }
-
-
-def _dispatch_mw(case: Case, load_share: float) -> Floats:
-    """A DC optimal power flow without minimum outputs, from which the first period can follow."""
-    buses, units, branches = len(case.numbers), case.generators, case.branches
-    ends = incidence(buses, [(branch.start, branch.end) for branch in branches])
-    reactances = np.array([branch.reactance or 0 for branch in branches])
-    places = [unit.bus for unit in units], np.arange(len(units))
-    supply, spare = csr_array((np.ones(len(units)), places), (buses, len(units))), eye_array(buses)
-    drops = diags_array(reactances).tocsr()[reactances != 0], -ends[reactances != 0]
-    # The variables are outputs, shortages, surpluses, flows and angles.
-    blocks = [[supply, spare, -spare, -ends.T, None], [None, None, None, *drops]]
-    rows: Any = block_array(blocks)  # the types published for linprog lack sparse matrices
-    prices = np.array([unit.cost[-1] / unit.output_mw[-1] for unit in units])
-    dearest = np.full(2 * buses, IMBALANCE_PRICE * np.abs(prices).max(initial=1))
-    bounds = [(0.0, float(unit.output_mw[-1])) for unit in units] + [(0, np.inf)] * (2 * buses)
-    bounds += [(-b.reverse_limit_mw, b.limit_mw) for b in branches]
-    # Without a reference in each island, rounding can make the angles look unbounded.
-    island = connected_components(drops[1].T @ drops[1])[1]
-    references = set(np.unique(island, return_index=True)[1].tolist())
-    bounds += [(0, 0) if bus in references else (-np.inf, np.inf) for bus in range(buses)]
-    costs = np.concatenate([prices, dearest, np.zeros(len(branches) + buses)])
-    shifts = np.radians([branch.shift_degrees for branch in branches if branch.reactance])
-    levels = np.concatenate([load_share * case.load_mw, -(case.base_mva or 0) * shifts])
-    found = linprog(costs, A_eq=rows.tocsr(), b_eq=levels, bounds=bounds, method="highs-ipm")
-    if found.x is None:
-        raise InputError("", "CASE", f"has no DC power flow: {found.message}")
-    return np.asarray(found.x[: len(units)])

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from scipy.cluster.hierarchy import DisjointSet
 
-from tieline.common.arrays import Bools, Floats, Ints
+from tieline.common.arrays import Floats, Ints
 from tieline.generate.files import Document, GeneratedStudy
 from tieline.generate.public.case import Branch, Case
 from tieline.generate.public.partition import NO_AREA
@@ -23,7 +23,7 @@ _MUST_CHOOSE = (
 class SystemDay:
     """What happens on a network. Generators are pglib-uc's documents, by name."""
 
-    load_shape: Floats  # [period]: every bus's load, as a share of that in the case
+    load_shapes: dict[int, Floats]  # by area, [period]: a bus's load, over that in the case
     reserve_share: Floats  # [period]: of each area's demand
     thermal: dict[str, Document]
     renewable: dict[str, Document]
@@ -32,7 +32,15 @@ class SystemDay:
     period_minutes: int = 60
 
 
-def split(case: Case, area: Ints, day: SystemDay, *, reactances: bool | None) -> GeneratedStudy:
+def split(
+    case: Case,
+    area: Ints,
+    day: SystemDay,
+    *,
+    reactances: bool | None,
+    contingencies: bool = False,
+    share_equivalent: bool = False,
+) -> GeneratedStudy:
     """Branches between areas become ties. An HVDC link inside one area is left out.
 
     `reactances` may be None only if it makes no difference to the flows.
@@ -46,16 +54,31 @@ def split(case: Case, area: Ints, day: SystemDay, *, reactances: bool | None) ->
     if reactances is None and _has_loop(area, ties):
         raise InputError("", "--reactances", _MUST_CHOOSE)
     reactances = bool(reactances)
-    grid = {
-        "periods": len(day.load_shape),
+    grid: Document = {
+        "periods": len(day.reserve_share),
         "period_minutes": day.period_minutes,
         "areas": [_name(label) for label in labels],
         "ties": {tie.name: _tie(tie, area, reactances=reactances) for tie in ties},
         **(_base(case) if reactances else {}),
     }
     consent = {"share_market_flows": True} if reactances else {}
-    areas = {_name(label): _area(case, area == label, ties, day) | consent for label in labels}
+    if reactances and (contingencies or share_equivalent):
+        consent["share_equivalent"] = True
+    areas = {_name(label): _area(case, area, label, ties, day) | consent for label in labels}
+    if contingencies:
+        _add_contingencies(case, grid, areas)
     return GeneratedStudy(grid, areas, {}, {})
+
+
+def _add_contingencies(case: Case, grid: Document, areas: dict[str, Document]) -> None:
+    ratings_mw = {line.name: round(line.emergency_limit_mw, 3) for line in case.lines}
+    networks = [area["network"] for area in areas.values()]
+    for branches in (grid["ties"], *(network["lines"] for network in networks)):
+        for name, branch in branches.items():
+            if "reactance" in branch:
+                branch["emergency_limit_mw"] = ratings_mw[name]
+    for network in networks:
+        network["contingencies"] = "all"
 
 
 def _has_loop(area: Ints, ties: list[Branch]) -> bool:
@@ -88,7 +111,9 @@ def _base(case: Case) -> Document:
     return {"base_mva": case.base_mva} if case.base_mva else {}
 
 
-def _area(case: Case, is_own: Bools, ties: list[Branch], day: SystemDay) -> Document:
+def _area(case: Case, area: Ints, number: int, ties: list[Branch], day: SystemDay) -> Document:
+    is_own = area == number
+
     def own(generators: dict[str, Any]) -> dict[str, Any]:
         return {name: each for name, each in generators.items() if is_own[day.bus[name]]}
 
@@ -98,7 +123,7 @@ def _area(case: Case, is_own: Bools, ties: list[Branch], day: SystemDay) -> Docu
     thermal, renewable, buses = own(day.thermal), own(day.renewable), np.flatnonzero(is_own)
     storage, load_mw = own(day.storage), case.load_mw[buses].clip(min=0)
     shares = load_mw / load_mw.sum() if load_mw.any() else np.full(len(buses), 1 / len(buses))
-    demand_mw = load_mw.sum() * day.load_shape
+    demand_mw = load_mw.sum() * day.load_shapes[number]
     range_mw = sum(u["power_output_maximum"] - u["power_output_minimum"] for u in thermal.values())
     lines = {
         b.name: {"from": label(b.start), "to": label(b.end)}
