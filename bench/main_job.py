@@ -24,7 +24,7 @@ import psutil
 
 GENERATE_OPTIONS = (
     *("areas", "generators", "ties", "periods", "period-minutes"),
-    *("seed", "fleet", "networks", "buses", "day", "updates"),
+    *("seed", "fleet", "networks", "buses", "day", "updates", "hydro-areas"),
 )
 GENERATE_FLAGS = ("storage", "contingencies", "losses", "flow-based")
 UP_OPTIONS = ("replicas", "workers", "solver", "improve-for", "bids-only", "twin")

@@ -19,6 +19,7 @@ CASES: dict[str, dict[str, Any]] = {
     "large-networks": {"periods": 48, "networks": "all", "buses": 1000},
     "continent": _CONTINENT,
     "continent-real": _CONTINENT | _FEATURES,
+    "continent-hydro": _CONTINENT | _FEATURES | {"hydro_areas": 6},
     "continent-slow": _CONTINENT | {"solve_floor": [f"{area}=40" for area in _SLOW_AREAS]},
     "continent-twins": _CONTINENT | {"solve_floor": ["40"], "bids_only": "all", "twin": "all"},
 }

@@ -36,6 +36,7 @@ def files(folder: Path) -> dict[Path, bytes]:
         {"contingencies": True, "buses": 30},
         {"contingencies": True, "reactances": True, "areas": 5},
         {"storage": True, "losses": True, "flow_based": True, "period_minutes": 15},
+        {"hydro_areas": 2, "generators": (30, 40), "storage": True, "contingencies": True},
         {"reactances": True, "buses": 600, "periods": 4},
     ],
     ids=str,
@@ -66,6 +67,16 @@ def test_a_dated_study_has_its_start_in_every_file_with_series(tmp_path: Path) -
         }
     with pytest.raises(InputError, match="--start: must be a midnight"):
         Settings(start=start.replace(hour=12))
+
+
+def test_a_hydro_areas_stores_could_meet_its_peak_and_the_others_are_as_before(tmp_path: Path):
+    before = generate(tmp_path, SMALL).areas
+    after = generate(tmp_path, replace(SMALL, hydro_areas=1)).areas
+    [hydro] = [area for name, area in after.items() if "storage" in area]
+    assert (len(hydro["thermal_generators"]), len(hydro["storage"])) == (40, 80)
+    assert sum(store["discharge_mw"] for store in hydro["storage"].values()) > max(hydro["demand"])
+    units = "thermal_generators"
+    assert sum(after[name][units] == before[name][units] for name in before) == 2
 
 
 def test_the_seed_decides_everything(tmp_path: Path) -> None:
@@ -123,6 +134,7 @@ def test_trade_pays_and_every_scenario_costs(tmp_path: Path) -> None:
         {"areas": 0},
         {"generators": (5, 4)},
         {"ties": -1},
+        {"hydro_areas": 13},
         {"periods": 0},
         {"seed": -1},
         {"period_minutes": 1e-9},

@@ -83,6 +83,10 @@ def generate(
     storage: Annotated[
         bool, Option("--storage", help="Give each area pumped stores, batteries and reservoirs.")
     ] = False,
+    hydro_areas: Annotated[
+        int,
+        Option(help="Give this many areas 40 units, and 80 stores whose power exceeds their peak."),
+    ] = 0,
     contingencies: Annotated[
         bool, Option("--contingencies", help="Have each network survive the loss of any one line.")
     ] = False,
@@ -131,6 +135,7 @@ def generate(
         share_offers=share_offers,
         start=options.time("--start", start) if start else None,
         storage=storage,
+        hydro_areas=hydro_areas,
         contingencies=contingencies,
         losses=losses,
         flow_based=flow_based,

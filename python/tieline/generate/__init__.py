@@ -30,6 +30,7 @@ because the others might make them infeasible.
 Other options draw from these ranges:
 
 - `--storage`: three to eight stores in each area, with 5 to 15% of its peak.
+- `--hydro-areas`: 40 units and 80 lakes, ponds and pumped plants, with 115% of the area's peak.
 - `--losses`: 0.5 to 2% on AC ties without a reactance, and 2 to 4% on HVDC links.
 - `--contingencies`: emergency limits of 125%, or what the known schedule needs.
 - `--reactances`: ties and lines large enough for that schedule's loop flows.

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from tieline.common.arrays import Floats
+from tieline.generate import hydro
 from tieline.generate.fleet import draw_fleet
 from tieline.generate.settings import Settings
 from tieline.generate.stores import StoreDraft
@@ -56,6 +57,7 @@ class AreaDraft:
     unserved_mw: Floats | float = 0  # demand beyond what the witness serves
     shortage_prices: dict[str, float] = field(default_factory=dict)  # by their keys in the file
     stores: dict[str, StoreDraft] = field(default_factory=dict)
+    is_hydro: bool = False
 
 
 @dataclass
@@ -81,12 +83,15 @@ def draft_study(settings: Settings, drafter: AreaDrafter | None = None) -> Draft
     # Spread evenly, so that even two areas have a reason to trade.
     fuel_prices = random.permutation(np.geomspace(*FUEL_PRICES, settings.areas))
     ranks = random.permutation(settings.areas)
+    wet = settings.random("hydro areas").permutation(settings.areas)[: settings.hydro_areas]
+    sizes[wet] = hydro.THERMAL_UNITS
 
     areas = {}
     for name, size, price, rank in zip(_names(settings), sizes, fuel_prices, ranks, strict=True):
         own = settings.random(f"area {name}")
         units = draw_fleet(settings, own, int(size), float(price))
         areas[name] = (drafter or draft_area)(settings, own, units)
+        areas[name].is_hydro = len(areas) - 1 in wet
         if rank < settings.networked_areas:
             areas[name].buses = settings.buses or min(max(int(size) // 15, 4), 40)
     return Draft(settings, areas, draw_ties(settings, peaks_mw(areas)))

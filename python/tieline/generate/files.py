@@ -11,6 +11,7 @@ from tieline.common.arrays import Floats
 from tieline.generate.draft import BASE, COLD_SNAP, WIND_FORECAST, Draft, peaks_mw
 from tieline.generate.flow_based import draw_domain
 from tieline.generate.folder import write_study
+from tieline.generate.hydro import draw_hydro
 from tieline.generate.loop_flows import (
     admit,
     draw_reactances,
@@ -126,11 +127,15 @@ def finish(draft: Draft) -> GeneratedStudy:
 
 def _equip(draft: Draft) -> None:
     """Add the stores and the ties' losses that the settings ask for."""
-    if draft.settings.storage:
-        for name, peak_mw in peaks_mw(draft.areas).items():
-            draft.areas[name].stores = draw_stores(draft.settings, name, peak_mw, draft.store_use)
     if draft.settings.losses:
         draw_losses(draft.settings, draft.ties)
+    for name, peak_mw in peaks_mw(draft.areas).items():
+        area = draft.areas[name]
+        if area.is_hydro:
+            demand_mw = max(_weather(draft, name, BASE)["demand"])
+            area.stores = draw_hydro(draft.settings, name, demand_mw, area.units)
+        elif draft.settings.storage:
+            area.stores = draw_stores(draft.settings, name, peak_mw, draft.store_use)
 
 
 def _obey_loop_law(

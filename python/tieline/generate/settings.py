@@ -70,6 +70,7 @@ class Settings:
     share_offers: bool = False  # whether the areas consent to sending their supply curves
     start: datetime | None = None  # when period 0 begins, for the grid and every area
     storage: bool = False
+    hydro_areas: int = 0  # how many areas have few units, and stores that could meet their peak
     contingencies: bool = False  # whether each network must survive the loss of any line
     losses: bool = False  # on the ties that have no reactance
     flow_based: bool = False
@@ -99,6 +100,12 @@ class Settings:
                 "--contingencies",
                 not self.contingencies or self.networked_areas > 0,
                 "needs an area with a network: give --networks all",
+            ),
+            ("--hydro-areas", 0 <= self.hydro_areas <= self.areas, "must be 0 to --areas"),
+            (
+                "--hydro-areas",
+                not self.hydro_areas or self.day not in (Day.SHORTAGE, Day.PRICED_SHORTAGE),
+                f"must be 0 with --day {self.day}, as their stores would end the shortage",
             ),
             ("--buses", self.buses is None or self.buses >= 2, "must be at least 2"),
             ("--money-scale", 0 < self.money_scale <= 1e6, "must be above 0 and at most 1e6"),
