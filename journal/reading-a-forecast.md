@@ -78,3 +78,13 @@ So the rule stayed, and its lists became shapes. A word that ends a zone's name 
 `--zone`. The whole database would have rejected `North`, `West`, `Easter` and `Christmas`. A unit is any prefix before `W`, `V` or `J`, and the series' own unit
 excuses nothing after `of`. The price is that `Central forecast` needs a zone in its header. A title in another language is still skipped (W1020).
 The reader still has 1,108 lines.
+
+## Titles at last: only known words are skipped (W1020)
+
+A list of dangerous words fails silently, and a list of harmless ones fails with a question. So the lists were turned round, as for the time's header.
+Each word is plain, or is known to bear on one fact (the zone, the unit or the rows' beginnings), or is unknown and may bear on all three. The header has to state those facts.
+What had stood against this was a company's name. `--ignore-titles` now lets the operator say that the lines change nothing, without editing the file.
+To skip no title at all would need no vocabulary, but would reject `Load forecast` in every script that works today.
+
+Three patterns that looked for sentences went. A time of issue had been any word in `-ed` before a clock time, with whatever followed it, so `Shifted 01:00` was skipped. It now has a list of verbs.
+Four of the tests' harmless titles now need the header or the option, such as `région Est` and `at 50% confidence`. Plain words could still be made to say something, as `Values are for the next day` does.

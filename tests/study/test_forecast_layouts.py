@@ -210,6 +210,7 @@ def test_a_title_that_speaks_of_times_needs_the_zone_in_the_header(title):
         "Load (MVA)",
         "Load in GJ",
         "in tens of MW",
+        "Load / 1000",
     ],
 )
 def test_a_title_that_speaks_of_units_needs_the_unit_in_the_header(title):
@@ -237,8 +238,10 @@ def test_a_title_that_speaks_of_ends_needs_a_header_that_speaks_of_starts(title)
         "Load at 380 kV",
         "Time zone: America/New_York",
         "Times are in EDT. Unit: MW",
-        "Unit commitment with a farm of 100 MW, at 50% confidence",
-        "Prévision de consommation, région Est",
+        "Unit commitment with a farm of 120 MW",
+        "Prévision de consommation",
+        "North report, 10 July 2030",
+        "# Source: demand model v2.1",
         "Weekend of the week ending 21 July",
         "```csv",
         "Export time: 2030-07-14 08:00",
@@ -255,17 +258,36 @@ def test_a_zones_short_name_is_held_against_the_zone_given():
     assert hours_set(text.format("Paris"), "2030-07-15") == {7: 1}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="known issue W1020: A forecast's title that gives its zone or unit in words that "
-    "Tieline does not know is skipped as harmless. State both in the header, as in "
-    "`time (UTC),demand [MW]`.",
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Horário de Brasília",
+        "負荷 (万キロワット)",
+        "Fim do período",
+        "Мощность, ГВт",
+        "Load (\N{PER MILLE SIGN})",
+        "Shifted 01:00",
+        "Exported 2030-07-14 08:00 kilowatt-timer",
+        "Forecast by Acme",
+    ],
 )
-@pytest.mark.parametrize("title", ["Horário de Brasília", "負荷 (万キロワット)"])
-def test_a_title_in_unknown_words_is_not_taken_for_a_harmless_one(title):
-    with pytest.raises(InputError, match="line 1"):
-        july(title)
+def test_a_title_in_unknown_words_is_skipped_only_once_the_facts_are_stated(title):
+    for header in (
+        "time,demand",
+        "time (UTC-4),demand [MW]",
+        "start,demand [MW]",
+        "start (UTC-4),demand",
+    ):
+        with pytest.raises(InputError, match=r"line 1.*--ignore-titles"):
+            july(title, header)
+    assert july(title, "start (UTC-4),demand [MW]") == {13: 1}
+    text = f"{title}\ntime,demand\n2030-07-15 09:00,1"
+    assert hours_set(text, "2030-07-15", zone=NEW_YORK, ignore_titles=True) == {13: 1}
+
+
+def test_rows_with_offsets_and_ends_state_their_own_times():
+    text = "Fim do período\ntime,demand [MW]\n2030-01-31T14:00Z/2030-01-31T15:00Z,1"
+    assert hours_set(text) == {14: 1}
 
 
 @pytest.mark.parametrize("zone", [BERLIN, None])

@@ -61,6 +61,10 @@ def revise(
             help="Whether its numbered hours or periods count from 0 or 1, if that is in doubt.",
         ),
     ] = None,
+    ignore_titles: Annotated[
+        bool,
+        Option("--ignore-titles", help="No line above or below its table changes what it means."),
+    ] = False,
     as_json: options.Json = False,
 ) -> None:
     """Load a new forecast or a scenario for your area, for the runs that start next."""
@@ -80,11 +84,12 @@ def revise(
 
     file = read_area_source(path, is_patch=patch or bool(scenario))
     notation = Notation(
-        options.zone(zone) if zone else None, dates, decimal, row_minutes, count_from
+        options.zone(zone) if zone else None, dates, decimal, row_minutes, count_from, ignore_titles
     )
     if notation != Notation() and not is_forecast(file):
         raise BadRequestError(
-            "--zone, --dates, --decimal, --row-minutes and --count-from: are for a CSV file"
+            "--zone, --dates, --decimal, --row-minutes, --count-from and --ignore-titles: "
+            "are for a CSV file"
         )
     with ReviewingGateway(access.endpoint(area), file.name, replace=replace) as gateway:
         if is_forecast(file):

@@ -31,6 +31,7 @@ class Notation(NamedTuple):
     decimal: Decimal | None = None
     row_minutes: float | None = None
     count_from: int | None = None
+    ignore_titles: bool = False  # No line around the table changes what it means.
 
 
 class Sheet(NamedTuple):
@@ -72,27 +73,27 @@ def read_sheet(text: str, notation: Notation, names: Names, period: timedelta) -
         has_words = any(map(str.isalpha, cell)) and not parts_of(cell)
         if has_words and at.line < last and at not in moments:
             raise fault(times, at, "is not a time: remove it, or put it in the header")
-    around = table.titles | {line: row for line, row in table.rows.items() if line > last}
-    notes = {line: " ".join(" ".join(row).split()) for line, row in around.items()}
-    titles.check_units(notes, {name: paths[name] for name in paths if not names.unit_of(name)})
-    titles.check_ends({} if re.search("start|begin", time_name, re.I) else notes)
     numbers = read_numbers(cells, notation.decimal)
+    bare = {name: paths[name] for name in paths if not names.unit_of(name)}
     if time_name.lower() != _PERIOD or any(map(parts_of, moments.values())):
         given = [[at for at in moments if Cell(at.line, name) in cells] for name in columns]
-        return Sheet(paths, _spans(moments, given, notes, notation, period), numbers)
-    for place, cell in moments.items():
-        if not cell.isdecimal() or len(cell) > 9:
-            raise fault(moments, place, "is not a period's number")
-    return Sheet(paths, {place: int(cell) for place, cell in moments.items()}, numbers)
+        spans, unstated = _spans(moments, given, notation, period)
+        sheet = Sheet(paths, spans, numbers)
+    else:
+        for place, cell in moments.items():
+            if not cell.isdecimal() or len(cell) > 9:
+                raise fault(moments, place, "is not a period's number")
+        sheet = Sheet(paths, {place: int(cell) for place, cell in moments.items()}, numbers)
+        unstated = titles.Unstated({}, None, [], start=False)
+    if not notation.ignore_titles:
+        around = table.titles | {line: row for line, row in table.rows.items() if line > last}
+        titles.check_are_harmless(around, unstated._replace(columns=bare), names)
+    return sheet
 
 
 def _spans(
-    cells: dict[Cell, str],
-    series: list[list[Cell]],
-    notes: dict[int, str],
-    notation: Notation,
-    period: timedelta,
-) -> dict[Cell, Span]:
+    cells: dict[Cell, str], series: list[list[Cell]], notation: Notation, period: timedelta
+) -> tuple[dict[Cell, Span], titles.Unstated]:
     found = {at: re.fullmatch(r"(.+) (\d{1,4})", cell) for at, cell in cells.items()}
     dated = {at: row for at, row in found.items() if row and parts_of(row[1]) == {"date"}}
     name, is_numbered = next(iter(cells)).column, bool(dated)
@@ -116,8 +117,9 @@ def _spans(
         if objection := header.objection(span.begins, written[at].begins.tzinfo, notation.zone):
             raise fault(cells, at, objection)
     local = [span.begins for at, span in spans.items() if not written[at].begins.tzinfo]
-    titles.check_zone(notes, zone, [] if header.zone(None) else local)
-    return spans
+    has_ends = all(row.ends for row in written.values())
+    says_start = has_ends or header.name != name or re.search("start|begin", name, re.I)
+    return spans, titles.Unstated({}, zone, [] if header.zone(None) else local, not says_start)
 
 
 def _is_remark(column: str, names: Names) -> bool:
