@@ -167,6 +167,17 @@ def test_an_area_is_held_from_the_page_and_both_pages_say_so(room: Room, page: P
     expect(region(page, "Units")).to_be_visible()
 
 
+def test_no_run_is_offered_before_the_latest_version_is_known(room: Room, page: Page) -> None:
+    room.run().json()
+    page.route("**/GetDetail", lambda route: route.abort())
+    page.goto(room.links()[0])
+    expect(region(page, "Runs")).to_be_visible()
+    expect(page.get_by_role("button", name="Start a run…")).to_have_count(0)
+    page.unroute("**/GetDetail")
+    press(page, "Start a run…")
+    assert page.get_by_label("First period to plan").locator("option").count() > 1
+
+
 def test_a_login_that_cannot_act_is_offered_no_action(room: Room, page: Page) -> None:
     for link in (room.link("--read-only"), room.links(NORTH)[0]):
         page.goto("about:blank")

@@ -8,7 +8,8 @@ import { sentence } from "./words.js";
 const UNKNOWN =
   "The coordinator did not answer, so this may or may not have been done. It is safe to try again.";
 
-export const mayAct = () => Boolean(state.holder?.mayAct);
+/** An action is described from the latest version, so none is offered until that has been read. */
+export const mayAct = () => Boolean(state.holder?.mayAct && state.overview);
 
 export const dialog = () =>
   html`<dialog aria-label=${state.dialog?.title ?? nothing} @close=${closed}>
