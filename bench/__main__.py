@@ -15,6 +15,7 @@ COMMANDS = {
     "rehearse": ("rehearse", "one run of the method alone, on a simulated clock"),
     "main-job": ("main_job", "one cold run on a fresh cluster, and intraday runs after it"),
     "targets": ("targets", "the main job at each size that has a target, over many seeds"),
+    "timeline": ("timeline", "where the time of a run goes, by phase and by area"),
     "load": ("load.command", "runs beside what-ifs, a flood of calls or open pages"),
     "failover": ("failover", "what the death of a node costs a run"),
     "upgrade": ("upgrade", "the upgrade of a cluster that has a day of versions"),

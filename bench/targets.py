@@ -40,7 +40,7 @@ def main(arguments: argparse.Namespace) -> int:
     if not arguments.json:
         print(f"{'':<16}", *(f"{name:>9}" for name in COLUMNS))
     for seed in range(int(arguments.seed), int(arguments.seed) + arguments.count):
-        job = _job(arguments, seed)
+        job = job_for(arguments, seed)
         with main_job.workspace(arguments.keep and arguments.keep / str(seed)) as folder:
             study = main_job.study_of(job, folder)
             if job.intraday == [NEW_FORECAST] and not job.study:
@@ -64,7 +64,7 @@ def main(arguments: argparse.Namespace) -> int:
     return status
 
 
-def _job(arguments: argparse.Namespace, seed: int) -> argparse.Namespace:
+def job_for(arguments: argparse.Namespace, seed: int) -> argparse.Namespace:
     """The options of one main job. Those that were given replace the case's."""
     case = CASES[arguments.case] | {"day": DAYS[seed % len(DAYS)]}
     chosen = {name: value for name, value in vars(arguments).items() if value or name not in case}
