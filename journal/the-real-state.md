@@ -71,11 +71,17 @@ period 16. It had rested for 7 periods and was given 6. Facts are followed with 
 on its return the outage is more than a horizon old. To count it without limits would be wrong whenever the outage ends within the kept
 periods. To keep its last limits would burden every unit, since an outage may be reported after the unit has gone. So the account of a
 unit that a run lacks is *pending*: rolls keep its planned states, and on its return its facts count as far back as those reach. A unit
-may never return, so this ends after 1,000 periods. Its rest is by then about that long either way. For PyPSA the fault is open: a
-generator's planned states are in the plan's series, which reach only a horizon back.
+may never return, so this ends after 1,000 periods. Its rest is by then about that long either way.
+
+A PyPSA generator's planned states are in the plan's series, which reach only a horizon back, and its account was dropped with it. The account now stays pending too, and
+*remembers* those states with the period at which they end. A roll only moves that period, since it cannot read the adapter's counters. To lengthen the series would have
+burdened every generator. To take the unit to have run for long before them would be wrong for one that had just started.
 
 The fault check *carried* found W960. An account had only its latest reading, and relied on the gateway's last four for a run that went
 back behind it. A unit that had been off for 2 periods then began as off for 158. The account now keeps the superseded readings, with
 their outages, back to the last one at or before period 0. A store's account already did. To keep more at the gateway would only move the
-limit. The price is about 130 bytes for each measurement within the horizon, until a roll passes it. A measurement that only replaced
-periods had counted is still known to the gateway alone, so it counts again only if it is among the last four.
+limit. The price is about 130 bytes for each measurement within the horizon, until a roll passes it.
+
+That left W961, which was found by reading: a measurement that only replaced periods had counted was known to the gateway alone, and so was lost behind its last four.
+A test then showed it in both formats, and for a unit that the run in between lacked. The account keeps those as `replaced`, as a store's did, and takes in their corrections
+and withdrawals. One that no run has counted is not kept, since a `null` may withdraw it and the gateway forget that, all between two runs.

@@ -190,18 +190,9 @@ def test_a_unit_that_was_left_out_has_rested_on_after_a_short_outage(hours):
         assert coal_mw(plan)[:4] == [0, 0, 100, 200]
 
 
-W1073 = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue W1073: If a PyPSA generator was on outage in kept periods and the next "
-    "runs leave it out for a whole horizon, its rest counts only from when it was left out, so it "
-    "may start too late. Measure it, with its `since`, when it returns.",
-)
-
-
 @pytest.mark.parametrize(
     ("is_left_out", "measured"),
-    [(False, []), (True, [unit(16, 0, 10)]), pytest.param(True, [], marks=W1073)],
+    [(False, []), (True, [unit(16, 0, 10)]), (True, [])],
     ids=["in the file", "left out and measured", "left out"],
 )
 def test_a_pypsa_generator_has_rested_since_its_outage_began(is_left_out, measured):
@@ -214,6 +205,60 @@ def test_a_pypsa_generator_has_rested_since_its_outage_began(is_left_out, measur
     plan = by_built_in_solver(given, 50)
     file = write({"units": {"coal": measured}}, slow)
     assert coal_mw(by_built_in_solver(inputs(file, plan, 0, 16, 500), 50))[:2] == [100, 200]
+
+
+@pytest.mark.parametrize("runs", [[(0, 8)], [(6, 0), (3, 7), (1, 7), (5, 14), (0, 22)]])
+@pytest.mark.parametrize("was_counted", [False, True])
+@pytest.mark.parametrize(("until", "stops"), [(5, 4), (2, None)], ids=["too late", "restarted"])
+def test_a_pypsa_generator_that_was_left_out_rests_from_its_last_stop(
+    runs, was_counted, until, stops
+):
+    """After an hour's outage it rests for three, so it restarts only after the earlier one."""
+    out = {"from": time(until - 1), "until": time(until), "x-actual_from": time(until - 1)}
+    file, plan = pypsa({}, {"coal": [out]}), at_full_output(pypsa)
+    if was_counted:
+        plan = by_built_in_solver(inputs(file, plan, 6, 0, 500), 50)
+    for first, hour in runs:
+        plan = by_built_in_solver(inputs(file | {"generators": {}}, plan, first, hour, 500), 50)
+    left, back = sum(runs[0]), runs[-1][1] + 8
+    # With a long rest, only a run that had counted the outage can have had it restart.
+    if was_counted and left == 8:
+        stops = left
+    elif stops is None:
+        stops = until - 1
+    slow = PYPSA_COAL | {"min_down_time": back + 2 - stops}
+    for _ in range(2):  # A second run from the same period finds the same.
+        given = inputs(file | {"generators": {"coal": slow}}, plan, 0, back, 500)
+        plan = by_built_in_solver(given, 50)
+        assert coal_mw(plan)[:4] == [0, 0, 100, 200]
+
+
+@pytest.mark.parametrize(("write", "solve"), ROUTES[:2])
+@pytest.mark.parametrize(("first", "hour"), [(2, 0), (0, 3)])
+@pytest.mark.parametrize("is_left_out", [False, True])
+def test_a_measurement_that_only_replaced_periods_had_counted_counts_again(
+    write, solve, first, hour, is_left_out
+):
+    """The unit stopped at 02:00 and rests for three hours. Its gateway has only the later four."""
+    later = {"units": {"coal": [unit(at, 0, at - 2) for at in (4, 5, 6, 7)]}}
+    file = write({"units": {"coal": [unit(2, 0, 0)]}}, {})
+    plan = solve(inputs(file, at_full_output(write), 2, 0, 500), 50)
+    plan = solve(inputs(file := write(later, {}), plan, 7, 0, 500), 50)
+    without = {key: {} for key in file.keys() & {"generators", "thermal_generators"}}
+    plan = solve(inputs(file | without if is_left_out else file, plan, 1, 0, 500), 50)
+    plan = solve(inputs(file, plan, first, hour, 500), 50)
+    assert coal_mw(plan)[first : 7 - hour] == [0, 0, 0, 100, 200][first + hour - 2 :]
+
+
+@pytest.mark.parametrize(
+    ("said", "right_mw"), [(unit(2, 0, 0, withdrawn=True), 400), (unit(2, 100, 9), 200)]
+)
+def test_such_a_measurement_can_still_be_withdrawn_or_corrected(said, right_mw):
+    plan = at_full_output(pglib_uc)
+    for first, measured in (2, [unit(2, 0, 0)]), (1, []), (1, [said]), (2, []):
+        given = inputs(pglib_uc({"units": {"coal": measured}}, {}), plan, first, 0, 500)
+        plan = by_built_in_solver(given, 50)
+    assert coal_mw(plan)[2] == right_mw
 
 
 def test_a_minimum_time_never_runs_from_before_the_switch():

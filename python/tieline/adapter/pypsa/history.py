@@ -190,17 +190,18 @@ class History:
         """As planned, at the ends of the last periods before the open ones."""
         item, held = f"generators/{name}", self.periods_on(name, generator)
         stated = _stated_periods_on(generator) if generator.committable else 1
+        states, least_mw = self.counted_states(name), float(generator.p_nom * generator.p_min_pu[0])
+        stated_mw = least_mw if generator.p_init is None else generator.p_init
+        if len(states) == self._length == self._planned:  # They began as the file says.
+            states.insert(0, _state(stated, stated_mw))
+        return states or [_state(held, self.latest.get(f"{item}/p", stated_mw))]
+
+    def counted_states(self, name: str) -> list[State]:
+        """Those that the plans' counters have, even if the file lacks the generator."""
+        item = f"generators/{name}"
         counts, mw = self._past(counter_name("periods_on", item)), self._past(f"{item}/p")
-        known = int(np.logical_and.accumulate(counts[::-1] != 0).sum())
-        rows = [*zip(counts[::-1][:known].tolist(), mw[::-1].tolist(), strict=False)][::-1]
-        if known == self._length and self._planned == known:  # They began as the file says.
-            rows.insert(0, (stated, generator.p_init))
-        rows = rows or [(held, self.latest.get(f"{item}/p", generator.p_init))]
-        least_mw = float(generator.p_nom * generator.p_min_pu[0])
-        return [
-            State(count > 0, int(abs(count)), (least_mw if mw is None else mw) * (count > 0))
-            for count, mw in rows
-        ]
+        begins = self._length - int(np.logical_and.accumulate(counts[::-1] != 0).sum())
+        return [*map(_state, counts[begins:].tolist(), mw[begins:].tolist())]
 
     def levels_mwh(self, series: str, store: StorageUnit | Store) -> Floats:
         """Likewise, since the file last lacked the store."""
@@ -349,6 +350,10 @@ def counter_name(kind: str, item: str) -> str:
 def _subject(constraint: GlobalConstraint) -> int:
     """A positive number for what it limits, since a later file may use its name for another."""
     return 1 + crc32(f"{constraint.type}/{constraint.carrier_attribute}".encode()) % 999_999
+
+
+def _state(periods_on: float, mw: float) -> State:
+    return State(periods_on > 0, int(abs(periods_on)), mw * (periods_on > 0))
 
 
 def _stated_periods_on(generator: Generator) -> int:

@@ -20,6 +20,7 @@ from tieline.adapter.pypsa.rules import Rules
 from tieline.adapter.pypsa.translation import PypsaTranslation
 from tieline.area.model.level_price import Miss
 from tieline.area.model.real_state import OwnStore, OwnUnit
+from tieline.area.model.unit_account import State
 from tieline.common.arrays import Floats
 from tieline.study.errors import FieldError
 
@@ -111,6 +112,9 @@ class PypsaSolver(Solver):
 
     def unit(self, name: str) -> OwnUnit | None:
         return own_unit(self._read, self._area, self._history, name)
+
+    def states_of_absent(self, name: str) -> list[State]:
+        return self._history.counted_states(name)
 
     def store(self, name: str) -> OwnStore | None:
         return own_store(self._read, self._area, self._history, name)

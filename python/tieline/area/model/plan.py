@@ -133,6 +133,8 @@ class UnitAccount(Model):
     reading: UnitReading | None = None  # the latest that has been counted
     # The older ones that a run may go back to, oldest first. A gateway may have dropped them.
     superseded: list[UnitReading] = Field(default_factory=list)
+    # Those that only replaced periods had counted. They count again once a run reaches them.
+    replaced: list[UnitReading] = Field(default_factory=list)
     # Each later kept period of an outage, with the first period whose plan follows from that.
     out: dict[_Period, int] = Field(default_factory=dict)
     # Each period whose plan began in another state than the period before had ended in.
@@ -141,6 +143,10 @@ class UnitAccount(Model):
     earlier: list[UnitState] = Field(default_factory=list)
     # The run lacked the unit, and so the limits with which its facts are counted.
     is_pending: bool = False
+    # An own solver's series reach only a horizon back. For a unit that it lacks, these are the
+    # planned states at the ends of the last periods before `remembered_until`.
+    remembered: list[UnitState] = Field(default_factory=list)
+    remembered_until: int = 0
 
 
 # A plan has these fields of `Initial` only if they are set, and as notes that readers may skip.

@@ -51,6 +51,7 @@ class HasPlant(Protocol):
     """An own solver whose units and stores can be measured."""
 
     def unit(self, name: str) -> OwnUnit | None: ...
+    def states_of_absent(self, name: str) -> list[State]: ...
     def store(self, name: str) -> OwnStore | None: ...
 
 
@@ -102,7 +103,7 @@ def _unit(
 ) -> unit_account.Unit:
     measured = events.placed(events.units.get(name), brief, record.day_began_after)
     # Facts count a horizon back, and as much further as the account has kept the unit's plans.
-    reach = max(brief.periods, len(record.units.get(name, UnitAccount()).earlier) - 1)
+    reach = max(brief.periods, -past.first - 1)
     kept = range(-reach * record.carried, brief.from_period)
     out = periods_out(events.outages.get(name, ()), events.file_start, brief, kept)
     recent = [each for each in measured if each.period >= -reach]
@@ -255,14 +256,21 @@ def with_own_plant(
     assert isinstance(plant, HasPlant)
     first, units, stores = brief.from_period, {}, {}
     for name in sorted({*events.units, *events.outages, *record.units}):
+        account = record.units.get(name, UnitAccount())
         if own := plant.unit(name):
-            past = Planned(first - len(own.states), own.states)
+            past = Planned.of_own(account, own.states, first)
             unit = _unit(name, events, brief, record, own.limits, past)
-            account = record.units.get(name, UnitAccount())
+            was_left_out = bool(account.remembered)
             if own.is_new and name not in record.units:
                 account = unit_account.opened(unit, is_first_run=not brief.base_version)
             if continued := unit_account.continued(account, unit, first):
                 units[name] = continued.model_copy(update={"earlier": []})
+                if was_left_out:  # Another run may have to count its facts again.
+                    units[name] = unit_account.remembering(units[name], past)
+        elif states := plant.states_of_absent(name):
+            # Its series go on from its kept plan, so even this run's opening is not counted.
+            pending = unit_account.left_out(account, first - 1)
+            units[name] = unit_account.remembering(pending, Planned.of_own(account, states, first))
     for name in sorted({*events.stores, *events.outages, *map(_store_of, record.accounts)}):
         if store := plant.store(name):
             known = record.accounts.get(store.series) or _opened(store.levels_mwh, first)

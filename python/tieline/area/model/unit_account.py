@@ -6,8 +6,9 @@ that leaves it. The plan records this as an opening, with the facts behind it, s
 once. journal/the-real-state.md has the reasons.
 """
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
+from operator import attrgetter
 from typing import NamedTuple, Self
 
 from tieline.area.model.gap_rules import Limits
@@ -21,6 +22,7 @@ _LONG_PERIODS = 1_000_000
 _OPENINGS_KEPT = 4
 # A unit may never return, and its account must not grow for ever: ten days of quarter hours.
 _PENDING_PERIODS = 1000
+_period = attrgetter("period")
 
 
 class State(NamedTuple):
@@ -65,6 +67,17 @@ class Planned:
             ends.append((State.of(opening) if opening else ends[-1]).then(*planned))
         return cls(first, ends)
 
+    @classmethod
+    def of_own(cls, account: UnitAccount, recent: list[State], until: int) -> Self:
+        """For an own solver, whose series have the `recent` ones. It was off between the two."""
+        first = account.remembered_until - len(account.remembered)
+        ends = [*map(State.of, account.remembered[: max(until - first, 0)])]
+        if not ends:
+            return cls(until - len(recent), recent)
+        for ago in range(until - first - len(ends), 0, -1):
+            ends.append(recent[-ago] if ago <= len(recent) else ends[-1].then(on=False))
+        return cls(first, ends)
+
     @property
     def known_from(self) -> int:
         """The first period whose status is known."""
@@ -104,7 +117,10 @@ def opened(unit: Unit, *, is_first_run: bool) -> UnitAccount:
 def continued(account: UnitAccount, unit: Unit, first: int) -> UnitAccount | None:
     """The account of a run that plans from period `first`, or None if there is nothing to say."""
     openings = {period: state for period, state in account.openings.items() if period < first}
-    reading, superseded = _readings(account, unit, first)
+    replaced = _as_last_stated(_replaced(account, lambda each: each.period > first), unit)
+    due = [r.model_copy(update={"counted_from": first}) for r in replaced if r.period <= first]
+    reading, superseded = _readings(account, due, unit, first)
+    replaced = replaced[len(due) :]
     out = dict.fromkeys(unit.out, first) | {t: at for t, at in account.out.items() if at <= first}
     since = reading.period if reading else unit.planned.known_from
     oldest = superseded[0].period if superseded else since
@@ -126,7 +142,7 @@ def continued(account: UnitAccount, unit: Unit, first: int) -> UnitAccount | Non
     openings = {
         t: openings[t] for t in sorted({0, *sorted(openings)[-_OPENINGS_KEPT:]} & {*openings})
     }
-    if not (reading or openings):
+    if not (reading or replaced or openings):
         return None
     # A later run may have to count these again.
     begins = min([begins, *(each.period for each in superseded)])
@@ -135,7 +151,12 @@ def continued(account: UnitAccount, unit: Unit, first: int) -> UnitAccount | Non
     )
     earlier = [unit.planned.after(period, 0).recorded() for period in known]
     return UnitAccount(
-        reading=reading, superseded=superseded, out=on_record, openings=openings, earlier=earlier
+        reading=reading,
+        superseded=superseded,
+        replaced=replaced,
+        out=on_record,
+        openings=openings,
+        earlier=earlier,
     )
 
 
@@ -146,6 +167,7 @@ def left_out(account: UnitAccount, first: int) -> UnitAccount:
     return UnitAccount(
         reading=reading if reading and reading.counted_from <= first else None,
         superseded=[each for each in account.superseded if each.period <= first],
+        replaced=_replaced(account, lambda each: each.counted_from > first),
         out={period: at for period, at in account.out.items() if at <= first},
         openings={period: state for period, state in account.openings.items() if period <= first},
         earlier=account.earlier,
@@ -153,8 +175,34 @@ def left_out(account: UnitAccount, first: int) -> UnitAccount:
     )
 
 
+def remembering(account: UnitAccount, planned: Planned) -> UnitAccount:
+    """With an own solver's states, unless the unit has been off for too long to care."""
+    ends = planned.ends[-_PENDING_PERIODS:]
+    states = [state.recorded() for state in ends] if any(state.on for state in ends) else []
+    until = planned.first + len(planned.ends)
+    return account.model_copy(update={"remembered": states, "remembered_until": until})
+
+
+def _replaced(account: UnitAccount, is_lost: Callable[[UnitReading], bool]) -> list[UnitReading]:
+    """Oldest first. A gateway may have dropped them, and a scenario's end with its periods."""
+    counted = [*account.superseded, *filter(None, [account.reading])]
+    lost = [each for each in counted if is_lost(each) and not each.of_scenario]
+    by_period = {each.period: each for each in (*account.replaced, *lost)}
+    return [by_period[period] for period in sorted(by_period)]
+
+
+def _as_last_stated(readings: list[UnitReading], unit: Unit) -> list[UnitReading]:
+    """Corrected or withdrawn, as far as the gateway still has their periods."""
+    stated = {m.period: m for m in unit.measured if not m.of_scenario}
+    return [
+        each.model_copy(update={"state": _as_measured(said, unit)}) if said else each
+        for each in readings
+        if not ((said := stated.get(each.period)) and said.withdrawn)
+    ]
+
+
 def _readings(
-    account: UnitAccount, unit: Unit, first: int
+    account: UnitAccount, due: list[UnitReading], unit: Unit, first: int
 ) -> tuple[UnitReading | None, list[UnitReading]]:
     """The one that counts, and the older ones that a later run may go back to."""
     withdrawn = [(m.period, _as_measured(m, unit)) for m in unit.measured if m.withdrawn]
@@ -164,14 +212,14 @@ def _readings(
         return not is_replaced and (each.period, each.state) not in withdrawn
 
     reading = _due(account.reading, unit, first)
-    older = [each for each in account.superseded if holds(each)]
+    older = sorted([*filter(holds, account.superseded), *due], key=_period)
     if older and not (reading and reading.period >= older[-1].period):
         reading = older[-1]
         # Only the opening of period 0 is sure to be on record still.
         if reading.counted_from > (first if reading.of_scenario else 0):
             reading = reading.model_copy(update={"counted_from": first})
     if account.reading and holds(account.reading):
-        older.append(account.reading)
+        older = sorted([*older, account.reading], key=_period)
     if not reading:
         return None, []
     # No run goes back behind period 0.
@@ -284,6 +332,9 @@ def later(account: UnitAccount, shift: int, earlier: list[State], periods: int) 
     planned states at the ends of the periods that drop out."""
     if account.is_pending and any(state.on for state in earlier[-_PENDING_PERIODS:]):
         periods = max(periods, min(len(earlier) - 1, _PENDING_PERIODS))
+    remembered, until = account.remembered * account.is_pending, account.remembered_until - shift
+    if remembered:
+        periods = max(periods, len(remembered) - until - 1)
 
     def moved(reading: UnitReading | None) -> UnitReading | None:
         if not reading or reading.period < shift - periods:
@@ -294,8 +345,11 @@ def later(account: UnitAccount, shift: int, earlier: list[State], periods: int) 
     return UnitAccount.model_construct(
         reading=moved(account.reading),
         superseded=[*filter(None, map(moved, account.superseded))],
+        replaced=[*filter(None, map(moved, account.replaced))],
         out={t - shift: at - shift for t, at in account.out.items() if t >= shift - periods},
         openings={t - shift: x for t, x in account.openings.items() if t >= shift - periods},
         earlier=[state.recorded() for state in earlier[-periods - 1 :]],
         is_pending=account.is_pending,
+        remembered=remembered,
+        remembered_until=until if remembered else 0,
     )
