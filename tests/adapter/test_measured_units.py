@@ -244,7 +244,7 @@ def test_a_measurement_that_only_replaced_periods_had_counted_counts_again(
     file = write({"units": {"coal": [unit(2, 0, 0)]}}, {})
     plan = solve(inputs(file, at_full_output(write), 2, 0, 500), 50)
     plan = solve(inputs(file := write(later, {}), plan, 7, 0, 500), 50)
-    without = {key: {} for key in file.keys() & {"generators", "thermal_generators"}}
+    without = {"generators" if write is pypsa else "thermal_generators": dict[str, object]()}
     plan = solve(inputs(file | without if is_left_out else file, plan, 1, 0, 500), 50)
     plan = solve(inputs(file, plan, first, hour, 500), 50)
     assert coal_mw(plan)[first : 7 - hour] == [0, 0, 0, 100, 200][first + hour - 2 :]
