@@ -1,6 +1,7 @@
 package method
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -134,7 +135,7 @@ func (r *Run) hasAgreed() bool { return r.hasAgreement() || r.Best != nil && r.B
 // publishable extends the best agreement over the past, and adds what later runs and readers need.
 func (r *Run) publishable() *Agreement {
 	result := &Agreement{States: map[string]uint64{}, GapBound: r.Best.provenGap(), Prices: r.tiePrices(), WarmStart: r.warmStart()}
-	result.NoGapBound, result.WideGap = r.noGapBound(), r.gapIsWide()
+	result.NoGapBound, result.WideGap = cmp.Or(r.stepsLeftOut(), r.noGapBound()), r.gapIsWide()
 	for i, name := range r.Names {
 		result.States[name] = r.Best.States[i]
 	}

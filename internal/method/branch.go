@@ -175,6 +175,7 @@ func (b *branch) open(a *area, task *pb.Task, round uint32) {
 		task.SearchSeconds = b.run.Budget.searchSeconds(a.Index)
 	}
 	b.run.addressTwin(a, task)
+	b.run.Steps.address(a.Index, task)
 	b.proposeInCall(a, task)
 	b.Calls[a.Index] = &call{Round: round, Task: storedTask{task}, Left: b.run.Budget.Left}
 }

@@ -250,7 +250,7 @@ func (r *Run) resume() {
 		main.Stage = startProving(main)
 	case r.Best != nil && r.Best.Appraised, r.hasAgreement() && !worthAnotherAttempt(main):
 		r.Branches, r.Best.Appraised = nil, false
-		r.appraise(main)
+		r.conclude(main)
 		return
 	case r.hasAgreement():
 		main.Stage = startMoreAttempts(main)

@@ -70,6 +70,9 @@ func (r *Run) withHeldFlows(a *area, exportsMW []float64) []float64 {
 // SettleForBest ends the run on the best agreement that it has, and reports whether it had one. An area
 // whose solver goes down after that need not be held, since its gateway has the plan that it confirmed.
 func (r *Run) SettleForBest() bool {
+	if r.Steps.Now == freeLevels || r.Steps.Now == cappedShedding && !r.hasAgreed() {
+		r.returnToFirstStep()
+	}
 	if !r.hasAgreed() {
 		return false
 	}

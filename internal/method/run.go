@@ -46,6 +46,7 @@ type Run struct {
 	Repricing bool
 	// Rises says, by area, how much its answers have raised the prices: see reasons.go.
 	Rises []float64
+	Steps steps
 
 	// Branches are those that are under way, the main one first. The run is over when there are none.
 	Branches []*branch
@@ -67,7 +68,7 @@ func New(problem Problem) *Run {
 		FromPeriod: problem.FromPeriod, PastMW: table.Zeros(len(grid.GetTies()), problem.FromPeriod),
 		Budget: &budget{Paces: make([]pace, len(grid.GetAreas()))}, Solves: make([]uint32, len(grid.GetAreas())),
 		NoOffer: make([]bool, len(grid.GetAreas())), Twins: make([]twin, len(grid.GetAreas())), Stops: make([]stops, len(grid.GetAreas())),
-		Rises: make([]float64, len(grid.GetAreas())),
+		Rises: make([]float64, len(grid.GetAreas())), Steps: newSteps(grid),
 	}
 	for k, tie := range r.Coupling.RealTies() {
 		copy(r.PastMW[k], tie.FlowIn(problem.Base))
@@ -107,7 +108,7 @@ func (r *Run) setClock(left time.Duration) {
 
 // advance lets each branch take its next step.
 func (r *Run) advance() {
-	if len(r.Branches) == 0 {
+	if r.abandonLateSteps(); len(r.Branches) == 0 {
 		return
 	}
 	for i := 0; i < len(r.Branches); i++ { // A branch may start others.
@@ -130,7 +131,7 @@ func (r *Run) advance() {
 		endRun(main)
 	}
 	if r.Branches = slices.DeleteFunc(r.Branches, func(b *branch) bool { return b.Stage == nil }); len(r.Branches) == 0 {
-		r.appraise(main)
+		r.conclude(main)
 	}
 }
 
@@ -144,6 +145,7 @@ func (r *Run) mustEnd(b *branch) bool {
 // StatesInUse names the states of an area that the run may come back to, however old they are.
 func (r *Run) StatesInUse(name string) (states []uint64) {
 	i := slices.Index(r.Names, name)
+	states = r.Steps.statesInUse(i)
 	if r.Best != nil {
 		states = append(states, r.Best.States[i])
 	}

@@ -9,16 +9,8 @@ from tests.cluster.rig import Rig, write_json
 
 pytest.importorskip("pypsa", reason="`make test` installs it")
 
-ELSEWHERE = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue W1023: A PyPSA area that carries loop flows can shed load while a far "
-    "poorer outlet of its lake stays idle at another bus. Lower the lake's final level, and run "
-    "again.",
-)
 
-
-@pytest.mark.parametrize("bus", ["x", pytest.param("y", marks=ELSEWHERE)])
+@pytest.mark.parametrize("bus", ["x", "y"])
 def test_nothing_is_shed_that_the_poor_turbine_can_serve(tmp_path, bus):
     """The town needs 200 MW: 78 from gas, 92 and 20 from the turbines, and 10 from neighbours."""
     rig = Rig(tmp_path, 1, "--replicas", 1)

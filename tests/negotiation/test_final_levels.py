@@ -12,13 +12,6 @@ from tests.catalogue.handmade import unit_document
 from tests.cluster.rig import write_json
 
 PUMP = {"discharge_mw": 100, "charge_mw": 100, "capacity_mwh": 400, "initial_mwh": 400}
-UNKNOWN_SHEDDING = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue H208: A neighbour whose shedding costs less than a missed final level sheds"
-    " load to refill a store. Give shedding a price above 900 a MWh, above ten typical prices, and"
-    " above four times the cost of the dearest unit in any area that has a store.",
-)
 TRIP = {"outages": {"large": {"from": 4}}}
 
 
@@ -61,7 +54,7 @@ def test_after_a_trip_a_store_gets_what_is_spare_and_after_the_repair_the_rest(r
     assert run(a, b, tripped, 4)[2] == pytest.approx(400, abs=0.01)
 
 
-@pytest.mark.parametrize("scale", [pytest.param(1e-3, marks=UNKNOWN_SHEDDING), 1, 1e3])
+@pytest.mark.parametrize("scale", [1e-3, 1, 1e3])
 def test_an_area_without_costs_buys_dear_power_to_pump_but_has_no_neighbour_shed_load(run, scale):
     a = area([300] * 4 + [0] * 4)
     b = area(100, scale, large=(300, 30), peaker=(150, 250)) | {"shedding_price": 3000 * scale}
@@ -69,14 +62,13 @@ def test_an_area_without_costs_buys_dear_power_to_pump_but_has_no_neighbour_shed
     assert (level_mwh, checked.shed_mwh) == pytest.approx((4 * 50, 0), abs=2)
 
 
-@UNKNOWN_SHEDDING
 def test_a_neighbour_that_sheds_load_cheaply_sheds_none_to_refill_a_store(run):
     a = area([300] * 4 + [0] * 4)
     b = area(100, large=(300, 30), peaker=(150, 250)) | {"shedding_price": 500}
     assert run(a, b | TRIP, run(a, b)[0], 4)[1].shed_mwh == pytest.approx(0, abs=2)
 
 
-@pytest.mark.parametrize("price", [pytest.param(1000, marks=UNKNOWN_SHEDDING), 2000])
+@pytest.mark.parametrize("price", [1000, 2000])
 def test_nor_does_it_where_the_stores_area_has_a_dear_unit(run, price):
     a = area([310] * 4 + [10] * 4, dear=(10, 400))
     b = area(100, large=(300, 30), peaker=(150, 250)) | {"shedding_price": price}

@@ -71,25 +71,12 @@ def test_the_area_sheds_only_what_both_turbines_and_its_neighbour_cannot_give(
     least = 3 * 300 * 80 + gas_mw * 80 + 130 * 100 + shed_mwh * 1000
     assert checked.cost == pytest.approx(least, rel=0.005)
     assert 0 <= done.gap_bound < 0.01 * checked.cost
-    assert done.result.end_prices["t"]["from"][SCARCE] == pytest.approx(1000, rel=0.02)
+    price = done.result.end_prices["t"]["from"][SCARCE]
+    # An integer-only engine cannot be told to keep its poor turbine on while it finds a price.
+    assert price == pytest.approx(1000, rel=0.02) or (write is counted and price is None)
 
 
-@pytest.mark.parametrize(
-    "price",
-    [
-        3000,
-        pytest.param(
-            1000,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="known issue W860: A neighbour whose shedding costs no more than an area's "
-                "own can shed load while a far poorer outlet of that area's store stands idle. "
-                "Give the area with the store the lower price of shedding.",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("price", [3000, 1000, 500])
 @pytest.mark.parametrize("write", [network, model_file])
 def test_it_also_runs_before_the_neighbour_sheds_load(replan, write, price):
     demand = np.where(np.arange(8) == SCARCE, 130 + 92 + 20, 100).tolist()

@@ -410,6 +410,30 @@ class Task(_message.Message):
 
     DESCRIPTOR: _descriptor.Descriptor
 
+    class _Step:
+        ValueType = _typing.NewType("ValueType", _builtins.int)
+        V: _TypeAlias = ValueType  # noqa: Y015
+
+    class _StepEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[Task._Step.ValueType], _builtins.type):
+        DESCRIPTOR: _descriptor.EnumDescriptor
+        STEP_UNSPECIFIED: Task._Step.ValueType  # 0
+        """A level that may give way has its price."""
+        STEP_FREE_LEVELS: Task._Step.ValueType  # 1
+        """Such levels cost nothing to miss. The state of a plan remembers what it sheds."""
+        STEP_CAPPED_SHEDDING: Task._Step.ValueType  # 2
+        """They have their prices again, and the area sheds no more than in the plan of the step before that `from_state` leads back to."""
+
+    class Step(_Step, metaclass=_StepEnumTypeWrapper):
+        """Step keeps load from being shed for the sake of a store's final level. A run negotiates once in each step, or only in the first."""
+
+    STEP_UNSPECIFIED: Task.Step.ValueType  # 0
+    """A level that may give way has its price."""
+    STEP_FREE_LEVELS: Task.Step.ValueType  # 1
+    """Such levels cost nothing to miss. The state of a plan remembers what it sheds."""
+    STEP_CAPPED_SHEDDING: Task.Step.ValueType  # 2
+    """They have their prices again, and the area sheds no more than in the plan of the step before that `from_state` leads back to."""
+
+    STEP_FIELD_NUMBER: _builtins.int
     FROM_STATE_FIELD_NUMBER: _builtins.int
     TYPICAL_PRICE_FIELD_NUMBER: _builtins.int
     SEARCH_SECONDS_FIELD_NUMBER: _builtins.int
@@ -433,6 +457,7 @@ class Task(_message.Message):
     DISPATCH_FIELD_NUMBER: _builtins.int
     NOTE_FIELD_NUMBER: _builtins.int
     ALTERNATIVE_FIELD_NUMBER: _builtins.int
+    step: Global___Task.Step.ValueType
     from_state: _builtins.int
     """The `state` of the earlier Answer to continue from, or 0 to start with nothing."""
     typical_price: _builtins.float
@@ -490,6 +515,7 @@ class Task(_message.Message):
     def __init__(
         self,
         *,
+        step: Global___Task.Step.ValueType = ...,
         from_state: _builtins.int = ...,
         typical_price: _builtins.float = ...,
         search_seconds: _builtins.float = ...,
@@ -516,7 +542,7 @@ class Task(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_expected_residual", b"_expected_residual", "alternative", b"alternative", "appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "dispatch", b"dispatch", "expected_residual", b"expected_residual", "fix", b"fix", "keep", b"keep", "kind", b"kind", "note", b"note", "offer", b"offer", "plan", b"plan", "price", b"price", "quote", b"quote", "settle", b"settle", "survey", b"survey", "transit", b"transit"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_expected_residual", b"_expected_residual", "alternative", b"alternative", "appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "dispatch", b"dispatch", "expected_residual", b"expected_residual", "fix", b"fix", "from_state", b"from_state", "keep", b"keep", "kind", b"kind", "note", b"note", "offer", b"offer", "plan", b"plan", "price", b"price", "proposed_prices", b"proposed_prices", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "survey", b"survey", "transit", b"transit", "typical_price", b"typical_price", "without_twin", b"without_twin"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_expected_residual", b"_expected_residual", "alternative", b"alternative", "appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "dispatch", b"dispatch", "expected_residual", b"expected_residual", "fix", b"fix", "from_state", b"from_state", "keep", b"keep", "kind", b"kind", "note", b"note", "offer", b"offer", "plan", b"plan", "price", b"price", "proposed_prices", b"proposed_prices", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "step", b"step", "survey", b"survey", "transit", b"transit", "typical_price", b"typical_price", "without_twin", b"without_twin"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__expected_residual: _TypeAlias = _typing.Literal["expected_residual"]  # noqa: Y015
     _WhichOneofArgType__expected_residual: _TypeAlias = _typing.Literal["_expected_residual", b"_expected_residual"]  # noqa: Y015
@@ -1309,6 +1335,29 @@ class Answer(_message.Message):
     """Its engine, with the unit commitment of its latest plan."""
     SOURCE_ENGINE: Answer.Source.ValueType  # 3
 
+    class _Steps:
+        ValueType = _typing.NewType("ValueType", _builtins.int)
+        V: _TypeAlias = ValueType  # noqa: Y015
+
+    class _StepsEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[Answer._Steps.ValueType], _builtins.type):
+        DESCRIPTOR: _descriptor.EnumDescriptor
+        STEPS_UNSPECIFIED: Answer._Steps.ValueType  # 0
+        """It has no shedding that it could cap."""
+        STEPS_AT_SCARCITY: Answer._Steps.ValueType  # 1
+        """Its shedding costs 900 a MWh or more, and so shows in its end prices."""
+        STEPS_ALWAYS: Answer._Steps.ValueType  # 2
+
+    class Steps(_Steps, metaclass=_StepsEnumTypeWrapper):
+        """Steps says when the area wants the run to take all of them. It follows from its files alone, and never from a plan."""
+
+    STEPS_UNSPECIFIED: Answer.Steps.ValueType  # 0
+    """It has no shedding that it could cap."""
+    STEPS_AT_SCARCITY: Answer.Steps.ValueType  # 1
+    """Its shedding costs 900 a MWh or more, and so shows in its end prices."""
+    STEPS_ALWAYS: Answer.Steps.ValueType  # 2
+
+    STEPS_FIELD_NUMBER: _builtins.int
+    HAS_LEVELS_FIELD_NUMBER: _builtins.int
     STATUS_FIELD_NUMBER: _builtins.int
     STATE_FIELD_NUMBER: _builtins.int
     EXPORTS_MW_FIELD_NUMBER: _builtins.int
@@ -1333,6 +1382,9 @@ class Answer(_message.Message):
     END_PRICES_FIELD_NUMBER: _builtins.int
     PRICES_KEPT_BACK_FIELD_NUMBER: _builtins.int
     SOURCE_FIELD_NUMBER: _builtins.int
+    steps: Global___Answer.Steps.ValueType
+    """With a plan, in a run that continues a version. Unless some area has levels that may give way, no step follows the first."""
+    has_levels: _builtins.bool
     status: Global___Answer.Status.ValueType
     state: _builtins.int
     """The gateway's random name for the private state that this call left behind."""
@@ -1411,6 +1463,8 @@ class Answer(_message.Message):
     def __init__(
         self,
         *,
+        steps: Global___Answer.Steps.ValueType = ...,
+        has_levels: _builtins.bool = ...,
         status: Global___Answer.Status.ValueType = ...,
         state: _builtins.int = ...,
         exports_mw: _abc.Iterable[_builtins.float] | None = ...,
@@ -1438,7 +1492,7 @@ class Answer(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_least_change", b"_least_change", "_residual_change", b"_residual_change", "base_mva", b"base_mva", "least_change", b"least_change", "residual_change", b"residual_change"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_least_change", b"_least_change", "_residual_change", b"_residual_change", "alternatives", b"alternatives", "base_mva", b"base_mva", "bounded", b"bounded", "end_prices", b"end_prices", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "least_change", b"least_change", "multipliers", b"multipliers", "needs_outside", b"needs_outside", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "prices_kept_back", b"prices_kept_back", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shares_equivalent", b"shares_equivalent", "shortfall", b"shortfall", "source", b"source", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_least_change", b"_least_change", "_residual_change", b"_residual_change", "alternatives", b"alternatives", "base_mva", b"base_mva", "bounded", b"bounded", "end_prices", b"end_prices", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "has_levels", b"has_levels", "least_change", b"least_change", "multipliers", b"multipliers", "needs_outside", b"needs_outside", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "prices_kept_back", b"prices_kept_back", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shares_equivalent", b"shares_equivalent", "shortfall", b"shortfall", "source", b"source", "state", b"state", "status", b"status", "steps", b"steps", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__base_mva: _TypeAlias = _typing.Literal["base_mva"]  # noqa: Y015
     _WhichOneofArgType__base_mva: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva"]  # noqa: Y015

@@ -161,6 +161,59 @@ func (Tie_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{0, 0}
 }
 
+// Step keeps load from being shed for the sake of a store's final level. A run negotiates once in each step, or only in the first.
+type Task_Step int32
+
+const (
+	// A level that may give way has its price.
+	Task_STEP_UNSPECIFIED Task_Step = 0
+	// Such levels cost nothing to miss. The state of a plan remembers what it sheds.
+	Task_STEP_FREE_LEVELS Task_Step = 1
+	// They have their prices again, and the area sheds no more than in the plan of the step before that `from_state` leads back to.
+	Task_STEP_CAPPED_SHEDDING Task_Step = 2
+)
+
+// Enum value maps for Task_Step.
+var (
+	Task_Step_name = map[int32]string{
+		0: "STEP_UNSPECIFIED",
+		1: "STEP_FREE_LEVELS",
+		2: "STEP_CAPPED_SHEDDING",
+	}
+	Task_Step_value = map[string]int32{
+		"STEP_UNSPECIFIED":     0,
+		"STEP_FREE_LEVELS":     1,
+		"STEP_CAPPED_SHEDDING": 2,
+	}
+)
+
+func (x Task_Step) Enum() *Task_Step {
+	p := new(Task_Step)
+	*p = x
+	return p
+}
+
+func (x Task_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Task_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_tieline_v1_border_proto_enumTypes[2].Descriptor()
+}
+
+func (Task_Step) Type() protoreflect.EnumType {
+	return &file_tieline_v1_border_proto_enumTypes[2]
+}
+
+func (x Task_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Task_Step.Descriptor instead.
+func (Task_Step) EnumDescriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{5, 0}
+}
+
 type FixTask_Rounding int32
 
 const (
@@ -196,11 +249,11 @@ func (x FixTask_Rounding) String() string {
 }
 
 func (FixTask_Rounding) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[2].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[3].Descriptor()
 }
 
 func (FixTask_Rounding) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[2]
+	return &file_tieline_v1_border_proto_enumTypes[3]
 }
 
 func (x FixTask_Rounding) Number() protoreflect.EnumNumber {
@@ -278,11 +331,11 @@ func (x Answer_Status) String() string {
 }
 
 func (Answer_Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[3].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[4].Descriptor()
 }
 
 func (Answer_Status) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[3]
+	return &file_tieline_v1_border_proto_enumTypes[4]
 }
 
 func (x Answer_Status) Number() protoreflect.EnumNumber {
@@ -329,11 +382,11 @@ func (x Answer_Alternatives) String() string {
 }
 
 func (Answer_Alternatives) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[4].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[5].Descriptor()
 }
 
 func (Answer_Alternatives) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[4]
+	return &file_tieline_v1_border_proto_enumTypes[5]
 }
 
 func (x Answer_Alternatives) Number() protoreflect.EnumNumber {
@@ -384,11 +437,11 @@ func (x Answer_Source) String() string {
 }
 
 func (Answer_Source) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[5].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[6].Descriptor()
 }
 
 func (Answer_Source) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[5]
+	return &file_tieline_v1_border_proto_enumTypes[6]
 }
 
 func (x Answer_Source) Number() protoreflect.EnumNumber {
@@ -398,6 +451,58 @@ func (x Answer_Source) Number() protoreflect.EnumNumber {
 // Deprecated: Use Answer_Source.Descriptor instead.
 func (Answer_Source) EnumDescriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 2}
+}
+
+// Steps says when the area wants the run to take all of them. It follows from its files alone, and never from a plan.
+type Answer_Steps int32
+
+const (
+	// It has no shedding that it could cap.
+	Answer_STEPS_UNSPECIFIED Answer_Steps = 0
+	// Its shedding costs 900 a MWh or more, and so shows in its end prices.
+	Answer_STEPS_AT_SCARCITY Answer_Steps = 1
+	Answer_STEPS_ALWAYS      Answer_Steps = 2
+)
+
+// Enum value maps for Answer_Steps.
+var (
+	Answer_Steps_name = map[int32]string{
+		0: "STEPS_UNSPECIFIED",
+		1: "STEPS_AT_SCARCITY",
+		2: "STEPS_ALWAYS",
+	}
+	Answer_Steps_value = map[string]int32{
+		"STEPS_UNSPECIFIED": 0,
+		"STEPS_AT_SCARCITY": 1,
+		"STEPS_ALWAYS":      2,
+	}
+)
+
+func (x Answer_Steps) Enum() *Answer_Steps {
+	p := new(Answer_Steps)
+	*p = x
+	return p
+}
+
+func (x Answer_Steps) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Answer_Steps) Descriptor() protoreflect.EnumDescriptor {
+	return file_tieline_v1_border_proto_enumTypes[7].Descriptor()
+}
+
+func (Answer_Steps) Type() protoreflect.EnumType {
+	return &file_tieline_v1_border_proto_enumTypes[7]
+}
+
+func (x Answer_Steps) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Answer_Steps.Descriptor instead.
+func (Answer_Steps) EnumDescriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 3}
 }
 
 type Decline_Cause int32
@@ -474,11 +579,11 @@ func (x Decline_Cause) String() string {
 }
 
 func (Decline_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[6].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[8].Descriptor()
 }
 
 func (Decline_Cause) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[6]
+	return &file_tieline_v1_border_proto_enumTypes[8]
 }
 
 func (x Decline_Cause) Number() protoreflect.EnumNumber {
@@ -524,11 +629,11 @@ func (x Receipt_Upgrade) String() string {
 }
 
 func (Receipt_Upgrade) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[7].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[9].Descriptor()
 }
 
 func (Receipt_Upgrade) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[7]
+	return &file_tieline_v1_border_proto_enumTypes[9]
 }
 
 func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
@@ -574,11 +679,11 @@ func (x Inquiry_Archived) String() string {
 }
 
 func (Inquiry_Archived) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[8].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[10].Descriptor()
 }
 
 func (Inquiry_Archived) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[8]
+	return &file_tieline_v1_border_proto_enumTypes[10]
 }
 
 func (x Inquiry_Archived) Number() protoreflect.EnumNumber {
@@ -1164,6 +1269,7 @@ func (x *Brief) GetOutside() *OutsideEquivalent {
 // net export. They cross only if the area has consented.
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  Task_Step              `protobuf:"varint,1200,opt,name=step,proto3,enum=tieline.v1.Task_Step" json:"step,omitempty"`
 	// The `state` of the earlier Answer to continue from, or 0 to start with nothing.
 	FromState uint64 `protobuf:"fixed64,2,opt,name=from_state,json=fromState,proto3" json:"from_state,omitempty"`
 	// The size of a typical multiplier, from which the area sets its price for a shortfall.
@@ -1231,6 +1337,13 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Task) GetStep() Task_Step {
+	if x != nil {
+		return x.Step
+	}
+	return Task_STEP_UNSPECIFIED
 }
 
 func (x *Task) GetFromState() uint64 {
@@ -2775,8 +2888,11 @@ func (x *CheckTask) GetMarginsMw() []float64 {
 
 // Answer is an area's reply to a Task.
 type Answer struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Status Answer_Status          `protobuf:"varint,1,opt,name=status,proto3,enum=tieline.v1.Answer_Status" json:"status,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With a plan, in a run that continues a version. Unless some area has levels that may give way, no step follows the first.
+	Steps     Answer_Steps  `protobuf:"varint,1200,opt,name=steps,proto3,enum=tieline.v1.Answer_Steps" json:"steps,omitempty"`
+	HasLevels bool          `protobuf:"varint,1201,opt,name=has_levels,json=hasLevels,proto3" json:"has_levels,omitempty"`
+	Status    Answer_Status `protobuf:"varint,1,opt,name=status,proto3,enum=tieline.v1.Answer_Status" json:"status,omitempty"`
 	// The gateway's random name for the private state that this call left behind.
 	State uint64 `protobuf:"fixed64,2,opt,name=state,proto3" json:"state,omitempty"`
 	// Tables: the area's exports, and the multipliers at which they are its best answer.
@@ -2864,6 +2980,20 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Answer) GetSteps() Answer_Steps {
+	if x != nil {
+		return x.Steps
+	}
+	return Answer_STEPS_UNSPECIFIED
+}
+
+func (x *Answer) GetHasLevels() bool {
+	if x != nil {
+		return x.HasLevels
+	}
+	return false
 }
 
 func (x *Answer) GetStatus() Answer_Status {
@@ -6033,8 +6163,9 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"needsPatch\x12!\n" +
 	"\vunscheduled\x18\x85\x01 \x03(\x05R\vunscheduled\x12+\n" +
 	"\x06charge\x18\xce\x04 \x01(\v2\x12.tieline.v1.ChargeR\x06charge\x128\n" +
-	"\aoutside\x18\x84\a \x01(\v2\x1d.tieline.v1.OutsideEquivalentR\aoutsideJ\x06\b\x84\x01\x10\x85\x01\"\xef\b\n" +
-	"\x04Task\x12\x1d\n" +
+	"\aoutside\x18\x84\a \x01(\v2\x1d.tieline.v1.OutsideEquivalentR\aoutsideJ\x06\b\x84\x01\x10\x85\x01\"\xe9\t\n" +
+	"\x04Task\x12*\n" +
+	"\x04step\x18\xb0\t \x01(\x0e2\x15.tieline.v1.Task.StepR\x04step\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +
 	"\rtypical_price\x18\a \x01(\x01R\ftypicalPrice\x12%\n" +
@@ -6058,7 +6189,11 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\bappraise\x18= \x01(\v2\x18.tieline.v1.AppraiseTaskH\x00R\bappraise\x127\n" +
 	"\bdispatch\x18\xf0\x06 \x01(\v2\x18.tieline.v1.DispatchTaskH\x00R\bdispatch\x12+\n" +
 	"\x04note\x18\xf1\x06 \x01(\v2\x14.tieline.v1.NoteTaskH\x00R\x04note\x12@\n" +
-	"\valternative\x18\x99\a \x01(\v2\x1b.tieline.v1.AlternativeTaskH\x00R\valternativeB\x06\n" +
+	"\valternative\x18\x99\a \x01(\v2\x1b.tieline.v1.AlternativeTaskH\x00R\valternative\"L\n" +
+	"\x04Step\x12\x14\n" +
+	"\x10STEP_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10STEP_FREE_LEVELS\x10\x01\x12\x18\n" +
+	"\x14STEP_CAPPED_SHEDDING\x10\x02B\x06\n" +
 	"\x04kindB\x14\n" +
 	"\x12_expected_residualJ\x04\b\x01\x10\x02J\x04\b\x03\x10\aJ\x04\b\b\x10\x0f\"\x8a\x01\n" +
 	"\x05Terms\x12\x1d\n" +
@@ -6155,8 +6290,11 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"exports_mw\x18\x01 \x03(\x01R\texportsMw\x12\x1d\n" +
 	"\n" +
-	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\x8f\v\n" +
-	"\x06Answer\x121\n" +
+	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xa9\f\n" +
+	"\x06Answer\x12/\n" +
+	"\x05steps\x18\xb0\t \x01(\x0e2\x18.tieline.v1.Answer.StepsR\x05steps\x12\x1e\n" +
+	"\n" +
+	"has_levels\x18\xb1\t \x01(\bR\thasLevels\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
 	"\n" +
@@ -6207,7 +6345,11 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x12SOURCE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vSOURCE_TWIN\x10\x01\x12\x15\n" +
 	"\x11SOURCE_REDISPATCH\x10\x02\x12\x11\n" +
-	"\rSOURCE_ENGINE\x10\x03B\v\n" +
+	"\rSOURCE_ENGINE\x10\x03\"G\n" +
+	"\x05Steps\x12\x15\n" +
+	"\x11STEPS_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11STEPS_AT_SCARCITY\x10\x01\x12\x10\n" +
+	"\fSTEPS_ALWAYS\x10\x02B\v\n" +
 	"\t_base_mvaB\x12\n" +
 	"\x10_residual_changeB\x0f\n" +
 	"\r_least_changeJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
@@ -6505,184 +6647,188 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_border_proto_rawDescData
 }
 
-var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
+var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
 var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                     // 0: tieline.v1.Vote
 	(Tie_Kind)(0),                 // 1: tieline.v1.Tie.Kind
-	(FixTask_Rounding)(0),         // 2: tieline.v1.FixTask.Rounding
-	(Answer_Status)(0),            // 3: tieline.v1.Answer.Status
-	(Answer_Alternatives)(0),      // 4: tieline.v1.Answer.Alternatives
-	(Answer_Source)(0),            // 5: tieline.v1.Answer.Source
-	(Decline_Cause)(0),            // 6: tieline.v1.Decline.Cause
-	(Receipt_Upgrade)(0),          // 7: tieline.v1.Receipt.Upgrade
-	(Inquiry_Archived)(0),         // 8: tieline.v1.Inquiry.Archived
-	(*Tie)(nil),                   // 9: tieline.v1.Tie
-	(*OutsideEquivalent)(nil),     // 10: tieline.v1.OutsideEquivalent
-	(*Flow)(nil),                  // 11: tieline.v1.Flow
-	(*EndPrices)(nil),             // 12: tieline.v1.EndPrices
-	(*Brief)(nil),                 // 13: tieline.v1.Brief
-	(*Task)(nil),                  // 14: tieline.v1.Task
-	(*Terms)(nil),                 // 15: tieline.v1.Terms
-	(*QuoteTask)(nil),             // 16: tieline.v1.QuoteTask
-	(*PriceTask)(nil),             // 17: tieline.v1.PriceTask
-	(*BoundTask)(nil),             // 18: tieline.v1.BoundTask
-	(*CertifyTask)(nil),           // 19: tieline.v1.CertifyTask
-	(*FixTask)(nil),               // 20: tieline.v1.FixTask
-	(*OfferTask)(nil),             // 21: tieline.v1.OfferTask
-	(*NetBids)(nil),               // 22: tieline.v1.NetBids
-	(*SettleTask)(nil),            // 23: tieline.v1.SettleTask
-	(*ConfirmTask)(nil),           // 24: tieline.v1.ConfirmTask
-	(*AlternativeTask)(nil),       // 25: tieline.v1.AlternativeTask
-	(*KeepTask)(nil),              // 26: tieline.v1.KeepTask
-	(*PlanTask)(nil),              // 27: tieline.v1.PlanTask
-	(*TransitTask)(nil),           // 28: tieline.v1.TransitTask
-	(*AppraiseTask)(nil),          // 29: tieline.v1.AppraiseTask
-	(*DispatchTask)(nil),          // 30: tieline.v1.DispatchTask
-	(*NoteTask)(nil),              // 31: tieline.v1.NoteTask
-	(*SurveyTask)(nil),            // 32: tieline.v1.SurveyTask
-	(*CheckTask)(nil),             // 33: tieline.v1.CheckTask
-	(*Answer)(nil),                // 34: tieline.v1.Answer
-	(*PlanKey)(nil),               // 35: tieline.v1.PlanKey
-	(*Instruction)(nil),           // 36: tieline.v1.Instruction
-	(*GridQuestion)(nil),          // 37: tieline.v1.GridQuestion
-	(*GridVerdict)(nil),           // 38: tieline.v1.GridVerdict
-	(*Agenda)(nil),                // 39: tieline.v1.Agenda
-	(*Order)(nil),                 // 40: tieline.v1.Order
-	(*HoldQuestion)(nil),          // 41: tieline.v1.HoldQuestion
-	(*Prepare)(nil),               // 42: tieline.v1.Prepare
-	(*Token)(nil),                 // 43: tieline.v1.Token
-	(*Report)(nil),                // 44: tieline.v1.Report
-	(*Decline)(nil),               // 45: tieline.v1.Decline
-	(*Receipt)(nil),               // 46: tieline.v1.Receipt
-	(*LocateRequest)(nil),         // 47: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),        // 48: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),               // 49: tieline.v1.Inquiry
-	(*Decisions)(nil),             // 50: tieline.v1.Decisions
-	(*VersionQuery)(nil),          // 51: tieline.v1.VersionQuery
-	(*Bulletin)(nil),              // 52: tieline.v1.Bulletin
-	(*ReachedLimits)(nil),         // 53: tieline.v1.ReachedLimits
-	(*Version)(nil),               // 54: tieline.v1.Version
-	(*Certificate)(nil),           // 55: tieline.v1.Certificate
-	(*Origin)(nil),                // 56: tieline.v1.Origin
-	(*Recall)(nil),                // 57: tieline.v1.Recall
-	(*Recollection)(nil),          // 58: tieline.v1.Recollection
-	(*Holding)(nil),               // 59: tieline.v1.Holding
-	(*Charge)(nil),                // 60: tieline.v1.Charge
-	(*Agenda_OpenOrder)(nil),      // 61: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil),      // 62: tieline.v1.Decisions.Ending
-	(*Decisions_WhatIf)(nil),      // 63: tieline.v1.Decisions.WhatIf
-	(*Bulletin_RefusedRun)(nil),   // 64: tieline.v1.Bulletin.RefusedRun
-	(*Bulletin_ChangedLimit)(nil), // 65: tieline.v1.Bulletin.ChangedLimit
-	(*ReachedLimits_Reached)(nil), // 66: tieline.v1.ReachedLimits.Reached
-	(*ReachedLimits_Period)(nil),  // 67: tieline.v1.ReachedLimits.Period
+	(Task_Step)(0),                // 2: tieline.v1.Task.Step
+	(FixTask_Rounding)(0),         // 3: tieline.v1.FixTask.Rounding
+	(Answer_Status)(0),            // 4: tieline.v1.Answer.Status
+	(Answer_Alternatives)(0),      // 5: tieline.v1.Answer.Alternatives
+	(Answer_Source)(0),            // 6: tieline.v1.Answer.Source
+	(Answer_Steps)(0),             // 7: tieline.v1.Answer.Steps
+	(Decline_Cause)(0),            // 8: tieline.v1.Decline.Cause
+	(Receipt_Upgrade)(0),          // 9: tieline.v1.Receipt.Upgrade
+	(Inquiry_Archived)(0),         // 10: tieline.v1.Inquiry.Archived
+	(*Tie)(nil),                   // 11: tieline.v1.Tie
+	(*OutsideEquivalent)(nil),     // 12: tieline.v1.OutsideEquivalent
+	(*Flow)(nil),                  // 13: tieline.v1.Flow
+	(*EndPrices)(nil),             // 14: tieline.v1.EndPrices
+	(*Brief)(nil),                 // 15: tieline.v1.Brief
+	(*Task)(nil),                  // 16: tieline.v1.Task
+	(*Terms)(nil),                 // 17: tieline.v1.Terms
+	(*QuoteTask)(nil),             // 18: tieline.v1.QuoteTask
+	(*PriceTask)(nil),             // 19: tieline.v1.PriceTask
+	(*BoundTask)(nil),             // 20: tieline.v1.BoundTask
+	(*CertifyTask)(nil),           // 21: tieline.v1.CertifyTask
+	(*FixTask)(nil),               // 22: tieline.v1.FixTask
+	(*OfferTask)(nil),             // 23: tieline.v1.OfferTask
+	(*NetBids)(nil),               // 24: tieline.v1.NetBids
+	(*SettleTask)(nil),            // 25: tieline.v1.SettleTask
+	(*ConfirmTask)(nil),           // 26: tieline.v1.ConfirmTask
+	(*AlternativeTask)(nil),       // 27: tieline.v1.AlternativeTask
+	(*KeepTask)(nil),              // 28: tieline.v1.KeepTask
+	(*PlanTask)(nil),              // 29: tieline.v1.PlanTask
+	(*TransitTask)(nil),           // 30: tieline.v1.TransitTask
+	(*AppraiseTask)(nil),          // 31: tieline.v1.AppraiseTask
+	(*DispatchTask)(nil),          // 32: tieline.v1.DispatchTask
+	(*NoteTask)(nil),              // 33: tieline.v1.NoteTask
+	(*SurveyTask)(nil),            // 34: tieline.v1.SurveyTask
+	(*CheckTask)(nil),             // 35: tieline.v1.CheckTask
+	(*Answer)(nil),                // 36: tieline.v1.Answer
+	(*PlanKey)(nil),               // 37: tieline.v1.PlanKey
+	(*Instruction)(nil),           // 38: tieline.v1.Instruction
+	(*GridQuestion)(nil),          // 39: tieline.v1.GridQuestion
+	(*GridVerdict)(nil),           // 40: tieline.v1.GridVerdict
+	(*Agenda)(nil),                // 41: tieline.v1.Agenda
+	(*Order)(nil),                 // 42: tieline.v1.Order
+	(*HoldQuestion)(nil),          // 43: tieline.v1.HoldQuestion
+	(*Prepare)(nil),               // 44: tieline.v1.Prepare
+	(*Token)(nil),                 // 45: tieline.v1.Token
+	(*Report)(nil),                // 46: tieline.v1.Report
+	(*Decline)(nil),               // 47: tieline.v1.Decline
+	(*Receipt)(nil),               // 48: tieline.v1.Receipt
+	(*LocateRequest)(nil),         // 49: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),        // 50: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),               // 51: tieline.v1.Inquiry
+	(*Decisions)(nil),             // 52: tieline.v1.Decisions
+	(*VersionQuery)(nil),          // 53: tieline.v1.VersionQuery
+	(*Bulletin)(nil),              // 54: tieline.v1.Bulletin
+	(*ReachedLimits)(nil),         // 55: tieline.v1.ReachedLimits
+	(*Version)(nil),               // 56: tieline.v1.Version
+	(*Certificate)(nil),           // 57: tieline.v1.Certificate
+	(*Origin)(nil),                // 58: tieline.v1.Origin
+	(*Recall)(nil),                // 59: tieline.v1.Recall
+	(*Recollection)(nil),          // 60: tieline.v1.Recollection
+	(*Holding)(nil),               // 61: tieline.v1.Holding
+	(*Charge)(nil),                // 62: tieline.v1.Charge
+	(*Agenda_OpenOrder)(nil),      // 63: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil),      // 64: tieline.v1.Decisions.Ending
+	(*Decisions_WhatIf)(nil),      // 65: tieline.v1.Decisions.WhatIf
+	(*Bulletin_RefusedRun)(nil),   // 66: tieline.v1.Bulletin.RefusedRun
+	(*Bulletin_ChangedLimit)(nil), // 67: tieline.v1.Bulletin.ChangedLimit
+	(*ReachedLimits_Reached)(nil), // 68: tieline.v1.ReachedLimits.Reached
+	(*ReachedLimits_Period)(nil),  // 69: tieline.v1.ReachedLimits.Period
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
-	12, // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
-	9,  // 2: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
-	11, // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
-	60, // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
-	10, // 5: tieline.v1.Brief.outside:type_name -> tieline.v1.OutsideEquivalent
-	16, // 6: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
-	17, // 7: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
-	18, // 8: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
-	19, // 9: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
-	20, // 10: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
-	23, // 11: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
-	24, // 12: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
-	26, // 13: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
-	27, // 14: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
-	28, // 15: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
-	32, // 16: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
-	33, // 17: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
-	21, // 18: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
-	29, // 19: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
-	30, // 20: tieline.v1.Task.dispatch:type_name -> tieline.v1.DispatchTask
-	31, // 21: tieline.v1.Task.note:type_name -> tieline.v1.NoteTask
-	25, // 22: tieline.v1.Task.alternative:type_name -> tieline.v1.AlternativeTask
-	15, // 23: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	15, // 24: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
-	2,  // 25: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	22, // 26: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
-	15, // 27: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	15, // 28: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
-	15, // 29: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
-	15, // 30: tieline.v1.DispatchTask.terms:type_name -> tieline.v1.Terms
-	3,  // 31: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	4,  // 32: tieline.v1.Answer.alternatives:type_name -> tieline.v1.Answer.Alternatives
-	5,  // 33: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
-	39, // 34: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	40, // 35: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	50, // 36: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	57, // 37: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	37, // 38: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
-	9,  // 39: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
-	45, // 40: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
-	61, // 41: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	43, // 42: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
-	13, // 43: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	14, // 44: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	42, // 45: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	41, // 46: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	35, // 47: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	11, // 48: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	43, // 49: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
-	46, // 50: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	34, // 51: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 52: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	58, // 53: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	45, // 54: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	38, // 55: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
-	6,  // 56: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	7,  // 57: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	8,  // 58: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	54, // 59: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	62, // 60: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	43, // 61: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
-	63, // 62: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
-	9,  // 63: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
-	64, // 64: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
-	37, // 65: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
-	65, // 66: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
-	67, // 67: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
-	35, // 68: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	11, // 69: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	56, // 70: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	9,  // 71: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
-	43, // 72: tieline.v1.Version.salts:type_name -> tieline.v1.Token
-	55, // 73: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
-	43, // 74: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
-	43, // 75: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
-	43, // 76: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
-	43, // 77: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
-	59, // 78: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	59, // 79: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	54, // 80: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	43, // 81: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
-	54, // 82: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
-	60, // 83: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
-	54, // 84: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	9,  // 85: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	35, // 86: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	66, // 87: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
-	44, // 88: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	44, // 89: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	47, // 90: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	49, // 91: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	51, // 92: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
-	51, // 93: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
-	36, // 94: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	36, // 95: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	48, // 96: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	50, // 97: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	52, // 98: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
-	53, // 99: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
-	94, // [94:100] is the sub-list for method output_type
-	88, // [88:94] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	14, // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
+	11, // 2: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
+	13, // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
+	62, // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
+	12, // 5: tieline.v1.Brief.outside:type_name -> tieline.v1.OutsideEquivalent
+	2,  // 6: tieline.v1.Task.step:type_name -> tieline.v1.Task.Step
+	18, // 7: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
+	19, // 8: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
+	20, // 9: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
+	21, // 10: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
+	22, // 11: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
+	25, // 12: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
+	26, // 13: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
+	28, // 14: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
+	29, // 15: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
+	30, // 16: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
+	34, // 17: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
+	35, // 18: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
+	23, // 19: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
+	31, // 20: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
+	32, // 21: tieline.v1.Task.dispatch:type_name -> tieline.v1.DispatchTask
+	33, // 22: tieline.v1.Task.note:type_name -> tieline.v1.NoteTask
+	27, // 23: tieline.v1.Task.alternative:type_name -> tieline.v1.AlternativeTask
+	17, // 24: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	17, // 25: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	3,  // 26: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
+	24, // 27: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
+	17, // 28: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	17, // 29: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	17, // 30: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	17, // 31: tieline.v1.DispatchTask.terms:type_name -> tieline.v1.Terms
+	7,  // 32: tieline.v1.Answer.steps:type_name -> tieline.v1.Answer.Steps
+	4,  // 33: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	5,  // 34: tieline.v1.Answer.alternatives:type_name -> tieline.v1.Answer.Alternatives
+	6,  // 35: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
+	41, // 36: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	42, // 37: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	52, // 38: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	59, // 39: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	39, // 40: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
+	11, // 41: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
+	47, // 42: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
+	63, // 43: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	45, // 44: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
+	15, // 45: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	16, // 46: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	44, // 47: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	43, // 48: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	37, // 49: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	13, // 50: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	45, // 51: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
+	48, // 52: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	36, // 53: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 54: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	60, // 55: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	47, // 56: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	40, // 57: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
+	8,  // 58: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	9,  // 59: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	10, // 60: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	56, // 61: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	64, // 62: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	45, // 63: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
+	65, // 64: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
+	11, // 65: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
+	66, // 66: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
+	39, // 67: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
+	67, // 68: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
+	69, // 69: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
+	37, // 70: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	13, // 71: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	58, // 72: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	11, // 73: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
+	45, // 74: tieline.v1.Version.salts:type_name -> tieline.v1.Token
+	57, // 75: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
+	45, // 76: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
+	45, // 77: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
+	45, // 78: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
+	45, // 79: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
+	61, // 80: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	61, // 81: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	56, // 82: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	45, // 83: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
+	56, // 84: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
+	62, // 85: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
+	56, // 86: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	11, // 87: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	37, // 88: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	68, // 89: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
+	46, // 90: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	46, // 91: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	49, // 92: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	51, // 93: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	53, // 94: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
+	53, // 95: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
+	38, // 96: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	38, // 97: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	50, // 98: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	52, // 99: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	54, // 100: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
+	55, // 101: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
+	96, // [96:102] is the sub-list for method output_type
+	90, // [90:96] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -6736,7 +6882,7 @@ func file_tieline_v1_border_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
-			NumEnums:      9,
+			NumEnums:      11,
 			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,

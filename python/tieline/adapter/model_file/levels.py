@@ -50,6 +50,16 @@ def level_prices(
     return prices
 
 
+def least_shedding_price(shape: Shape, costs: Floats, shedding: Mapping[str, float]) -> float:
+    """In any period, for a MWh. It is 0 if a piecewise curve has the cost on another variable."""
+    prices = (
+        float(costs[[*shape.named.numbered[name].values()]].min()) / (mw * shape.period_hours)
+        for name, mw in shedding.items()
+        if mw > 0
+    )
+    return min(prices, default=math.inf)
+
+
 class Levels:
     """Eases the matrix of one run. `hard` has all that a plan must still keep."""
 
@@ -58,7 +68,7 @@ class Levels:
     ) -> None:
         """The `settled` variables have their values from the past."""
         self._shape, self._stated, self._settled = shape, matrix, settled
-        self._prices, self._aims = prices, list[_Aim]()
+        self._prices, self.aims = prices, list[_Aim]()
         limits = "lower", "upper", "row_lower", "row_upper"
         self.hard = replace(matrix, **{name: getattr(matrix, name).copy() for name in limits})
         for store in prices:
@@ -66,15 +76,15 @@ class Levels:
 
     def priced(self, hard: Matrix, units: Floats) -> Matrix:
         """Add the aims to a form of `hard` whose variables are in these units."""
-        variables = np.array([aim.variable for aim in self._aims], np.int64)
+        variables = np.array([aim.variable for aim in self.aims], np.int64)
         table = sparse.eye_array(len(hard.costs), format="csr")[variables]
-        low, high = np.reshape([aim[2:] for aim in self._aims], (-1, 2)).T / units[variables]
-        prices = np.array([self._prices[aim.store] for aim in self._aims]) * units[variables]
+        low, high = np.reshape([aim[2:] for aim in self.aims], (-1, 2)).T / units[variables]
+        prices = np.array([self._prices[aim.store] for aim in self.aims]) * units[variables]
         return hard.with_aims(table, low, high, prices)
 
     def missed(self, values: Floats) -> dict[str, Miss]:
         missed: dict[str, Miss] = {}
-        for store, variable, low, high in self._aims:
+        for store, variable, low, high in self.aims:
             off = float(max(low - values[variable], values[variable] - high, 0))
             mwh, penalty = missed.get(store.name, Miss(0, 0))
             missed[store.name] = Miss(
@@ -96,7 +106,7 @@ class Levels:
             if floor < lows[1] or ceiling > highs[1]:
                 hard.row_lower[rows], hard.row_upper[rows] = -np.inf, np.inf
                 hard.lower[variable], hard.upper[variable] = floor, ceiling
-                self._aims.append(_Aim(store, variable, lows[1], highs[1]))
+                self.aims.append(_Aim(store, variable, lows[1], highs[1]))
 
     def _limits(self, level: int) -> tuple[list[int], float, float]:
         """The rows that do nothing but limit a level in this run, and its range.

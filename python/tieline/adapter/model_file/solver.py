@@ -13,7 +13,7 @@ from tieline.adapter.model_file.carried import Carried
 from tieline.adapter.model_file.continuation import Continuation
 from tieline.adapter.model_file.file import ModelFile
 from tieline.adapter.model_file.horizon import Horizon
-from tieline.adapter.model_file.levels import Levels, level_prices
+from tieline.adapter.model_file.levels import Levels, least_shedding_price, level_prices
 from tieline.adapter.model_file.misnumbered import by_longer_periods
 from tieline.adapter.model_file.numbering import check_periods, period_numbers
 from tieline.adapter.model_file.objective import (
@@ -125,6 +125,12 @@ class ModelFileSolver(Solver):
     def let_levels_give_way(self, typical_per_mwh: float | None) -> None:
         self._typical_per_mwh = typical_per_mwh or self.typical_price / self._area.period_hours
 
+    def has_levels(self) -> bool:
+        return bool(self._levels and self._levels.aims)
+
+    def least_shedding_price(self) -> float:
+        return least_shedding_price(self._shape, self._costs, self._shedding)
+
     def ignore_levels(self) -> None:
         self._ignores_levels = True
 
@@ -232,6 +238,8 @@ class ModelFileSolver(Solver):
         shape, stores, typical = self._shape, self._stores.values(), self._typical_per_mwh
         prices = level_prices(shape, self._costs, self._shedding, stores, typical)
         settled = {*np.flatnonzero(self._horizon.is_settled).tolist()}
+        if self._ignores_levels:
+            prices = dict.fromkeys(prices, 0.0)
         return Levels(shape, self._matrix, settled, prices)
 
     @cached_property
@@ -253,7 +261,7 @@ class ModelFileSolver(Solver):
         for name, most in self._most.items():
             upper[horizon.open[name]] = np.minimum(upper[horizon.open[name]], most)
         matrix = scaled(replace(hard, costs=costs, upper=upper[:-1]), self._units)[0]
-        if self._levels and not self._ignores_levels:
+        if self._levels:
             matrix = self._levels.priced(matrix, self._units)
         prices = self.typical_price, self._file.mip_gap
         has_past = self._area.from_period > 0

@@ -12,7 +12,7 @@ from tieline.adapter import Area, Dispatch, Line, Network, Request, Solution, So
 from tieline.adapter.pypsa.allowances import Allowances
 from tieline.adapter.pypsa.file import NetworkFile
 from tieline.adapter.pypsa.history import History
-from tieline.adapter.pypsa.levels import giving_way
+from tieline.adapter.pypsa.levels import giving_way, least_shedding_price
 from tieline.adapter.pypsa.outages import taken_out
 from tieline.adapter.pypsa.plant import own_store, own_unit
 from tieline.adapter.pypsa.reach import level_limits, with_reachable_set_points
@@ -130,6 +130,12 @@ class PypsaSolver(Solver):
         if aims:
             self._file, limits = eased, level_limits(eased, self._area, self._history)
             self._allowances = replace(self._allowances, limits=limits, aims=aims)
+
+    def has_levels(self) -> bool:
+        return bool(self._allowances.aims)
+
+    def least_shedding_price(self) -> float:
+        return least_shedding_price(self._file)
 
     def ignore_levels(self) -> None:
         aims = {series: aim._replace(price=0) for series, aim in self._allowances.aims.items()}

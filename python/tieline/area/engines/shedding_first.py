@@ -21,7 +21,7 @@ from tieline.area.engines.planner import Bids, Planner, WholePlan
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.engines.translated_engine import engine_for_own_file
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.level_price import PutsSheddingFirst
+from tieline.area.model.level_price import Caps, PutsSheddingFirst
 from tieline.area.model.plan import SHED, Plan
 from tieline.area.validator import validate
 from tieline.area.validator.findings import TOLERANCE_MW
@@ -43,14 +43,34 @@ def with_least_shedding(inputs: AreaInputs, plan: Plan) -> Plan:
     with suppress(NoSolutionError, InfeasibleAreaError):  # Its flows may just be out of reach.
         free = _at_flows_of(plan, replace(inputs, ignores_levels=True))
         if free.total_shortage_mw(SHED, first) < shed_mw - TOLERANCE_MW:
-            shed = {name: free.series[name][first:] for name in free.shedding or ()}
-            most = {name: np.where(row > NOISE_MW, row + 1e-6, 0) for name, row in shed.items()}
-            found = _at_flows_of(plan, replace(inputs, most_shed=most))
+            found = _at_flows_of(plan, replace(inputs, caps=caps_of(inputs, free, 1e-6)))
             off_mw = np.abs(_exports_mw(inputs, found) - _exports_mw(inputs, plan))
             found = replace(found, flows_mw=plan.flows_mw)
             if off_mw.max(initial=0) <= TOLERANCE_MW and validate(inputs, found).valid:
                 return found
     return plan
+
+
+def has_levels(inputs: AreaInputs) -> bool:
+    """Whether the area has any that give way in this run, and a solver that can leave them free."""
+    if inputs.own:
+        solver = inputs.own_solver()
+        return isinstance(solver, PutsSheddingFirst) and solver.has_levels()
+    stores = (inputs.file.storage[name] for name in inputs.level_prices)
+    return not inputs.program and any(s.least_final_mwh > s.minimum_mwh[-1] for s in stores)
+
+
+def caps_of(inputs: AreaInputs, plan: Plan, room_mw: float) -> Caps:
+    """What a plan sheds, and as much again up to `room_mw`."""
+    first = inputs.brief.from_period
+
+    def with_room(shed: Floats, mw_a_unit: float) -> Floats:
+        more = np.minimum(shed, room_mw / mw_a_unit)
+        return np.where(shed * mw_a_unit > NOISE_MW, shed + more, 0)
+
+    units = (plan.shedding or {}).items()
+    series = {name: with_room(plan.series[name][first:], mw) for name, mw in units if mw}
+    return Caps(with_room(plan.shortage(SHED) + np.zeros(inputs.brief.periods), 1), series)
 
 
 def by_bids(inputs: AreaInputs, planner: Planner, exports_mw: Floats) -> Plan:

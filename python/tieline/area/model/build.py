@@ -98,10 +98,11 @@ def _reliefs(inputs: AreaInputs) -> tuple[Relief, ...]:
     file, start = inputs.file, inputs.brief.from_period
     has_limits = file.network and (file.network.lines or inputs.border)
     overload_price = file.network.overload_price if file.network and has_limits else None
+    most_shed_mw = np.minimum(file.demand, inputs.caps.mw) if inputs.caps else file.demand
     return tuple(
         Relief(name, need, np.maximum(needed_mw[start:], 0), price)
         for name, need, needed_mw, price in (
-            (SHED, Need.DEMAND, file.demand, file.shedding_price),
+            (SHED, Need.DEMAND, most_shed_mw, file.shedding_price),
             (RESERVE_SHORT, Need.RESERVE, file.reserves, file.reserve_shortfall_price),
             (OVERLOAD, Need.LINE_CAPACITY, np.full(len(file.demand), np.inf), overload_price),
         )

@@ -42,8 +42,9 @@ def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
     }
     if most_in.any():
         quantities[CHARGE] = Quantity(zeros, most_in, supply_mw=-1, bus=bus)
-    if (price := inputs.level_prices.get(name)) and least_mwh[-1] > store.minimum_mwh[-1]:
-        quantities[MISSED] = Quantity(zeros, least_mwh - store.minimum_mwh, price)
+    if name in inputs.level_prices and least_mwh[-1] > store.minimum_mwh[-1]:
+        most_missed_mwh = least_mwh - store.minimum_mwh
+        quantities[MISSED] = Quantity(zeros, most_missed_mwh, inputs.level_prices[name])
 
     def present(weights: dict[str, float]) -> dict[str, float]:
         return {key: weight for key, weight in weights.items() if key in quantities}

@@ -10,7 +10,7 @@ from tieline.area.model.border import border_of
 from tieline.area.model.change_of_format import check_format_of_past
 from tieline.area.model.gap import after_a_gap, is_gap_after
 from tieline.area.model.gap_rules import Standing
-from tieline.area.model.level_price import HasLevels, PutsSheddingFirst
+from tieline.area.model.level_price import Caps, HasLevels, PutsSheddingFirst
 from tieline.area.model.mesh import Mesh, shifters_flows_mw
 from tieline.area.model.overhead import overhead
 from tieline.area.model.plan import Initial, Plan, UnitPlan
@@ -62,9 +62,9 @@ class AreaInputs:
     program: ExternalProgram | None = None  # the area's engine, if its operator has named one
     keeps_own_ramps: bool = True  # see `as_published`
     insists_on_levels: bool = False  # even if the run continues a version
-    # For the two solves of engines/shedding_first.py
+    # For the two steps of engines/shedding_first.py
     ignores_levels: bool = False
-    most_shed: Mapping[str, Floats] | None = None
+    caps: Caps | None = None
     stored: bool = False  # They only serve to read a plan that has been published.
     reaches: Mapping[str, Standing] = field(default_factory=dict)  # by unit, after a gap
 
@@ -250,8 +250,8 @@ class AreaInputs:
             engine.let_levels_give_way(self.past.typical_per_mwh)
         if self.ignores_levels and isinstance(engine, PutsSheddingFirst):
             engine.ignore_levels()
-        if self.most_shed and isinstance(engine, PutsSheddingFirst):
-            engine.cap_series(self.most_shed)
+        if self.caps and isinstance(engine, PutsSheddingFirst):
+            engine.cap_series(self.caps.series)
         return engine
 
     @cached_property
@@ -259,7 +259,8 @@ class AreaInputs:
         """For each built-in store whose final level may give way, the price of a missing MWh."""
         if not (self.levels_give_way and self.file.storage):
             return {}
-        return final_level_prices(self.file, self.brief, self.past.typical_per_mwh)
+        prices = final_level_prices(self.file, self.brief, self.past.typical_per_mwh)
+        return dict.fromkeys(prices, 0.0) if self.ignores_levels else prices
 
     @property
     def levels_give_way(self) -> bool:

@@ -93,6 +93,13 @@ class Miss(NamedTuple):
     penalty: float
 
 
+class Caps(NamedTuple):
+    """The most load that a plan may shed."""
+
+    mw: Floats  # in every period of the horizon
+    series: Mapping[str, Floats]  # an own solver's, in their own units and over the open periods
+
+
 @runtime_checkable
 class HasLevels(Protocol):
     """What an own solver offers if its stores' levels can give way."""
@@ -106,7 +113,15 @@ class HasLevels(Protocol):
 
 @runtime_checkable
 class PutsSheddingFirst(Protocol):
-    """What engines/shedding_first.py needs. Either call follows `let_levels_give_way`."""
+    """What engines/shedding_first.py needs. Each call follows `let_levels_give_way`."""
+
+    def has_levels(self) -> bool:
+        """Whether any may give way."""
+        ...
+
+    def least_shedding_price(self) -> float:
+        """For a MWh. It is infinite without shedding, and 0 if it is not known."""
+        ...
 
     def ignore_levels(self) -> None:
         """Those that give way cost nothing to miss."""

@@ -15,6 +15,7 @@ def twin_inputs(inputs: AreaInputs, file: AreaFile) -> AreaInputs:
     """Bring the twin's file to the area's run. Its units have the past of their namesakes."""
     made = replace(inputs.past, initial=inputs.initial)
     twin = AreaInputs.over_horizon(inputs.name, file, inputs.brief, inputs.base, made=made)
+    twin = replace(twin, ignores_levels=inputs.ignores_levels, caps=inputs.caps)
     return _with_guessed_past(twin) if inputs.follows_on else twin
 
 

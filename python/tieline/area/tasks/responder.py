@@ -11,19 +11,17 @@ from tieline.area.engines.engine import Engine
 from tieline.area.engines.own.planner import planner_for
 from tieline.area.engines.planner import Planner
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSettings
-from tieline.area.engines.shedding_first import with_least_shedding
 from tieline.area.engines.solver_choice import BIDS_ONLY, BIDS_ONLY_MILP
 from tieline.area.engines.translated_engine import engine_for_own_file
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.outage_note import OutageNote, note_of, with_note
-from tieline.area.model.plan import Plan
-from tieline.area.tasks.answers import Tasks, round_up
+from tieline.area.tasks.answers import Tasks
 from tieline.area.tasks.frozen import FrozenJob
 from tieline.area.tasks.meshed import MeshedTasks, check_bids_suffice, survey
 from tieline.area.tasks.numbers import check_task
 from tieline.area.tasks.plans_only import PlansOnlyTasks
+from tieline.area.tasks.shedding_steps import Do, SheddingSteps
 from tieline.area.tasks.twinned import TwinnedTasks
-from tieline.area.validator import validate
 from tieline.common.engine_error import EngineError
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.study import InputError
@@ -56,7 +54,7 @@ class Responder:
         if self._builtin is None:
             return None
         twin = copy(self)
-        twin._builtin = self._builtin.twin()
+        twin._builtin, twin._steps = self._builtin.twin(), SheddingSteps(self._inputs)
         twin._tasks = Tasks(
             self._inputs, twin._builtin, self._message.base_plan_json, self._prover()
         )
@@ -66,9 +64,10 @@ class Responder:
         """Do the job. An error becomes a bare status; its text goes only to the gateway."""
         try:
             check_task(job.task, self._message.brief)
-            reply = self._do_or_repeat(job)
-            if reply.plan_json and not (job.HasField("frozen") or job.task.plan.exploring):
-                self._put_shedding_first(reply)
+            if job.HasField("frozen"):
+                reply = self._do(job)
+            else:
+                reply = self._steps.do(job, self._do_or_repeat, self._doer_for)
             if reply.plan_json:
                 reply.plan_json = with_note(reply.plan_json, self._note_for(job))
         except InputError as error:
@@ -79,23 +78,21 @@ class Responder:
             text = str(error) if isinstance(error, EngineError) else traceback.format_exc()
             reply = _failure(Answer.STATUS_SOLVER_FAILED, text)
             vars(self).pop("_tasks", None)  # its warm state may be what failed
+            vars(self).pop("_steps", None)
             self._builtin = None
         if reply.answer.status == Answer.STATUS_SOLVER_FAILED:  # nothing of a faulty plan may leave
             reply = _failure(Answer.STATUS_SOLVER_FAILED, reply.failure)
         reply.job = job.id
         return reply
 
-    def _put_shedding_first(self, reply: FinishJobRequest) -> None:
-        inputs = self._inputs
-        if not (inputs.own and inputs.levels_give_way):  # That spares reading the plan.
-            return
-        plan = Plan.from_json(inputs.name, inputs.brief.periods, reply.plan_json)
-        if (better := with_least_shedding(inputs, plan)) is not plan:
-            # It may have run a unit that is dearer than shedding, which the gap must count.
-            dearer = (validate(inputs, better).paid_cost or 0) - (validate(inputs, plan).cost or 0)
-            if dearer > 0:
-                reply.answer.residual = round_up(reply.answer.residual + dearer)
-            reply.plan_json = better.to_json()
+    def _doer_for(self, inputs: AreaInputs) -> Do:
+        other = Responder(self._message, self._solver_name, self._settings)
+        other._inputs = inputs
+        return other._do
+
+    @cached_property
+    def _steps(self) -> SheddingSteps:
+        return SheddingSteps(self._inputs)
 
     def _note_for(self, job: Job) -> OutageNote:
         """A frozen job's ties allow only their flows, so an idle one need not be out."""

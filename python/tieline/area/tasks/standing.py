@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.plan import OVERLOAD, Plan
+from tieline.area.model.plan import OVERLOAD, SHED, Plan
 from tieline.area.model.ramp_start import TOLERATED_MW
 from tieline.area.tasks.transit import with_true_overloads
 from tieline.area.validator import Verdict, validate
@@ -50,8 +50,10 @@ def standing_plan(inputs: AreaInputs, targets_mw: Floats) -> tuple[float, Floats
 
 
 def may_be_bettered(inputs: AreaInputs, plan: Plan, verdict: Verdict) -> bool:
-    """Whether an old plan misses a final level, is charged for an overload that has gone, or
-    follows from an earlier release's wrong counters."""
+    """Whether an old plan misses a final level or sheds load for one, is charged for an overload
+    that has gone, or follows from an earlier release's wrong counters."""
+    if inputs.caps and np.any(plan.shortage(SHED) > inputs.caps.mw + TOLERANCE_MW):
+        return True
     return verdict.misses_a_level or (
         verdict.valid and (_overstates_overloads(inputs, plan) or _is_miscounted(inputs, plan))
     )
