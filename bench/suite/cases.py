@@ -44,6 +44,8 @@ class Kind:
 
     day: Day | None = Day.ORDINARY  # without one, the seed chooses from MIXED_DAYS
     units: tuple[int, int] | None = None  # for small areas, of which there are then three or four
+    areas: int = 0  # or so many
+    period_minutes: float = 60
     updates: int = 0
     floor_s: float = 0
     slow_floor_s: float = 0  # for the area with the most tie capacity, or for all the engines
@@ -59,6 +61,9 @@ KINDS = {
     "small-areas": Kind(units=(5, 40)),
     "small-scarce": Kind(Day.SCARCE, units=(5, 40)),
     "small-solar": Kind(Day.SOLAR, units=(5, 40)),
+    "small-rivals": Kind(Day.RIVAL_STATIONS, units=(20, 60), areas=12),
+    "small-large-units": Kind(Day.LARGE_UNITS, units=(20, 60), areas=12),
+    "five-minutes": Kind(units=(20, 60), areas=12, period_minutes=5),  # The units' ramps bind.
     "tiny-areas": Kind(None, units=(5, 15)),
     "medium-areas": Kind(None, units=(40, 99)),
     "catalogue": Kind(units=(20, 90)),  # the seed chooses from tests/catalogue
@@ -116,6 +121,7 @@ class Case:
             seed=self.seed,
             share_offers=self.share_offers,
             day=self.kind.day or MIXED_DAYS[self.seed % len(MIXED_DAYS)],
+            period_minutes=self.kind.period_minutes,
             updates=self.kind.updates,
             fleet=FLEETS[self.seed % len(FLEETS)],
             networks=NETWORKS[self.seed % len(NETWORKS)],
@@ -128,9 +134,9 @@ class Case:
         if self.kind.units and self.name == "own-solver":
             return Settings(3, self.kind.units, periods=12, seed=self.seed)
         if self.kind.units:  # the same at every size
-            return replace(
-                settings, areas=3 + self.seed % 2, generators=self.kind.units, periods=24
-            )
+            hourly = self.kind.period_minutes == 60
+            areas, periods = self.kind.areas or 3 + self.seed % 2, 24 if hourly else 48
+            return replace(settings, areas=areas, generators=self.kind.units, periods=periods)
         return settings
 
     @property

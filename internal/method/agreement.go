@@ -80,9 +80,7 @@ func (r *Run) consider(b *branch, m *market) bool {
 		beforeSettling = r.Equilibrium.Market.Areas
 	}
 	found.Areas = m.withCurvesOf(beforeSettling).Areas
-	if r.Best == nil || r.Best.Score-found.Score > min(r.Settings.Improve.WorthwhileGain*max(r.Best.Score, r.standardGap()), r.goodEnoughGap()) {
-		r.noteGain(b)
-	}
+	r.noteScore(b, found.Score)
 	if r.Best == nil || found.GapBound < r.LeastGap {
 		r.LeastGap = found.GapBound
 	}

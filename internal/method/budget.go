@@ -22,8 +22,6 @@ type budget struct {
 	// such an area, and its first call and its searches take far longer than its other calls. So it is
 	// slow only after two other calls in a row that were long.
 	ManyTies bool
-	// Meshed says that ties with a reactance form loops.
-	Meshed bool
 }
 
 func (b *budget) setClock(left time.Duration) { b.Left, b.Span = left, max(b.Span, left) }
@@ -100,24 +98,6 @@ func (b *budget) searchSeconds(area int) float64 {
 
 func (b *budget) noteAgreement() { b.FirstAgreement = cmp.Or(b.FirstAgreement, b.elapsed()) }
 
-// improvingEnds is how long a run that has an agreement may take in all.
-func (b *budget) improvingEnds() time.Duration {
-	s := b.settings.Improve
-	if s.MostTime >= 0 {
-		return s.MostTime
-	}
-	usual := max(min(b.usualTime(), b.part(s.UsualShare)), cmp.Or(b.FirstAgreement, b.elapsed())+time.Duration(s.UsualRounds)*b.roundTime())
-	return min(usual, b.part(s.MostShare))
-}
-
-// usualTime is that of a run with quick rounds and a distant deadline.
-func (b *budget) usualTime() time.Duration {
-	if loops := b.settings.Kirchhoff; b.Meshed {
-		return max(loops.ImprovingTime, time.Duration(loops.ImprovingFactor*float64(b.FirstAgreement)))
-	}
-	return b.settings.Improve.UsualTime
-}
-
 // reliefTime is that of a few calls to the slowest area, and of the others' rounds between them.
 func (b *budget) reliefTime() time.Duration {
 	return time.Duration(b.settings.Time.LaterCalls) * max(b.slowestCall(), b.settings.SlowAreas.OverdueCall)
@@ -157,8 +137,6 @@ func (b *budget) appraisalIsOverdue(area int, taken time.Duration, hasPrices boo
 	}
 	return b.spare() < 0 || taken > patience+4*b.Paces[area].Last
 }
-
-func (b *budget) improvedLongEnough() bool { return b.elapsed() >= b.improvingEnds() }
 
 // mustPublish reports whether it must stop looking.
 func (b *budget) mustPublish() bool { return b.spare() < b.part(b.settings.Time.Reserve) }

@@ -65,6 +65,7 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 		}
 	}
 	r.Steps.note(a.Index, open.Task.task, answer)
+	r.noteWork(b, a, open.Task.task, answer)
 	b.receive(a, open, answer)
 	r.advance()
 	return nil

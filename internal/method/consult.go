@@ -53,7 +53,7 @@ func (r *Run) slowToDecide(a *area) bool {
 func (b *branch) consults() bool {
 	r := b.run
 	spent := r.Best != nil && (r.Attempts-r.Search.LastGainAt > r.Settings.Improve.DoubtfulAttempts || nobodyFixes(b) || r.usesTwins())
-	return b.Attempt.Number > 0 && b.Market.some(r.consulted) && (b.Number%2 == 0 || spent)
+	return b.Attempt.Number > 0 && b.Market.some(r.consulted) && (b.Number%2 == 0 && r.affordsConsulting() || spent)
 }
 
 // startConsulting goes on from the branch's last attempt if that has shown a wall.

@@ -90,7 +90,7 @@ func (b *branch) tightensBounds(m *market) bool {
 
 // agreed ends a stage that has reached an agreement, unless its bounds are to be tightened first.
 func (b *branch) agreed(m *market) event {
-	if !goodEnough(b) && (!b.run.Budget.improvedLongEnough() || b.run.hasAgreement() && !b.run.converged()) && (!holding(b) || b.run.Base.Narrowed && m.gap() <= b.run.allowedGap()) && b.tightensBounds(m) {
+	if !goodEnough(b) && !b.run.Budget.userTimeEndsIn(0) && (!holding(b) || b.run.Base.Narrowed && m.gap() <= b.run.allowedGap()) && b.tightensBounds(m) {
 		return pending
 	}
 	return finished

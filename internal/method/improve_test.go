@@ -31,7 +31,7 @@ func TestSixtyAreasSearchOnlyIfTheirGapIsVeryWide(t *testing.T) {
 	m.play()
 	r := m.run
 	r.Names, r.Best.Areas = make([]string, 60), nil
-	for multiple, wanted := range map[float64]bool{2: false, 10: true} {
+	for multiple, wanted := range map[float64]bool{10: false, 20: true} {
 		if r.Best.GapBound = multiple * r.goodEnoughGap(); worthAnotherAttempt(&branch{run: r, Market: r.Equilibrium.Market}) != wanted {
 			t.Errorf("at %g times the good-enough gap, another attempt: %t", multiple, !wanted)
 		}

@@ -87,6 +87,10 @@ type area struct {
 	// IntegerOnly says that it has no relaxation. ByRounds says that its plans are rounds of ADMM, and
 	// Unproven that its residual is measured against an earlier plan, for want of a bound.
 	IntegerOnly, ByRounds, Unproven bool
+	// Estimated says that this plan was its engine's best at the bound's prices alone.
+	Estimated bool
+	// HasBand says that it can follow the others without its solver, and Banded that it does so in this attempt: see band.go.
+	HasBand, Banded bool
 	// Alternatives says whether it can take part in a proof: see proof.go.
 	Alternatives pb.Answer_Alternatives
 	// Sketched says that a sketch answers the rounds for it: see consult.go.

@@ -108,7 +108,7 @@ func priceTask(a *area) *pb.Task {
 func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	switch m := b.Market; {
 	case task.GetBound() != nil:
-		if a.Unproven = answer.GetUnproven(); a.StandIn { // It went on from its plan, so this is the plan's residual.
+		if a.Unproven, a.Estimated = answer.GetUnproven(), answer.GetEstimated(); a.StandIn { // It went on from its plan, so this is the plan's residual.
 			bounded := *a.Plan
 			bounded.Residual, bounded.BoundState, a.Plan = a.Residual, a.State, &bounded
 		}

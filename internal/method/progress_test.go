@@ -47,7 +47,7 @@ func TestAKeptScheduleDoesNotReportThePricingsMismatch(t *testing.T) {
 
 func TestTheTraceReachesTheLastRoundThoughASideBranchWasCutOffInIt(t *testing.T) {
 	m := wasteful(t, math.MaxUint32)
-	m.run.Settings.Improve.MostTime = m.run.Settings.Improve.UsualTime
+	m.run.Settings.Improve.MostTime = 2 * time.Minute
 	m.answers = func(call Call) bool { // The side branches get three rounds ahead, and then nobody answers.
 		return len(m.run.Branches) == 1 || call.Branch != 0 && call.Round < m.run.Branches[0].Round+3
 	}

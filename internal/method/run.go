@@ -80,7 +80,6 @@ func New(problem Problem) *Run {
 	}
 	main := &branch{Market: newMarket(r.Coupling)}
 	r.Branches = []*branch{main}
-	r.Budget.Meshed = r.Coupling.Meshed()
 	r.Budget.ManyTies = main.Market.some(func(a *area) bool { return a.Ties >= settings.SlowAreas.ManyTies })
 	r.link()
 	r.inherit(problem, main.Market)

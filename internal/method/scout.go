@@ -44,7 +44,12 @@ func (r *Run) scouts() bool {
 		most = min(most, 1)
 	}
 	hopeful := r.Search.VainScouts < len(r.Names)*r.Settings.Offers.FailuresAnArea
-	return r.canScout() && !r.scoutingWaits() && r.Search.ScoutsInARow < most && (r.Best == nil || hopeful && (r.doubtful() || !r.hasBound()))
+	return r.canScout() && !r.scoutingWaits() && r.Search.ScoutsInARow < most && (r.Best == nil || hopeful && r.worthScouting())
+}
+
+// worthScouting lets the moves have half of the run's patience first where a price spike is the only sign of holes. Their rounds are far cheaper.
+func (r *Run) worthScouting() bool {
+	return !r.gapIsKnown() || r.gapIsGross() || r.doubtful() && r.Search.VainRounds >= r.patience()/2
 }
 
 // scoutingWaits lets the moves go first where they are far quicker, since a run whose attempts do not end is refused.
@@ -127,7 +132,7 @@ func (s *scouting) step(b *branch) event {
 	}
 	if b.StageRounds > 0 && s.Waited == 0 {
 		s.Says++
-		last := s.Says >= mostSays
+		last := s.Says >= mostSays || r.converged() && r.exhausted()
 		agreed := m.every(confirmed) && (openMW(m) == 0 || last && m.mismatchMW() <= toleratedMW) && r.consider(b, m)
 		switch {
 		case b.Stage == nil: // The run has started over.

@@ -4,24 +4,26 @@ import (
 	"math"
 	"slices"
 
+	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/table"
 )
 
 // This file has the one rule for when a run that has an agreement may stop. journal/when-to-stop.md has the measurements.
 //
-// It stops at once if the gap is proven to be good enough. While that is wide or unknown, it makes attempts until they have nothing
-// left to try, or its time for improving is over. An agreement whose proven gap is grossly wide has not converged until an
-// attempt to better it has run to its end, and only the user's own limit of time publishes it sooner.
+// It stops at once if the gap is good enough. Otherwise it makes attempts until so many rounds have gained nothing as the gap is worth.
+// Rounds are counted and not timed, so a slower machine only takes longer. An agreement whose proven gap is grossly wide has not
+// converged until an attempt to better it has run to its end, and only the user's own limit of time publishes it sooner.
 
 // A search is the record of a run's attempts to better an agreement.
 type search struct {
-	// LastGainAt is the run's count of attempts when an agreement was last clearly the best so far.
-	LastGainAt int
+	// LastGainAt is the run's count of attempts when an agreement was last clearly the best so far, and ScoreToBeat that one's score.
+	LastGainAt  int
+	ScoreToBeat float64
 	// Ended counts the attempts that have run to their end, and Gained says that one of them was clearly better.
 	Ended  int
 	Gained bool
-	// Fruitless counts those that have ended since the last gain, and in which every area has had its say.
-	Fruitless int
+	// VainRounds counts the work of all branches since the last gain.
+	VainRounds float64
 	// Asked has a hash of each consultation's targets since then.
 	Asked []uint64
 	// Scouts counts the attempts of that kind: in all, since the last of another kind, and since the last gain.
@@ -46,6 +48,11 @@ func (r *Run) standardGap() float64 {
 // hasBound is false if the gap is measured against some area's own plan or approximate twin. That may show it to be wide, but never narrow.
 func (r *Run) hasBound() bool { return r.noGapBound() == "" }
 
+// gapIsKnown also believes an engine that has planned at the prices alone. No other call to it could show more to be gained.
+func (r *Run) gapIsKnown() bool {
+	return !math.IsInf(r.Best.Score, 1) && !r.Equilibrium.Market.some(func(a *area) bool { return a.Unproven && !a.Estimated })
+}
+
 func (r *Run) gapIsWide() bool { return !r.hasBound() || r.Best.provenGap() > r.goodEnoughGap() }
 
 // openGap is the most that an attempt could gain on the run's cheapest agreement.
@@ -60,7 +67,7 @@ func (r *Run) gapToBeat() float64 {
 }
 
 func (r *Run) goodEnough() bool {
-	return r.Best != nil && r.hasBound() && r.openGap() <= r.goodEnoughGap()
+	return r.Best != nil && r.gapIsKnown() && r.openGap() <= r.goodEnoughGap()
 }
 
 func goodEnough(b *branch) bool { return b.run.goodEnough() }
@@ -69,13 +76,22 @@ func (r *Run) gapIsGross() bool {
 	return r.openGap() > max(r.goodEnoughGap(), r.Settings.Improve.GrossGap*r.Equilibrium.ValueTraded)
 }
 
-// doubtful reports whether the best agreement may be far too dear. A few MW of shed load need not make its gap
-// gross, but they show in an area's marginal cost.
+// stake is what the attempts may hope to gain. They hardly mend the part of the gap that the slow areas' own bounds and plans leave.
+func (r *Run) stake() float64 {
+	if !r.Budget.anySlow() {
+		return r.openGap()
+	}
+	return r.openGap() - min(r.Equilibrium.SlowGap, r.goodEnoughGap())
+}
+
+// doubtful reports whether the best agreement may be far too dear. A few MW of shed load need not make its gap gross, but they
+// show in an area's marginal cost. So does any scarce hour, which is why that counts only while much is at stake.
 func (r *Run) doubtful() bool {
 	spikes := func(prices table.Table) bool {
 		return slices.ContainsFunc(prices, func(row []float64) bool { return slices.ContainsFunc(row, r.isSpike) })
 	}
-	return r.gapIsGross() || !r.goodEnough() && (slices.ContainsFunc(r.Best.EndPrices, spikes) ||
+	atStake := !r.gapIsKnown() || r.stake() > max(r.goodEnoughGap(), r.Settings.Improve.DoubtfulGap*r.Equilibrium.ValueTraded)
+	return r.gapIsGross() || atStake && (slices.ContainsFunc(r.Best.EndPrices, spikes) ||
 		slices.ContainsFunc(r.Best.Areas, func(a *area) bool { return !a.meshed() && r.isSpike(a.DearestCost) }))
 }
 
@@ -84,10 +100,10 @@ func (r *Run) isSpike(price float64) bool {
 }
 
 // converged reports whether the best agreement may be published. One move that fails shows little, so it takes one for each
-// branch. After the usual time, or at the last chance to publish, any one will do: the rounds are then slow, and a refusal would keep an old schedule.
+// branch. At the last chance to publish any one will do, since a refusal would keep an old schedule.
 func (r *Run) converged() bool {
-	s := r.Settings.Improve
-	tried := r.Search.Gained || r.hasAgreement() && r.searchedEverySchedule() || r.Search.Ended > s.SideAttempts || r.Search.Ended > 0 && (r.Budget.elapsed() >= s.UsualTime || r.Budget.lastChance())
+	s := r.Search
+	tried := s.Gained || r.hasAgreement() && r.searchedEverySchedule() || s.Ended > r.Settings.Improve.SideAttempts || s.Ended > 0 && r.Budget.lastChance()
 	return r.hasAgreement() && (tried || r.Budget.userTimeEndsIn(0) || !r.needsAnAttempt())
 }
 
@@ -101,56 +117,48 @@ func (r *Run) needsAnAttempt() bool {
 // Withholds reports whether the run has an agreement that has not converged.
 func (r *Run) Withholds() bool { return r.hasAgreement() && !r.Best.Appraised && !r.converged() }
 
-// timeIsUp reports whether the run must make do with the agreement that it has.
+// timeIsUp reports whether the run must make do with the agreement that it has. Only its deadline and its user have a say in that.
 func (r *Run) timeIsUp() bool {
-	return r.converged() && (r.Budget.mustPublish() || r.improvedLongEnough())
+	late := r.Settings.Improve.MostTime < 0 && r.Budget.late()
+	return r.converged() && (r.Budget.mustPublish() || r.Budget.userTimeEndsIn(0) || late && !r.doubtful())
 }
 
-// improvedLongEnough lets a doubtful agreement have the whole of the usual time, however short the run's own. Each say of a slow
-// area takes one of its calls, so beside one the search goes on until several in a row have gained nothing.
-func (r *Run) improvedLongEnough() bool {
-	s, budget := r.Settings.Improve, r.Budget
-	if s.MostTime < 0 && r.awaitsProof() { // Its work has an end, so a slower machine only takes longer.
-		return budget.elapsed() >= budget.part(s.MostShare) && !r.doubtful()
-	}
-	if s.MostTime >= 0 || !budget.improvedLongEnough() || !r.doubtful() {
-		return budget.improvedLongEnough()
-	}
-	return r.Search.Fruitless >= s.DoubtfulAttempts || budget.elapsed() >= s.UsualTime && !r.Equilibrium.Market.some(r.slowToDecide)
-}
-
-// exhausted reports whether so many attempts in a row have gained nothing that they have nothing left to try. Much of a wide gap
-// may be the relaxation's own, so nothing else can show that.
-func (r *Run) exhausted() bool {
-	if r.searchedEverySchedule() {
-		return true
-	}
-	s, areas := r.Settings.Improve, len(r.Names)
-	patience := s.Patience * r.Best.provenGap() / min(r.goodEnoughGap(), r.standardGap())
-	if r.doubtful() { // Most attempts are given up before a slow area has its say.
-		patience = max(patience, 4*float64(s.DoubtfulAttempts))
-	} else if !r.hasBound() {
-		patience = max(patience, 2*float64(s.DoubtfulAttempts))
-	}
-	// Few areas have few schedules to try, and trading finds the good ones sooner than moves do.
-	if patience = min(patience, float64(min(s.MostFailures, areas*areas*r.Settings.Offers.FailuresAnArea))); len(r.traders()) == areas {
-		patience = min(patience, float64(areas*r.Settings.Offers.FailuresAnArea))
+// patience is the number of rounds that may gain nothing. Much of a wide gap may be the relaxation's own, so nothing else can show
+// that the search is over. It is zero for a gap that is good enough, and grows faster than the gap, as does the share that attempts win back.
+func (r *Run) patience() float64 {
+	s := r.Settings.Improve
+	width := max(r.stake(), 0) / max(min(r.goodEnoughGap(), r.standardGap()), math.SmallestNonzeroFloat64)
+	if !r.gapIsKnown() {
+		if width = max(width, s.UnknownWidth); r.doubtful() {
+			width *= 2
+		}
 	}
 	// A move changes every area at once. Among very many, one area's luck is lost in the others' bad luck.
-	if crowd := float64(areas) / float64(r.Settings.Offers.MostAreas); crowd > 1 {
-		patience = math.Floor(patience / (crowd * crowd * crowd))
+	crowd := max(float64(len(r.Names))/float64(r.Settings.Offers.MostAreas), 1)
+	return min(s.Patience*(math.Pow(width, s.PatiencePower)/(crowd*crowd*crowd)-1), s.MostRounds/(crowd*crowd*crowd))
+}
+
+// exhausted also counts the attempts. Few areas have few schedules to try, and trading finds the good ones sooner than moves do.
+func (r *Run) exhausted() bool {
+	areas := len(r.Names)
+	most := areas * r.Settings.Offers.FailuresAnArea
+	if len(r.traders()) < areas {
+		most *= areas
 	}
-	return !(float64(r.Attempts-r.Search.LastGainAt) < patience)
+	needsConsulting := r.Equilibrium.Market.every(func(a *area) bool { return r.slowToDecide(a) || r.isHeld(a.Index) })
+	return r.searchedEverySchedule() || r.Search.VainRounds >= r.patience() || needsConsulting && !r.affordsConsulting() ||
+		r.Attempts-r.Search.LastGainAt >= min(most, r.Settings.Improve.MostFailures)
+}
+
+// affordsConsulting reports whether the patience that is left covers a call to the slow solvers, and as much work again to follow them.
+func (r *Run) affordsConsulting() bool {
+	return r.Best == nil || !r.Equilibrium.Market.some(r.slowToDecide) || r.Search.VainRounds+2*r.Settings.Improve.SlowRounds <= r.patience()
 }
 
 // searchedFully reports whether later runs may be content with the gap that this one has reached. They may not if its
 // deadline or its user has cut the search short.
 func (r *Run) searchedFully() bool {
-	if r.hasBound() && r.openGap() <= r.standardGap() || r.exhausted() {
-		return true
-	}
-	s := r.Settings.Improve
-	return r.Budget.elapsed() >= r.Budget.usualTime() && (!r.doubtful() || r.Search.Fruitless >= s.DoubtfulAttempts)
+	return r.gapIsKnown() && r.openGap() <= r.standardGap() || r.exhausted()
 }
 
 // worthAnotherAttempt is true until the run has converged. A side branch goes on for as long as the main one does, unless its
@@ -168,20 +176,41 @@ func worthAnotherAttempt(b *branch) bool {
 	return !r.exhausted() && !r.timeIsUp()
 }
 
-func (r *Run) noteGain(b *branch) {
-	r.Search.LastGainAt, r.Search.Fruitless, r.Search.Asked, b.Attempt.Gained = r.Attempts, 0, nil, true
-	r.Search.VainScouts = 0
+// noteScore takes in an agreement before it is compared with the best. Small gains add up until they are worth more patience.
+func (r *Run) noteScore(b *branch, score float64) {
+	s := r.Settings.Improve
+	if r.Best != nil {
+		worthwhile := min(max(s.GainShare*r.openGap(), s.LeastGain*r.standardGap()), r.goodEnoughGap())
+		if !(score < r.Best.Score && max(r.Search.ScoreToBeat, r.Best.Score)-score > worthwhile) {
+			return
+		}
+	}
+	r.Search.LastGainAt, r.Search.ScoreToBeat, b.Attempt.Gained = r.Attempts, score, true
+	r.Search.VainRounds, r.Search.VainScouts, r.Search.Asked = 0, 0, nil
 }
 
-// noteEnd counts an attempt that has ended by itself.
-func (r *Run) noteEnd(b *branch, e event) {
-	if !b.Attempt.Improving || e != stuck && (e != finished || !confirms(b.Stage)) {
-		return
+// noteWork counts a round by its last answer, which is a slow solver's if it has called one.
+func (r *Run) noteWork(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
+	switch s := r.Settings.Improve; {
+	case !b.Attempt.Improving || len(b.Calls) > 0:
+	case r.slowToDecide(r.Equilibrium.Market.Areas[a.Index]) && callsSolverInFull(answer):
+		r.Search.VainRounds += s.SlowRounds
+	case task.GetConfirm().GetAfresh():
+		r.Search.VainRounds += s.AfreshRounds
+	default:
+		r.Search.VainRounds++
 	}
-	b.Attempt.Improving = false
-	if r.Search.Ended++; b.Attempt.Gained {
-		r.Search.Gained = true
-	} else if b.Attempt.Scouted || b.Attempt.Consulting != nil && !b.Market.some(sketched) || !r.Equilibrium.Market.some(r.consulted) {
-		r.Search.Fruitless++
+}
+
+func callsSolverInFull(answer *pb.Answer) bool {
+	return !answer.GetNoSolverCall() && answer.GetSource() != pb.Answer_SOURCE_TWIN && answer.GetSource() != pb.Answer_SOURCE_REDISPATCH
+}
+
+// noteEnd counts an attempt that has ended by itself. That is work even if it has called nobody.
+func (r *Run) noteEnd(b *branch, e event) {
+	if b.Attempt.Improving && (e == stuck || e == finished && confirms(b.Stage)) {
+		b.Attempt.Improving, r.Search.Gained = false, r.Search.Gained || b.Attempt.Gained
+		r.Search.Ended++
+		r.Search.VainRounds++
 	}
 }

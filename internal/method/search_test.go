@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
 )
 
 func (m *trial) withoutImproving() *trial {
@@ -40,7 +42,7 @@ func TestAGrossGapIsNotPublishedUntilAnAttemptToBetterItHasEnded(t *testing.T) {
 
 func TestAGrossGapThatNoAttemptBettersIsPublishedAsSoonAsNothingIsLeftToTry(t *testing.T) {
 	m := wasteful(t, math.MaxUint32)
-	if agreement := m.version(); !agreement.WideGap || m.now >= m.run.Settings.Improve.UsualTime {
+	if agreement := m.version(); !agreement.WideGap || m.now >= 2*time.Minute {
 		t.Errorf("wide is %v after %v", agreement.WideGap, m.now)
 	}
 }
@@ -82,6 +84,34 @@ func TestAGapWithoutABoundIsNeverTakenForNarrow(t *testing.T) {
 	m := engineTrial(t, 0, "east")
 	if agreement := m.version(); !agreement.WideGap || m.run.Attempts < 2 {
 		t.Errorf("wide is %v after %d attempts", agreement.WideGap, m.run.Attempts)
+	}
+}
+
+func TestAnEnginesEstimateEndsTheSearchButIsNoBound(t *testing.T) {
+	m := engineTrial(t, slowCall, "east")
+	m.border = func(_ Call, answer *pb.Answer) *pb.Answer {
+		answer.Estimated = answer.Unproven
+		return answer
+	}
+	if agreement := m.version(); !agreement.WideGap || agreement.NoGapBound == "" || m.run.Attempts != 1 {
+		t.Errorf("wide is %v after %d attempts, and %q says why there is no bound", agreement.WideGap, m.run.Attempts, agreement.NoGapBound)
+	}
+}
+
+// The last attempts come after the first two minutes on the slower machine.
+func TestASlowerMachineSearchesAsMuch(t *testing.T) {
+	attempts := func(call time.Duration) (int, time.Duration) {
+		m := wasteful(t, math.MaxUint32)
+		m.run.Settings.Improve.SideAttempts, m.traders["east"].lumpLoss = 0, 1000
+		for _, area := range m.traders {
+			area.takes = each(call)
+		}
+		m.version()
+		return m.run.Attempts, m.now
+	}
+	quick, _ := attempts(time.Second / 4)
+	if slow, took := attempts(time.Second / 2); slow != quick || took < 2*time.Minute {
+		t.Errorf("%d attempts on the quick machine, and %d in %v on the slow one", quick, slow, took)
 	}
 }
 

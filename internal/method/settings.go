@@ -90,18 +90,22 @@ type Settings struct {
 		// So is this amount. It is off, since no default would suit every currency, and its gain was not measured. Give it with
 		// --good-enough-gap to end a search that is not worth its time where little is traded: see journal/unusual-days.md.
 		GoodEnoughMoney  float64       `is:"0"`
-		StandardGap      float64       `is:"5e-3"` // is WideGap for what later runs inherit, whatever this one's user has set
-		GrossGap         float64       `is:"0.1"`  // has not converged until an attempt has tried to better it
-		DoubtfulAttempts int           `is:"24"`   // in a row must gain nothing before such a gap, or a price spike, is believed
-		SideAttempts     int           `is:"5"`    // beside the main one, on spare workers
-		Patience         float64       `is:"12"`   // fruitless attempts for each multiple of the good-enough gap
-		MostFailures     int           `is:"400"`  // and in all
-		WorthwhileGain   float64       `is:"0.01"` // of the best gap, below which an attempt is fruitless
-		MostTime         time.Duration `is:"-1ns"` // after which a run publishes the agreement that it has; if negative, the next four decide
-		UsualTime        time.Duration `is:"2m"`
-		UsualShare       float64       `is:"0.25"` // of the run's time, if that is less
-		UsualRounds      int           `is:"85"`   // after the first agreement, if those take longer
-		MostShare        float64       `is:"0.57"` // of the run's time
+		StandardGap      float64       `is:"5e-3"`  // is WideGap for what later runs inherit, whatever this one's user has set
+		GrossGap         float64       `is:"0.1"`   // has not converged until an attempt has tried to better it
+		DoubtfulGap      float64       `is:"0.015"` // from which a price spike may be shed load
+		DoubtfulAttempts int           `is:"24"`    // that gain nothing, after which other kinds of attempt take over
+		SideAttempts     int           `is:"5"`     // beside the main one, on spare workers
+		Patience         float64       `is:"20"`    // rounds without a gain, times a power of the gap in good-enough ones, less one
+		PatiencePower    float64       `is:"1.5"`
+		MostRounds       float64       `is:"1500"` // without a gain, however wide the gap
+		MostFailures     int           `is:"400"`  // attempts likewise
+		UnknownWidth     float64       `is:"2"`    // good-enough gaps, for which an unknown one counts, and twice that beside a price spike
+		SlowRounds       float64       `is:"20"`   // for which a call to a slow solver counts
+		AfreshRounds     float64       `is:"8"`    // and a round in which the areas decide all their units
+		GainShare        float64       `is:"0.05"` // of the gap, which renews the patience
+		LeastGain        float64       `is:"0.1"`  // and of the standard gap
+		WorthwhileGain   float64       `is:"0.01"` // of the residuals, for which polishing and settling go on
+		MostTime         time.Duration `is:"-1ns"` // after which a run publishes the agreement that it has; if negative, only its deadline limits it
 		ShortestWindow   float64       `is:"0.15"` // horizons that a move decides afresh
 		LongestWindow    float64       `is:"2.5"`
 		ReverseShare     float64       `is:"0.6"`  // of the moves, in which an area reverses a decision
@@ -253,24 +257,22 @@ type Settings struct {
 
 	// Kirchhoff is for networks whose ties have a reactance. See journal/loop-law.md.
 	Kirchhoff struct {
-		OpeningSteering   float64       `is:"2"` // weights on net export, at which that on market flows opens
-		LeastSteering     float64       `is:"0.03"`
-		MostSteering      float64       `is:"100"`
-		StuckMW           float64       `is:"1"`   // off its target, beyond which a row can be stuck
-		StuckGrowth       float64       `is:"1.5"` // of its firmness then
-		MostFirmness      float64       `is:"1e4"`
-		StrainingFirmness float64       `is:"8"`    // beyond which a stuck row holds up the stopping test
-		StrainingRounds   int           `is:"160"`  // but for no longer
-		ProvingSplit      float64       `is:"1e-3"` // of the weights on the split, in the clearings that give a bound's prices
-		ProvingClearings  int           `is:"3"`
-		FixStiffness      float64       `is:"5"`   // or an area that rounds counts on flows that the law does not allow
-		TemperedPrices    float64       `is:"30"`  // since a full line can have a very high true price
-		SettleRounds      int           `is:"30"`  // to come within StuckMW of all targets
-		PremiumShare      float64       `is:"0.1"` // of the premium on an export, on a market flow
-		PlanSplit         float64       `is:"5"`   // weights on net export, on each tie in a slow area's terms
-		PlanSteering      float64       `is:"0.5"` // and on each market flow
-		ImprovingTime     time.Duration `is:"50s"` // in place of UsualTime, since much of a gap round loops is the relaxation's own
-		ImprovingFactor   float64       `is:"3"`   // or so many times the wait for the first agreement
+		OpeningSteering   float64 `is:"2"` // weights on net export, at which that on market flows opens
+		LeastSteering     float64 `is:"0.03"`
+		MostSteering      float64 `is:"100"`
+		StuckMW           float64 `is:"1"`   // off its target, beyond which a row can be stuck
+		StuckGrowth       float64 `is:"1.5"` // of its firmness then
+		MostFirmness      float64 `is:"1e4"`
+		StrainingFirmness float64 `is:"8"`    // beyond which a stuck row holds up the stopping test
+		StrainingRounds   int     `is:"160"`  // but for no longer
+		ProvingSplit      float64 `is:"1e-3"` // of the weights on the split, in the clearings that give a bound's prices
+		ProvingClearings  int     `is:"3"`
+		FixStiffness      float64 `is:"5"`   // or an area that rounds counts on flows that the law does not allow
+		TemperedPrices    float64 `is:"30"`  // since a full line can have a very high true price
+		SettleRounds      int     `is:"30"`  // to come within StuckMW of all targets
+		PremiumShare      float64 `is:"0.1"` // of the premium on an export, on a market flow
+		PlanSplit         float64 `is:"5"`   // weights on net export, on each tie in a slow area's terms
+		PlanSteering      float64 `is:"0.5"` // and on each market flow
 	}
 }
 

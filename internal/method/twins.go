@@ -177,7 +177,7 @@ func priceWithoutTwins(b *branch) stage {
 		r.Equilibrium = nil
 	} else {
 		r.Best.ByTwins, r.Best.Areas = true, nil
-		r.Search.LastGainAt = min(r.Search.LastGainAt, 1) // The attempts are counted anew.
+		r.Search.LastGainAt, r.Search.VainRounds = min(r.Search.LastGainAt, 1), 0 // The attempts are counted anew.
 	}
 	return next
 }

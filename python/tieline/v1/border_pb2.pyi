@@ -439,6 +439,7 @@ class Task(_message.Message):
     SEARCH_SECONDS_FIELD_NUMBER: _builtins.int
     PROPOSED_PRICES_FIELD_NUMBER: _builtins.int
     WITHOUT_TWIN_FIELD_NUMBER: _builtins.int
+    IN_BAND_FIELD_NUMBER: _builtins.int
     EXPECTED_RESIDUAL_FIELD_NUMBER: _builtins.int
     QUOTE_FIELD_NUMBER: _builtins.int
     PRICE_FIELD_NUMBER: _builtins.int
@@ -468,6 +469,10 @@ class Task(_message.Message):
     """
     without_twin: _builtins.bool
     """An area that has a twin is to answer as if it had none."""
+    in_band: _builtins.bool
+    """For a FixTask, SettleTask, ConfirmTask or AppraiseTask: the area's solver is slow, and is not to be called. The area keeps the unit
+    commitment of its latest plan, and only moves the outputs within their limits. Only an area that has said `has_band` is asked so.
+    """
     expected_residual: _builtins.float
     """If set, the task asks for an alternative: one of several plans among which the coordinator chooses. It is an
     AlternativeTask or a ConfirmTask, and Answer.residual_change is counted from this residual.
@@ -521,6 +526,7 @@ class Task(_message.Message):
         search_seconds: _builtins.float = ...,
         proposed_prices: _abc.Iterable[_builtins.float] | None = ...,
         without_twin: _builtins.bool = ...,
+        in_band: _builtins.bool = ...,
         expected_residual: _builtins.float | None = ...,
         quote: Global___QuoteTask | None = ...,
         price: Global___PriceTask | None = ...,
@@ -542,7 +548,7 @@ class Task(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_expected_residual", b"_expected_residual", "alternative", b"alternative", "appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "dispatch", b"dispatch", "expected_residual", b"expected_residual", "fix", b"fix", "keep", b"keep", "kind", b"kind", "note", b"note", "offer", b"offer", "plan", b"plan", "price", b"price", "quote", b"quote", "settle", b"settle", "survey", b"survey", "transit", b"transit"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_expected_residual", b"_expected_residual", "alternative", b"alternative", "appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "dispatch", b"dispatch", "expected_residual", b"expected_residual", "fix", b"fix", "from_state", b"from_state", "keep", b"keep", "kind", b"kind", "note", b"note", "offer", b"offer", "plan", b"plan", "price", b"price", "proposed_prices", b"proposed_prices", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "step", b"step", "survey", b"survey", "transit", b"transit", "typical_price", b"typical_price", "without_twin", b"without_twin"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_expected_residual", b"_expected_residual", "alternative", b"alternative", "appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "dispatch", b"dispatch", "expected_residual", b"expected_residual", "fix", b"fix", "from_state", b"from_state", "in_band", b"in_band", "keep", b"keep", "kind", b"kind", "note", b"note", "offer", b"offer", "plan", b"plan", "price", b"price", "proposed_prices", b"proposed_prices", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "step", b"step", "survey", b"survey", "transit", b"transit", "typical_price", b"typical_price", "without_twin", b"without_twin"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__expected_residual: _TypeAlias = _typing.Literal["expected_residual"]  # noqa: Y015
     _WhichOneofArgType__expected_residual: _TypeAlias = _typing.Literal["_expected_residual", b"_expected_residual"]  # noqa: Y015
@@ -1367,9 +1373,11 @@ class Answer(_message.Message):
     SHORTFALL_FIELD_NUMBER: _builtins.int
     RELAXED_EXPORTS_MW_FIELD_NUMBER: _builtins.int
     BOUNDED_FIELD_NUMBER: _builtins.int
+    HAS_BAND_FIELD_NUMBER: _builtins.int
     PLANS_ONLY_FIELD_NUMBER: _builtins.int
     TYPICAL_PRICE_FIELD_NUMBER: _builtins.int
     UNPROVEN_FIELD_NUMBER: _builtins.int
+    ESTIMATED_FIELD_NUMBER: _builtins.int
     NO_SOLVER_CALL_FIELD_NUMBER: _builtins.int
     THEVENIN_FIELD_NUMBER: _builtins.int
     NEEDS_OUTSIDE_FIELD_NUMBER: _builtins.int
@@ -1396,6 +1404,8 @@ class Answer(_message.Message):
     """For a PlanTask: the relaxation's duals have proven a lower bound at those multipliers, and the
     residual is the plan's against that bound.
     """
+    has_band: _builtins.bool
+    """For a PlanTask: the area can answer tasks that are `in_band`, as it can if its file is in the pglib-uc format."""
     plans_only: _builtins.bool
     """The area is integer-only: its engine takes bids and returns whole plans. It is sent no net weights."""
     typical_price: _builtins.float
@@ -1404,6 +1414,10 @@ class Answer(_message.Message):
     """For a BoundTask: nothing is proven. Later residuals are measured against the area's latest plan.
     For a CertifyTask: `excess_mw` holds only up to some very high price.
     From an area with a twin: the twin is not known to be a relaxation, or the engine has beaten its bound.
+    """
+    estimated: _builtins.bool
+    """With `unproven`, for a BoundTask: the engine has planned at the multipliers alone, and later residuals are measured against the better
+    of that plan and its latest.
     """
     no_solver_call: _builtins.bool
     """The answer took no call to the area's solver or engine, so it says nothing of the area's pace."""
@@ -1474,9 +1488,11 @@ class Answer(_message.Message):
         shortfall: _abc.Iterable[_builtins.bool] | None = ...,
         relaxed_exports_mw: _abc.Iterable[_builtins.float] | None = ...,
         bounded: _builtins.bool = ...,
+        has_band: _builtins.bool = ...,
         plans_only: _builtins.bool = ...,
         typical_price: _builtins.float = ...,
         unproven: _builtins.bool = ...,
+        estimated: _builtins.bool = ...,
         no_solver_call: _builtins.bool = ...,
         thevenin: _abc.Iterable[_builtins.float] | None = ...,
         needs_outside: _builtins.bool = ...,
@@ -1492,7 +1508,7 @@ class Answer(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_least_change", b"_least_change", "_residual_change", b"_residual_change", "base_mva", b"base_mva", "least_change", b"least_change", "residual_change", b"residual_change"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_least_change", b"_least_change", "_residual_change", b"_residual_change", "alternatives", b"alternatives", "base_mva", b"base_mva", "bounded", b"bounded", "end_prices", b"end_prices", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "has_levels", b"has_levels", "least_change", b"least_change", "multipliers", b"multipliers", "needs_outside", b"needs_outside", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "prices_kept_back", b"prices_kept_back", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shares_equivalent", b"shares_equivalent", "shortfall", b"shortfall", "source", b"source", "state", b"state", "status", b"status", "steps", b"steps", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_least_change", b"_least_change", "_residual_change", b"_residual_change", "alternatives", b"alternatives", "base_mva", b"base_mva", "bounded", b"bounded", "end_prices", b"end_prices", "estimated", b"estimated", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "has_band", b"has_band", "has_levels", b"has_levels", "least_change", b"least_change", "multipliers", b"multipliers", "needs_outside", b"needs_outside", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "prices_kept_back", b"prices_kept_back", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shares_equivalent", b"shares_equivalent", "shortfall", b"shortfall", "source", b"source", "state", b"state", "status", b"status", "steps", b"steps", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__base_mva: _TypeAlias = _typing.Literal["base_mva"]  # noqa: Y015
     _WhichOneofArgType__base_mva: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva"]  # noqa: Y015

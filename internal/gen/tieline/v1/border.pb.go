@@ -1282,6 +1282,9 @@ type Task struct {
 	ProposedPrices []float64 `protobuf:"fixed64,60,rep,packed,name=proposed_prices,json=proposedPrices,proto3" json:"proposed_prices,omitempty"`
 	// An area that has a twin is to answer as if it had none.
 	WithoutTwin bool `protobuf:"varint,80,opt,name=without_twin,json=withoutTwin,proto3" json:"without_twin,omitempty"`
+	// For a FixTask, SettleTask, ConfirmTask or AppraiseTask: the area's solver is slow, and is not to be called. The area keeps the unit
+	// commitment of its latest plan, and only moves the outputs within their limits. Only an area that has said `has_band` is asked so.
+	InBand bool `protobuf:"varint,1120,opt,name=in_band,json=inBand,proto3" json:"in_band,omitempty"`
 	// If set, the task asks for an alternative: one of several plans among which the coordinator chooses. It is an
 	// AlternativeTask or a ConfirmTask, and Answer.residual_change is counted from this residual.
 	ExpectedResidual *float64 `protobuf:"fixed64,920,opt,name=expected_residual,json=expectedResidual,proto3,oneof" json:"expected_residual,omitempty"`
@@ -1377,6 +1380,13 @@ func (x *Task) GetProposedPrices() []float64 {
 func (x *Task) GetWithoutTwin() bool {
 	if x != nil {
 		return x.WithoutTwin
+	}
+	return false
+}
+
+func (x *Task) GetInBand() bool {
+	if x != nil {
+		return x.InBand
 	}
 	return false
 }
@@ -2909,6 +2919,8 @@ type Answer struct {
 	// For a PlanTask: the relaxation's duals have proven a lower bound at those multipliers, and the
 	// residual is the plan's against that bound.
 	Bounded bool `protobuf:"varint,11,opt,name=bounded,proto3" json:"bounded,omitempty"`
+	// For a PlanTask: the area can answer tasks that are `in_band`, as it can if its file is in the pglib-uc format.
+	HasBand bool `protobuf:"varint,1121,opt,name=has_band,json=hasBand,proto3" json:"has_band,omitempty"`
 	// The area is integer-only: its engine takes bids and returns whole plans. It is sent no net weights.
 	PlansOnly bool `protobuf:"varint,20,opt,name=plans_only,json=plansOnly,proto3" json:"plans_only,omitempty"`
 	// With STATUS_PLANS_ONLY: about what a MW costs in the area, to one digit, in place of a quote.
@@ -2917,6 +2929,9 @@ type Answer struct {
 	// For a CertifyTask: `excess_mw` holds only up to some very high price.
 	// From an area with a twin: the twin is not known to be a relaxation, or the engine has beaten its bound.
 	Unproven bool `protobuf:"varint,22,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	// With `unproven`, for a BoundTask: the engine has planned at the multipliers alone, and later residuals are measured against the better
+	// of that plan and its latest.
+	Estimated bool `protobuf:"varint,1120,opt,name=estimated,proto3" json:"estimated,omitempty"`
 	// The answer took no call to the area's solver or engine, so it says nothing of the area's pace.
 	NoSolverCall bool `protobuf:"varint,23,opt,name=no_solver_call,json=noSolverCall,proto3" json:"no_solver_call,omitempty"`
 	// For a SurveyTask: the Thevenin matrix between the buses of the ties that have market flows, row by row,
@@ -3059,6 +3074,13 @@ func (x *Answer) GetBounded() bool {
 	return false
 }
 
+func (x *Answer) GetHasBand() bool {
+	if x != nil {
+		return x.HasBand
+	}
+	return false
+}
+
 func (x *Answer) GetPlansOnly() bool {
 	if x != nil {
 		return x.PlansOnly
@@ -3076,6 +3098,13 @@ func (x *Answer) GetTypicalPrice() float64 {
 func (x *Answer) GetUnproven() bool {
 	if x != nil {
 		return x.Unproven
+	}
+	return false
+}
+
+func (x *Answer) GetEstimated() bool {
+	if x != nil {
+		return x.Estimated
 	}
 	return false
 }
@@ -6163,7 +6192,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"needsPatch\x12!\n" +
 	"\vunscheduled\x18\x85\x01 \x03(\x05R\vunscheduled\x12+\n" +
 	"\x06charge\x18\xce\x04 \x01(\v2\x12.tieline.v1.ChargeR\x06charge\x128\n" +
-	"\aoutside\x18\x84\a \x01(\v2\x1d.tieline.v1.OutsideEquivalentR\aoutsideJ\x06\b\x84\x01\x10\x85\x01\"\xe9\t\n" +
+	"\aoutside\x18\x84\a \x01(\v2\x1d.tieline.v1.OutsideEquivalentR\aoutsideJ\x06\b\x84\x01\x10\x85\x01\"\x83\n" +
+	"\n" +
 	"\x04Task\x12*\n" +
 	"\x04step\x18\xb0\t \x01(\x0e2\x15.tieline.v1.Task.StepR\x04step\x12\x1d\n" +
 	"\n" +
@@ -6171,7 +6201,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\rtypical_price\x18\a \x01(\x01R\ftypicalPrice\x12%\n" +
 	"\x0esearch_seconds\x18\x0f \x01(\x01R\rsearchSeconds\x12'\n" +
 	"\x0fproposed_prices\x18< \x03(\x01R\x0eproposedPrices\x12!\n" +
-	"\fwithout_twin\x18P \x01(\bR\vwithoutTwin\x121\n" +
+	"\fwithout_twin\x18P \x01(\bR\vwithoutTwin\x12\x18\n" +
+	"\ain_band\x18\xe0\b \x01(\bR\x06inBand\x121\n" +
 	"\x11expected_residual\x18\x98\a \x01(\x01H\x01R\x10expectedResidual\x88\x01\x01\x12-\n" +
 	"\x05quote\x18\x10 \x01(\v2\x15.tieline.v1.QuoteTaskH\x00R\x05quote\x12-\n" +
 	"\x05price\x18\x11 \x01(\v2\x15.tieline.v1.PriceTaskH\x00R\x05price\x12-\n" +
@@ -6290,7 +6321,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"exports_mw\x18\x01 \x03(\x01R\texportsMw\x12\x1d\n" +
 	"\n" +
-	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xa9\f\n" +
+	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xe4\f\n" +
 	"\x06Answer\x12/\n" +
 	"\x05steps\x18\xb0\t \x01(\x0e2\x18.tieline.v1.Answer.StepsR\x05steps\x12\x1e\n" +
 	"\n" +
@@ -6305,11 +6336,13 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\tshortfall\x18\b \x03(\bR\tshortfall\x12,\n" +
 	"\x12relaxed_exports_mw\x18\n" +
 	" \x03(\x01R\x10relaxedExportsMw\x12\x18\n" +
-	"\abounded\x18\v \x01(\bR\abounded\x12\x1d\n" +
+	"\abounded\x18\v \x01(\bR\abounded\x12\x1a\n" +
+	"\bhas_band\x18\xe1\b \x01(\bR\ahasBand\x12\x1d\n" +
 	"\n" +
 	"plans_only\x18\x14 \x01(\bR\tplansOnly\x12#\n" +
 	"\rtypical_price\x18\x15 \x01(\x01R\ftypicalPrice\x12\x1a\n" +
-	"\bunproven\x18\x16 \x01(\bR\bunproven\x12$\n" +
+	"\bunproven\x18\x16 \x01(\bR\bunproven\x12\x1d\n" +
+	"\testimated\x18\xe0\b \x01(\bR\testimated\x12$\n" +
 	"\x0eno_solver_call\x18\x17 \x01(\bR\fnoSolverCall\x12\x1a\n" +
 	"\bthevenin\x18\x1e \x03(\x01R\bthevenin\x12$\n" +
 	"\rneeds_outside\x18\x84\a \x01(\bR\fneedsOutside\x12,\n" +

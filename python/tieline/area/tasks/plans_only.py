@@ -43,7 +43,6 @@ from tieline.v1.worker_pb2 import FinishJobRequest, Job
 class PlanState(State):
     """It has no decisions, since every call decides them all afresh."""
 
-    proves: bool = False  # the engine's latest plan came with a bound
     lacks_prices: bool = False  # it came without prices
     # What its latest valid plan showed of them, even where that was too little to state one
     rough_prices: Floats = field(default_factory=lambda: NO_PRICES)
@@ -148,8 +147,7 @@ class PlansOnlyTasks:
         answer = Answer(exports_mw=found.exports_mw.flat, multipliers=(-prices).flat)
         if found.redispatched:
             answer.source = Answer.SOURCE_REDISPATCH
-        state = replace(state, exports_mw=found.exports_mw, proves=found.bound is not None)
-        state = replace(state, lacks_prices=found.prices is None)
+        state = replace(state, exports_mw=found.exports_mw, lacks_prices=found.prices is None)
         if verdict.cost is not None:
             state = replace(state, cost=verdict.cost)
         if verdict.valid:
@@ -192,14 +190,15 @@ class PlansOnlyTasks:
         return until_good(search, _limit_s(self._planner, task))
 
     def _bound(self, task: Task, state: PlanState) -> FinishJobRequest:
-        """Only a call at prices alone proves anything. If the engine cannot, its latest plan takes
-        the place of the bound, so that a later plan's residual says how much dearer that is."""
-        state = replace(state, bound_multipliers=self._reader.table(task.bound.multipliers))
-        bound = self._lowest(task, state.bound_multipliers, state) if state.proves else None
-        unproven = bound is None
-        state = replace(state, bound=state.value() if bound is None else bound, unproven=unproven)
-        residual = round_up(state.residual())
-        answer = Answer(residual=residual, unproven=unproven, no_solver_call=not state.proves)
+        """Only a call at prices alone proves anything. If the engine cannot, the better of that
+        call's plan and its latest takes the place of the bound."""
+        multipliers = self._reader.table(task.bound.multipliers)
+        state = replace(state, bound_multipliers=multipliers)
+        bound, value = self._lowest(task, multipliers, state)
+        lowest = min(value, state.value()) if bound is None else bound
+        state = replace(state, bound=lowest, unproven=bound is None)
+        answer = Answer(residual=round_up(state.residual()), unproven=state.unproven)
+        answer.estimated = value < np.inf
         return solved(state, answer)
 
     def _remembered(self, state: State) -> Plan:
@@ -245,16 +244,25 @@ class PlansOnlyTasks:
         reply.answer.no_solver_call = True
         return reply
 
-    def _lowest(self, task: Task, multipliers: Floats, state: PlanState) -> float | None:
-        """A proven lower bound on cost + multipliers * exports, if the engine gives one."""
+    def _lowest(
+        self, task: Task, multipliers: Floats, state: PlanState
+    ) -> tuple[float | None, float]:
+        """A proven lower bound on cost + multipliers * exports, if the engine gives one. Otherwise
+        that sum for its best plan, which is infinite unless its search ended on a valid one."""
         limits_mw = self._limits_mw()
         base_mw = state.exports_mw.clip(limits_mw[..., 0], limits_mw[..., 1])
         bids = Bids(limits_mw, -multipliers[..., None], base_mw)
         try:
-            bound = _call(self._prover, bids, _limit_s(self._prover, task), state).bound
+            found = _call(self._prover, bids, _limit_s(self._prover, task), state)
         except OutOfTimeError:
-            return None
-        return None if bound is None else bound + float(np.vdot(multipliers, base_mw))
+            return None, np.inf
+        if found.bound is not None:
+            return found.bound + float(np.vdot(multipliers, base_mw)), np.inf
+        verdict = validate(self._inputs, found.plan)
+        is_valid = all(violation.rule == "tie_ramp" for violation in verdict.violations)
+        if found.timed_out or verdict.cost is None or not is_valid:
+            return None, np.inf
+        return None, verdict.cost + float(np.vdot(multipliers, found.exports_mw))
 
     def _limits_mw(self) -> Floats:
         """[tie, period, (least, most)]"""
