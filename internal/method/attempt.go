@@ -113,11 +113,20 @@ func (r *Run) attemptsAreDear() bool {
 	return r.Budget.dear() || len(r.Names) > r.Settings.Offers.MostAreas
 }
 
+// sideAttempts is zero among many areas. Each would take as much processor time and memory as the first attempt, and one area's
+// luck is lost in the others' bad luck.
+func (r *Run) sideAttempts() int {
+	if len(r.Names) > r.Settings.Offers.MostAreas {
+		return 0
+	}
+	return r.Settings.Improve.SideAttempts
+}
+
 // startMoreAttempts has the main branch's next attempt made beside some others, on the areas' spare workers.
 func startMoreAttempts(b *branch) stage {
 	next := startAttempt(b)
 	if b.isMain() && len(b.run.Branches) == 1 {
-		for range b.run.Settings.Improve.SideAttempts {
+		for range b.run.sideAttempts() {
 			side := b.fork()
 			side.Stage = startAttempt(side)
 		}

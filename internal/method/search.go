@@ -103,7 +103,7 @@ func (r *Run) isSpike(price float64) bool {
 // branch. At the last chance to publish any one will do, since a refusal would keep an old schedule.
 func (r *Run) converged() bool {
 	s := r.Search
-	tried := s.Gained || r.hasAgreement() && r.searchedEverySchedule() || s.Ended > r.Settings.Improve.SideAttempts || s.Ended > 0 && r.Budget.lastChance()
+	tried := s.Gained || r.hasAgreement() && r.searchedEverySchedule() || s.Ended > r.sideAttempts() || s.Ended > 0 && r.Budget.lastChance()
 	return r.hasAgreement() && (tried || r.Budget.userTimeEndsIn(0) || !r.needsAnAttempt())
 }
 

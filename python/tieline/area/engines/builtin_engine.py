@@ -178,7 +178,7 @@ class BuiltinEngine:
         if not isinstance(self._searcher, BackedDispatcher):
             return root
         least_stake = root.share(self._settings.backtrack_share)
-        search_s = min(diver.left_s / 2, self._settings.exact_search_s)
+        search_s = min(diver.left_s / 2, self._settings.pocket_search_s)
         fixings = self._searcher.pocket_fixings(least_stake, search_s)
         if fixings is None or (fixings == FREE).all():
             return root
