@@ -84,6 +84,20 @@ def with_every_feature(problem: AreaProblem) -> AreaProblem:
     )
 
 
+def with_true_squares(problem: AreaProblem, terms: Terms):
+    """The plain model's objective and exports. Its squares are exact only at their targets, so the
+    same terms are restated about its last answer until that stays."""
+    plain, ties, exports_mw = PlainRelaxation(problem), len(problem.ties), terms.targets_mw
+    for _ in range(6):
+        off_mw = exports_mw - terms.targets_mw
+        slopes = terms.tie_weights * off_mw
+        slopes[:ties] += terms.net_weights * off_mw[:ties].sum(axis=0)
+        restated = replace(terms, targets_mw=exports_mw, multipliers=terms.multipliers + slopes)
+        solution = plain.solve(restated, nothing_fixed(problem))
+        exports_mw = solution.exports_mw
+    return solution.objective - np.vdot(slopes, restated.targets_mw - off_mw / 2), exports_mw
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_it_comes_near_the_plain_model_and_its_bound_is_never_too_high(seed: int) -> None:
     problem, terms = congested_area(seed % 4)
@@ -93,9 +107,9 @@ def test_it_comes_near_the_plain_model_and_its_bound_is_never_too_high(seed: int
         PlainRelaxation(problem),
         nothing_fixed(problem),
     )
-    found, exact = rough.solve(terms, free), plain.solve(terms, free)
-    assert found.objective == pytest.approx(exact.objective, rel=2e-3)
-    assert np.abs(found.exports_mw - exact.exports_mw).mean() < 1
+    found, (objective, exports_mw) = rough.solve(terms, free), with_true_squares(problem, terms)
+    assert found.objective == pytest.approx(objective, rel=2e-3)
+    assert np.abs(found.exports_mw - exports_mw).mean() < 1
     assert found.shortfall_mw.max() == 0
 
     at_prices = prices_only(terms.multipliers, terms.shortfall_price)

@@ -28,8 +28,12 @@ class HybridRelaxation:
         self._problem = problem
         self._rough: FirstOrderRelaxation | None = None
         self._dispatcher: Dispatcher | None = None  # of its integral commitments
-        self._has_chosen = False
-        is_large = problem.size >= _LARGE_UNIT_PERIODS
+        # Each market flow is a dense row in every period, as a full line is.
+        is_meshed = problem.market_flows and len(problem.load_share) >= _LARGE_NETWORK_BUSES
+        if is_meshed and len(problem.units) > _FEW_UNITS:
+            self._rough = FirstOrderRelaxation(problem)
+        self._has_chosen = self._rough is not None
+        is_large = problem.size >= _LARGE_UNIT_PERIODS and not self._rough
         most_buses = max(_LARGE_NETWORK_BUSES, _BUSES_A_UNIT * len(problem.units))
         suits = is_large and len(problem.load_share) < most_buses
         price = typical_price(problem.units) if suits else None

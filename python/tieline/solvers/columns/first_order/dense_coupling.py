@@ -8,28 +8,32 @@ the sources' own rows, such as ramps and the levels of stores, are of no kind. W
 vary, a line's row adds a multiple of all that is injected, which is therefore a kind too.
 """
 
-from collections.abc import Iterator
-from typing import Any, TypeVar
+from dataclasses import replace
 
 import numpy as np
-from numpy.typing import NDArray
-from scipy.sparse import csr_array
+from scipy.sparse import csr_array, eye_array, hstack
 
-from tieline.common.arrays import Bools, Floats, Ints
+from tieline.common.arrays import Bools, Floats
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.curves import Curves
-from tieline.solvers.columns.first_order.blocks import InverseBlocks
-from tieline.solvers.columns.first_order.diagonals import Singles
+from tieline.solvers.columns.first_order.metric import DenseRows, InverseMetric
+from tieline.solvers.columns.first_order.squares import Squares, without_weights
 from tieline.solvers.columns.fleet import Prices
 from tieline.solvers.columns.separable import Vertex
+from tieline.solvers.losses import loss_shares
+from tieline.solvers.relaxation import Terms
 
-_Real = TypeVar("_Real", np.float32, np.float64)
 _BALANCE, _RESERVE, _NET_EXPORT, _FIRST_MARKET_FLOW = range(4)
 _ROUNDING_PRICE = 1e-4  # in typical prices
+_FACTOR_DIGITS = 9
 
 
 class DenseCoupling(Coupling):
-    """It has no sparse matrices, and so gives no programme for the simplex."""
+    """It gives no programme for the simplex.
+
+    factors  [kind, node]
+    rows     each row's excess over its level, in terms of a flat [kind, period] and the variables
+    """
 
     _own: "csr_array[np.float64, tuple[int, int]]"
     _overloads: "csr_array[np.float64, tuple[int, int]]"
@@ -42,48 +46,54 @@ class DenseCoupling(Coupling):
     def sources(self) -> int:
         return len(self._sources)
 
+    def set_terms(self, terms: Terms) -> None:
+        super().set_terms(without_weights(terms))
+        ties, first_level = len(self.problem.ties), self.sources
+        on_ties, on_flows = terms.split(ties)
+        self._tie_terms = replace(self._tie_terms, tie_weights=on_ties.tie_weights)
+        weights, targets_mw = on_ties.tie_weights * (terms.step_slopes is None), on_ties.targets_mw
+        # Both lanes of a tie with losses bear its square, which the idle one must give back.
+        lossy = np.flatnonzero(loss_shares(self.problem.ties))
+        lanes = np.append(np.arange(ties), lossy)
+        self._counted_twice = float((weights * targets_mw**2)[lossy].sum()) / 2
+        self.squares = Squares.of(
+            (0, weights[lanes], targets_mw[lanes]),
+            (first_level + _NET_EXPORT * self._periods, terms.net_weights, targets_mw.sum(axis=0)),
+            (first_level + self._first_market, on_flows.tie_weights, on_flows.targets_mw),
+        )
+
+    def cost(self) -> float:
+        return self._cost(self.vertex.values)
+
+    def least_value(self, duals: Floats) -> float:
+        prices = self.variable_prices(duals)
+        values = self.squares.best_response(self._curves, prices)
+        return self._cost(values) - float(prices @ values)
+
+    def _cost(self, values: Floats) -> float:
+        return self._curves.cost(values) + self.squares.cost(values) - self._counted_twice
+
     def prices(self, duals: Floats) -> Prices:
         sites = len(self.problem.load_share)
-        prices = self.node_prices(duals).reshape(-1, self._periods)
+        prices = self.factors[:, : sites + 1].T @ self._worth(duals)[0]
         return Prices(prices[:sites], prices[sites])
 
     def variable_prices(self, duals: Floats) -> Floats:
-        return self.with_level_prices(self.node_prices(duals)[self._places :], duals)
+        by_kind, prices = self._worth(duals)
+        of_sources = self.factors[:, len(self.problem.load_share) + 1 :].T @ by_kind
+        prices[: self.sources] += of_sources.ravel()
+        return prices
 
-    def with_level_prices(
-        self, of_sources: NDArray[_Real], duals: NDArray[_Real]
-    ) -> NDArray[_Real]:
-        """Append the prices of the levels and of the overloads."""
-        of_overloads: list[Any] = [self._overloads.T @ duals] if self._lines.overloads else []
-        return np.concatenate([of_sources, -duals, *of_overloads], dtype=duals.dtype)
+    def _worth(self, duals: Floats) -> tuple[Floats, Floats]:
+        """Return that of [kind, period], and that of the variables outside the kinds."""
+        by_kind, rest = np.split(self._exact_rows.T @ duals, [len(self.factors) * self._periods])
+        return by_kind.reshape(-1, self._periods), rest
 
-    def node_prices(self, duals: NDArray[_Real]) -> NDArray[_Real]:
-        """Return what one more MW at each node is worth, in the precision of the duals."""
-        factors = self._single_factors if duals.dtype == np.float32 else self._factors
-        by_kind = np.zeros(len(factors) * self._periods, duals.dtype)
-        by_kind[self._cell] = duals[self._dense_rows]
-        if self._has_offsets:
-            by_kind[-self._periods :] = self._lines.by_period(
-                self._offsets * duals[self._first_line :]
-            )
-        prices = (factors.T @ by_kind.reshape(-1, self._periods)).ravel()
-        if self._own.shape[0]:
-            prices[self._places :] += duals[self._own_rows] @ self._own
-        return np.asarray(prices)
-
-    def excess_mw(self, nodes_mw: Singles, values: Floats) -> Floats:
-        """Return by how much the nodes give each row more than its level."""
-        by_kind = self._single_factors @ nodes_mw.reshape(-1, self._periods)
-        end = self._line_levels.stop
-        excess_mw = -values[self.sources : end]
-        excess_mw[self._dense_rows] += by_kind.take(self._cell)
-        if self._own.shape[0]:
-            excess_mw[self._own_rows] += np.asarray(self._own @ nodes_mw[self._places :])
-        if self._has_offsets:
-            excess_mw[self._first_line :] += self._offsets * by_kind[-1, self._lines.limits.period]
-        if self._lines.overloads:
-            excess_mw += np.asarray(self._overloads @ values[end:])
-        return excess_mw
+    def excess_mw(self, supply_mw: Floats) -> Floats:
+        """Return by how much this supply and the sources give each row more than its level."""
+        values = self.vertex.values
+        nodes_mw = np.append(supply_mw, values[: self.sources]).reshape(-1, self._periods)
+        return np.asarray(self._exact_rows @ np.append(self.factors @ nodes_mw, values))
 
     def overload_weights(self, level_weights: Floats) -> tuple[Floats, Floats]:
         """Return weights for the priced overloads, and the most that they add to each row's."""
@@ -92,17 +102,24 @@ class DenseCoupling(Coupling):
         weights = np.asarray(level_weights @ pattern) / rows**3
         return weights, np.asarray(pattern @ (rows * weights))
 
-    def row_weights(self, node_weights: Floats) -> Floats:
-        """Return the diagonal of F diag(node_weights) F', where F gives the levels."""
-        weights = np.empty(len(self.vertex.duals))
-        by_kind = self._factors**2 @ node_weights.reshape(-1, self._periods)
-        weights[self._dense_rows] = by_kind.take(self._cell)
-        weights[self._own_rows] = np.asarray(abs(self._own) @ node_weights[self._places :])
-        return weights
+    def products(self, node_weights: Floats) -> tuple[Floats, Floats]:
+        """Return the products of the kinds under weights that serve every period, and each row's
+        with itself. An own row stands alone, so it takes its variables' weights at its own expense."""
+        of_sources = node_weights[-self.sources or len(node_weights) :]
+        sharers = np.bincount(self._own.indices, minlength=self.sources)
+        doubled = np.pad(sharers > 0, (len(node_weights) - self.sources, 0))
+        most = (node_weights * (1 + doubled)).reshape(-1, self._periods).max(axis=1)
+        scaled = self.factors * np.sqrt(most)
+        gram, own = scaled @ scaled.T, np.empty(len(self.vertex.duals))
+        own[self._dense.row] = self._dense.squares(gram)
+        own[self._own_rows] = self._own**2 @ (2 * sharers * of_sources)
+        return gram, own
 
-    def inverse_metric(self, node_weights: Floats, level_weights: Floats) -> InverseBlocks:
-        """Invert F diag(node_weights) F' + diag(level_weights), or a matrix just above it."""
-        return InverseBlocks(self._blocks(node_weights, level_weights))
+    def inverse_metric(self, gram: Floats, own: Floats, level_weights: Floats) -> InverseMetric:
+        """From the `products`, with the levels' weights on the diagonal."""
+        diagonal = level_weights.copy()
+        diagonal[self._own_rows] += own[self._own_rows]
+        return InverseMetric(gram, diagonal, self._dense, self._common)
 
     def slack_rows(self) -> Bools:
         """Mark the reserves and the lines that have no price."""
@@ -114,7 +131,10 @@ class DenseCoupling(Coupling):
         """Adopt an approximate solution. All levels but own rows' have ample ranges, so the least
         error in a dual beyond the slopes of its curve would spoil a bound."""
         curves, levels = self._curves, slice(self.sources, self._line_levels.stop)
-        slopes = curves.slope[curves.first[levels]], curves.slope[curves.last[levels]]
+        first, last = curves.first[levels], curves.last[levels]
+        weight, target = self.squares.spread(len(values))[:, levels]
+        slopes = curves.slope[[first, last]]
+        slopes += weight * ([curves.start[first], curves.end[last]] - target)
         duals, of_own = -np.clip(-duals, *slopes), duals[self._own_rows]
         duals[self._own_rows] = of_own
         is_slack = np.abs(duals) < _ROUNDING_PRICE * typical_price
@@ -138,48 +158,35 @@ class DenseCoupling(Coupling):
         value = self.cost() - self.variable_prices(vertex.duals) @ vertex.values
         return float(value - self.least_value(vertex.duals))
 
-    def _blocks(self, node_weights: Floats, level_weights: Floats) -> Iterator[tuple[Ints, Floats]]:
-        # An own row has a block to itself, so it takes its variables' weights at its own expense.
-        shared = np.bincount(self._own.indices, minlength=self.sources)
-        node_weights = node_weights * (1 + np.pad(shared > 0, (self._places, 0)))
-        own_weights = np.asarray(self._own**2 @ (shared * node_weights[self._places :]))
-        for row, weight in enumerate(own_weights):
-            rows = np.array([self._own_rows.start + row])
-            yield rows, weight + level_weights[rows, None]
-        offsets = np.pad(self._offsets, (self._first_line, 0))
-        kind, period = np.divmod(self._cell, self._periods)
-        for now, roots in enumerate(np.sqrt(node_weights).reshape(-1, self._periods).T):
-            rows, factors = self._dense_rows[period == now], self._factors[kind[period == now]]
-            factors = (factors + offsets[rows, None] * self._factors[-1]) * roots
-            yield rows, factors @ factors.T + np.diag(level_weights[rows])
-
     def _assemble_matrices(self) -> None:
         periods, lines = self._periods, self._lines
         if not hasattr(self, "_own"):
             self._assemble_constants()
         example, kind = lines.kinds()
         by_site = np.pad(lines.factors[example], ((0, 1), (0, 0)), constant_values=1)
-        self._factors = np.vstack([self._fixed_factors, by_site @ self._injected])
-        self._offsets = lines.factors[:, 0] - by_site[kind, 0]
-        self._has_offsets = self._offsets.any()
+        self.factors = np.vstack([self._fixed_factors, by_site @ self._injected])
+        rows, offsets = self._first_line + len(lines), lines.factors[:, 0] - by_site[kind, 0]
+        kind = len(self._fixed_factors) + kind
+        watched = np.arange(self._first_line, rows), kind, lines.limits.period, offsets
+        self._dense = DenseRows._make(map(np.append, self._fixed_rows, watched))
         row, column, value = lines.overload_columns().moved(down=self._first_line)
-        shape = self._first_line + len(lines), lines.overloads
-        self._overloads = csr_array((value, (row, column)), shape=shape)
-        self._single_factors = self._factors.astype(np.float32)
-        fixed = self._fixed_factors.shape[0] * periods
-        self._cell = np.append(self._fixed_cells, fixed + kind * periods + lines.limits.period)
-        self._dense_rows = np.delete(np.arange(self._first_line + len(lines)), self._own_rows)
+        self._overloads = csr_array((value, (row, column)), shape=(rows, lines.overloads))
+        own = self._own.tocoo()
+        by_source = csr_array(
+            (own.data, (self._own_rows.start + own.row, own.col)), (rows, self.sources)
+        )
+        by_kind, by_level = self._dense.matrix(rows, len(self.factors), periods), -eye_array(rows)
+        self._exact_rows = csr_array(hstack([by_kind, by_source, by_level, self._overloads]))
+        self.rows = self._exact_rows.astype(np.float32)
 
     def _assemble_constants(self) -> None:
         problem, periods, sources = self.problem, self._periods, self._sources
         sites, ties, flows = len(problem.load_share), len(problem.ties), problem.market_flows
-        self._places = (sites + 1) * periods
         nodes = sites + 1 + len(sources) // periods
         at_sites = np.append(np.arange(sites), sites + 1 + np.arange(len(sources.place) // periods))
         site = np.append(np.arange(sites), sources.place[::periods] // periods)
         sign = np.append(np.ones(sites), sources.sign[::periods])
-        self._injected = np.zeros((sites, nodes))
-        self._injected[site, at_sites] = sign
+        self._injected = csr_array((sign, (site, at_sites)), (sites, nodes))
 
         factors = np.zeros((_FIRST_MARKET_FLOW, nodes))
         factors[_BALANCE], factors[_RESERVE, sites] = self._injected.sum(axis=0), 1
@@ -188,16 +195,26 @@ class DenseCoupling(Coupling):
         for need, variable, value in sources.need_rows:
             factors[need // periods, sites + 1 + variable // periods] = value
         kinds = np.arange(_FIRST_MARKET_FLOW).repeat(periods)
+        offsets = np.zeros(len(kinds))
         if flows:
-            by_period = np.moveaxis(np.atleast_3d(flows.by_bus), 1, 2) @ self._injected
+            by_site = np.moveaxis(np.atleast_3d(flows.by_bus), 1, 2)
+            moved = by_site[..., :1] - by_site[:, :1, :1]
+            offsets = np.append(offsets, moved.repeat(periods // moved.shape[1]))
+            by_period = np.concatenate(by_site - moved) @ self._injected
+            by_period = by_period.reshape(*by_site.shape[:2], nodes)
             by_period[..., exports] += np.moveaxis(np.atleast_3d(flows.by_tie), 1, 2)
-            distinct, kind = np.unique(np.concatenate(by_period), axis=0, return_inverse=True)
+            alike = np.concatenate(by_period).round(_FACTOR_DIGITS)
+            _, example, kind = np.unique(alike, axis=0, return_index=True, return_inverse=True)
             kinds = np.append(kinds, len(factors) + kind.repeat(periods // by_period.shape[1]))
-            factors = np.vstack([factors, distinct])
-        self._fixed_cells = kinds * periods + np.arange(len(kinds)) % periods
-        self._fixed_factors = factors
-
+            factors = np.vstack([factors, np.concatenate(by_period)[example]])
         self._own_rows = slice(_FIRST_MARKET_FLOW * periods, self._first_market)
+        rows, places = np.delete(np.arange(self._first_line), self._own_rows), np.arange(len(kinds))
+        self._fixed_rows = DenseRows(rows, kinds, places % periods, offsets)
+        self._fixed_factors, table = factors, places.reshape(-1, periods)
+        is_common = ~np.ptp(kinds[table], axis=1).astype(bool) & ~offsets[table].any(axis=1)
+        is_common[_RESERVE] = False  # It is slack in some periods.
+        self._common = table[is_common]
+
         row, column, value = map(np.concatenate, zip(*sources.own_rows, strict=True))
         shape = sources.own_row_count, len(sources)
         self._own = csr_array((value, (row, column)), shape=shape)[periods:]

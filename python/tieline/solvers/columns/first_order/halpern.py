@@ -4,15 +4,16 @@ See Lu and Yang, Restarted Halpern PDHG for linear programming, 2024, arXiv:2407
 single precision, which is twice as fast and more accurate than the method itself.
 """
 
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
 from tieline.common.arrays import Floats, Ints
-from tieline.solvers.columns.compiled import compiled, helper
+from tieline.solvers.columns.compiled import compiled
 from tieline.solvers.columns.first_order.dense_coupling import DenseCoupling
-from tieline.solvers.columns.first_order.diagonals import Diagonals, Singles
+from tieline.solvers.columns.first_order.diagonals import Singles
 from tieline.solvers.columns.first_order.steps import NetworkSteps, UnitSteps
+from tieline.solvers.columns.first_order.unit_moves import Units, Walk, move_units
 
 
 class Point(NamedTuple):
@@ -24,26 +25,8 @@ class Point(NamedTuple):
     duals: Singles
 
 
-class Units(NamedTuple):
-    """Their part of the programme."""
-
-    matrix: Diagonals
-    feed: Diagonals  # [place, variable]
-    cost: Singles
-    limits: Singles  # [(lower, upper), variable]
-    row_limits: Singles
-
-
-class _Walk(NamedTuple):
-    """One part of the point: where it is, its reflection in the last step, and where it began."""
-
-    now: Any
-    reflected: Any
-    anchor: Any
-
-
-class _Segments(NamedTuple):
-    """The fields of `Curves`, and the segment on which each variable last was."""
+class _Shared(NamedTuple):
+    """The coupling's variables: the fields of `Curves`, and the segment on which each last was."""
 
     first: Ints
     last: Ints
@@ -51,97 +34,104 @@ class _Segments(NamedTuple):
     end: Floats
     slope: Floats
     at: Ints
+    # A variable with a square steps less far, from a point that is drawn towards its target.
+    step: Floats
+    kept: Floats
+    drawn: Floats
 
 
 class Halpern:
-    """The iteration on one programme. `mw_per_price` scales the primal steps against the dual."""
+    """The iteration on one programme, in which only the `awake` units move.
+
+    The others give `resting_mw`, in the order of a coupling's supply. `sites` is [unit].
+    """
 
     def __init__(
         self,
         units: Units,
+        awake: Ints,
+        sites: Ints,
+        resting_mw: Floats,
         coupling: DenseCoupling,
-        unit_steps: UnitSteps,
-        steps: NetworkSteps,
-        mw_per_price: float,
+        steps: tuple[UnitSteps, NetworkSteps],
     ) -> None:
-        self._units, self._coupling, self._metric = units, coupling, steps.rows
-        self._unit_step = (unit_steps.variable * mw_per_price).astype(np.float32)
-        self._unit_dual_step = (unit_steps.row / mw_per_price).astype(np.float32)
-        self._shared_step, self._dual_step = steps.variable * mw_per_price, 1 / mw_per_price
-        self._unit_prices = np.zeros_like(self._unit_step)
-        self._unit_levels = np.zeros_like(self._unit_dual_step)
-        c = coupling.curves
-        self._segments = _Segments(c.first, c.last, c.start, c.end, c.slope, c.first.copy())
+        self._units, self._awake, (self._unit_steps, network) = units, awake, steps
+        periods, factors = coupling.problem.periods, coupling.factors
+        reserve = len(coupling.problem.load_share)
+        moving, self._nodes = np.unique(np.append(sites[awake], reserve), return_inverse=True)
+        self._first_source = len(moving) * periods
+        moving = np.append(moving, np.arange(reserve + 1, factors.shape[1]))
+        self._factors = np.ascontiguousarray(factors[:, moving], np.float32)
+        resting_mw = factors[:, : reserve + 1] @ resting_mw.reshape(-1, periods)
+        self._resting_mw = resting_mw.astype(np.float32)
+        self._rows, self._columns, self._metric = coupling.rows, coupling.rows.T, network.rows
+
+        c, (weight, target) = coupling.curves, coupling.squares.spread(len(network.variable))
+        kept = 1 / (1 + network.variable * weight)
+        moves = network.variable * kept, kept, (1 - kept) * target
+        self._shared = _Shared(c.first, c.last, c.start, c.end, c.slope, c.first.copy(), *moves)
 
     def run(self, anchor: Point, iterations: int) -> Point:
         """Return where so many iterations from a restart lead."""
-        walks = [_Walk(part.copy(), part.copy(), part) for part in anchor]
-        for k in range(1, iterations):
-            self._step(walks, pull=np.float32(1 / (k + 1)))
-        # The last step is not reflected, so it ends within the variables' limits.
-        before = [walk.now.copy() for walk in walks]
-        self._step(walks, pull=np.float32(0))
-        return Point._make((old + walk.now) / 2 for old, walk in zip(before, walks, strict=True))
-
-    def _step(self, walks: list[_Walk], pull: np.float32) -> None:
-        own, own_duals, shared, duals = walks
-        units, coupling, sources = self._units, self._coupling, self._coupling.sources
-        nodes = coupling.node_prices(duals.now)
-        places = len(nodes) - sources
-        units.matrix.add_transposed_product(own_duals.now, self._unit_prices)
-        units.feed.add_transposed_product(nodes, self._unit_prices)
-        _move_units(own, self._unit_prices, units.cost, self._unit_step, units.limits, pull)
-        prices = coupling.with_level_prices(nodes[places:], duals.now)
-        _move_on_curves(shared, prices, self._shared_step, self._segments, pull)
-
-        units.matrix.add_product(own.reflected, self._unit_levels)
-        _move_duals(own_duals, self._unit_levels, self._unit_dual_step, units.row_limits, pull)
-        nodes[:places], nodes[places:] = 0, shared.reflected[:sources]
-        units.feed.add_product(own.reflected, nodes)
-        excess_mw = coupling.excess_mw(nodes, shared.reflected).astype(np.float32)
-        reflected = duals.now - 2 * self._dual_step * self._metric.times(excess_mw)
-        duals.now[:] = reflected + pull * (duals.anchor - reflected)
-
-
-@compiled
-def _move_units(
-    walk: _Walk, price: Singles, cost: Singles, step: Singles, limits: Singles, pull: np.float32
-) -> None:
-    """Step, and clear the prices for the next sum."""
-    lower, upper = limits[0], limits[1]
-    for j in range(len(step)):
-        aim, price[j] = walk.now[j] + step[j] * (price[j] - cost[j]), 0
-        _reflect(walk, j, min(max(aim, lower[j]), upper[j]), pull)
-
-
-@compiled
-def _move_duals(
-    walk: _Walk, level: Singles, step: Singles, limits: Singles, pull: np.float32
-) -> None:
-    """Step, and clear the levels for the next sum."""
-    lower, upper = limits[0], limits[1]
-    for i in range(len(step)):
-        aim, level[i] = walk.now[i] - step[i] * level[i], 0
-        _reflect(walk, i, aim + min(max(-aim, step[i] * lower[i]), step[i] * upper[i]), pull)
+        now, steps = Point._make(part.copy() for part in anchor), self._unit_steps
+        walks = (
+            Walk(now.units, anchor.units, steps.variable),
+            Walk(now.unit_duals, anchor.unit_duals, steps.row),
+        )
+        factors, resting_mw, scratch = self._factors, self._resting_mw, self._units.scratch()
+        cells, duals = resting_mw.size, now.duals
+        supply_mw = np.zeros((factors.shape[1], resting_mw.shape[1]), np.float32)
+        of_sources_mw = supply_mw.ravel()[self._first_source :]
+        columns_mw = np.zeros(self._rows.shape[1], np.float32)  # the kinds, then the variables
+        by_kind_mw, reflected = columns_mw[:cells].reshape(resting_mw.shape), columns_mw[cells:]
+        for k in range(1, iterations + 1):
+            # The last step is not reflected, so it ends within the variables' limits.
+            reach, pull = np.float32((2, 1 / (k + 1)) if k < iterations else (1, 0))
+            worth = self._columns @ duals
+            prices = factors.T @ worth[:cells].reshape(resting_mw.shape)
+            worth[cells:][: len(of_sources_mw)] += prices.ravel()[self._first_source :]
+            supply_mw[:] = 0
+            move_units(
+                self._units,
+                self._awake,
+                self._nodes,
+                *walks,
+                prices,
+                supply_mw,
+                scratch,
+                reach,
+                pull,
+            )
+            _move_shared(
+                self._shared, now.shared, anchor.shared, worth[cells:], reflected, reach, pull
+            )
+            of_sources_mw[:] = reflected[: len(of_sources_mw)]
+            np.matmul(factors, supply_mw, out=by_kind_mw)
+            by_kind_mw += resting_mw
+            duals -= reach * self._metric.times(self._rows @ columns_mw)
+            duals += pull * (anchor.duals - duals)
+        return now
 
 
 @compiled
-def _move_on_curves(
-    walk: _Walk, price: Singles, step: Floats, curves: _Segments, pull: np.float32
+def _move_shared(
+    shared: _Shared,
+    now: Floats,
+    anchor: Floats,
+    price: Singles,
+    reflected: Singles,
+    reach: np.float32,
+    pull: np.float32,
 ) -> None:
-    start, end, slope = curves.start, curves.end, curves.slope
-    for j in range(len(step)):
-        aim, at = walk.now[j] + step[j] * price[j], curves.at[j]
-        while at < curves.last[j] and aim - step[j] * slope[at + 1] > end[at]:
+    """The same as `move_units`, for variables on curves."""
+    start, end, slope = shared.start, shared.end, shared.slope
+    for j in range(np.uint64(len(now))):
+        step, at = shared.step[j], shared.at[j]
+        aim = shared.kept[j] * now[j] + shared.drawn[j] + step * price[j]
+        while at < shared.last[j] and aim - step * slope[at + 1] > end[at]:
             at += 1
-        while at > curves.first[j] and aim - step[j] * slope[at - 1] < start[at]:
+        while at > shared.first[j] and aim - step * slope[at - 1] < start[at]:
             at -= 1
-        curves.at[j] = at
-        _reflect(walk, j, min(max(aim - step[j] * slope[at], start[at]), end[at]), pull)
-
-
-@helper
-def _reflect(walk: _Walk, j: int, moved: float, pull: np.float32) -> None:
-    """Go twice as far as the step did, and then some of the way back to the anchor."""
-    walk.reflected[j] = far = moved + moved - walk.now[j]
-    walk.now[j] = far + pull * (walk.anchor[j] - far)
+        shared.at[j], moved = at, min(max(aim - step * slope[at], start[at]), end[at])
+        reflected[j], far = moved + moved - now[j], moved + (reach - 1) * (moved - now[j])
+        now[j] = far + pull * (anchor[j] - far)

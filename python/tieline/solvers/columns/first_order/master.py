@@ -1,53 +1,53 @@
-"""The plain model of all units, solved approximately. It takes the place of a master programme."""
+"""The plain model of all units, solved approximately. It takes the place of a master programme.
+
+Most units are far from the margin all day. Those *rest*: they are left out of the iteration for as
+long as their own dynamic programmes find nothing better, at any price near the present one.
+"""
 
 from copy import copy
 from typing import Self
 
 import numpy as np
-from numpy.typing import ArrayLike
-from scipy.sparse import csr_array
 
-from tieline.common.arrays import Floats
+from tieline.common.arrays import Bools, Floats
 from tieline.solvers.columns.first_order.dense_coupling import DenseCoupling
-from tieline.solvers.columns.first_order.diagonals import Diagonals, Singles
-from tieline.solvers.columns.first_order.halpern import Halpern, Point, Units
+from tieline.solvers.columns.first_order.diagonals import Singles
+from tieline.solvers.columns.first_order.halpern import Halpern, Point
 from tieline.solvers.columns.first_order.steps import NetworkSteps, UnitSteps
-from tieline.solvers.columns.fleet import Masks, Schedules
+from tieline.solvers.columns.first_order.unit_moves import Units, assess_units
+from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
 from tieline.solvers.columns.groups import sum_by_index
 from tieline.solvers.columns.mixture import Mixture
+from tieline.solvers.columns.unit_dp import cheapest_schedules
 from tieline.solvers.columns.unit_rows import UnitRows
 from tieline.solvers.problem import AreaProblem
 
 # A step moves a unit by about so many times its size for a change of one typical price.
-_ELASTICITY = 2
+_ELASTICITY = 3
 # The iteration restarts after the first number of iterations, or this share of those so far.
-_ITERATIONS, _RESTART_SHARE = 200, 0.3
+_ITERATIONS, _RESTART_SHARE = 100, 0.5
 _LINES_AT_ONCE = 40
 _IDLE_ROW_PRICE = 0.3  # in typical prices: a broken row counts at least this much as an error
 _FRACTIONS = 16  # a commitment is rounded to so many parts, since the rest is noise
-_LEAST_SIZE_MW, _ENDLESS = 1e-3, 1e20
+_LEAST_SIZE_MW = 1e-3
+# A unit rests if it has moved by less than the first share of its size, and if a change in price by
+# the second share would gain it less than its size for one period at the third.
+_STILL_SHARE, _PRICE_SHARE, _GAIN_SHARE = 2e-3, 0.02, 0.01
+_RESTING_WEIGHT = 0.02  # in the network's metric: without any, a price could leap
 
 
 class FirstOrderMaster:
     """Arrays are replaced, never changed."""
 
-    def __init__(self, problem: AreaProblem, typical_price: float) -> None:
+    def __init__(self, problem: AreaProblem, fleet: Fleet, typical_price: float) -> None:
         self._model = model = UnitRows(problem)
-        self._price, self._places = typical_price, (len(problem.load_share) + 1) * problem.periods
+        self._fleet, self._price, self._sites = fleet, typical_price, len(problem.load_share)
         self._sizes_mw = np.array([max(unit.maximum_mw, _LEAST_SIZE_MW) for unit in problem.units])
-        feeding, (rows, variables) = np.flatnonzero(model.feed_mw), model.matrix.shape
-        entries = model.feed_mw[feeding], (model.place[feeding], feeding)
-        self._feed = csr_array(entries, (self._places, variables))
-        self._units = Units(
-            matrix=Diagonals.of(model.matrix),
-            feed=Diagonals.of(self._feed),
-            cost=_singles(model.cost),
-            limits=_singles([]),
-            row_limits=_singles(model.row_limits.clip(-_ENDLESS, _ENDLESS)),
-        )
+        self._units, (rows, variables) = Units.of(model), model.matrix.shape
         self._values, self._duals = np.zeros(variables, np.float32), np.zeros(rows, np.float32)
         self._masks: Masks | None = None
         self._steps: UnitSteps
+        self._rests, self._unpaid = np.zeros(len(fleet.bus), np.bool_), np.zeros(len(fleet.bus))
         self.mixture = Mixture(*np.zeros((4, *model.on.shape)))
         self.unpaid = 0.0  # what it would cost to mend the rows that the mixture breaks
 
@@ -62,63 +62,86 @@ class FirstOrderMaster:
         self, coupling: DenseCoupling, masks: Masks, allowed: float, most_iterations: int
     ) -> None:
         """Iterate until the errors are worth no more than is allowed, or for long enough."""
-        self._set_masks(masks)
-        steps, done, error = None, 0, np.inf
+        self._set_masks(masks, coupling)
+        done, error = 0, np.inf
         while error > allowed and done < most_iterations:
-            steps = steps or NetworkSteps.of(coupling, self._steps.supply, self._sizes_mw.mean())
-            iterations = max(_ITERATIONS, int(_RESTART_SHARE * done))
-            self._iterate(coupling, steps, iterations)
+            iterations, before = max(_ITERATIONS, int(_RESTART_SHARE * done)), self._values
+            self._iterate(coupling, iterations)
             done += iterations
-            supply_mw = self._feed @ self._values.astype(float)
+            self._read_mixture()
+            supply_mw = self._supply_mw(np.ones_like(self._rests))
             error = self._assess(coupling, supply_mw)
-            if unseen_mw := coupling.watch_at_limits(supply_mw, _LINES_AT_ONCE):
-                steps, error = None, error + unseen_mw * self._price
-        self._read_mixture()
+            error += self._let_rest(self._rests | self._are_still(before), coupling, masks)
+            error += self._price * coupling.watch_at_limits(supply_mw, _LINES_AT_ONCE)
 
-    def _set_masks(self, masks: Masks) -> None:
+    def _set_masks(self, masks: Masks, coupling: DenseCoupling) -> None:
         if self._masks and np.array_equal(masks, self._masks):
             return
         limits = self._model.limits(masks)
-        self._masks, self._units = masks, self._units._replace(limits=_singles(limits[:2]))
-        self._steps = UnitSteps.of(self._model, limits, self._sizes_mw, self._places)
+        self._masks, self._units = masks, self._units._replace(limits=np.float32(limits[:2]))
+        self._steps = UnitSteps.of(self._model, limits, self._sizes_mw, _ELASTICITY / self._price)
         self._duals = self._duals * (self._steps.row > 0)
+        self._let_rest(self._rests & ~self.mixture.breaks(masks), coupling, masks)
 
-    def _iterate(self, coupling: DenseCoupling, steps: NetworkSteps, iterations: int) -> None:
-        halpern = Halpern(self._units, coupling, self._steps, steps, _ELASTICITY / self._price)
-        vertex = coupling.vertex
-        start = Point(self._values, self._duals, vertex.values, _singles(vertex.duals))
+    def _iterate(self, coupling: DenseCoupling, iterations: int) -> None:
+        weights = self._steps.supply * np.where(self._rests, _RESTING_WEIGHT, 1)[:, None, None]
+        by_site = self._fleet.supply_mw(weights[:, 0], weights[:, 1], self._sites)
+        network = NetworkSteps.of(
+            coupling, by_site, self._sizes_mw.mean(), _ELASTICITY / self._price
+        )
+        awake, resting_mw = np.flatnonzero(~self._rests), self._supply_mw(self._rests)
+        steps, vertex = (self._steps, network), coupling.vertex
+        halpern = Halpern(self._units, awake, self._fleet.bus, resting_mw, coupling, steps)
+        start = Point(self._values, self._duals, vertex.values, vertex.duals.astype(np.float32))
         self._values, self._duals, shared, duals = halpern.run(start, iterations)
         coupling.move_near(shared, duals.astype(float), self._price)
 
     def _assess(self, coupling: DenseCoupling, supply_mw: Floats) -> float:
         """Note what is unpaid. Return what the broken rows are worth, and what the variables could
         still gain at the present prices."""
-        model, vertex = self._model, coupling.vertex
-        values, duals = self._values.astype(float), self._duals.astype(float)
-        nodes_mw = _singles(np.append(supply_mw, vertex.values[: coupling.sources]))
-        excess_mw = coupling.excess_mw(nodes_mw, vertex.values)
-        beyond = model.matrix @ values - np.where(duals > 0, *model.row_limits)
-        self.unpaid = -float(
-            vertex.duals @ excess_mw + duals @ np.nan_to_num(beyond, posinf=0, neginf=0)
+        duals, excess_mw = coupling.vertex.duals, coupling.excess_mw(supply_mw)
+        prices, awake = np.vstack(coupling.prices(duals), dtype="f4"), np.flatnonzero(~self._rests)
+        state, self._unpaid = (self._values, self._duals, prices), self._unpaid.copy()
+        regret = assess_units(
+            self._units, awake, self._fleet.bus, *state, self._units.scratch(), self._unpaid
         )
+        self.unpaid = float(self._unpaid.sum() - duals @ excess_mw)
+        broken = np.abs(excess_mw) @ (np.abs(duals) + _IDLE_ROW_PRICE * self._price)
+        return float(broken + regret + coupling.regret())
 
-        earnings = coupling.node_prices(vertex.duals)[: self._places] @ self._feed
-        margin = earnings + duals @ model.matrix - model.cost
-        regret = margin @ (np.where(margin < 0, *self._units.limits) - values) + coupling.regret()
-        broken = np.abs(excess_mw) @ (np.abs(vertex.duals) + _IDLE_ROW_PRICE * self._price)
-        return float(broken + regret)
+    def _are_still(self, before: Singles) -> Bools:
+        model = self._model
+        moved = np.abs(self._values - before) * self._steps.per_size
+        is_still = np.maximum.reduceat(moved, model.first_variable[:-1]) < _STILL_SHARE
+        on = self._values[model.on]
+        return np.asarray(is_still & (np.abs(on - on.round()).max(axis=1) < _STILL_SHARE))
+
+    def _let_rest(self, candidates: Bools, coupling: DenseCoupling, masks: Masks) -> float:
+        """Return the most that those which were at rest could gain at the present prices. A unit's
+        gain is convex in the prices, so that is the mean of its gains on either side."""
+        energy, reserve = coupling.prices(coupling.vertex.duals)
+        change, gains = _PRICE_SHARE * np.maximum(np.abs(energy), self._price), []
+        for prices in Prices(energy - change, reserve), Prices(energy + change, reserve):
+            known = self.mixture.values(self._fleet.bus, prices)
+            cutoffs = np.where(candidates, known, -np.inf)
+            best = cheapest_schedules(self._fleet, prices, masks, cutoffs)[1]
+            gains.append(np.where(candidates, known - best, 0))
+        forgone = float(np.mean(gains, axis=0) @ self._rests)
+        is_small = np.max(gains, axis=0) < _GAIN_SHARE * self._price * self._sizes_mw
+        self._rests = candidates & is_small
+        return forgone
+
+    def _supply_mw(self, units: Bools) -> Floats:
+        output_mw, reserve_mw = self.mixture.output_mw, self.mixture.reserve_mw
+        counts = units[:, None]
+        return self._fleet.supply_mw(output_mw * counts, reserve_mw * counts, self._sites)
 
     def _read_mixture(self) -> None:
-        model, values = self._model, self._values.astype(float)
-        cell, shape = model.unit * model.on.shape[1] + model.period, model.on.shape
-        supply_mw = sum_by_index(cell, model.feed_mw * values, model.on.size).reshape(shape)
+        model, values, shape = self._model, self._values.astype(float), self._model.on.shape
+        supply_mw = sum_by_index(model.cell, model.feed_mw * values, model.on.size).reshape(shape)
         self.mixture = Mixture(
             on=np.rint(values[model.on] * _FRACTIONS) / _FRACTIONS,
             output_mw=supply_mw - values[model.reserve],
             reserve_mw=values[model.reserve],
-            cost=sum_by_index(cell, model.cost * values, model.on.size).reshape(shape),
+            cost=sum_by_index(model.cell, model.cost * values, model.on.size).reshape(shape),
         )
-
-
-def _singles(values: ArrayLike) -> Singles:
-    return np.ascontiguousarray(values, np.float32)

@@ -70,7 +70,7 @@ class FirstOrderRelaxation(ColumnRelaxation):
     def _start_cold(self, terms: Terms, masks: Masks) -> None:
         prices = self._first_prices(terms)
         self._coupling = DenseCoupling(self._problem, self._network, terms, prices)
-        self._master = FirstOrderMaster(self._problem, self._price)
+        self._master = FirstOrderMaster(self._problem, self._fleet, self._price)
         self._any_schedules(
             np.ones(len(self._units), np.bool_), masks
         )  # or the fixings are impossible

@@ -10,59 +10,92 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from tieline.common.arrays import Floats
-from tieline.solvers.columns.first_order.blocks import InverseBlocks
+from tieline.common.arrays import Bools, Floats
+from tieline.solvers.columns.compiled import compiled
 from tieline.solvers.columns.first_order.dense_coupling import DenseCoupling
+from tieline.solvers.columns.first_order.diagonals import Singles
+from tieline.solvers.columns.first_order.metric import InverseMetric
 from tieline.solvers.columns.groups import sum_by_index
+from tieline.solvers.columns.sparse import Sparse
 from tieline.solvers.columns.unit_rows import Limits, UnitRows
 
 _SHORT_ROW = 8  # a row with more entries takes less of its variables' steps
 # A level's step, as a share of what the nodes move its row. One at a limit should hold its row
 # there, and a slack one should not hold it back.
-_BINDING_LEVEL, _SLACK_LEVEL = 0.15, 1
+_BINDING_LEVEL, _SLACK_LEVEL = 0.1, 1
 _SOURCE_IN_UNITS = 4  # a tie or a wind farm moves like so many average units, or its range
+# A tie with a weight moves at least this share of the way to where its price puts it. With a
+# unit's step, it took thousands of iterations to follow a difference in price between two ties.
+_SQUARE_SHARE, _MOST_EAGERNESS = 0.005, 1000
 _LEAST_SHARE = 1e-3  # of a unit's step: keeps that of a variable or a row without entries finite
 _TINY = 1e-9
 
 
 class UnitSteps(NamedTuple):
-    """They depend only on which variables are free."""
+    """They depend only on which variables are free. `mw_per_price` scales the primal steps against
+    the dual ones."""
 
-    variable: Floats
-    row: Floats
-    supply: Floats  # [place]: the weight of the units' supply in the network's metric
+    variable: Singles
+    row: Singles
+    supply: Floats  # [unit, (output, reserve), period]: its weight in the network's metric
+    per_size: Singles  # [variable]: what share of its unit a whole one stands for
 
     @classmethod
-    def of(cls, model: UnitRows, limits: Limits, sizes_mw: Floats, places: int) -> Self:
+    def of(cls, model: UnitRows, limits: Limits, sizes_mw: Floats, mw_per_price: float) -> Self:
         size_mw, is_free = sizes_mw[model.unit], limits.lower < limits.upper
         mw = np.where(model.is_power, 1, size_mw)  # what a whole one of each variable stands for
-        entries = abs(model.matrix).multiply(is_free / mw).tocsr()
-        count = (entries > 0).sum(axis=1)
-        share = limits.can_bind * _SHORT_ROW / np.maximum(count, _SHORT_ROW)
-        share /= np.maximum(entries.max(axis=1).toarray(), _TINY)
+        row, taken = np.zeros(len(limits.can_bind)), np.zeros(len(mw))
+        _share_steps(model.by_row, limits.can_bind, is_free / mw, size_mw, row, taken)
         feed = is_free * model.feed_mw / mw
+        variable = mw_per_price * size_mw / mw**2 / np.maximum(taken + feed, _LEAST_SHARE)
+        both = sum_by_index(model.cell, size_mw * feed, model.on.size).reshape(model.on.shape)
+        of_reserve = (size_mw * feed)[model.reserve]
         return cls(
-            variable=size_mw / mw**2 / np.maximum(share @ entries + feed, _LEAST_SHARE),
-            row=(count > 0) * share / np.maximum(entries @ size_mw, _TINY),
-            supply=sum_by_index(model.place, size_mw * feed, places),
+            variable.astype(np.float32),
+            (row / mw_per_price).astype(np.float32),
+            np.stack([both - of_reserve, of_reserve], axis=1),
+            (mw / size_mw).astype(np.float32),
         )
+
+
+@compiled
+def _share_steps(
+    by_row: Sparse, can_bind: Bools, scale: Floats, size_mw: Floats, row: Floats, taken: Floats
+) -> None:
+    """Find each row's step, and how much of each variable's the rows take."""
+    for i in range(len(row)):
+        entries = range(by_row.start[i], by_row.start[i + 1] if can_bind[i] else by_row.start[i])
+        count, largest, total_mw = 0, 0.0, 0.0
+        for e in entries:
+            entry = abs(by_row.value[e]) * scale[by_row.row[e]]
+            count, largest = count + (entry > 0), max(largest, entry)
+            total_mw += entry * size_mw[by_row.row[e]]
+        if count:
+            share = _SHORT_ROW / max(count, _SHORT_ROW) / max(largest, _TINY)
+            row[i] = share / max(total_mw, _TINY)
+            for e in entries:
+                taken[by_row.row[e]] += share * abs(by_row.value[e]) * scale[by_row.row[e]]
 
 
 class NetworkSteps(NamedTuple):
     """Those of a coupling's variables, and of its rows."""
 
     variable: Floats
-    node: Floats
-    rows: InverseBlocks
+    rows: InverseMetric
 
     @classmethod
-    def of(cls, coupling: DenseCoupling, supply: Floats, usual_mw: float) -> Self:
+    def of(
+        cls, coupling: DenseCoupling, supply: Floats, usual_mw: float, mw_per_price: float
+    ) -> Self:
         curves = coupling.curves
         ranges_mw = (curves.end[curves.last] - curves.start[curves.first])[: coupling.sources]
-        sources = np.clip(ranges_mw, _TINY, _SOURCE_IN_UNITS * usual_mw)
-        node = np.append(supply, sources)
+        sources = mw_per_price * np.clip(ranges_mw, _TINY, _SOURCE_IN_UNITS * usual_mw)
+        weights = coupling.squares.spread(len(curves))[0, : coupling.sources]
+        eager = np.divide(_SQUARE_SHARE, weights, out=0 * weights, where=weights * ranges_mw > 0)
+        sources = np.clip(eager, sources, _MOST_EAGERNESS * sources)
+        gram, rows = coupling.products(np.append(mw_per_price * supply, sources))
         levels = np.where(coupling.slack_rows(), _SLACK_LEVEL, _BINDING_LEVEL)
-        levels *= coupling.row_weights(node) + _LEAST_SHARE**2 * usual_mw
+        levels *= rows + _LEAST_SHARE**2 * usual_mw * mw_per_price
         overloads, added = coupling.overload_weights(levels)
-        metric = coupling.inverse_metric(node, levels + added)
-        return cls(np.concatenate([sources, levels, overloads]), node, metric)
+        metric = coupling.inverse_metric(gram, rows, levels + added)
+        return cls(np.concatenate([sources, levels, overloads]), metric)
