@@ -28,18 +28,19 @@ class Limits(NamedTuple):
 class UnitRows:
     """Variables and rows are numbered unit by unit. Tables of variables are [unit, period].
 
-    A variable adds `feed_mw` times its value to the supply at `place`.
+    A variable adds `feed_mw` times its value to the output or the reserve in its `cell`.
     """
 
     def __init__(self, problem: AreaProblem) -> None:
-        builder, periods, parts, ends = Builder(), problem.periods, [], [0]
+        builder, periods, parts, ends = Builder(), problem.periods, [], [(0, 0)]
         for unit in problem.units:
             parts.append(add_unit(builder, unit))
-            ends.append(builder.shape[1])
+            ends.append(builder.shape)
+        self.first_row, self.first_variable = np.array(ends).T.copy()
         self.matrix = builder.matrix().tocsr()
         self.row_limits, self._own_limits = builder.limits()
         self.cost = builder.costs()
-        self.unit = np.repeat(np.arange(len(parts)), np.diff(ends))
+        self.unit = np.repeat(np.arange(len(parts)), np.diff(self.first_variable))
         self.on = np.array([status.on for status, _ in parts])
         self.reserve = np.array([output.reserve for _, output in parts])
 
@@ -50,17 +51,15 @@ class UnitRows:
             self.feed_mw[status.on], self.is_power[output.segments] = unit.minimum_mw, True
         self.is_power[self.reserve] = True
         self.feed_mw[self.is_power] = 1
-        site = np.array([unit.bus for unit in problem.units])[self.unit]
-        site[self.reserve] = len(problem.load_share)
-        self.place = site * periods + self.period
-        self._by_row = _sparse(self.matrix.T)
+        self.cell = self.unit * periods + self.period
+        self.by_row = _sparse(self.matrix.T)
 
     def limits(self, masks: Masks) -> Limits:
         lower, upper = self._own_limits.copy()
         upper[self.on] *= masks.may_be_on
         lower[self.on] = np.minimum(np.maximum(lower[self.on], ~masks.may_be_off), upper[self.on])
         limits = Limits(lower, upper, np.zeros(self.matrix.shape[0], np.bool_))
-        _propagate(self._by_row, self.row_limits, limits)
+        _propagate(self.by_row, self.row_limits, limits)
         return limits
 
 

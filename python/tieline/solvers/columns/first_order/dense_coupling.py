@@ -104,7 +104,7 @@ class DenseCoupling(Coupling):
 
     def products(self, node_weights: Floats) -> tuple[Floats, Floats]:
         """Return the products of the kinds under weights that serve every period, and each row's
-        with itself. An own row stands alone, so it takes its variables' weights at its own expense."""
+        with itself. An own row stands alone, so it bears its variables' weights in full."""
         of_sources = node_weights[-self.sources or len(node_weights) :]
         sharers = np.bincount(self._own.indices, minlength=self.sources)
         doubled = np.pad(sharers > 0, (len(node_weights) - self.sources, 0))
@@ -112,7 +112,7 @@ class DenseCoupling(Coupling):
         scaled = self.factors * np.sqrt(most)
         gram, own = scaled @ scaled.T, np.empty(len(self.vertex.duals))
         own[self._dense.row] = self._dense.squares(gram)
-        own[self._own_rows] = self._own**2 @ (2 * sharers * of_sources)
+        own[self._own_rows] = np.asarray(self._own**2 @ (2 * sharers * of_sources))
         return gram, own
 
     def inverse_metric(self, gram: Floats, own: Floats, level_weights: Floats) -> InverseMetric:

@@ -86,7 +86,7 @@ class Halpern:
         by_kind_mw, reflected = columns_mw[:cells].reshape(resting_mw.shape), columns_mw[cells:]
         for k in range(1, iterations + 1):
             # The last step is not reflected, so it ends within the variables' limits.
-            reach, pull = np.float32((2, 1 / (k + 1)) if k < iterations else (1, 0))
+            reach, pull = map(np.float32, (2, 1 / (k + 1)) if k < iterations else (1, 0))
             worth = self._columns @ duals
             prices = factors.T @ worth[:cells].reshape(resting_mw.shape)
             worth[cells:][: len(of_sources_mw)] += prices.ravel()[self._first_source :]

@@ -78,7 +78,10 @@ class FirstOrderMaster:
         if self._masks and np.array_equal(masks, self._masks):
             return
         limits = self._model.limits(masks)
-        self._masks, self._units = masks, self._units._replace(limits=np.float32(limits[:2]))
+        self._masks, self._units = (
+            masks,
+            self._units._replace(limits=np.array(limits[:2], np.float32)),
+        )
         self._steps = UnitSteps.of(self._model, limits, self._sizes_mw, _ELASTICITY / self._price)
         self._duals = self._duals * (self._steps.row > 0)
         self._let_rest(self._rests & ~self.mixture.breaks(masks), coupling, masks)

@@ -25,7 +25,7 @@ class Squares(NamedTuple):
     def of(*parts: tuple[int, Floats, Floats]) -> "Squares":
         """Each part has its first variable, and then tables of weights and of targets."""
         variable = np.concatenate([first + np.arange(table.size) for first, table, _ in parts])
-        weight, target = (np.concatenate([part[i].ravel() for part in parts]) for i in (1, 2))  # type: ignore[union-attr]
+        weight, target = np.hstack([[weights.ravel(), mw.ravel()] for _, weights, mw in parts])
         return Squares(variable[weight > 0], weight[weight > 0], target[weight > 0])
 
     def spread(self, variables: int) -> Floats:

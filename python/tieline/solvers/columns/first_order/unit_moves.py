@@ -35,11 +35,13 @@ class Units(NamedTuple):
 
         entries, reserves = model.matrix.tocoo(), model.reserve.ravel()
         outputs = np.setdiff1d(np.flatnonzero(model.feed_mw), reserves, assume_unique=True)
+        variables = entries.col.astype(np.int64)
         return cls(
             first_variable,
             first_row,
-            pieces(entries.row - first_row[model.unit[entries.col]], entries.col, entries.data),
-            *(pieces(model.period[v], v, model.feed_mw[v]) for v in (outputs, reserves)),
+            matrix=pieces(entries.row - first_row[model.unit[variables]], variables, entries.data),
+            output=pieces(model.period[outputs], outputs, model.feed_mw[outputs]),
+            reserve=pieces(model.period[reserves], reserves, model.feed_mw[reserves]),
             cost=model.cost.astype(np.float32),
             limits=np.zeros((2, 0), np.float32),
             row_limits=model.row_limits.clip(-_ENDLESS, _ENDLESS).astype(np.float32),
@@ -51,7 +53,7 @@ class Units(NamedTuple):
 
 
 class Walk(NamedTuple):
-    """Where some variables or duals are, where they began, and how far a unit of force moves them."""
+    """Where some variables or duals are, where they began, and how far a force moves them."""
 
     now: Singles
     anchor: Singles
