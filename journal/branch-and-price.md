@@ -65,7 +65,7 @@ Scouting and consulting are kept. They still serve every study that is not tiny,
 ## What is left
 
 - A black box at 40 s a call is often not searched in time. Seed 7161 is 10% too dear, and flagged. Seed 7302 is still refused. Small changes to the search moved it between 0.5% too dear, three times the least and a refusal.
-- [W471](bugs/w471-an-engine-beside-a-twin.md) still costs twice the least.
+- A scarce study of narrow units, such as [W471](bugs/w471-an-engine-beside-a-twin.md)'s, takes about 800 rounds to find its schedule, and gets no proof.
 - An engine that proves nothing can make the tree leave out the optimum. Its runs keep `wide_gap`.
 - Longer horizons get no proof. Among them are a day with five units and five ties with reactances that has no schedule after 30 s (H711), and [H582](bugs/h582-small-shortage-in-a-loop.md).
 - An area that has lost one of the proof's states has the whole run start over.

@@ -166,10 +166,13 @@ func (k *candidate) follow(b *branch) bool {
 }
 
 // split goes by a miss if there is one, and otherwise by the area whose plan is the dearest beside its share of the mixture.
+//
+// A flow that goes both ways is given a direction only if no hole is wider than the losses that it burns. Each direction
+// doubles the tree, and holes would have to be split again in every copy.
 func (k *candidate) split(b *branch, n *branchprice.Node) {
 	r, p := b.run, b.run.Equilibrium.Proof
 	var best branchprice.Split
-	highest, missed := 0.0, false
+	highest, missed, inHole := 0.0, false, false
 	for i, a := range b.Market.Areas {
 		share, missedMW := k.Mixture.Areas[i], k.missedMW(r, a)
 		split, found := p.Tree.WidestSplit(i, share)
@@ -179,7 +182,7 @@ func (k *candidate) split(b *branch, n *branchprice.Node) {
 		}
 		if missedMW > firmMW && k.Plans[i].MW != nil {
 			if atMiss, differs := p.Tree.SplitAtMiss(i, share, k.Plans[i].MW); differs {
-				split, found = atMiss, true
+				split, found, inHole = atMiss, true, inHole || missedMW > k.Mixture.BurntMW
 			}
 		}
 		if found && loss > highest {
@@ -187,6 +190,8 @@ func (k *candidate) split(b *branch, n *branchprice.Node) {
 		}
 	}
 	switch {
+	case k.Mixture.Burning != nil && !inHole:
+		p.Tree.Direct(n, *k.Mixture.Burning)
 	case missed && !n.Firm && highest <= r.proofTolerance():
 		n.Firm = true
 	case highest > 0:

@@ -189,7 +189,8 @@ func (s *proving) work(b *branch, n *branchprice.Node) {
 	}
 	switch {
 	case s.Vain < r.Settings.Proof.VainInquiries && mixture.Cost-n.Estimate > max(slack, rough):
-		if s.Inquiry = newInquiry(b, n, mixture.Multipliers()); n.Radius < n.Premium && !hasDearCalls(b) {
+		// Multipliers near the last ones find no column that a new range lacks, and it is for want of those that a premium is paid.
+		if s.Inquiry = newInquiry(b, n, mixture.Multipliers()); n.Radius < n.Premium && mixture.PremiumMW == 0 && !hasDearCalls(b) {
 			s.Inquiry.Multipliers, s.Inquiry.Confined = p.near(r, n, n.Radius), true
 		}
 	case gain <= slack:
@@ -197,8 +198,6 @@ func (s *proving) work(b *branch, n *branchprice.Node) {
 	case mixture.PremiumMW > 0:
 		p.raisePremium(n, r.Settings)
 		s.Node = 0 // It may well have no schedule, so any lower node comes first.
-	case mixture.Burning != nil:
-		p.Tree.Direct(n, *mixture.Burning)
 	default:
 		if split, found := p.Tree.SplitInHole(mixture); found {
 			p.Tree.Split(n, split)

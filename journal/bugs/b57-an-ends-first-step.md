@@ -27,6 +27,11 @@ As it is, no run took over 18 rounds. The unfinished ones had taken 174 to 414. 
 but not its own figure, and so had no plan that kept the ramp. A false proof, or a run without end, is worse than a quarter of a MW. A whole fix would have the method accept a lasting mismatch
 in every stage, and would still need the allowance for such an area.
 
+**Looked at again, on paper.** The published flow is the mean of the two ends, so each is some *d* from it, on opposite sides. If the new ramp *r* is under *d*, no one flow is within *r* of both, and
+today's excess of *d* - *r* is the least for ends that agree. One design would hide that lasting mismatch from the method: each end serves its offset from the negotiated flow as demand, and
+lets it fall by a ramp in each period. It still needs the allowance for an area that cannot supply its offset, and for the first case. So it would add a rule and remove none, and was not built.
+Only ends that agree to 0.005 MW in every period would end this bug.
+
 **Test.** `test_without_room_for_both_an_end_ramps_from_the_published_flow` has both cases.
 
 **Cost.** None, since nothing was changed.

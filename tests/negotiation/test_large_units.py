@@ -2,7 +2,6 @@
 
 from dataclasses import replace
 
-import pytest
 from tieline.study import load_study
 
 from bench.rehearsal import Setting, rehearse
@@ -41,12 +40,6 @@ def test_a_slow_engine_that_creeps_is_priced_in_time(tmp_path, negotiator):
     assert rehearse(load_study(tmp_path), setting).result
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=False,
-    reason="known issue W471: A scarce tiny study behind a slow ramp, with an engine beside a twin,"
-    " can cost twice the least, with `wide_gap` set. Compare it with `tieline central`.",
-)
 def test_an_engine_beside_a_twin_sheds_little_more_than_it_must(tmp_path, negotiator):
     """A central solve costs 649,239, and sheds 166 MWh."""
     dear = unit(400, 50, 360, on=0, lasts=3, start=2000)
@@ -57,6 +50,6 @@ def test_an_engine_beside_a_twin_sheds_little_more_than_it_must(tmp_path, negoti
         a=([153, 264, 132, 116, 142, 116], unit(200, 50, 180, lasts=3), unit(100, 50, 90, on=0)),
         b=([193, 315, 385, 457, 479, 458], dear, unit(200, 40, 180, start=2000)),
     )
-    setting = Setting(negotiator, floor=lambda *_: 1, floors_only=True)
+    setting = Setting(negotiator, floor=lambda *_: 1, floors_only=True, improve_for_s=220)
     run = rehearse(study, replace(setting, bids_only=("a", "b"), twins=("b",)))
     assert cost_and_shed_mw(study, run)[0] < 1.05 * 649_239

@@ -15,8 +15,9 @@ type Mixture struct {
 	Areas   []Share
 	// PremiumMW is how far it has left the ranges, or has not matched the areas to the flows. It is zero if that is only noise.
 	PremiumMW float64
-	// Burning is set if some flow goes both ways at once, for the sake of its losses.
+	// Burning is set if some flow goes both ways at once, for the sake of its losses. BurntMW is the most that such flows lose in a period.
 	Burning *Direction
+	BurntMW float64
 }
 
 // A Share is one area's part of a mixture. SpreadMW is the mean distance of its columns from MW.
@@ -119,13 +120,17 @@ func (t *Tree) Near(c *coupling.Coupling, n *Node, radius float64) (*Mixture, er
 	if err != nil {
 		return nil, err
 	}
-	mixture, burntMW := &Mixture{Cost: solution.Cost * t.Price, FlowsMW: table.Zeros(len(c.Ties), c.Periods)}, 10*sameMW
+	mixture, widestMW := &Mixture{Cost: solution.Cost * t.Price, FlowsMW: table.Zeros(len(c.Ties), c.Periods)}, 10*sameMW
+	burntMW := make([]float64, c.Periods)
 	for k, row := range f.ways {
 		for period, ways := range row {
 			f.each(k, period, 1, 0, func(variable int, weight float64) { mixture.FlowsMW[k][period] += weight * solution.Values[variable] })
-			if mw := min(solution.Values[ways[0]], solution.Values[ways[len(ways)-1]]); len(ways) > 1 && mw > burntMW {
-				mixture.Burning, burntMW = &Direction{Tie: k, Period: period}, mw
+			mw := min(solution.Values[ways[0]], solution.Values[ways[len(ways)-1]])
+			if len(ways) > 1 && mw > widestMW {
+				mixture.Burning, widestMW = &Direction{Tie: k, Period: period}, mw
 			}
+			burntMW[period] += 2 * c.Ties[k].LossFactor * mw
+			mixture.BurntMW = max(mixture.BurntMW, burntMW[period])
 		}
 	}
 	for area, p := range parts {
