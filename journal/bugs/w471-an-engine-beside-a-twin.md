@@ -50,4 +50,4 @@ It now solves a tiny area exactly. An operator's engine with such a tolerance ca
 
 **What is left.** The tree is not closed after 1,800 rounds, since each period's holes multiply those of the others. So the run uses its whole time, and keeps `wide_gap`.
 
-**Test.** `test_an_engine_beside_a_twin_sheds_little_more_than_it_must` allows 220 s for improving, and takes 100 s instead of 170.
+**Test.** `test_an_engine_beside_a_twin_sheds_little_more_than_it_must` allows 220 s for improving, and takes 65 to 100 s instead of 170.

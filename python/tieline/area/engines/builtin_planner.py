@@ -141,7 +141,9 @@ class BranchingPlanner(DivingPlanner):
         self._model = PlainRelaxation(self._problem)
 
     def plan(self, bids: Bids, time_limit_s: float, start: WholePlan | None = None) -> WholePlan:
-        diver, gap = self._diver(bids, time_limit_s), self._settings.engine_gap_share
+        diver = self._diver(bids, time_limit_s)
+        # Its alternatives are charged premiums, of which even a small share can exceed a run's gap.
+        gap = 0 if self.alternatives else self._settings.engine_gap_share
         root, node = self._dive(diver, start)
         terms, dived = diver.terms, node.solution.on > 0.5
         limit_s = time_limit_s if time_limit_s < np.inf else self.first_limit_s
