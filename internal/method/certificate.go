@@ -136,7 +136,9 @@ func (c *confirming) noteMiss(b *branch) {
 // triesAProof opens a certificate, once in each attempt of a run that has no agreement, when the pump stalls or is given up.
 func (c *confirming) triesAProof(b *branch) bool {
 	r, enough := b.run, b.run.Settings.Confirm.ExactRounds
-	if r.Budget.anySlow() || r.Budget.roundsAreLong() {
+	if b.Market.some(banded) { // A proof takes a slow call, and a round does not.
+		enough = r.Settings.Confirm.StrictRounds
+	} else if r.Budget.anySlow() || r.Budget.roundsAreLong() {
 		enough = 2
 	}
 	if c.Stalls < enough && !c.Circling && !c.Pump.inVain(b) || c.TriedAProof || r.Best != nil || holding(b) {

@@ -41,7 +41,7 @@ type sketch struct {
 
 // consulted reports whether an area decides its units in whole plans only.
 func (r *Run) consulted(a *area) bool {
-	return (a.StandIn || r.twinned(a)) && a.Ties > 0 && !r.isHeld(a.Index)
+	return (a.StandIn || banded(a) || r.twinned(a)) && a.Ties > 0 && !r.isHeld(a.Index)
 }
 
 // slowToDecide reports whether each of those plans is a long wait.
@@ -52,7 +52,7 @@ func (r *Run) slowToDecide(a *area) bool {
 // consults leaves every other branch to the moves of the quick areas, for as long as those gain anything.
 func (b *branch) consults() bool {
 	r := b.run
-	spent := r.Best != nil && (r.Attempts-r.Search.LastGainAt > r.Settings.Improve.DoubtfulAttempts || nobodyFixes(b) || r.usesTwins())
+	spent := r.Best != nil && (r.Attempts-r.Search.LastGainAt > r.Settings.Improve.DoubtfulAttempts || nobodyFixes(b) || onlyWholePlans(b) || r.usesTwins())
 	return b.Attempt.Number > 0 && b.Market.some(r.consulted) && (b.Number%2 == 0 && r.affordsConsulting() || spent)
 }
 
@@ -68,7 +68,8 @@ func startConsulting(b *branch, last *consultation) stage {
 		if c.Sketches[a.Index] == nil {
 			c.Sketches[a.Index] = b.drawSketch(a, random)
 		}
-		a.Sketched, a.StandIn, a.Pinned, a.Confirmed, a.Curve = true, false, false, false, c.Sketches[a.Index].Through
+		a.Sketched, a.StandIn, a.Pinned, a.Confirmed, a.Band.Followed = true, false, false, false, false
+		a.Curve = c.Sketches[a.Index].Through
 	}
 	// Under pricing's weights, which suit flat costs, the prices would take dozens of rounds to answer a wall.
 	leastWeight := r.Settings.Consult.Stiffness * b.Market.TypicalPrice / r.largestTradeMW()

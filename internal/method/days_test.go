@@ -16,6 +16,8 @@ import (
 
 // A day is a kind of seeded study, in which fleets lie on a ring of ties.
 type day struct {
+	// bands says that the areas have them.
+	bands bool
 	// Each of the areas has so many units. The largest has at most largestMW.
 	areas, units, periods int
 	largestMW, limitMW    float64
@@ -59,7 +61,7 @@ var (
 
 	slowDay       = day{areas: 2, units: 10, periods: 3, largestMW: 150, limitMW: 400, spread: 0.05, load: 0.8, call: dearCall, slowCall: slowCall}
 	slowLumpyDay  = day{areas: 2, units: 10, periods: 3, largestMW: 1200, limitMW: 1500, spread: 0.4, load: 0.97, call: dearCall, slowCall: slowCall}
-	transitDay    = day{areas: 4, units: 10, periods: 2, largestMW: 600, limitMW: 400, spread: 0.4, load: 0.7, call: dearCall, slowCall: slowCall}
+	bandDay       = day{areas: 4, units: 10, periods: 2, largestMW: 600, limitMW: 400, spread: 0.4, load: 0.7, call: dearCall, slowCall: slowCall, bands: true}
 	slowScarceDay = day{areas: 3, units: 10, periods: 3, largestMW: 400, limitMW: 1500, spread: 0.05, load: 0.97, call: dearCall, slowCall: slowCall}
 
 	twoEnginesDay    = day{areas: 2, units: 10, periods: 3, largestMW: 1200, limitMW: 100, spread: 1.5, load: 0.5, call: dearCall, engines: 2}
@@ -74,7 +76,7 @@ var (
 )
 
 func (d day) fleet(random *rand.Rand) *fleet {
-	f := &fleet{limitsMW: []float64{d.limitMW, d.limitMW}, quoteError: d.quoteError, spikes: d.spikes, offers: d.offers, states: make([]fleetState, 1)}
+	f := &fleet{limitsMW: []float64{d.limitMW, d.limitMW}, quoteError: d.quoteError, spikes: d.spikes, offers: d.offers, hasBand: d.bands, states: make([]fleetState, 1)}
 	level, capacityMW := 20+25*random.Float64(), 0.0
 	for range d.units {
 		mw, price := d.largestMW*math.Pow(0.05, random.Float64()), level*math.Exp(d.spread*random.NormFloat64())

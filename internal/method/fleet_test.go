@@ -1,6 +1,7 @@
 package method
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +13,8 @@ import (
 // A fleet is a modelled area with whole units. Unlike a trader, it has kinks in its costs, and its roundings
 // can go wrong. Nothing links its periods, so each is solved by itself, in microseconds.
 type fleet struct {
+	// hasBand says that it can follow the others with the units of its plan.
+	hasBand  bool
 	units    []unit
 	demandMW []float64
 	limitsMW []float64 // of its exports, either way
@@ -295,12 +298,8 @@ func (f *fleet) answer(task *pb.Task) *pb.Answer {
 		f.network.answer(task, answer)
 		return answer
 	}
-	if kind == "transit" {
-		answer.ExportsMw, answer.NoSolverCall = f.pass(&s, task.GetTransit()), true
-		answer.Residual = max(f.value(s)-s.bound, 0)
-		return answer
-	}
-	if f.integerOnly && !slices.Contains([]string{"plan", "confirm", "bound", "certify"}, kind) {
+	answer.NoSolverCall, answer.HasBand = task.InBand, f.hasBand && !task.InBand && (kind == "plan" || kind == "confirm")
+	if f.integerOnly && !task.InBand && !slices.Contains([]string{"plan", "confirm", "bound", "certify"}, kind) {
 		answer.Status, answer.TypicalPrice = pb.Answer_STATUS_PLANS_ONLY, 30
 		return answer
 	}
@@ -329,26 +328,19 @@ func (f *fleet) answer(task *pb.Task) *pb.Answer {
 	return answer
 }
 
-// pass moves power between its two ties, for as long as that brings both nearer to their targets.
-func (f *fleet) pass(s *fleetState, task *pb.TransitTask) []float64 {
-	targetsMW := table.Unflatten(task.GetTargetsMw(), 2, len(s.periods))
-	s.periods = slices.Clone(s.periods)
-	for t, d := range s.periods {
-		oneMW, otherMW := targetsMW[0][t]-d.exportsMW[0], d.exportsMW[1]-targetsMW[1][t]
-		mw := table.Clamp(0, min(oneMW, otherMW), max(oneMW, otherMW))
-		s.periods[t].exportsMW = []float64{d.exportsMW[0] + mw, d.exportsMW[1] - mw}
-	}
-	exportsMW, _ := f.tables(s.periods)
-	return exportsMW.Flatten()
-}
-
 // do brings the state up to date, and fills in the parts of the answer that only this kind of task has.
 func (f *fleet) do(task *pb.Task, s *fleetState, answer *pb.Answer) {
 	showRelaxed := func() {
 		exportsMW, multipliers := f.tables(s.periods)
 		answer.RelaxedExportsMw, answer.Multipliers = exportsMW.Flatten(), multipliers.Flatten()
 	}
-	switch was := s.periods; KindOf(task) {
+	was, confirm := s.periods, task.GetConfirm()
+	if task.InBand {
+		terms := cmp.Or(task.GetFix().GetTerms(), task.GetSettle().GetTerms(), &pb.Terms{TargetsMw: confirm.GetTargetsMw(), Multipliers: confirm.GetMultipliers()})
+		s.periods = f.each(terms, confirm.GetPremiums(), func(t int, terms periodTerms) dispatch { return f.solve(t, terms, was[t].fixings) })
+		return
+	}
+	switch KindOf(task) {
 	case "quote":
 		firm := slices.Repeat([]float64{60}, len(task.GetQuote().GetTargetsMw()))
 		s.periods = f.each(&pb.Terms{TargetsMw: task.GetQuote().GetTargetsMw()}, firm, f.relaxed)
@@ -368,7 +360,6 @@ func (f *fleet) do(task *pb.Task, s *fleetState, answer *pb.Answer) {
 	case "settle":
 		s.periods = f.each(task.GetSettle().GetTerms(), nil, func(t int, terms periodTerms) dispatch { return f.solve(t, terms, was[t].fixings) })
 	case "confirm":
-		confirm := task.GetConfirm()
 		if confirm.GetFromBase() {
 			s.periods, was = f.base.periods, f.base.periods
 			f.prove(s, confirm.GetBoundMultipliers())

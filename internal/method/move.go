@@ -22,7 +22,7 @@ type move struct {
 // canMove reports whether there is an agreement to depart from, in which the same areas were slow as are now.
 func (r *Run) canMove() bool {
 	return r.Best != nil && slices.EqualFunc(r.Best.Areas, r.Equilibrium.Market.Areas, func(then, now *area) bool {
-		return then.StandIn == now.StandIn
+		return (then.StandIn || banded(then)) == now.StandIn
 	})
 }
 

@@ -283,7 +283,7 @@ func (m *market) creeps(a *area, earlier, asked point, t int) bool {
 // replans reports whether an engine plans in each round of an attempt's fix stage, because the same targets would only lead it
 // to the same plan. Dear calls are spent on that only if no area is quick.
 func (b *branch) replans(a *area) bool {
-	return b.Attempt.Number > 0 && a.IntegerOnly && !a.Sketched && (!b.run.Budget.dearToCall(a.Index) || b.run.Budget.lastRound() == 0)
+	return b.Attempt.Number > 0 && a.IntegerOnly && !a.Sketched && !banded(a) && (!b.run.Budget.dearToCall(a.Index) || b.run.Budget.lastRound() == 0)
 }
 
 // noGapBound says why the best agreement's gap is only an estimate, or returns "" if it is proven.

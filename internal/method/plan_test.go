@@ -185,25 +185,6 @@ func TestAnAreaWhoseQuoteIsMerelyLateJoinsThePricing(t *testing.T) {
 	}
 }
 
-func TestARunGoesOnWhenASlowAreaFailsOrIgnoresATransit(t *testing.T) {
-	for _, fails := range []bool{true, false} {
-		grid, fleets := transitDay.study(0)
-		m, asked := transitDay.trial(t, Problem{Grid: grid}, fleets), 0
-		m.answers = func(call Call) bool {
-			if call.Task.GetTransit() == nil {
-				return true
-			}
-			if asked++; fails {
-				_ = m.run.Receive(call.CallName, &pb.Answer{Status: pb.Answer_STATUS_SOLVER_FAILED}, trialDeadline-m.now)
-			}
-			return false
-		}
-		if m.version(); asked == 0 {
-			t.Error("no transit was asked for")
-		}
-	}
-}
-
 func TestPlansThatSwingBecomeRoundsOfADMM(t *testing.T) {
 	m := slowTrial(t, "east")
 	east := m.traders["east"]

@@ -22,7 +22,11 @@ func plansAreNear(b *branch) bool {
 	if most := r.Settings.Price.MostLeniency; leniency > most || r.Budget.hurried() && m.some(integerOnly) {
 		leniency = most
 	}
-	near := m.estimatedGap(standIn) <= leniency*r.toleratedLoss(m) && m.relativeDualResidual() <= leniency*s.DualTolerance
+	tolerated := leniency
+	if m.every(func(a *area) bool { return called(a) || r.mayFollow(a) && !a.ByRounds }) { // Their bands will take up the distance.
+		tolerated = r.Settings.Price.MostLeniency
+	}
+	near := m.estimatedGap(standIn) <= tolerated*r.toleratedLoss(m) && m.relativeDualResidual() <= leniency*s.DualTolerance
 	if r.SlowCalls.Count < r.Settings.SlowAreas.AstrayCalls && !r.Budget.late() && !r.Budget.hurried() && m.some(m.planIsAstray) {
 		return false
 	}
@@ -124,9 +128,9 @@ func (r *Run) worthAnotherPlan(e *equilibrium) bool {
 }
 
 // planIsAstray tests the primal residual of a slow area whose network is congested. Its prices may be right although its plan divides its
-// exports quite otherwise than the targets do, and its neighbours' networks may be unable to follow that.
+// exports quite otherwise than the targets do, and its neighbours' networks may be unable to follow that. A band mends that itself.
 func (m *market) planIsAstray(a *area) bool {
-	if !a.hasPlanToFollow() || a.IntegerOnly || a.meshed() {
+	if !a.hasPlanToFollow() || a.Band.Offered || a.IntegerOnly || a.meshed() {
 		return false
 	}
 	dividedMW, offMW, tradedMW := a.withNetOf(a.Terms.ExportsMW, a.Plan.ExportsMW.Net), 0.0, 0.0

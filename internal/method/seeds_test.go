@@ -10,7 +10,7 @@ func TestSchedulesOfManyDaysAgreeHaveTrueBoundsAndAreCheap(t *testing.T) {
 	const seeds = 12
 	for name, d := range map[string]day{
 		"lumpy": lumpyDay, "trading": tradingDay, "rivals": rivalsDay, "ordinary": ordinaryDay, "scarce": scarceDay, "inexact": inexactDay, "spiky": spikyDay,
-		"slow": slowDay, "slow and lumpy": slowLumpyDay, "slow and scarce": slowScarceDay, "transit": transitDay, "one engine": restingDay, "spiky engine": spikyEngineDay,
+		"slow": slowDay, "slow and lumpy": slowLumpyDay, "slow and scarce": slowScarceDay, "band": bandDay, "one engine": restingDay, "spiky engine": spikyEngineDay,
 		"two engines": twoEnginesDay, "four engines": fourEnginesDay, "scarce engines": scarceEnginesDay, "tight engines": tightEnginesDay,
 		"congested": congestedDay, "slow on a loop": slowLoopDay,
 	} {

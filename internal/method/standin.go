@@ -30,6 +30,7 @@ func (a *area) hasPlanToFollow() bool {
 func chooseStandIns(b *branch) {
 	m := b.Market
 	for _, a := range m.Areas {
+		a.Band.Followed = false
 		a.StandIn = a.IntegerOnly || b.Calls[a.Index] != nil || b.run.Budget.wasSlow(a.Index)
 	}
 	// An area can be told how all the others would respond only if they are there to respond.
@@ -160,7 +161,7 @@ func pinned(a *area) bool { return a.Pinned && (a.Confirmed || a.Plan == nil && 
 // turnedSlow reports whether an area that is called in every round has been slow twice running, and should rather be
 // asked for a plan. That throws an attempt away, so it is done once in a run.
 func turnedSlow(b *branch) bool {
-	return !b.run.SlowCalls.Interrupted && b.Market.some(func(a *area) bool { return called(a) && !a.Sketched && b.run.Budget.slow(a.Index) })
+	return !b.run.SlowCalls.Interrupted && b.Market.some(func(a *area) bool { return called(a) && !a.Sketched && !banded(a) && b.run.Budget.slow(a.Index) })
 }
 
 func interruptAttempt(b *branch) stage {
@@ -181,5 +182,5 @@ func (b *branch) pricingTask(a *area) *pb.Task {
 	case b.keepsUp(a):
 		return b.Market.planTask(a)
 	}
-	return b.Market.transitTask(a)
+	return nil
 }

@@ -30,7 +30,7 @@ type trading struct {
 func startTrading(b *branch) stage {
 	r, s, traders := b.run, b.run.Settings.Offers, b.run.traders()
 	best := b.Market.with(r.Best.Areas)
-	if !pricesHaveConverged(b) || len(traders) < 2 || b.isMain() && best.some(standIn) {
+	if !pricesHaveConverged(b) || len(traders) < 2 || b.isMain() && r.Equilibrium.Market.some(standIn) {
 		return nil
 	}
 	random := rand.New(rand.NewPCG(uint64(b.Attempt.Number), 1))
@@ -72,7 +72,7 @@ func (r *Run) traders() []*area {
 // trades is false if ties have reactances, since a book knows nothing of the loop law.
 func (r *Run) trades(a *area) bool {
 	inBooks := !r.Coupling.Meshed() && len(r.Names) <= r.Settings.Offers.MostAreas
-	return inBooks && called(a) && a.Ties > 0 && !r.isHeld(a.Index) && !r.NoOffer[a.Index]
+	return inBooks && called(a) && !banded(a) && a.Ties > 0 && !r.isHeld(a.Index) && !r.NoOffer[a.Index]
 }
 
 // drawNeighbours returns at most so many areas that a short random walk from one passes.

@@ -169,7 +169,7 @@ func (m *trial) serve(request Call) {
 	}
 	area := m.traders[request.Area]
 	if _, begun := m.due[request.CallName]; !begun {
-		if m.due[request.CallName] = m.now; request.Task.GetTransit() == nil { // That needs no solver.
+		if m.due[request.CallName] = m.now; !request.Task.InBand { // That needs no solver.
 			m.due[request.CallName] += area.takes(request.Task)
 		}
 	}
@@ -245,9 +245,6 @@ func (a *trader) solve(task *pb.Task) *pb.Answer {
 			answer.ExportsMw[0] -= math.Copysign(a.sloppyMW, answer.ExportsMw[0])
 		}
 		return answer
-	}
-	if transit := task.GetTransit(); transit != nil { // Each of its ties has a cost of its own.
-		return &pb.Answer{Status: pb.Answer_STATUS_NOT_CONFIRMED, ExportsMw: transit.GetTargetsMw(), NoSolverCall: true}
 	}
 	answerTo := a.answer
 	if a.integerOnly {

@@ -138,9 +138,9 @@ func (r *Run) affordsDroppingTwins() bool {
 	return !r.Budget.userTimeEndsIn(needed) && needed < r.Budget.spare()
 }
 
-// onlyTwins reports whether no area has units to fix until it confirms.
-func onlyTwins(b *branch) bool {
-	return b.run.usesTwins() && b.Market.every(func(a *area) bool { return b.run.twinned(a) || b.run.isHeld(a.Index) })
+// onlyWholePlans reports whether no area has units to fix in rungs.
+func onlyWholePlans(b *branch) bool {
+	return b.Market.every(func(a *area) bool { return b.run.twinned(a) || banded(a) || b.run.isHeld(a.Index) })
 }
 
 // twinsHaveFailed lets scouting try first beside relaxations, whose prices are right. Slow engines have time for only one such attempt.

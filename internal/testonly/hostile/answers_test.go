@@ -128,9 +128,7 @@ func obliging(task *pb.Task) *pb.Answer {
 	answer.EndPrices = task.ProposedPrices
 	answer.ExportsMw = targetsMW
 	answer.Multipliers = slices.Repeat([]float64{-30}, len(targetsMW))
-	if copy(answer.Multipliers, multipliers); task.GetTransit() != nil {
-		answer.Multipliers = nil
-	}
+	copy(answer.Multipliers, multipliers)
 	if task.GetPlan() != nil {
 		answer.RelaxedExportsMw, answer.Bounded = targetsMW, true
 	}

@@ -6,7 +6,7 @@
 // packages replica and rejoin have their own tests of that. A leader can be killed or paused at any
 // read, write, message or glance at the clock. One seed always gives the same schedule.
 //
-// Some schedules have areas that trade, so that the method asks for offers and transits. In others one of
+// Some schedules have areas that trade, so that the method asks for offers and bands. In others one of
 // the coordinator's replicas lies, and the gateways ask for the word of a majority.
 //
 // For partial partitions a world gets a mesh: three replicas in each group, which probe their links

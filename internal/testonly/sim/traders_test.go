@@ -17,9 +17,9 @@ var traders = map[string]toy.Trader{
 }
 
 // Package method negotiates here between three areas that have something to trade. Some of them consent to
-// offers, and in half of the schedules the one in the middle is slow, so that the others pass power through it.
-func TestSchedulesWithOffersAndTransits(t *testing.T) {
-	var turns, transits atomic.Int64
+// offers, and in half of the schedules the one in the middle is slow, so that it follows them in its band.
+func TestSchedulesWithOffersAndBands(t *testing.T) {
+	var turns, bandPlans atomic.Int64
 	ofThreeWithTheMethod := func(seed uint64, twist func(*schedule), trace func(string, ...any)) *schedule {
 		return simulate(10*seed+5, twist, trace)
 	}
@@ -29,8 +29,8 @@ func TestSchedulesWithOffersAndTransits(t *testing.T) {
 			result := traders[inputs.Area].Solve(inputs, job)
 			if len(job.Task.GetOffer().GetBids().GetShifts()) > 0 {
 				turns.Add(1)
-			} else if job.Task.GetTransit() != nil && result.PlanJson != nil {
-				transits.Add(1)
+			} else if job.Task.InBand && result.PlanJson != nil {
+				bandPlans.Add(1)
 			}
 			return result
 		}
@@ -71,8 +71,8 @@ func TestSchedulesWithOffersAndTransits(t *testing.T) {
 			s.after(s.upTo(s.longer), nil, s.strike)
 		}
 	})
-	t.Logf("%d turns against the others' offers, and %d transits", turns.Load(), transits.Load())
-	if *onlySeed == 0 && !t.Failed() && (turns.Load() == 0 || transits.Load() == 0) {
+	t.Logf("%d turns against the others' offers, and %d plans from a band", turns.Load(), bandPlans.Load())
+	if *onlySeed == 0 && !t.Failed() && (turns.Load() == 0 || bandPlans.Load() == 0) {
 		t.Error("the schedules prove nothing without both")
 	}
 }

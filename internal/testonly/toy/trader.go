@@ -2,14 +2,13 @@ package toy
 
 import (
 	"cmp"
-	"encoding/json"
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
 )
 
 // Trader is an area whose marginal cost rises with its net export, and which does not mind how that is divided
-// among its ties. Unlike Solve, it gives a real negotiation cause to ask for offers and transits.
+// among its ties. Unlike Solve, it gives a real negotiation cause to ask for offers, and has a band.
 type Trader struct {
 	// Price is its marginal cost without any export, and Slope the rise for each MW.
 	Price, Slope float64
@@ -19,20 +18,12 @@ type Trader struct {
 	Residual float64
 }
 
-// traderState has the file in it, as Solve's state has, so that a leak would show.
-type traderState struct {
-	File      string
-	ExportsMW []float64
-}
-
 // Solve answers a job.
 func (a Trader) Solve(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
 	result, task := Solve(inputs, job), job.Task
 	if result.Answer.Status == pb.Answer_STATUS_BAD_INPUT {
 		return result
 	}
-	var state traderState
-	_ = json.Unmarshal(job.State, &state) // There may be none.
 	answer, width := result.Answer, int(inputs.Brief.Periods-inputs.Brief.FromPeriod)
 	if task.GetPrice() == nil && task.GetQuote() == nil && task.GetPlan() == nil && task.GetKeep() == nil {
 		a.Price += a.Fixing
@@ -44,12 +35,6 @@ func (a Trader) Solve(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRe
 		for i, shift := range task.GetOffer().Shifts {
 			answer.OfferedMw = append(answer.OfferedMw, (shift-task.GetOffer().Multipliers[i%width]-a.Price)/a.Slope)
 		}
-	case task.GetTransit() != nil && len(state.ExportsMW) == len(answer.ExportsMw):
-		answer.Status, answer.ExportsMw = pb.Answer_STATUS_SOLVED, slices.Clone(answer.ExportsMw)
-		plannedMW, askedMW := net(state.ExportsMW, width), net(answer.ExportsMw, width)
-		for t := range width {
-			answer.ExportsMw[t] += plannedMW[t] - askedMW[t]
-		}
 	}
 	netMW := net(answer.ExportsMw, width)
 	for i := range answer.Multipliers {
@@ -58,17 +43,14 @@ func (a Trader) Solve(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRe
 	if task.GetPlan() != nil {
 		answer.RelaxedExportsMw = answer.ExportsMw
 	}
-	if answer.Status == pb.Answer_STATUS_SOLVED && (task.GetPlan() != nil || task.GetTransit() != nil) {
+	answer.NoSolverCall, answer.HasBand = task.InBand, !task.InBand && (task.GetPlan() != nil || task.GetConfirm() != nil)
+	if answer.Status == pb.Answer_STATUS_SOLVED && task.GetPlan() != nil {
 		confirm := &pb.Task{Kind: &pb.Task_Confirm{Confirm: &pb.ConfirmTask{TargetsMw: answer.ExportsMw}}}
 		result.PlanJson = Solve(inputs, &pb.Job{Run: job.Run, Task: confirm}).PlanJson
 	}
 	if result.PlanJson != nil || task.GetFix() != nil || task.GetSettle() != nil {
 		answer.Residual = a.Residual
 	}
-	if len(answer.ExportsMw) > 0 {
-		state.ExportsMW = answer.ExportsMw
-	}
-	result.State = encode(traderState{string(inputs.AreaJson), state.ExportsMW})
 	return result
 }
 

@@ -42,7 +42,7 @@ func Grid(areas ...string) *pb.Grid {
 func Terms(task *pb.Task) (targetsMW, multipliers []float64) {
 	terms := cmp.Or(task.GetPrice().GetTerms(), task.GetFix().GetTerms(), task.GetSettle().GetTerms(), task.GetPlan().GetTerms())
 	confirm, keep := task.GetConfirm(), task.GetKeep()
-	return slices.Concat(terms.GetTargetsMw(), confirm.GetTargetsMw(), keep.GetTargetsMw(), task.GetQuote().GetTargetsMw(), task.GetTransit().GetTargetsMw()),
+	return slices.Concat(terms.GetTargetsMw(), confirm.GetTargetsMw(), keep.GetTargetsMw(), task.GetQuote().GetTargetsMw()),
 		slices.Concat(terms.GetMultipliers(), confirm.GetMultipliers(), keep.GetMultipliers())
 }
 
@@ -72,8 +72,6 @@ func Solve(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
 	}
 	data := string(inputs.AreaJson) + string(inputs.PatchJson)
 	switch {
-	case task.GetTransit() != nil: // It does not remember its plans.
-		result.Answer.Status, result.Answer.Multipliers, result.Answer.NoSolverCall = pb.Answer_STATUS_NOT_CONFIRMED, nil, true
 	case task.GetKeep() != nil && (json.Unmarshal(inputs.BasePlanJson, &base) != nil || base.Data != data):
 		result.Answer.Status = pb.Answer_STATUS_NOT_CONFIRMED
 	case task.GetKeep() != nil, task.GetConfirm() != nil, task.GetPlan() != nil:

@@ -14,7 +14,6 @@ from tieline.area.model.assemble import assemble_plan
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan, UnitPlan
-from tieline.area.tasks.transit import with_transit
 from tieline.area.validator import validate
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.plain import PlainRelaxation
@@ -275,15 +274,6 @@ def test_no_plan_burns_energy_on_a_tie(solver, price):
     plan = planned(given, solver, np.full(PERIODS, price))
     flow_mw = plan.flows_mw["t0"]
     assert plan.storage["s"].output_mw == pytest.approx(flow_mw + 0.1 * abs(flow_mw), abs=1e-4)
-
-
-def test_a_transit_supplies_its_own_losses():
-    given = inputs({"discharge_mw": 0, "charge_mw": 0}, losses=[0.2, 0.1])
-    idle_mw = np.zeros((2, PERIODS))
-    plan = replace(planned(given), flows_mw={"t0": idle_mw[0], "t1": idle_mw[1]})
-    moved, exports_mw = with_transit(given, plan, idle_mw, idle_mw + np.array([[22], [-22]]))
-    assert exports_mw[:, 0] == pytest.approx([19, -22])
-    assert validate(given, moved).valid
 
 
 def test_an_engine_is_refused_what_it_would_ignore():

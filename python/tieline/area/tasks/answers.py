@@ -19,9 +19,8 @@ from tieline.area.model.plan import Plan
 from tieline.area.tasks.joint_dispatch import dispatched
 from tieline.area.tasks.standing import standing_json, standing_plan
 from tieline.area.tasks.state import NO_PLAN, NO_PRICES, State
-from tieline.area.tasks.transit import with_transit
 from tieline.area.validator import Verdict, validate
-from tieline.common.arrays import Bools, Floats
+from tieline.common.arrays import Floats
 from tieline.solvers.relaxation import FREE, Fixings, ImpossibleFixingsError, Terms, prices_only
 from tieline.study.times import hours
 from tieline.v1.border_pb2 import Answer, FixTask, KeepTask, Task
@@ -60,7 +59,6 @@ class Tasks:
             "confirm": self._confirm,
             "keep": self._keep,
             "plan": self._plan,
-            "transit": self._transit,
             "appraise": self._appraise,
             "dispatch": self._dispatch,
             "alternative": self._alternative,
@@ -93,7 +91,7 @@ class Tasks:
                 source, optimum = Answer.SOURCE_ENGINE, self._afresh(task, state, terms)
             else:
                 optimum = self._engine.solve(terms, state.on.astype(np.int8))
-            reply = self._validated(task, state, optimum, remember=False)
+            reply = self._validated(task, state, optimum)
         reply.answer.source = source
         return reply
 
@@ -161,10 +159,7 @@ class Tasks:
         if task.fix.reverse:
             fixings = self._engine.reverse(terms, fixings, state.on, task.fix.seed)
         fixings, optimum = self._fixed(task, state, terms, fixings, task.fix)
-        state = _after(replace(state, fixings=fixings), optimum)
-        answer = _answer(optimum)
-        answer.residual = round_up(state.residual())
-        return solved(state, answer)
+        return moved(replace(state, fixings=fixings), optimum)
 
     def _fixed(
         self, task: Task, state: State, terms: Terms, fixings: Fixings, fix: FixTask
@@ -204,7 +199,7 @@ class Tasks:
             return Attempt(found, found.timed_out, _gap(task, state, found))
 
         optimum = until_good(search, task.search_seconds or np.inf)
-        return self._validated(task, state, optimum, remember=state.plan.size > 0)
+        return self._validated(task, state, optimum)
 
     def _plan(self, task: Task, state: State) -> FinishJobRequest:
         terms = self._terms.quadratic(task, task.plan.terms)
@@ -218,29 +213,9 @@ class Tasks:
         whole = FixTask(share=1, polish=True)
         fixings, optimum = self._fixed(task, state, terms, _nothing_fixed(state), whole)
         state = replace(state, fixings=fixings)
-        reply = self._validated(
-            task, state, replace(optimum, multipliers=multipliers), remember=True
-        )
+        reply = self._validated(task, state, replace(optimum, multipliers=multipliers))
         reply.answer.relaxed_exports_mw[:] = _flat(relaxed.exports_mw)
         reply.answer.bounded = bound > -np.inf
-        return reply
-
-    def _transit(self, task: Task, state: State) -> FinishJobRequest:
-        inputs, reply = self._inputs, solved(state, Answer(exports_mw=_flat(state.exports_mw)))
-        reply.answer.status = Answer.STATUS_NOT_CONFIRMED
-        # An operator's own model may cost or limit its ties in ways that we cannot see.
-        if state.plan.size and not inputs.own:
-            plan = Plan.from_json(inputs.name, inputs.brief.periods, state.plan.tobytes())
-            targets_mw = self._terms.table(task.transit.targets_mw)
-            targets_mw = np.where(_has_one_price(state), targets_mw, state.exports_mw)
-            plan, exports_mw = with_transit(inputs, plan, state.exports_mw, targets_mw)
-            if validate(inputs, plan).valid:
-                answer, state = (
-                    Answer(exports_mw=_flat(exports_mw)),
-                    replace(state, exports_mw=exports_mw, planned_mw=exports_mw),
-                )
-                reply = confirmed(state, answer, plan, remember=True)
-        reply.answer.no_solver_call = True
         return reply
 
     def _appraise(self, task: Task, state: State) -> FinishJobRequest:
@@ -269,7 +244,7 @@ class Tasks:
         return with_end_prices(state, unless_it_fails(otherwise) if prices is None else prices)
 
     def _validated(
-        self, task: Task, state: State, optimum: Optimum, *, remember: bool
+        self, task: Task, state: State, optimum: Optimum, *, remember: bool = False
     ) -> FinishJobRequest:
         state, plan = _after(state, optimum), optimum.plan()
         verdict = validate(self._inputs, plan)
@@ -341,6 +316,13 @@ def with_typical_price(inputs: AreaInputs, plan: Plan, verdict: Verdict, task: T
     return replace(plan, typical_per_mwh=task.typical_price / hours(inputs.brief))
 
 
+def moved(state: State, optimum: Optimum) -> FinishJobRequest:
+    """Answer with an optimum that is not yet a validated plan, and with its residual."""
+    state, answer = _after(state, optimum), _answer(optimum)
+    answer.residual = _plans_residual(state)
+    return solved(state, answer)
+
+
 def confirmed(state: State, answer: Answer, plan: Plan, *, remember: bool) -> FinishJobRequest:
     """Answer with a valid plan. Few areas remember it, since that makes a state large."""
     answer.residual = _plans_residual(state) if state.bound > -np.inf else 0
@@ -405,14 +387,6 @@ def kept(
 
 def with_end_prices(state: AnyState, prices: Floats | None) -> AnyState:
     return replace(state, end_prices=NO_PRICES if prices is None else prices)
-
-
-def _has_one_price(state: State) -> Bools:
-    """The periods in which a transit leaves the end prices right. In any other, the area's network
-    is congested, and another dispatch would suit the new flows better."""
-    if not state.end_prices.size:
-        return np.ones(state.exports_mw.shape[1], bool)
-    return np.asarray(np.isclose(state.end_prices, state.end_prices[0], rtol=1e-4).all(axis=0))
 
 
 def _plans_residual(state: State) -> float:

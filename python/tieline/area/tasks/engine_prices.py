@@ -16,7 +16,7 @@ from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.validator import validate
-from tieline.common.arrays import Floats
+from tieline.common.arrays import Bools, Floats
 from tieline.common.solver_interface import Dispatch
 from tieline.v1.border_pb2 import Task
 
@@ -54,8 +54,12 @@ class EnginePrices:
         if self._inputs.own or not task.proposed_prices:
             return None
         proposed, price = self._proposal(task)[0], self._planner.terms.shortfall_price(task)
-        on = self._appraiser.commitment(plan)
+        on = self.commitment(plan)
         return unless_it_fails(lambda: self._appraiser.end_prices(on, exports_mw, proposed, price))
+
+    def commitment(self, plan: Plan) -> Bools:
+        """Only for a pglib-uc file."""
+        return self._appraiser.commitment(plan)
 
     def in_another_call(
         self, task: Task, plan: Plan, exports_mw: Floats, limit_s: float, earlier: Floats | None

@@ -25,6 +25,7 @@ from tieline.area.tasks.answers import (
     with_end_prices,
     with_typical_price,
 )
+from tieline.area.tasks.band import has_band
 from tieline.area.tasks.engine_prices import EnginePrices
 from tieline.area.tasks.joint_dispatch import EngineRedispatcher
 from tieline.area.tasks.standing import standing_plan
@@ -41,7 +42,7 @@ from tieline.v1.worker_pb2 import FinishJobRequest, Job
 
 @dataclass(frozen=True)
 class PlanState(State):
-    """It has no decisions, since every call decides them all afresh."""
+    """Every call decides all units afresh. Only a band needs `on`, which is otherwise empty."""
 
     lacks_prices: bool = False  # it came without prices
     # What its latest valid plan showed of them, even where that was too little to state one
@@ -150,6 +151,8 @@ class PlansOnlyTasks:
         state = replace(state, exports_mw=found.exports_mw, lacks_prices=found.prices is None)
         if verdict.cost is not None:
             state = replace(state, cost=verdict.cost)
+        if has_band(self._inputs):
+            state = replace(state, on=self._prices.commitment(found.plan))
         if verdict.valid:
             shown = self._prices.of_new_plan(task, bids, found)
             state = with_end_prices(state, shown.exact if shown else None)

@@ -34,8 +34,7 @@ class State:
     bound: float  # proven, on cost + sum(bound_multipliers * exports)
     bound_multipliers: Floats
     confirmed_residual: float  # of the latest plan that was confirmed
-    # The JSON of the latest valid plan, or NO_PLAN. A transit needs it, and so does an engine's
-    # appraisal.
+    # The JSON of the latest valid plan, or NO_PLAN. An engine's appraisal needs it.
     plan: NDArray[np.uint8]
     # The latest valid plan's exports, and the end prices that were stated with it, or NO_PRICES.
     planned_mw: Floats
@@ -66,7 +65,8 @@ class State:
     def or_from(self, data: bytes) -> Self:
         """The state that a job continues from, if it has one, in place of this blank one."""
         state = self.from_bytes(data) if data else self
-        if (state.on.shape, state.planned_mw.shape) != (self.on.shape, self.planned_mw.shape):
+        fits = state.on.shape == self.on.shape or not self.on.size  # An engine decides them all.
+        if not fits or state.planned_mw.shape != self.planned_mw.shape:
             raise EngineError("the coordinator sent a task that continues from another brief's")
         return state
 

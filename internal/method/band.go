@@ -1,0 +1,65 @@
+package method
+
+import (
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// A plan settles a slow area's unit commitment, but leaves it a band of outputs: each running unit may move within its limits and
+// its ramps. That takes no call to its solver. So once it has planned, it fixes, settles and confirms as quickly as any other
+// area, and the stages need not know that it is slow. journal/slow-areas-in-a-band.md has the measurements.
+
+// A band is what a market knows of an area's.
+type band struct {
+	// Offered says that the area has one, and Followed that it answers from it in this attempt.
+	Offered, Followed bool
+	// Misses counts the times that it has been short, or has missed firm targets, since its solver was last called.
+	Misses int
+}
+
+func banded(a *area) bool { return a.Band.Followed }
+
+// mayFollow leaves a quick engine to make every plan itself.
+func (r *Run) mayFollow(a *area) bool {
+	return a.StandIn && a.Band.Offered && r.Budget.dearToCall(a.Index) && !r.BandFailed[a.Index]
+}
+
+// followBands begins an attempt from the slow areas' plans. Their supply is steeper than it was with all units free.
+func followBands(b *branch) {
+	for _, a := range b.Market.chosen(b.run.mayFollow) {
+		a.StandIn, a.Band.Followed, a.Residual, a.State = false, true, a.Plan.Residual, a.Plan.BoundState
+		if !a.ByRounds {
+			a.Latest.ExportsMW, a.Curve.ExportsMW = a.Plan.ExportsMW, a.Plan.ExportsMW
+			b.Market.stiffenArea(a, b.run.Settings.Fix.RungStiffening)
+		}
+	}
+}
+
+// addressBand completes a task. The solver is called only to choose other units: when asked to, or once the band keeps missing.
+func (r *Run) addressBand(a *area, task *pb.Task) {
+	confirm := task.GetConfirm()
+	switches := confirm.GetAfresh() || confirm.GetFromBase() || confirm.GetExact() && a.Band.Misses > 0 || a.Band.Misses >= r.Settings.SlowAreas.BandMisses
+	task.InBand = banded(a) && (task.GetFix() != nil || task.GetSettle() != nil || confirm != nil && !switches)
+}
+
+// noteBand takes in an answer that the stage has seen. An area that has been called to confirm follows from that plan.
+func (b *branch) noteBand(a *area, task *pb.Task, answer *pb.Answer) {
+	switch {
+	case task.GetPlan() == nil && task.GetConfirm() == nil:
+	case !task.InBand:
+		a.Band.Offered, a.Band.Misses = answer.GetHasBand(), 0
+		if is[*confirming](b.Stage) && task.GetConfirm() != nil && b.run.mayFollow(a) {
+			a.StandIn, a.Pinned, a.Band.Followed = false, false, true
+		}
+	case !a.Confirmed || !a.within(toleratedMW) && b.StageRounds > b.run.Settings.SlowAreas.HeldRounds: // Earlier misses are mostly by choice.
+		a.Band.Misses++
+	}
+}
+
+// giveUpBand goes on round the area's plans alone, as for an area that has no band.
+func (r *Run) giveUpBand(b *branch, a *area) {
+	if r.BandFailed[a.Index] = true; r.hasAgreement() {
+		endRun(b)
+	} else {
+		r.reprice()
+	}
+}

@@ -1,0 +1,64 @@
+package method
+
+import (
+	"testing"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+func (d day) withBands() day {
+	d.bands = true
+	return d
+}
+
+func TestASlowAreaFollowsInItsBandAndItsSolverIsSeldomCalled(t *testing.T) {
+	for name, d := range map[string]day{"slow": bandDay, "scarce": slowScarceDay, "in a loop": slowLoopDay, "engine": restingDay, "engines": scarceEnginesDay} {
+		calls := map[bool]uint32{}
+		for seed := range uint64(20) {
+			for _, d.bands = range []bool{false, true} {
+				grid, fleets := d.study(seed)
+				m, inBand := d.trial(t, Problem{Grid: grid}, fleets).withoutImproving(), 0
+				m.answers = func(call Call) bool {
+					if call.Task.InBand {
+						inBand++
+					}
+					return true
+				}
+				agreement, _ := m.playUntilDeadline()
+				if calls[d.bands] += m.run.Solves[0]; agreement != nil && (inBand > 0) != d.bands {
+					t.Errorf("%s, seed %d: %d tasks were for a band", name, seed, inBand)
+				}
+			}
+		}
+		if calls[true] >= calls[false] {
+			t.Errorf("%s: %d slow calls with a band, and %d without", name, calls[true], calls[false])
+		}
+	}
+}
+
+func TestAQuickEngineMakesEveryPlanItself(t *testing.T) {
+	grid, fleets := fourEnginesDay.withBands().study(0)
+	m := fourEnginesDay.trial(t, Problem{Grid: grid}, fleets)
+	m.answers = func(call Call) bool {
+		if call.Task.InBand {
+			t.Fatalf("%s was asked for its band", call.Area)
+		}
+		return true
+	}
+	m.version()
+}
+
+func TestARunGoesOnWhenABandFails(t *testing.T) {
+	grid, fleets := bandDay.study(0)
+	m, failed := bandDay.trial(t, Problem{Grid: grid}, fleets), 0
+	m.border = func(call Call, answer *pb.Answer) *pb.Answer {
+		if !call.Task.InBand {
+			return answer
+		}
+		failed++
+		return &pb.Answer{Status: pb.Answer_STATUS_SOLVER_FAILED}
+	}
+	if m.version(); failed != 1 {
+		t.Errorf("it failed %d times", failed)
+	}
+}
