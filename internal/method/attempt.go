@@ -57,7 +57,8 @@ func startAttempt(b *branch) stage {
 	// Sketches alone may end one attempt after another. A run without an agreement cannot stop, so it turns to the areas themselves.
 	idle := last != nil && !b.Attempt.Called && r.Best == nil
 	b.begin(attempt{Number: r.Attempts, Improving: r.Best != nil})
-	if b.returnToEquilibrium(); r.scouts() {
+	b.returnToEquilibrium()
+	if followBands(b); r.scouts() {
 		return startScouting(b)
 	}
 	r.Attempts, r.Search.ScoutsInARow = r.Attempts+1, 0
@@ -68,7 +69,7 @@ func startAttempt(b *branch) stage {
 		b.Attempt.SettledAgain = true // There is nobody to fix or to settle.
 		return startConfirming(b)
 	}
-	if onlyTwins(b) {
+	if onlyWholePlans(b) {
 		return startSettling(b)
 	}
 	if b.departs() {

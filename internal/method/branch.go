@@ -120,8 +120,6 @@ func (b *branch) withdrawOverdueCalls() {
 		switch {
 		case (task.GetQuote() != nil || task.GetPrice() != nil) && r.Budget.overdue(i, taken): // It will be asked for a plan instead.
 			r.Budget.record(i, task, 2*taken) // It would have taken longer still.
-		case task.GetTransit() != nil && r.Budget.overdue(i, taken): // Its plan serves as it is.
-			b.Market.Areas[i].stopTransits(func(int) bool { return true })
 		case tightens(task) && taken > r.Settings.SlowAreas.OverdueCall:
 		case b.outbidding() && r.Budget.spare() < 0: // A solver may hang at such a price.
 			b.Certificate.Failed = true
@@ -158,9 +156,7 @@ func (b *branch) ask(taskFor func(*area) *pb.Task) {
 	for _, a := range b.Market.Areas {
 		if task := taskFor(a); task != nil {
 			b.open(a, task, b.Round+1)
-			if last == nil || task.GetTransit() == nil { // A round is named for its solver calls.
-				last = task
-			}
+			last = task
 		}
 	}
 	if last != nil {
@@ -175,6 +171,7 @@ func (b *branch) open(a *area, task *pb.Task, round uint32) {
 		task.SearchSeconds = b.run.Budget.searchSeconds(a.Index)
 	}
 	b.run.addressTwin(a, task)
+	b.run.addressBand(a, task)
 	b.run.Steps.address(a.Index, task)
 	b.proposeInCall(a, task)
 	b.Calls[a.Index] = &call{Round: round, Task: storedTask{task}, Left: b.run.Budget.Left}

@@ -91,8 +91,8 @@ func (b *branch) receive(a *area, open *call, answer *pb.Answer) {
 		r.startOver()
 	case task.ExpectedResidual != nil && !solved && status != pb.Answer_STATUS_NOT_CONFIRMED:
 		b.Stage.learn(b, a, task, &pb.Answer{}) // Nothing else in it has been checked.
-	case task.GetTransit() != nil:
-		b.Market.learnTransit(a, task.GetTransit(), answer)
+	case task.InBand && !solved && status != pb.Answer_STATUS_NOT_CONFIRMED:
+		r.giveUpBand(b, a)
 	case b.outbidding() && !solved:
 		b.Certificate.Failed = true
 	case status == pb.Answer_STATUS_PLANS_ONLY:
@@ -118,6 +118,7 @@ func (b *branch) receive(a *area, open *call, answer *pb.Answer) {
 		a.noteResidual(task, answer)
 		b.noteKind(a, task, answer)
 		b.learn(a, task, answer)
+		b.noteBand(a, task, answer)
 	}
 }
 
@@ -174,7 +175,7 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 		return nil
 	case pb.Answer_STATUS_SOLVED:
 	case pb.Answer_STATUS_NOT_CONFIRMED:
-		if task.GetConfirm() == nil && task.GetKeep() == nil && task.GetPlan() == nil && task.GetTransit() == nil {
+		if task.GetConfirm() == nil && task.GetKeep() == nil && task.GetPlan() == nil {
 			return errors.New("status: the task asked for no confirmation")
 		}
 	default:
@@ -199,7 +200,7 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 		checkNumbers("end_prices", append(knownPrices, unknown...), size, len(answer.GetEndPrices()) > 0),
 		checkNumbers("exports_mw", answer.GetExportsMw(), size, hasExports),
 		checkNumbers("relaxed_exports_mw", answer.GetRelaxedExportsMw(), size, kind == "plan" || task.GetKeep().GetTerms() != nil),
-		checkNumbers("multipliers", answer.GetMultipliers(), size, hasExports && kind != "transit" && kind != "alternative"),
+		checkNumbers("multipliers", answer.GetMultipliers(), size, hasExports && kind != "alternative"),
 		checkNumbers("thevenin", answer.GetThevenin(), thevenin, kind == "survey" && len(answer.GetThevenin()) > 0),
 		checkNumbers("offered_mw", answer.GetOfferedMw(), len(task.GetOffer().GetShifts()), len(answer.GetOfferedMw()) > 0),
 		checkNumbers("residual_change", []float64{answer.GetResidualChange()}, 1, true),

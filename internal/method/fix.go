@@ -137,7 +137,7 @@ func (f *fixing) task(b *branch, a *area) *pb.Task {
 		a.ByRounds, a.Pinned = true, false
 		return b.Market.planTask(a)
 	} else if a.StandIn {
-		return b.Market.transitTask(a)
+		return nil
 	}
 	task := &pb.FixTask{Terms: a.terms(), Seed: uint32(b.Attempt.seed())}
 	task.Release = move == nil && (f.Rung == 0 || deciding && f.RungBelow == 0 && f.Turns.Taken <= 1)

@@ -3,6 +3,8 @@ package method
 import (
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
@@ -89,8 +91,7 @@ type area struct {
 	IntegerOnly, ByRounds, Unproven bool
 	// Estimated says that this plan was its engine's best at the bound's prices alone.
 	Estimated bool
-	// HasBand says that it can follow the others without its solver, and Banded that it does so in this attempt: see band.go.
-	HasBand, Banded bool
+	Band      band
 	// Alternatives says whether it can take part in a proof: see proof.go.
 	Alternatives pb.Answer_Alternatives
 	// Sketched says that a sketch answers the rounds for it: see consult.go.
@@ -133,7 +134,7 @@ func (m *market) copy() *market { return m.with(m.Areas) }
 // forgetStates lets every area's next task start from nothing.
 func (m *market) forgetStates() {
 	for _, a := range m.Areas {
-		a.State, a.Confirmed, a.Pinned, a.Plan = 0, false, false, nil
+		a.State, a.Confirmed, a.Pinned, a.Plan, a.Band = 0, false, false, nil, band{}
 	}
 }
 
@@ -167,7 +168,7 @@ func (m *market) capped(multipliers table.Table) table.Table {
 }
 
 // curve is the area's supply curve. A pinned area's is vertical at its latest exports, or only at their sum
-// if transits or the loop law divide that between its ties.
+// if the loop law divides that between its ties.
 func (m *market) curve(a *area) coupling.Curve {
 	c := coupling.Curve{ExportsMW: a.Curve.ExportsMW, Multipliers: a.Curve.Multipliers, Net: a.Penalty.Net, Own: a.weights(), MarketFlows: len(a.Ends) - a.Ties}
 	vertical := slices.Repeat([]float64{m.settings.Penalty.Stiffest * m.openingWeight(a)}, m.coupling.Periods)
@@ -177,12 +178,8 @@ func (m *market) curve(a *area) coupling.Curve {
 	if a.Pinned && a.meshed() {
 		c.ExportsMW, c.Net = a.withNetOf(a.Curve.ExportsMW, a.Latest.ExportsMW.Net), vertical
 	} else if a.Pinned {
-		c.ExportsMW, c.Net = m.dividedLikeTargets(a, a.Latest.ExportsMW), make([]float64, len(vertical))
-		for t := range vertical {
-			if vertical[t] *= 10; m.passesTransit(a, t) {
-				c.Net[t], vertical[t] = m.nearlyVertical(t), min(a.Penalty.Split[t], m.openingWeight(a))
-			}
-		}
+		c.ExportsMW, c.Net = a.Latest.ExportsMW, make([]float64, len(vertical))
+		floats.Scale(10, vertical)
 		c.Own = slices.Repeat(table.Table{vertical}, a.Ties)
 	}
 	return c

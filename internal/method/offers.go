@@ -84,7 +84,7 @@ func (b *branch) clearedBook(offeredMW []table.Table, t int, rangeMW func(k int)
 	for k, flowMW := range m.FlowsMW.Column(t) {
 		from, to := m.ends(k)
 		reachMW := 2 * from.CapacityMW // This binds only on a tie without a practical limit.
-		if from.StandIn || to.StandIn || m.coupling.IsLimited(k, t, excessesMW) {
+		if from.StandIn || to.StandIn || banded(from) || banded(to) || m.coupling.IsLimited(k, t, excessesMW) {
 			reachMW = 0
 		}
 		lowMW, highMW := rangeMW(k)

@@ -39,9 +39,11 @@ type Run struct {
 	// Chart has, by area and period, the reach that all scouting has shown.
 	Chart [][]reach
 	// NoOffer marks the areas that have declined to make an offer.
-	NoOffer  []bool
-	Surveyed bool
-	Thinned  bool // only in a small checkpoint
+	NoOffer []bool
+	// BandFailed marks those that could not answer from their bands.
+	BandFailed []bool
+	Surveyed   bool
+	Thinned    bool // only in a small checkpoint
 	// Repricing says that the run has gone back to pricing by its own choice, with what a later stage had shown.
 	Repricing bool
 	// Rises says, by area, how much its answers have raised the prices: see reasons.go.
@@ -68,7 +70,7 @@ func New(problem Problem) *Run {
 		FromPeriod: problem.FromPeriod, PastMW: table.Zeros(len(grid.GetTies()), problem.FromPeriod),
 		Budget: &budget{Paces: make([]pace, len(grid.GetAreas()))}, Solves: make([]uint32, len(grid.GetAreas())),
 		NoOffer: make([]bool, len(grid.GetAreas())), Twins: make([]twin, len(grid.GetAreas())), Stops: make([]stops, len(grid.GetAreas())),
-		Rises: make([]float64, len(grid.GetAreas())), Steps: newSteps(grid),
+		Rises: make([]float64, len(grid.GetAreas())), BandFailed: make([]bool, len(grid.GetAreas())), Steps: newSteps(grid),
 	}
 	for k, tie := range r.Coupling.RealTies() {
 		copy(r.PastMW[k], tie.FlowIn(problem.Base))

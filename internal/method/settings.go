@@ -225,6 +225,7 @@ type Settings struct {
 		MostStaleness  int           `is:"20"`   // rounds between two calls
 		MostDistance   float64       `is:"2e-3"` // the stopping test on that gap
 		AstrayCalls    int           `is:"3"`    // after which a plan is followed however it divides its exports
+		BandMisses     int           `is:"3"`    // of its targets, after which a slow area chooses other units
 		PeakShare      float64       `is:"0.25"` // of the largest trade that the areas have offered, which pricing's tests count at least
 		StrainShare    float64       `is:"0.01"` // that an area must lose by closing a mismatch, to be relieved
 		MildStrain     float64       `is:"0.1"`  // typical prices from its converged one at which it must have done so, until the run is late

@@ -74,7 +74,7 @@ func (s *settling) step(b *branch) event {
 
 func (m *market) settleTask(a *area) *pb.Task {
 	if a.StandIn {
-		return m.transitTask(a)
+		return nil
 	}
 	return &pb.Task{Kind: &pb.Task_Settle{Settle: &pb.SettleTask{Terms: a.terms()}}}
 }

@@ -136,7 +136,7 @@ func TestTheSchedulesCatchPlantedBugs(t *testing.T) {
 			} else if strings.Contains(bug.name, "restore") {
 				test = "^TestSchedulesWithARestoreJustAfterADecision$"
 			} else if strings.Contains(bug.name, "offers") {
-				test = "^TestSchedulesWithOffersAndTransits$"
+				test = "^TestSchedulesWithOffersAndBands$"
 			} else if strings.Contains(bug.name, "clock") {
 				test = "^TestSchedulesWithAWrongClock$"
 			}

@@ -450,7 +450,6 @@ class Task(_message.Message):
     CONFIRM_FIELD_NUMBER: _builtins.int
     KEEP_FIELD_NUMBER: _builtins.int
     PLAN_FIELD_NUMBER: _builtins.int
-    TRANSIT_FIELD_NUMBER: _builtins.int
     SURVEY_FIELD_NUMBER: _builtins.int
     CHECK_FIELD_NUMBER: _builtins.int
     OFFER_FIELD_NUMBER: _builtins.int
@@ -470,7 +469,7 @@ class Task(_message.Message):
     without_twin: _builtins.bool
     """An area that has a twin is to answer as if it had none."""
     in_band: _builtins.bool
-    """For a FixTask, SettleTask, ConfirmTask or AppraiseTask: the area's solver is slow, and is not to be called. The area keeps the unit
+    """For a FixTask, SettleTask or ConfirmTask: the area's solver is slow, and is not to be called. The area keeps the unit
     commitment of its latest plan, and only moves the outputs within their limits. Only an area that has said `has_band` is asked so.
     """
     expected_residual: _builtins.float
@@ -501,8 +500,6 @@ class Task(_message.Message):
     def keep(self) -> Global___KeepTask: ...
     @_builtins.property
     def plan(self) -> Global___PlanTask: ...
-    @_builtins.property
-    def transit(self) -> Global___TransitTask: ...
     @_builtins.property
     def survey(self) -> Global___SurveyTask: ...
     @_builtins.property
@@ -537,7 +534,6 @@ class Task(_message.Message):
         confirm: Global___ConfirmTask | None = ...,
         keep: Global___KeepTask | None = ...,
         plan: Global___PlanTask | None = ...,
-        transit: Global___TransitTask | None = ...,
         survey: Global___SurveyTask | None = ...,
         check: Global___CheckTask | None = ...,
         offer: Global___OfferTask | None = ...,
@@ -546,13 +542,13 @@ class Task(_message.Message):
         note: Global___NoteTask | None = ...,
         alternative: Global___AlternativeTask | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_expected_residual", b"_expected_residual", "alternative", b"alternative", "appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "dispatch", b"dispatch", "expected_residual", b"expected_residual", "fix", b"fix", "keep", b"keep", "kind", b"kind", "note", b"note", "offer", b"offer", "plan", b"plan", "price", b"price", "quote", b"quote", "settle", b"settle", "survey", b"survey", "transit", b"transit"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_expected_residual", b"_expected_residual", "alternative", b"alternative", "appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "dispatch", b"dispatch", "expected_residual", b"expected_residual", "fix", b"fix", "keep", b"keep", "kind", b"kind", "note", b"note", "offer", b"offer", "plan", b"plan", "price", b"price", "quote", b"quote", "settle", b"settle", "survey", b"survey"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_expected_residual", b"_expected_residual", "alternative", b"alternative", "appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "dispatch", b"dispatch", "expected_residual", b"expected_residual", "fix", b"fix", "from_state", b"from_state", "in_band", b"in_band", "keep", b"keep", "kind", b"kind", "note", b"note", "offer", b"offer", "plan", b"plan", "price", b"price", "proposed_prices", b"proposed_prices", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "step", b"step", "survey", b"survey", "transit", b"transit", "typical_price", b"typical_price", "without_twin", b"without_twin"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_expected_residual", b"_expected_residual", "alternative", b"alternative", "appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "dispatch", b"dispatch", "expected_residual", b"expected_residual", "fix", b"fix", "from_state", b"from_state", "in_band", b"in_band", "keep", b"keep", "kind", b"kind", "note", b"note", "offer", b"offer", "plan", b"plan", "price", b"price", "proposed_prices", b"proposed_prices", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "step", b"step", "survey", b"survey", "typical_price", b"typical_price", "without_twin", b"without_twin"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__expected_residual: _TypeAlias = _typing.Literal["expected_residual"]  # noqa: Y015
     _WhichOneofArgType__expected_residual: _TypeAlias = _typing.Literal["_expected_residual", b"_expected_residual"]  # noqa: Y015
-    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["quote", "price", "bound", "certify", "fix", "settle", "confirm", "keep", "plan", "transit", "survey", "check", "offer", "appraise", "dispatch", "note", "alternative"]  # noqa: Y015
+    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["quote", "price", "bound", "certify", "fix", "settle", "confirm", "keep", "plan", "survey", "check", "offer", "appraise", "dispatch", "note", "alternative"]  # noqa: Y015
     _WhichOneofArgType_kind: _TypeAlias = _typing.Literal["kind", b"kind"]  # noqa: Y015
     @_typing.overload
     def WhichOneof(self, oneof_group: _WhichOneofArgType__expected_residual) -> _WhichOneofReturnType__expected_residual | None: ...
@@ -1095,32 +1091,6 @@ class PlanTask(_message.Message):
 Global___PlanTask: _TypeAlias = PlanTask  # noqa: Y015
 
 @_typing.final
-class TransitTask(_message.Message):
-    """After a PlanTask: keep the plan's dispatch, and so its net export, but divide that among the ties as nearly
-    like the targets as the area's network allows. The area validates the new plan. It calls no solver.
-    """
-
-    DESCRIPTOR: _descriptor.Descriptor
-
-    TARGETS_MW_FIELD_NUMBER: _builtins.int
-    @_builtins.property
-    def targets_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
-        """A table."""
-
-    def __init__(
-        self,
-        *,
-        targets_mw: _abc.Iterable[_builtins.float] | None = ...,
-    ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
-    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["targets_mw", b"targets_mw"]  # noqa: Y015
-    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
-
-Global___TransitTask: _TypeAlias = TransitTask  # noqa: Y015
-
-@_typing.final
 class AppraiseTask(_message.Message):
     """AppraiseTask asks for Answer.end_prices of the plan that the area validated in `from_state`. With that plan's unit
     commitment, it may trade half a MW more or less on each tie at the proposed prices. The plan stays as it is.
@@ -1405,7 +1375,7 @@ class Answer(_message.Message):
     residual is the plan's against that bound.
     """
     has_band: _builtins.bool
-    """For a PlanTask: the area can answer tasks that are `in_band`, as it can if its file is in the pglib-uc format."""
+    """For a PlanTask or a ConfirmTask: the area can answer tasks that are `in_band`, as it can if its file is in the pglib-uc format."""
     plans_only: _builtins.bool
     """The area is integer-only: its engine takes bids and returns whole plans. It is sent no net weights."""
     typical_price: _builtins.float

@@ -1,6 +1,7 @@
 """A slow area follows the others with the units of its plan, and its solver is not called."""
 
 import json
+from typing import Any
 
 import numpy as np
 import pytest
@@ -38,13 +39,13 @@ class Area:
     """Each call goes to a new Responder, as it would to another worker."""
 
     def __init__(self, solver, line_mw=None):
-        limits = dict.fromkeys(("limit_mw", "reverse_limit_mw"), [200] * PERIODS)
+        limits: dict[str, Any] = dict.fromkeys(("limit_mw", "reverse_limit_mw"), [200] * PERIODS)
         ties = [
             Tie(name="east", from_area="a", to_area="b", **limits),
             Tie(name="west", from_area="c", to_area="a", **limits),
         ]
         units = {"cheap": unit_document(20, 100, 10), "dear": unit_document(20, 100, 50)}
-        document = {"time_periods": PERIODS, "demand": 0, "reserves": 0}
+        document: dict[str, Any] = {"time_periods": PERIODS, "demand": 0, "reserves": 0}
         if line_mw:  # The line carries all that the eastern tie exports.
             document["network"] = {
                 "load_share": {"x": 1, "y": 0},

@@ -344,7 +344,7 @@ func (x Answer_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Status.Descriptor instead.
 func (Answer_Status) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // Alternatives says whether the area takes an AlternativeTask, as only a tiny one does.
@@ -395,7 +395,7 @@ func (x Answer_Alternatives) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Alternatives.Descriptor instead.
 func (Answer_Alternatives) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24, 1}
 }
 
 // A twin is a quick convex model inside an area, which answers the rounds in the place of a slow engine.
@@ -450,7 +450,7 @@ func (x Answer_Source) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Source.Descriptor instead.
 func (Answer_Source) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 2}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24, 2}
 }
 
 // Steps says when the area wants the run to take all of them. It follows from its files alone, and never from a plan.
@@ -502,7 +502,7 @@ func (x Answer_Steps) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Steps.Descriptor instead.
 func (Answer_Steps) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 3}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24, 3}
 }
 
 type Decline_Cause int32
@@ -592,7 +592,7 @@ func (x Decline_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decline_Cause.Descriptor instead.
 func (Decline_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35, 0}
 }
 
 // Upgrade names the older of two builds that cannot work together.
@@ -642,7 +642,7 @@ func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Upgrade.Descriptor instead.
 func (Receipt_Upgrade) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // Archived says which of the versions in the coordinator's archive the area can do without.
@@ -692,7 +692,7 @@ func (x Inquiry_Archived) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Inquiry_Archived.Descriptor instead.
 func (Inquiry_Archived) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
@@ -1282,7 +1282,7 @@ type Task struct {
 	ProposedPrices []float64 `protobuf:"fixed64,60,rep,packed,name=proposed_prices,json=proposedPrices,proto3" json:"proposed_prices,omitempty"`
 	// An area that has a twin is to answer as if it had none.
 	WithoutTwin bool `protobuf:"varint,80,opt,name=without_twin,json=withoutTwin,proto3" json:"without_twin,omitempty"`
-	// For a FixTask, SettleTask, ConfirmTask or AppraiseTask: the area's solver is slow, and is not to be called. The area keeps the unit
+	// For a FixTask, SettleTask or ConfirmTask: the area's solver is slow, and is not to be called. The area keeps the unit
 	// commitment of its latest plan, and only moves the outputs within their limits. Only an area that has said `has_band` is asked so.
 	InBand bool `protobuf:"varint,1120,opt,name=in_band,json=inBand,proto3" json:"in_band,omitempty"`
 	// If set, the task asks for an alternative: one of several plans among which the coordinator chooses. It is an
@@ -1299,7 +1299,6 @@ type Task struct {
 	//	*Task_Confirm
 	//	*Task_Keep
 	//	*Task_Plan
-	//	*Task_Transit
 	//	*Task_Survey
 	//	*Task_Check
 	//	*Task_Offer
@@ -1486,15 +1485,6 @@ func (x *Task) GetPlan() *PlanTask {
 	return nil
 }
 
-func (x *Task) GetTransit() *TransitTask {
-	if x != nil {
-		if x, ok := x.Kind.(*Task_Transit); ok {
-			return x.Transit
-		}
-	}
-	return nil
-}
-
 func (x *Task) GetSurvey() *SurveyTask {
 	if x != nil {
 		if x, ok := x.Kind.(*Task_Survey); ok {
@@ -1598,10 +1588,6 @@ type Task_Plan struct {
 	Plan *PlanTask `protobuf:"bytes,24,opt,name=plan,proto3,oneof"`
 }
 
-type Task_Transit struct {
-	Transit *TransitTask `protobuf:"bytes,25,opt,name=transit,proto3,oneof"`
-}
-
 type Task_Survey struct {
 	Survey *SurveyTask `protobuf:"bytes,30,opt,name=survey,proto3,oneof"`
 }
@@ -1647,8 +1633,6 @@ func (*Task_Confirm) isTask_Kind() {}
 func (*Task_Keep) isTask_Kind() {}
 
 func (*Task_Plan) isTask_Kind() {}
-
-func (*Task_Transit) isTask_Kind() {}
 
 func (*Task_Survey) isTask_Kind() {}
 
@@ -2615,53 +2599,6 @@ func (x *PlanTask) GetProbe() bool {
 	return false
 }
 
-// After a PlanTask: keep the plan's dispatch, and so its net export, but divide that among the ties as nearly
-// like the targets as the area's network allows. The area validates the new plan. It calls no solver.
-type TransitTask struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A table.
-	TargetsMw     []float64 `protobuf:"fixed64,1,rep,packed,name=targets_mw,json=targetsMw,proto3" json:"targets_mw,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TransitTask) Reset() {
-	*x = TransitTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TransitTask) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TransitTask) ProtoMessage() {}
-
-func (x *TransitTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TransitTask.ProtoReflect.Descriptor instead.
-func (*TransitTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *TransitTask) GetTargetsMw() []float64 {
-	if x != nil {
-		return x.TargetsMw
-	}
-	return nil
-}
-
 // AppraiseTask asks for Answer.end_prices of the plan that the area validated in `from_state`. With that plan's unit
 // commitment, it may trade half a MW more or less on each tie at the proposed prices. The plan stays as it is.
 type AppraiseTask struct {
@@ -2674,7 +2611,7 @@ type AppraiseTask struct {
 
 func (x *AppraiseTask) Reset() {
 	*x = AppraiseTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2623,7 @@ func (x *AppraiseTask) String() string {
 func (*AppraiseTask) ProtoMessage() {}
 
 func (x *AppraiseTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2636,7 @@ func (x *AppraiseTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppraiseTask.ProtoReflect.Descriptor instead.
 func (*AppraiseTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AppraiseTask) GetRecall() bool {
@@ -2721,7 +2658,7 @@ type DispatchTask struct {
 
 func (x *DispatchTask) Reset() {
 	*x = DispatchTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2670,7 @@ func (x *DispatchTask) String() string {
 func (*DispatchTask) ProtoMessage() {}
 
 func (x *DispatchTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2683,7 @@ func (x *DispatchTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DispatchTask.ProtoReflect.Descriptor instead.
 func (*DispatchTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DispatchTask) GetTerms() *Terms {
@@ -2768,7 +2705,7 @@ type NoteTask struct {
 
 func (x *NoteTask) Reset() {
 	*x = NoteTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2717,7 @@ func (x *NoteTask) String() string {
 func (*NoteTask) ProtoMessage() {}
 
 func (x *NoteTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2730,7 @@ func (x *NoteTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteTask.ProtoReflect.Descriptor instead.
 func (*NoteTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NoteTask) GetMultipliers() []float64 {
@@ -2812,7 +2749,7 @@ type SurveyTask struct {
 
 func (x *SurveyTask) Reset() {
 	*x = SurveyTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2761,7 @@ func (x *SurveyTask) String() string {
 func (*SurveyTask) ProtoMessage() {}
 
 func (x *SurveyTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +2774,7 @@ func (x *SurveyTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyTask.ProtoReflect.Descriptor instead.
 func (*SurveyTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
 }
 
 // CheckTask has a meshed area's validator check its lines and its contingencies at the flows that its confirmed plan would really
@@ -2854,7 +2791,7 @@ type CheckTask struct {
 
 func (x *CheckTask) Reset() {
 	*x = CheckTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2803,7 @@ func (x *CheckTask) String() string {
 func (*CheckTask) ProtoMessage() {}
 
 func (x *CheckTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2816,7 @@ func (x *CheckTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTask.ProtoReflect.Descriptor instead.
 func (*CheckTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CheckTask) GetExportsMw() []float64 {
@@ -2919,7 +2856,7 @@ type Answer struct {
 	// For a PlanTask: the relaxation's duals have proven a lower bound at those multipliers, and the
 	// residual is the plan's against that bound.
 	Bounded bool `protobuf:"varint,11,opt,name=bounded,proto3" json:"bounded,omitempty"`
-	// For a PlanTask: the area can answer tasks that are `in_band`, as it can if its file is in the pglib-uc format.
+	// For a PlanTask or a ConfirmTask: the area can answer tasks that are `in_band`, as it can if its file is in the pglib-uc format.
 	HasBand bool `protobuf:"varint,1121,opt,name=has_band,json=hasBand,proto3" json:"has_band,omitempty"`
 	// The area is integer-only: its engine takes bids and returns whole plans. It is sent no net weights.
 	PlansOnly bool `protobuf:"varint,20,opt,name=plans_only,json=plansOnly,proto3" json:"plans_only,omitempty"`
@@ -2969,7 +2906,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2981,7 +2918,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2994,7 +2931,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Answer) GetSteps() Answer_Steps {
@@ -3220,7 +3157,7 @@ type PlanKey struct {
 
 func (x *PlanKey) Reset() {
 	*x = PlanKey{}
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3169,7 @@ func (x *PlanKey) String() string {
 func (*PlanKey) ProtoMessage() {}
 
 func (x *PlanKey) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3182,7 @@ func (x *PlanKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanKey.ProtoReflect.Descriptor instead.
 func (*PlanKey) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PlanKey) GetRun() string {
@@ -3339,7 +3276,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3351,7 +3288,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3364,7 +3301,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -3486,7 +3423,7 @@ type GridQuestion struct {
 
 func (x *GridQuestion) Reset() {
 	*x = GridQuestion{}
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3498,7 +3435,7 @@ func (x *GridQuestion) String() string {
 func (*GridQuestion) ProtoMessage() {}
 
 func (x *GridQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3511,7 +3448,7 @@ func (x *GridQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridQuestion.ProtoReflect.Descriptor instead.
 func (*GridQuestion) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GridQuestion) GetPeriods() uint32 {
@@ -3560,7 +3497,7 @@ type GridVerdict struct {
 
 func (x *GridVerdict) Reset() {
 	*x = GridVerdict{}
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3572,7 +3509,7 @@ func (x *GridVerdict) String() string {
 func (*GridVerdict) ProtoMessage() {}
 
 func (x *GridVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3585,7 +3522,7 @@ func (x *GridVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridVerdict.ProtoReflect.Descriptor instead.
 func (*GridVerdict) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GridVerdict) GetDecline() *Decline {
@@ -3615,7 +3552,7 @@ type Agenda struct {
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3627,7 +3564,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3640,7 +3577,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Agenda) GetLatestVersion() uint64 {
@@ -3714,7 +3651,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3726,7 +3663,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3739,7 +3676,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Order) GetBrief() *Brief {
@@ -3850,7 +3787,7 @@ type HoldQuestion struct {
 
 func (x *HoldQuestion) Reset() {
 	*x = HoldQuestion{}
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3862,7 +3799,7 @@ func (x *HoldQuestion) String() string {
 func (*HoldQuestion) ProtoMessage() {}
 
 func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3875,7 +3812,7 @@ func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldQuestion.ProtoReflect.Descriptor instead.
 func (*HoldQuestion) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
 }
 
 // Prepare asks the area to store the plan that it confirmed, until the run is decided.
@@ -3897,7 +3834,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3909,7 +3846,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3922,7 +3859,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Prepare) GetKey() *PlanKey {
@@ -3978,7 +3915,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3990,7 +3927,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4003,7 +3940,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Token) GetHigh() uint64 {
@@ -4048,7 +3985,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4060,7 +3997,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4073,7 +4010,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -4225,7 +4162,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4237,7 +4174,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4250,7 +4187,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Decline) GetCause() Decline_Cause {
@@ -4297,7 +4234,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4309,7 +4246,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4322,7 +4259,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Receipt) GetOrdersInHand() []uint64 {
@@ -4412,7 +4349,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4424,7 +4361,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4437,7 +4374,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LocateRequest) GetCertificateExpiring() bool {
@@ -4491,7 +4428,7 @@ type LeaderDistance struct {
 
 func (x *LeaderDistance) Reset() {
 	*x = LeaderDistance{}
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4503,7 +4440,7 @@ func (x *LeaderDistance) String() string {
 func (*LeaderDistance) ProtoMessage() {}
 
 func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4516,7 +4453,7 @@ func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderDistance.ProtoReflect.Descriptor instead.
 func (*LeaderDistance) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LeaderDistance) GetLeads() bool {
@@ -4596,7 +4533,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4608,7 +4545,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4621,7 +4558,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Inquiry) GetInstalledVersion() uint64 {
@@ -4705,7 +4642,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4717,7 +4654,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4730,7 +4667,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Decisions) GetLatestVersion() uint64 {
@@ -4806,7 +4743,7 @@ type VersionQuery struct {
 
 func (x *VersionQuery) Reset() {
 	*x = VersionQuery{}
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4818,7 +4755,7 @@ func (x *VersionQuery) String() string {
 func (*VersionQuery) ProtoMessage() {}
 
 func (x *VersionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4831,7 +4768,7 @@ func (x *VersionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionQuery.ProtoReflect.Descriptor instead.
 func (*VersionQuery) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *VersionQuery) GetVersion() uint64 {
@@ -4865,7 +4802,7 @@ type Bulletin struct {
 
 func (x *Bulletin) Reset() {
 	*x = Bulletin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4877,7 +4814,7 @@ func (x *Bulletin) String() string {
 func (*Bulletin) ProtoMessage() {}
 
 func (x *Bulletin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4890,7 +4827,7 @@ func (x *Bulletin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
 func (*Bulletin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Bulletin) GetSuperseded() bool {
@@ -4959,7 +4896,7 @@ type ReachedLimits struct {
 
 func (x *ReachedLimits) Reset() {
 	*x = ReachedLimits{}
-	mi := &file_tieline_v1_border_proto_msgTypes[44]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4971,7 +4908,7 @@ func (x *ReachedLimits) String() string {
 func (*ReachedLimits) ProtoMessage() {}
 
 func (x *ReachedLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[44]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4984,7 +4921,7 @@ func (x *ReachedLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachedLimits.ProtoReflect.Descriptor instead.
 func (*ReachedLimits) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReachedLimits) GetPeriods() []*ReachedLimits_Period {
@@ -5027,7 +4964,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[45]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5039,7 +4976,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[45]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5052,7 +4989,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{45}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -5173,7 +5110,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_tieline_v1_border_proto_msgTypes[46]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5185,7 +5122,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[46]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5198,7 +5135,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{46}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Certificate) GetService() *Token {
@@ -5285,7 +5222,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[47]
+	mi := &file_tieline_v1_border_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5297,7 +5234,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[47]
+	mi := &file_tieline_v1_border_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5310,7 +5247,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{47}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Origin) GetKeyDigestHigh() uint64 {
@@ -5391,7 +5328,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[48]
+	mi := &file_tieline_v1_border_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5403,7 +5340,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[48]
+	mi := &file_tieline_v1_border_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5416,7 +5353,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{48}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -5474,7 +5411,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[49]
+	mi := &file_tieline_v1_border_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5486,7 +5423,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[49]
+	mi := &file_tieline_v1_border_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5499,7 +5436,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{49}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -5604,7 +5541,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[50]
+	mi := &file_tieline_v1_border_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5616,7 +5553,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[50]
+	mi := &file_tieline_v1_border_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5629,7 +5566,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{50}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -5658,7 +5595,7 @@ type Charge struct {
 
 func (x *Charge) Reset() {
 	*x = Charge{}
-	mi := &file_tieline_v1_border_proto_msgTypes[51]
+	mi := &file_tieline_v1_border_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5670,7 +5607,7 @@ func (x *Charge) String() string {
 func (*Charge) ProtoMessage() {}
 
 func (x *Charge) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[51]
+	mi := &file_tieline_v1_border_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5683,7 +5620,7 @@ func (x *Charge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charge.ProtoReflect.Descriptor instead.
 func (*Charge) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{51}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Charge) GetUnixMs() int64 {
@@ -5718,7 +5655,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[52]
+	mi := &file_tieline_v1_border_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5730,7 +5667,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[52]
+	mi := &file_tieline_v1_border_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5743,7 +5680,7 @@ func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda_OpenOrder.ProtoReflect.Descriptor instead.
 func (*Agenda_OpenOrder) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *Agenda_OpenOrder) GetRun() string {
@@ -5772,7 +5709,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[53]
+	mi := &file_tieline_v1_border_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5784,7 +5721,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[53]
+	mi := &file_tieline_v1_border_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5797,7 +5734,7 @@ func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
 func (*Decisions_Ending) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *Decisions_Ending) GetRun() string {
@@ -5827,7 +5764,7 @@ type Decisions_WhatIf struct {
 
 func (x *Decisions_WhatIf) Reset() {
 	*x = Decisions_WhatIf{}
-	mi := &file_tieline_v1_border_proto_msgTypes[54]
+	mi := &file_tieline_v1_border_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5839,7 +5776,7 @@ func (x *Decisions_WhatIf) String() string {
 func (*Decisions_WhatIf) ProtoMessage() {}
 
 func (x *Decisions_WhatIf) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[54]
+	mi := &file_tieline_v1_border_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5852,7 +5789,7 @@ func (x *Decisions_WhatIf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_WhatIf.ProtoReflect.Descriptor instead.
 func (*Decisions_WhatIf) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 1}
 }
 
 func (x *Decisions_WhatIf) GetRun() string {
@@ -5891,7 +5828,7 @@ type Bulletin_RefusedRun struct {
 
 func (x *Bulletin_RefusedRun) Reset() {
 	*x = Bulletin_RefusedRun{}
-	mi := &file_tieline_v1_border_proto_msgTypes[55]
+	mi := &file_tieline_v1_border_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5903,7 +5840,7 @@ func (x *Bulletin_RefusedRun) String() string {
 func (*Bulletin_RefusedRun) ProtoMessage() {}
 
 func (x *Bulletin_RefusedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[55]
+	mi := &file_tieline_v1_border_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5916,7 +5853,7 @@ func (x *Bulletin_RefusedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin_RefusedRun.ProtoReflect.Descriptor instead.
 func (*Bulletin_RefusedRun) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42, 0}
 }
 
 func (x *Bulletin_RefusedRun) GetRun() string {
@@ -5961,7 +5898,7 @@ type Bulletin_ChangedLimit struct {
 
 func (x *Bulletin_ChangedLimit) Reset() {
 	*x = Bulletin_ChangedLimit{}
-	mi := &file_tieline_v1_border_proto_msgTypes[56]
+	mi := &file_tieline_v1_border_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5973,7 +5910,7 @@ func (x *Bulletin_ChangedLimit) String() string {
 func (*Bulletin_ChangedLimit) ProtoMessage() {}
 
 func (x *Bulletin_ChangedLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[56]
+	mi := &file_tieline_v1_border_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5986,7 +5923,7 @@ func (x *Bulletin_ChangedLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin_ChangedLimit.ProtoReflect.Descriptor instead.
 func (*Bulletin_ChangedLimit) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42, 1}
 }
 
 func (x *Bulletin_ChangedLimit) GetLimit() string {
@@ -6022,7 +5959,7 @@ type ReachedLimits_Reached struct {
 
 func (x *ReachedLimits_Reached) Reset() {
 	*x = ReachedLimits_Reached{}
-	mi := &file_tieline_v1_border_proto_msgTypes[57]
+	mi := &file_tieline_v1_border_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6034,7 +5971,7 @@ func (x *ReachedLimits_Reached) String() string {
 func (*ReachedLimits_Reached) ProtoMessage() {}
 
 func (x *ReachedLimits_Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[57]
+	mi := &file_tieline_v1_border_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6047,7 +5984,7 @@ func (x *ReachedLimits_Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachedLimits_Reached.ProtoReflect.Descriptor instead.
 func (*ReachedLimits_Reached) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43, 0}
 }
 
 func (x *ReachedLimits_Reached) GetLimit() string {
@@ -6083,7 +6020,7 @@ type ReachedLimits_Period struct {
 
 func (x *ReachedLimits_Period) Reset() {
 	*x = ReachedLimits_Period{}
-	mi := &file_tieline_v1_border_proto_msgTypes[58]
+	mi := &file_tieline_v1_border_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6095,7 +6032,7 @@ func (x *ReachedLimits_Period) String() string {
 func (*ReachedLimits_Period) ProtoMessage() {}
 
 func (x *ReachedLimits_Period) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[58]
+	mi := &file_tieline_v1_border_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6108,7 +6045,7 @@ func (x *ReachedLimits_Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachedLimits_Period.ProtoReflect.Descriptor instead.
 func (*ReachedLimits_Period) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43, 1}
 }
 
 func (x *ReachedLimits_Period) GetReached() []*ReachedLimits_Reached {
@@ -6192,8 +6129,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"needsPatch\x12!\n" +
 	"\vunscheduled\x18\x85\x01 \x03(\x05R\vunscheduled\x12+\n" +
 	"\x06charge\x18\xce\x04 \x01(\v2\x12.tieline.v1.ChargeR\x06charge\x128\n" +
-	"\aoutside\x18\x84\a \x01(\v2\x1d.tieline.v1.OutsideEquivalentR\aoutsideJ\x06\b\x84\x01\x10\x85\x01\"\x83\n" +
-	"\n" +
+	"\aoutside\x18\x84\a \x01(\v2\x1d.tieline.v1.OutsideEquivalentR\aoutsideJ\x06\b\x84\x01\x10\x85\x01\"\xd4\t\n" +
 	"\x04Task\x12*\n" +
 	"\x04step\x18\xb0\t \x01(\x0e2\x15.tieline.v1.Task.StepR\x04step\x12\x1d\n" +
 	"\n" +
@@ -6212,8 +6148,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06settle\x18\x15 \x01(\v2\x16.tieline.v1.SettleTaskH\x00R\x06settle\x123\n" +
 	"\aconfirm\x18\x16 \x01(\v2\x17.tieline.v1.ConfirmTaskH\x00R\aconfirm\x12*\n" +
 	"\x04keep\x18\x17 \x01(\v2\x14.tieline.v1.KeepTaskH\x00R\x04keep\x12*\n" +
-	"\x04plan\x18\x18 \x01(\v2\x14.tieline.v1.PlanTaskH\x00R\x04plan\x123\n" +
-	"\atransit\x18\x19 \x01(\v2\x17.tieline.v1.TransitTaskH\x00R\atransit\x120\n" +
+	"\x04plan\x18\x18 \x01(\v2\x14.tieline.v1.PlanTaskH\x00R\x04plan\x120\n" +
 	"\x06survey\x18\x1e \x01(\v2\x16.tieline.v1.SurveyTaskH\x00R\x06survey\x12-\n" +
 	"\x05check\x18\x1f \x01(\v2\x15.tieline.v1.CheckTaskH\x00R\x05check\x12-\n" +
 	"\x05offer\x182 \x01(\v2\x15.tieline.v1.OfferTaskH\x00R\x05offer\x126\n" +
@@ -6226,7 +6161,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x10STEP_FREE_LEVELS\x10\x01\x12\x18\n" +
 	"\x14STEP_CAPPED_SHEDDING\x10\x02B\x06\n" +
 	"\x04kindB\x14\n" +
-	"\x12_expected_residualJ\x04\b\x01\x10\x02J\x04\b\x03\x10\aJ\x04\b\b\x10\x0f\"\x8a\x01\n" +
+	"\x12_expected_residualJ\x04\b\x01\x10\x02J\x04\b\x03\x10\aJ\x04\b\b\x10\x0fJ\x04\b\x19\x10\x1a\"\x8a\x01\n" +
 	"\x05Terms\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
@@ -6305,10 +6240,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12\x1a\n" +
 	"\bpremiums\x18\x02 \x03(\x01R\bpremiums\x12\x1c\n" +
 	"\texploring\x18\x03 \x01(\bR\texploring\x12\x14\n" +
-	"\x05probe\x18\x05 \x01(\bR\x05probeJ\x04\b\x04\x10\x05\",\n" +
-	"\vTransitTask\x12\x1d\n" +
-	"\n" +
-	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\"&\n" +
+	"\x05probe\x18\x05 \x01(\bR\x05probeJ\x04\b\x04\x10\x05\"&\n" +
 	"\fAppraiseTask\x12\x16\n" +
 	"\x06recall\x18\x01 \x01(\bR\x06recall\"7\n" +
 	"\fDispatchTask\x12'\n" +
@@ -6681,7 +6613,7 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                     // 0: tieline.v1.Vote
 	(Tie_Kind)(0),                 // 1: tieline.v1.Tie.Kind
@@ -6713,53 +6645,52 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(*AlternativeTask)(nil),       // 27: tieline.v1.AlternativeTask
 	(*KeepTask)(nil),              // 28: tieline.v1.KeepTask
 	(*PlanTask)(nil),              // 29: tieline.v1.PlanTask
-	(*TransitTask)(nil),           // 30: tieline.v1.TransitTask
-	(*AppraiseTask)(nil),          // 31: tieline.v1.AppraiseTask
-	(*DispatchTask)(nil),          // 32: tieline.v1.DispatchTask
-	(*NoteTask)(nil),              // 33: tieline.v1.NoteTask
-	(*SurveyTask)(nil),            // 34: tieline.v1.SurveyTask
-	(*CheckTask)(nil),             // 35: tieline.v1.CheckTask
-	(*Answer)(nil),                // 36: tieline.v1.Answer
-	(*PlanKey)(nil),               // 37: tieline.v1.PlanKey
-	(*Instruction)(nil),           // 38: tieline.v1.Instruction
-	(*GridQuestion)(nil),          // 39: tieline.v1.GridQuestion
-	(*GridVerdict)(nil),           // 40: tieline.v1.GridVerdict
-	(*Agenda)(nil),                // 41: tieline.v1.Agenda
-	(*Order)(nil),                 // 42: tieline.v1.Order
-	(*HoldQuestion)(nil),          // 43: tieline.v1.HoldQuestion
-	(*Prepare)(nil),               // 44: tieline.v1.Prepare
-	(*Token)(nil),                 // 45: tieline.v1.Token
-	(*Report)(nil),                // 46: tieline.v1.Report
-	(*Decline)(nil),               // 47: tieline.v1.Decline
-	(*Receipt)(nil),               // 48: tieline.v1.Receipt
-	(*LocateRequest)(nil),         // 49: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),        // 50: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),               // 51: tieline.v1.Inquiry
-	(*Decisions)(nil),             // 52: tieline.v1.Decisions
-	(*VersionQuery)(nil),          // 53: tieline.v1.VersionQuery
-	(*Bulletin)(nil),              // 54: tieline.v1.Bulletin
-	(*ReachedLimits)(nil),         // 55: tieline.v1.ReachedLimits
-	(*Version)(nil),               // 56: tieline.v1.Version
-	(*Certificate)(nil),           // 57: tieline.v1.Certificate
-	(*Origin)(nil),                // 58: tieline.v1.Origin
-	(*Recall)(nil),                // 59: tieline.v1.Recall
-	(*Recollection)(nil),          // 60: tieline.v1.Recollection
-	(*Holding)(nil),               // 61: tieline.v1.Holding
-	(*Charge)(nil),                // 62: tieline.v1.Charge
-	(*Agenda_OpenOrder)(nil),      // 63: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil),      // 64: tieline.v1.Decisions.Ending
-	(*Decisions_WhatIf)(nil),      // 65: tieline.v1.Decisions.WhatIf
-	(*Bulletin_RefusedRun)(nil),   // 66: tieline.v1.Bulletin.RefusedRun
-	(*Bulletin_ChangedLimit)(nil), // 67: tieline.v1.Bulletin.ChangedLimit
-	(*ReachedLimits_Reached)(nil), // 68: tieline.v1.ReachedLimits.Reached
-	(*ReachedLimits_Period)(nil),  // 69: tieline.v1.ReachedLimits.Period
+	(*AppraiseTask)(nil),          // 30: tieline.v1.AppraiseTask
+	(*DispatchTask)(nil),          // 31: tieline.v1.DispatchTask
+	(*NoteTask)(nil),              // 32: tieline.v1.NoteTask
+	(*SurveyTask)(nil),            // 33: tieline.v1.SurveyTask
+	(*CheckTask)(nil),             // 34: tieline.v1.CheckTask
+	(*Answer)(nil),                // 35: tieline.v1.Answer
+	(*PlanKey)(nil),               // 36: tieline.v1.PlanKey
+	(*Instruction)(nil),           // 37: tieline.v1.Instruction
+	(*GridQuestion)(nil),          // 38: tieline.v1.GridQuestion
+	(*GridVerdict)(nil),           // 39: tieline.v1.GridVerdict
+	(*Agenda)(nil),                // 40: tieline.v1.Agenda
+	(*Order)(nil),                 // 41: tieline.v1.Order
+	(*HoldQuestion)(nil),          // 42: tieline.v1.HoldQuestion
+	(*Prepare)(nil),               // 43: tieline.v1.Prepare
+	(*Token)(nil),                 // 44: tieline.v1.Token
+	(*Report)(nil),                // 45: tieline.v1.Report
+	(*Decline)(nil),               // 46: tieline.v1.Decline
+	(*Receipt)(nil),               // 47: tieline.v1.Receipt
+	(*LocateRequest)(nil),         // 48: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),        // 49: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),               // 50: tieline.v1.Inquiry
+	(*Decisions)(nil),             // 51: tieline.v1.Decisions
+	(*VersionQuery)(nil),          // 52: tieline.v1.VersionQuery
+	(*Bulletin)(nil),              // 53: tieline.v1.Bulletin
+	(*ReachedLimits)(nil),         // 54: tieline.v1.ReachedLimits
+	(*Version)(nil),               // 55: tieline.v1.Version
+	(*Certificate)(nil),           // 56: tieline.v1.Certificate
+	(*Origin)(nil),                // 57: tieline.v1.Origin
+	(*Recall)(nil),                // 58: tieline.v1.Recall
+	(*Recollection)(nil),          // 59: tieline.v1.Recollection
+	(*Holding)(nil),               // 60: tieline.v1.Holding
+	(*Charge)(nil),                // 61: tieline.v1.Charge
+	(*Agenda_OpenOrder)(nil),      // 62: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil),      // 63: tieline.v1.Decisions.Ending
+	(*Decisions_WhatIf)(nil),      // 64: tieline.v1.Decisions.WhatIf
+	(*Bulletin_RefusedRun)(nil),   // 65: tieline.v1.Bulletin.RefusedRun
+	(*Bulletin_ChangedLimit)(nil), // 66: tieline.v1.Bulletin.ChangedLimit
+	(*ReachedLimits_Reached)(nil), // 67: tieline.v1.ReachedLimits.Reached
+	(*ReachedLimits_Period)(nil),  // 68: tieline.v1.ReachedLimits.Period
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
 	14, // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
 	11, // 2: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
 	13, // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
-	62, // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
+	61, // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
 	12, // 5: tieline.v1.Brief.outside:type_name -> tieline.v1.OutsideEquivalent
 	2,  // 6: tieline.v1.Task.step:type_name -> tieline.v1.Task.Step
 	18, // 7: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
@@ -6771,97 +6702,96 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	26, // 13: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
 	28, // 14: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
 	29, // 15: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
-	30, // 16: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
-	34, // 17: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
-	35, // 18: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
-	23, // 19: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
-	31, // 20: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
-	32, // 21: tieline.v1.Task.dispatch:type_name -> tieline.v1.DispatchTask
-	33, // 22: tieline.v1.Task.note:type_name -> tieline.v1.NoteTask
-	27, // 23: tieline.v1.Task.alternative:type_name -> tieline.v1.AlternativeTask
-	17, // 24: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	17, // 25: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
-	3,  // 26: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	24, // 27: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
-	17, // 28: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	17, // 29: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
-	17, // 30: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
-	17, // 31: tieline.v1.DispatchTask.terms:type_name -> tieline.v1.Terms
-	7,  // 32: tieline.v1.Answer.steps:type_name -> tieline.v1.Answer.Steps
-	4,  // 33: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	5,  // 34: tieline.v1.Answer.alternatives:type_name -> tieline.v1.Answer.Alternatives
-	6,  // 35: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
-	41, // 36: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	42, // 37: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	52, // 38: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	59, // 39: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	39, // 40: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
-	11, // 41: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
-	47, // 42: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
-	63, // 43: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	45, // 44: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
-	15, // 45: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	16, // 46: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	44, // 47: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	43, // 48: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	37, // 49: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	13, // 50: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	45, // 51: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
-	48, // 52: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	36, // 53: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 54: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	60, // 55: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	47, // 56: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	40, // 57: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
-	8,  // 58: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	9,  // 59: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	10, // 60: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	56, // 61: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	64, // 62: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	45, // 63: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
-	65, // 64: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
-	11, // 65: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
-	66, // 66: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
-	39, // 67: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
-	67, // 68: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
-	69, // 69: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
-	37, // 70: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	13, // 71: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	58, // 72: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	11, // 73: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
-	45, // 74: tieline.v1.Version.salts:type_name -> tieline.v1.Token
-	57, // 75: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
-	45, // 76: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
-	45, // 77: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
-	45, // 78: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
-	45, // 79: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
-	61, // 80: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	61, // 81: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	56, // 82: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	45, // 83: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
-	56, // 84: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
-	62, // 85: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
-	56, // 86: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	11, // 87: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	37, // 88: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	68, // 89: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
-	46, // 90: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	46, // 91: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	49, // 92: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	51, // 93: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	53, // 94: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
-	53, // 95: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
-	38, // 96: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	38, // 97: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	50, // 98: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	52, // 99: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	54, // 100: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
-	55, // 101: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
-	96, // [96:102] is the sub-list for method output_type
-	90, // [90:96] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	33, // 16: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
+	34, // 17: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
+	23, // 18: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
+	30, // 19: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
+	31, // 20: tieline.v1.Task.dispatch:type_name -> tieline.v1.DispatchTask
+	32, // 21: tieline.v1.Task.note:type_name -> tieline.v1.NoteTask
+	27, // 22: tieline.v1.Task.alternative:type_name -> tieline.v1.AlternativeTask
+	17, // 23: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	17, // 24: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	3,  // 25: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
+	24, // 26: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
+	17, // 27: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	17, // 28: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	17, // 29: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	17, // 30: tieline.v1.DispatchTask.terms:type_name -> tieline.v1.Terms
+	7,  // 31: tieline.v1.Answer.steps:type_name -> tieline.v1.Answer.Steps
+	4,  // 32: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	5,  // 33: tieline.v1.Answer.alternatives:type_name -> tieline.v1.Answer.Alternatives
+	6,  // 34: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
+	40, // 35: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	41, // 36: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	51, // 37: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	58, // 38: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	38, // 39: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
+	11, // 40: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
+	46, // 41: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
+	62, // 42: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	44, // 43: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
+	15, // 44: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	16, // 45: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	43, // 46: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	42, // 47: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	36, // 48: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	13, // 49: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	44, // 50: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
+	47, // 51: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	35, // 52: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 53: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	59, // 54: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	46, // 55: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	39, // 56: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
+	8,  // 57: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	9,  // 58: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	10, // 59: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	55, // 60: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	63, // 61: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	44, // 62: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
+	64, // 63: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
+	11, // 64: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
+	65, // 65: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
+	38, // 66: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
+	66, // 67: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
+	68, // 68: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
+	36, // 69: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	13, // 70: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	57, // 71: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	11, // 72: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
+	44, // 73: tieline.v1.Version.salts:type_name -> tieline.v1.Token
+	56, // 74: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
+	44, // 75: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
+	44, // 76: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
+	44, // 77: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
+	44, // 78: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
+	60, // 79: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	60, // 80: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	55, // 81: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	44, // 82: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
+	55, // 83: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
+	61, // 84: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
+	55, // 85: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	11, // 86: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	36, // 87: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	67, // 88: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
+	45, // 89: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	45, // 90: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	48, // 91: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	50, // 92: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	52, // 93: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
+	52, // 94: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
+	37, // 95: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	37, // 96: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	49, // 97: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	51, // 98: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	53, // 99: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
+	54, // 100: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
+	95, // [95:101] is the sub-list for method output_type
+	89, // [89:95] is the sub-list for method input_type
+	89, // [89:89] is the sub-list for extension type_name
+	89, // [89:89] is the sub-list for extension extendee
+	0,  // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -6880,7 +6810,6 @@ func file_tieline_v1_border_proto_init() {
 		(*Task_Confirm)(nil),
 		(*Task_Keep)(nil),
 		(*Task_Plan)(nil),
-		(*Task_Transit)(nil),
 		(*Task_Survey)(nil),
 		(*Task_Check)(nil),
 		(*Task_Offer)(nil),
@@ -6889,20 +6818,20 @@ func file_tieline_v1_border_proto_init() {
 		(*Task_Note)(nil),
 		(*Task_Alternative)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[25].OneofWrappers = []any{}
-	file_tieline_v1_border_proto_msgTypes[27].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[24].OneofWrappers = []any{}
+	file_tieline_v1_border_proto_msgTypes[26].OneofWrappers = []any{
 		(*Instruction_Agenda)(nil),
 		(*Instruction_Order)(nil),
 		(*Instruction_Decisions)(nil),
 		(*Instruction_Recall)(nil),
 		(*Instruction_GridQuestion)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[31].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[30].OneofWrappers = []any{
 		(*Order_Task)(nil),
 		(*Order_Prepare)(nil),
 		(*Order_Hold)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[35].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[34].OneofWrappers = []any{
 		(*Report_Receipt)(nil),
 		(*Report_Answer)(nil),
 		(*Report_Vote)(nil),
@@ -6916,7 +6845,7 @@ func file_tieline_v1_border_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
 			NumEnums:      11,
-			NumMessages:   59,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -16,11 +16,13 @@ from tieline.area.engines.translated_engine import engine_for_own_file
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.outage_note import OutageNote, note_of, with_note
 from tieline.area.tasks.answers import Tasks
+from tieline.area.tasks.band import BandTasks, has_band
 from tieline.area.tasks.frozen import FrozenJob
 from tieline.area.tasks.meshed import MeshedTasks, check_bids_suffice, survey
 from tieline.area.tasks.numbers import check_task
-from tieline.area.tasks.plans_only import PlansOnlyTasks
+from tieline.area.tasks.plans_only import PlansOnlyTasks, PlanState
 from tieline.area.tasks.shedding_steps import Do, SheddingSteps
+from tieline.area.tasks.state import State
 from tieline.area.tasks.twinned import TwinnedTasks
 from tieline.common.engine_error import EngineError
 from tieline.solvers.problem import InfeasibleAreaError
@@ -54,6 +56,7 @@ class Responder:
         if self._builtin is None:
             return None
         twin = copy(self)
+        vars(twin).pop("_band", None)
         twin._builtin, twin._steps = self._builtin.twin(), SheddingSteps(self._inputs)
         twin._tasks = Tasks(
             self._inputs, twin._builtin, self._message.base_plan_json, self._prover()
@@ -130,11 +133,26 @@ class Responder:
         return self._do_task(job)
 
     def _do_task(self, job: Job) -> FinishJobRequest:
+        if job.task.in_band:
+            return self._band.do(job)
         reply = self._tasks.do(job)
         has_answered = reply.answer.status in (Answer.STATUS_SOLVED, Answer.STATUS_NOT_CONFIRMED)
         if has_answered and job.task.WhichOneof("kind") in ("price", "plan"):
             reply.answer.alternatives = self._tasks.alternatives(job.task)
+        if has_answered and job.task.WhichOneof("kind") in ("plan", "confirm"):
+            reply.answer.has_band = self._has_band()
         return reply
+
+    def _has_band(self) -> bool:
+        """Beside a twin, the engine itself redispatches."""
+        return has_band(self._inputs) and not isinstance(self._tasks, TwinnedTasks)
+
+    @cached_property
+    def _band(self) -> BandTasks:
+        if not self._has_band():
+            raise EngineError("the coordinator sent a task for a band, and this area has none")
+        kind = PlanState if isinstance(self._tasks, PlansOnlyTasks) else State
+        return BandTasks(self._inputs, kind, self._settings)
 
     @cached_property
     def _inputs(self) -> AreaInputs:

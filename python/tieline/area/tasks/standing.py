@@ -7,10 +7,11 @@ import numpy as np
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import OVERLOAD, SHED, Plan
 from tieline.area.model.ramp_start import TOLERATED_MW
-from tieline.area.tasks.transit import with_true_overloads
 from tieline.area.validator import Verdict, validate
 from tieline.area.validator.findings import TOLERANCE_MW
+from tieline.area.validator.lines import Branches
 from tieline.area.validator.physical import market_flows_mw
+from tieline.area.validator.system import injections_mw
 from tieline.common.arrays import Floats
 from tieline.common.pypsa_plans import PLANNED, Recounts
 from tieline.study.errors import InputError
@@ -67,8 +68,21 @@ def _is_miscounted(inputs: AreaInputs, plan: Plan) -> bool:
 
 
 def _overstates_overloads(inputs: AreaInputs, plan: Plan) -> bool:
-    gone_mw = plan.shortage(OVERLOAD) - with_true_overloads(inputs, plan).shortage(OVERLOAD)
+    gone_mw = plan.shortage(OVERLOAD) - _with_true_overloads(inputs, plan).shortage(OVERLOAD)
     return bool(np.any(gone_mw > TOLERANCE_MW))
+
+
+def _with_true_overloads(inputs: AreaInputs, plan: Plan) -> Plan:
+    """A new rating may have relieved a priced overload."""
+    start = inputs.brief.from_period
+    # An own solver's plan has none, and no file with a network.
+    if not plan.total_shortage_mw(OVERLOAD, start) or (network := inputs.network) is None:
+        return plan
+    branches = Branches(inputs, network)
+    flows_mw = branches.flows_mw(injections_mw(inputs, network, plan), plan.flows_mw)
+    total_mw = branches.overloads_mw(flows_mw).sum(axis=0)
+    total_mw[:start] = plan.shortage_mw[OVERLOAD][:start]
+    return replace(plan, shortage_mw={**plan.shortage_mw, OVERLOAD: total_mw})
 
 
 def standing_json(inputs: AreaInputs, base_plan_json: bytes) -> bytes:
