@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 from scipy.optimize import linprog
-from tieline.area.model.level_price import stored_price
+from tieline.area.model.level_price import level_price
 from tieline.common.arrays import Floats
 
 PERIODS, BEST_SHARE, TYPICAL, NOISE_MWH = 4, 0.92, 50, 0.01
@@ -43,8 +43,7 @@ class Study:
         return cls(demand, most, costs, draw.choice([0, 0.5, 0.2, 0.05]))
 
     def level_price(self, shedding: float) -> float:
-        shares = [share for share in (BEST_SHARE, self.poor_share) if share]
-        return stored_price(shares, [self.costs[GAS]], TYPICAL, shedding)
+        return BEST_SHARE * (level_price([self.costs[GAS]], TYPICAL, shedding) or 0)
 
     def solve(
         self, level: float, cap: Floats | None = None, flow: Floats | None = None, least: float = 0

@@ -24,7 +24,7 @@ from tests.catalogue.handmade import unit_document
 
 KINDS = "linear", "whole", "congested", "loops"  # Each also has what those before it add.
 PERIODS, AREAS, FULL_MWH = 5, "abc", 400
-DEADLINE_S = 30
+IMPROVE_FOR_S = 3
 NOISE_MWH = 2  # The two ends of each tie may be half a MW apart in each period.
 # Water is worth this much at least: 90% of the cheapest shedding, less the store's losses.
 PROBE_MWH, LEAST_WORTH = 10, 350
@@ -121,7 +121,7 @@ def main(first_seed: int, count: int, kinds: list[str]) -> None:
         for kind in kinds:
             totals = Counter[str]()
             for seed in range(first_seed, first_seed + count):
-                found = judge(negotiator, folder / "study", seed, kind, deadline_s=DEADLINE_S)
+                found = judge(negotiator, folder / "study", seed, kind, improve_for_s=IMPROVE_FOR_S)
                 print(kind, seed, found, flush=True)
                 sheds = found.needless_mwh > NOISE_MWH
                 totals["shed for a level"] += sheds

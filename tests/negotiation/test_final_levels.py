@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from tieline.cli.options import programs
 from tieline.reference.audit import audit
 from tieline.reference.prices import wrong_prices
 from tieline.study import load_study
@@ -10,6 +11,7 @@ from tieline.study import load_study
 from bench.rehearsal import Setting, rehearse
 from tests.catalogue.handmade import unit_document
 from tests.cluster.rig import write_json
+from tests.negotiation.merit_order import COMMAND
 
 PUMP = {"discharge_mw": 100, "charge_mw": 100, "capacity_mwh": 400, "initial_mwh": 400}
 TRIP = {"outages": {"large": {"from": 4}}}
@@ -22,14 +24,15 @@ def area(demand, scale=1, **units):
 
 @pytest.fixture
 def run(negotiator, tmp_path):
-    def one(a, b, base=None, first=0):
+    def one(a, b, base=None, first=0, program=False, **more):
         """Returns the run, its audit and the final level of a's store."""
         ties = {"t": {"from": "b", "to": "a", "limit_mw": 200}}
         write_json(tmp_path / "grid.json", {"periods": 8, "areas": ["a", "b"], "ties": ties})
-        write_json(tmp_path / "areas/a.json", a | {"storage": {"s": PUMP}})
+        write_json(tmp_path / "areas/a.json", {"storage": {"s": PUMP}} | a)
         write_json(tmp_path / "areas/b.json", b)
-        setting = Setting(negotiator, base=base, from_period=first, processor_limit_s=60)
-        done = rehearse(study := load_study(tmp_path), setting)
+        setting = Setting(negotiator, base=base, from_period=first, processor_limit_s=60, **more)
+        study = load_study(tmp_path).with_programs(programs([f"b={COMMAND}"] * program, "60s"))
+        done = rehearse(study, setting)
         assert done.result, done.reason
         checked = audit(study, done.result, first, base and base.result, also=wrong_prices)
         assert checked.violations == ()
@@ -94,3 +97,88 @@ def test_a_neighbour_still_sheds_load_in_place_of_a_dearer_unit_that_serves_load
 def test_after_a_day_of_nearly_free_power_a_store_still_keeps_its_level(run):
     windy, _, _ = run(area(100), area(100, g=(500, 0.5)))
     assert run(area(100), area(100, g=(500, 80)), windy, 1)[2] == pytest.approx(400, abs=0.01)
+
+
+def test_an_ordinary_update_negotiates_once_unless_shedding_is_cheap(run):
+    def update(**shedding):
+        a, b = area(150, large=(200, 20)), area(100, large=(300, 30), peaker=(150, 250)) | shedding
+        return run(a, b | TRIP, run(a, b)[0], 4)[0]
+
+    stages = [line.stage for line in update(shedding_price=900).history]
+    assert "price" not in stages[stages.index("confirm") :]
+    assert update(shedding_price=500).rounds > len(stages)
+
+
+def test_a_second_update_sheds_no_more_than_the_first(run):
+    a = area([300] * 4 + [0] * 4)
+    b = area(100, large=(300, 30), peaker=(150, 250)) | {"shedding_price": 500}
+    _, checked, level_mwh = run(a, b | TRIP, run(a, b | TRIP, run(a, b)[0], 4)[0], 5)
+    assert (level_mwh, checked.shed_mwh) == pytest.approx((4 * 50, 0), abs=2)
+
+
+@pytest.mark.parametrize(
+    "setting", [{"bids_only": ("b",)}, {"twins": ("a", "b")}, {"failover_events": 7}], ids=str
+)
+def test_the_neighbour_sheds_only_what_the_store_cannot_serve(run, setting):
+    """Its peaker and the store leave it 30 MW short in one period, and it has 50 MW to spare in
+    three. So the store, which was empty, can give 100 MWh and end at 50."""
+    a = area([300] * 4 + [0] * 4)
+    b = area([100] * 7 + [280], large=(300, 30), peaker=(150, 250)) | {"shedding_price": 500}
+    _, checked, level_mwh = run(a, b | TRIP, run(a, b)[0], 4, **setting)
+    assert (level_mwh, checked.shed_mwh) == pytest.approx((50, 30), abs=2)
+
+
+OWN_PROGRAM = pytest.param(
+    {"solver": "program", "typical_price": 50, "single_bus": True, "shedding": {"shed_mw": 1}},
+    marks=pytest.mark.xfail(
+        strict=True,
+        raises=AssertionError,
+        reason="known issue W1200: An area whose file is in a program's or a class's own format "
+        "can shed load for the sake of a neighbour's store. If it sheds, have the neighbour lower "
+        "the store's final level, and run again.",
+    ),
+)
+
+
+@pytest.mark.parametrize("own_format", [{}, OWN_PROGRAM], ids=["pglib-uc", "own"])
+def test_nor_does_a_neighbour_with_a_program_shed_load_to_refill_it(run, own_format):
+    a = area([300] * 4 + [0] * 4)
+    b = area(100, peaker=(150, 250)) | {"shedding_price": 500} | own_format
+    before = b | area(100, large=(300, 30), peaker=(150, 250))
+    base = run(a, before, program=True, improve_for_s=0)[0]
+    after = before | area(100, large=(1e-3, 30), peaker=(150, 250))
+    _, checked, level_mwh = run(a, after, base, 4, program=True, improve_for_s=0)
+    assert (level_mwh, checked.shed_mwh) == pytest.approx((4 * 50, 0), abs=2)
+
+
+def with_pocket(demand_mw, tie_bus):
+    """Two thirds of what goes from x to the load take the line xz, and a third of that from y. So
+    its unit can serve 150 MW, and each 2 MW at y let it serve 1 MW more."""
+    lines = {
+        a + b: {"from": a, "to": b, "reactance": 0.1, "limit_mw": 100 if a + b == "xz" else 900}
+        for a, b in ("xy", "yz", "xz")
+    }
+    network = {"load_share": {"x": 0, "y": 0, "z": 1}, "lines": lines, "tie_bus": {"t": tie_bus}}
+    network["generator_bus"] = {"g": "x", "s": "y"}
+    stores = {"s": PUMP | {"charge_mw": 0, "discharge_mw": 100 * (tie_bus == "x")}}
+    more = {"shedding_price": 1000, "network": network, "storage": stores}
+    return area([100] * 7 + [demand_mw], g=(500, 30)) | more
+
+
+def test_an_areas_own_store_relieves_a_line_before_load_is_shed_behind_it(run):
+    b = area(100, g=(500, 40))
+    done, checked, level_mwh = run(with_pocket(170, "x"), b, run(with_pocket(100, "x"), b)[0], 4)
+    assert (level_mwh, checked.shed_mwh) == pytest.approx((400 - 40, 0), abs=2)
+    assert max(done.result.end_prices["t"]["to"]) < 50
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue W1201: An area can shed load behind a congested line although a "
+    "neighbour's store could relieve it, if all its end prices are under 855 a MWh. Have the "
+    "neighbour lower the store's final level, and run again.",
+)
+def test_so_does_a_neighbours_store(run):
+    a = area(0) | {"storage": {"s": PUMP | {"charge_mw": 0}}}
+    assert run(a, with_pocket(170, "y"), run(a, with_pocket(100, "y"))[0], 4)[1].shed_mwh < 2

@@ -14,7 +14,7 @@ from scipy import sparse
 from tieline.adapter.matrix import Matrix
 from tieline.adapter.model_file.shape import Shape
 from tieline.adapter.model_file.stores import Level
-from tieline.area.model.level_price import Miss, stored_price, without_peaks
+from tieline.area.model.level_price import Miss, level_price, without_peaks
 from tieline.common.arrays import Floats
 
 
@@ -43,11 +43,9 @@ def level_prices(
     sources = [cost for name, cost in per_mwh.items() if name not in shedding]
     # A piecewise curve may have the cost of shedding on another variable.
     lowest = min(filter(None, map(per_mwh.__getitem__, shedding)), default=math.inf)
-    prices = {}
-    for store in stores:
-        poorer = (mwh for mwh in store.outlets.values() if mwh < store.mwh)
-        prices[store] = stored_price([store.mwh, *poorer], sources, typical_per_mwh, lowest)
-    return prices
+    price = level_price(sources, typical_per_mwh, lowest)
+    assert price, "levels give way only where the scale of money is known"
+    return {store: price * store.mwh for store in stores}
 
 
 def least_shedding_price(shape: Shape, costs: Floats, shedding: Mapping[str, float]) -> float:

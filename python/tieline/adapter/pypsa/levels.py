@@ -13,7 +13,7 @@ import numpy as np
 from tieline.adapter import Area
 from tieline.adapter.pypsa.allowances import Aim
 from tieline.adapter.pypsa.file import Generator, NetworkFile, StorageUnit
-from tieline.area.model.level_price import level_price, stored_price, without_peaks
+from tieline.area.model.level_price import level_price, without_peaks
 from tieline.common.arrays import Floats
 
 
@@ -28,7 +28,7 @@ def giving_way(
 ) -> tuple[NetworkFile, dict[str, Aim]]:
     """Return the network with its stores' physical limits alone, and the aims, by series."""
     costs, shedding = _costs(file)
-    if level_price(costs, typical_per_mwh, shedding) is None:
+    if (price := level_price(costs, typical_per_mwh, shedding)) is None:
         return file, {}
     stores = {}
     for name, stated in file.stores.items():
@@ -45,8 +45,7 @@ def giving_way(
         low, high = np.where(np.equal(store.range_mwh, wide.range_mwh), np.nan, store.range_mwh)
         low, high = (np.where(np.isnan(store.set_mwh), mwh, store.set_mwh) for mwh in (low, high))
         if not np.isnan([low, high]).all():
-            price = stored_price(_shares(file, series), costs, typical_per_mwh, shedding)
-            aims[series] = Aim(low, high, price)
+            aims[series] = Aim(low, high, price * _best_share(file, series))
     return eased, aims
 
 
@@ -69,19 +68,13 @@ def _cost(generator: Generator) -> float:
     return float(np.abs(generator.marginal_cost).max())
 
 
-def _shares(file: NetworkFile, series: str) -> list[float]:
-    """The share of a stored MWh that reaches the grid, by the best way through each link."""
-    store, grid = file.levels()[series], file.grid_buses()
+def _best_share(file: NetworkFile, series: str) -> float:
+    """The most of a stored MWh that can reach the grid."""
+    store = file.levels()[series]
     if isinstance(store, StorageUnit):
-        return [float(store.efficiency_dispatch.min())]
-    steps = _steps(file)
-    above = _best_ways({store.bus}, steps)
-    below = _best_ways(grid, [(to, origin, share) for origin, to, share in steps])
-    return [
-        above[origin].share * share * below[to].share
-        for origin, to, share in steps
-        if origin in above and to in below and above[origin].buses.isdisjoint(below[to].buses)
-    ] or [1]
+        return float(store.efficiency_dispatch.min())
+    ways = _best_ways({store.bus}, _steps(file))
+    return max((ways[bus].share for bus in ways.keys() & file.grid_buses()), default=1)
 
 
 def _steps(file: NetworkFile) -> list[tuple[str, str, float]]:

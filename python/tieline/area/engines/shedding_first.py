@@ -1,9 +1,10 @@
-"""Shedding is decided before levels. journal/shedding-before-levels.md has the reasons.
+"""Shedding is decided before levels. journal/shedding-across-borders.md has the reasons.
 
-A missing MWh of a level has one price, at which a far poorer outlet stays idle beside shed load.
-So a plan that sheds load is solved twice more at its own flows: with the levels free, and then with
-them priced and no more shed than that. The water that replaces shed load counts as dear as that
-shedding, so the first plan's residual and prices hold for the last.
+A missing MWh of a level has one price, at which a poor outlet or a neighbour's store may stay idle
+beside shed load. So the problem is solved twice more: with the levels free, and then with them
+priced and no more shed than that. A run does so with all its areas, in tasks/shedding_steps.py.
+Here an area does so alone, where its flows are given. The water that replaces shed load then counts
+as dear as that shedding, so the first plan's residual and prices hold for the last.
 """
 
 from contextlib import suppress
@@ -20,6 +21,7 @@ from tieline.area.engines.patience import Attempt, gap_of, until_good
 from tieline.area.engines.planner import Bids, Planner, WholePlan
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.engines.translated_engine import engine_for_own_file
+from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.level_price import Caps, PutsSheddingFirst
 from tieline.area.model.plan import SHED, Plan
@@ -36,9 +38,8 @@ def with_least_shedding(inputs: AreaInputs, plan: Plan) -> Plan:
     """The same valid plan, unless its stores can serve some of the load that it sheds."""
     first = inputs.brief.from_period
     shed_mw = plan.total_shortage_mw(SHED, first)
-    if shed_mw <= TOLERANCE_MW or not (inputs.own and inputs.levels_give_way):
-        return plan
-    if not (isinstance(inputs.own_solver(), PutsSheddingFirst) and validate(inputs, plan).missed):
+    # At a single bus, a built-in store's price is below that of its own area's shedding.
+    if shed_mw <= TOLERANCE_MW or not ((inputs.own or inputs.network) and has_levels(inputs)):
         return plan
     with suppress(NoSolutionError, InfeasibleAreaError):  # Its flows may just be out of reach.
         free = _at_flows_of(plan, replace(inputs, ignores_levels=True))
@@ -54,10 +55,10 @@ def with_least_shedding(inputs: AreaInputs, plan: Plan) -> Plan:
 def has_levels(inputs: AreaInputs) -> bool:
     """Whether the area has any that give way in this run, and a solver that can leave them free."""
     if inputs.own:
-        solver = inputs.own_solver()
+        solver = inputs.own_solver() if inputs.levels_give_way else None
         return isinstance(solver, PutsSheddingFirst) and solver.has_levels()
     stores = (inputs.file.storage[name] for name in inputs.level_prices)
-    return not inputs.program and any(s.least_final_mwh > s.minimum_mwh[-1] for s in stores)
+    return any(s.least_final_mwh > s.minimum_mwh[-1] for s in stores)
 
 
 def caps_of(inputs: AreaInputs, plan: Plan, room_mw: float) -> Caps:
@@ -96,15 +97,24 @@ def _at_flows_of(plan: Plan, inputs: AreaInputs) -> Plan:
     inputs = replace(inputs, brief=brief)
     if planner := planner_for(inputs):
         return by_bids(inputs, planner, exports_mw)
-    engine = engine_for_own_file(inputs, DEFAULT_SETTINGS)
+    if inputs.own:
+        engine = engine_for_own_file(inputs, DEFAULT_SETTINGS)
+    else:
+        engine = BuiltinEngine(inputs, "default", DEFAULT_SETTINGS)
     terms = engine.terms.pinned(Task(), exports_mw)
-    # No unit of a translated network takes water, so its commitment has no part in this.
+    # No unit of the built-in solver takes water, so its commitment stays.
     if isinstance(engine, BuiltinEngine):
-        rows = [plan.series[name][brief.from_period :] for name in inputs.own_solver().decisions]
+        rows = [row[brief.from_period :] for row in _commitment(inputs, plan)]
         on = np.reshape(rows, (engine.decisions, exports_mw.shape[1])) > 0.5
         return engine.solve(terms, on.astype(np.int8)).plan()
     free = np.full((engine.decisions, exports_mw.shape[1]), FREE, np.int8)
     return engine.fix(terms, free, FixTask(share=1, polish=True), np.inf)[1].plan()
+
+
+def _commitment(inputs: AreaInputs, plan: Plan) -> list[Floats]:
+    if inputs.own:
+        return [plan.series[name] for name in inputs.own_solver().decisions]
+    return [1.0 * plan.thermal[unit.name].on for unit in build_problem(inputs).units]
 
 
 def _exports_mw(inputs: AreaInputs, plan: Plan) -> Floats:

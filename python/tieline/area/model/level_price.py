@@ -2,11 +2,12 @@
 
 Whether a level can still be reached depends on the neighbours, which no area can see. So in a run
 that continues a version, missing it has a price: above what generation costs, and below shedding.
-Nobody pays that price. Solvers and the gap count it, and reports of cost leave it out.
+Nobody pays that price. Solvers and the gap count it, and reports of cost leave it out. It holds at
+a store's best outlet, and engines/shedding_first.py sees to poorer ones and to cheaper shedding.
 """
 
 import math
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from statistics import median
 from typing import NamedTuple, Protocol, runtime_checkable
 
@@ -15,7 +16,7 @@ import numpy as np
 from tieline.common.arrays import Floats
 from tieline.common.solver_interface import Dispatch
 
-# A neighbour's peaking units are to run first, but it is to shed no load. In euros or dollars this
+# A neighbour's peaking units are to run first, and most shedding is dearer. In euros or dollars this
 # price lies between the two. For smaller units of money it is so many typical prices. It is never
 # lowered, since a low typical price may only mean that the last day was windy.
 _USUAL_PER_MWH, _IN_TYPICAL_PRICES = 900, 10
@@ -41,24 +42,6 @@ def level_price(
         price = math.inf
     price = min(price, _IN_SHEDDING_PRICES * shedding)
     return price if 0 < price < math.inf else None
-
-
-def stored_price(
-    shares: Collection[float], costs: Collection[float], typical: float | None, shedding: float
-) -> float:
-    """The price of a missing MWh in a store whose outlets bring these `shares` of it to the grid.
-
-    The best must not run to save generation, and the others are to run before load is shed. One
-    price cannot do both for an outlet that is far poorer than the best, which is left to
-    engines/shedding_first.py.
-    """
-    price, best = level_price(costs, typical, shedding), max(shares)
-    assert price, "levels give way only where the scale of money is known"
-    ordinary, shedding = _apart_from_shedding(costs, typical, shedding)
-    dearest = max([typical or 0, *ordinary])
-    least = best * min(_IN_DEAREST_COSTS * dearest, (dearest + price) / 2)
-    caps = (_IN_SHEDDING_PRICES * share * shedding for share in shares)
-    return min([best * price, *(cap for cap in caps if cap >= least)])
 
 
 def _apart_from_shedding(

@@ -68,7 +68,9 @@ class SheddingSteps:
         if not reply.plan_json:
             return reply
         reply.answer.steps, reply.answer.has_levels = self._steps, self._has_levels
-        if self._steps and self._has_levels and not task.plan.exploring:
+        # An own format's later steps may be too slow to count on.
+        is_alone = self._inputs.own or not self._starts_steps(reply.answer)
+        if self._steps and self._has_levels and is_alone and not task.plan.exploring:
             inputs, plan = self._inputs, self._plan(reply.plan_json)
             if (better := with_least_shedding(inputs, plan)) is not plan:
                 # It may have run a unit that is dearer than shedding, which the gap must count.
@@ -77,6 +79,10 @@ class SheddingSteps:
                     reply.answer.residual = round_up(reply.answer.residual + dearer)
                 reply.plan_json = better.to_json()
         return reply
+
+    def _starts_steps(self, answer: Answer) -> bool:
+        least = _SCARCITY_PER_MWH * hours(self._inputs.brief)
+        return answer.steps == Answer.STEPS_ALWAYS or any(p >= least for p in answer.end_prices)
 
     def _doer(self, caps: bytes, doer_for: Callable[[AreaInputs], Do]) -> Do:
         if self._later is None or self._later[0] != caps:
@@ -100,7 +106,7 @@ class SheddingSteps:
         inputs, price = self._inputs, math.inf
         if inputs.own and isinstance(solver := inputs.own_solver(), PutsSheddingFirst):
             price = solver.least_shedding_price()
-        elif not (inputs.own or inputs.program) and inputs.file.shedding_price is not None:
+        elif not inputs.own and inputs.file.shedding_price is not None:
             price = inputs.file.shedding_price / hours(inputs.brief)
         if price == math.inf:
             return Answer.STEPS_UNSPECIFIED

@@ -17,7 +17,7 @@ from tieline.area.model.assemble import Dispatch, assemble_plan
 from tieline.area.model.build import build_problem
 from tieline.area.model.build_unit import state_at
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.plan import Plan, UnitPlan
+from tieline.area.model.plan import SHED, Plan, UnitPlan
 from tieline.common.arrays import Bools, Floats
 from tieline.common.solver_interface import Area
 from tieline.solvers.money import typical_price
@@ -33,6 +33,9 @@ class PglibView:
     def __init__(self, inputs: AreaInputs) -> None:
         check_for_program(f"areas/{inputs.name}.json", inputs.file)
         self._inputs, self.problem = inputs, build_problem(inputs)
+        # A file cannot cap shedding, so the area then sheds just that much, and the program none.
+        caps = (relief for relief in self.problem.reliefs if inputs.caps and relief.name == SHED)
+        self._capped = next(caps, None)
 
     def area(self) -> Area:
         brief, problem = self._inputs.brief, self.problem
@@ -65,6 +68,7 @@ class PglibView:
         series = {
             **{relief.name: np.zeros(problem.periods) for relief in problem.reliefs},
             **series,
+            **({SHED: self._capped.maximum_mw} if self._capped else {}),
         }
         dispatch = SimpleNamespace(
             exports_mw=exports_mw,
@@ -86,13 +90,15 @@ class PglibView:
             return np.inf
         if any(closed.any() and not closed.all() for closed in self._in_service()):
             return np.inf
-        return sum(_overcharge(unit, self._held_periods(unit)) for unit in self.problem.units)
+        unseen = self._capped.price * float(self._capped.maximum_mw.sum()) if self._capped else 0
+        return sum(_overcharge(u, self._held_periods(u)) for u in self.problem.units) - unseen
 
     def _file(self) -> dict[str, Any]:
         file, problem = self._inputs.file, self.problem
+        shed_mw = self._capped.maximum_mw if self._capped else 0
         document = {
             "time_periods": problem.periods,
-            "demand": problem.demand_mw.tolist(),
+            "demand": (problem.demand_mw - shed_mw).tolist(),
             "reserves": problem.reserve_mw.tolist(),
             "thermal_generators": {unit.name: self._unit(unit) for unit in problem.units},
             "renewable_generators": {
@@ -104,7 +110,7 @@ class PglibView:
                 for farm in problem.renewables
             },
             "network": self._network(file.network) if file.network else None,
-            "shedding_price": file.shedding_price,
+            "shedding_price": None if self._capped else file.shedding_price,
             "reserve_shortfall_price": file.reserve_shortfall_price,
             "typical_price": typical_price(problem.units) or 1.0,
             "single_bus": not problem.lines,
