@@ -2,7 +2,6 @@ package method
 
 import (
 	"fmt"
-	"math"
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -49,10 +48,11 @@ func (s *steps) address(area int, task *pb.Task) {
 	}
 }
 
-func (s *steps) note(area int, task *pb.Task, answer *pb.Answer) {
+func (r *Run) noteForSteps(area int, task *pb.Task, answer *pb.Answer) {
+	s := &r.Steps
 	s.Wanted[area], s.HasLevels = max(s.Wanted[area], answer.GetSteps()), s.HasLevels || answer.GetHasLevels()
 	if s.Now == cappedShedding && answer.GetStatus() == pb.Answer_STATUS_STATE_LOST && task.GetFromState() == s.FreeStates[area] {
-		s.Now = freeLevels // The run is about to start over, and the caps are gone.
+		r.enter(freeLevels) // The run is about to start over, and the caps are gone.
 	}
 }
 
@@ -68,25 +68,23 @@ func (s *steps) statesInUse(area int) (states []uint64) {
 
 // needsSteps reports whether the agreement of a first step may shed load for a level.
 func (r *Run) needsSteps() bool {
-	return r.Steps.Now == firstStep && r.Steps.HasLevels && slices.ContainsFunc(r.Equilibrium.Market.Areas, func(a *area) bool {
-		wanted := r.Steps.Wanted[a.Index]
-		return wanted == pb.Answer_STEPS_ALWAYS || wanted == pb.Answer_STEPS_AT_SCARCITY && r.isScarce(a)
+	return r.stepsAreCertain() || r.wantsSteps(func(a *area) bool {
+		return slices.ContainsFunc(r.Best.EndPrices[a.Index].Flatten(), func(price float64) bool { return price >= r.Steps.ScarcityPrice })
 	})
 }
 
-// isScarce takes pricing's own price for an end price that is not known.
-func (r *Run) isScarce(a *area) bool {
-	for i, row := range r.Best.EndPrices[a.Index] {
-		for t, price := range row {
-			if math.IsNaN(price) {
-				price = -a.Curve.Multipliers[i][t]
-			}
-			if price >= r.Steps.ScarcityPrice {
-				return true
-			}
-		}
-	}
-	return false
+// stepsAreCertain holds if pricing has shown that already, so that a better first agreement would be of no use.
+func (r *Run) stepsAreCertain() bool {
+	return r.wantsSteps(func(a *area) bool {
+		return slices.ContainsFunc(a.Curve.Multipliers[:a.Ties].Flatten(), func(paid float64) bool { return -paid >= r.Steps.ScarcityPrice })
+	})
+}
+
+func (r *Run) wantsSteps(isScarce func(*area) bool) bool {
+	return r.Steps.Now == firstStep && r.Steps.HasLevels && r.Equilibrium.Market.some(func(a *area) bool {
+		wanted := r.Steps.Wanted[a.Index]
+		return wanted == pb.Answer_STEPS_ALWAYS || wanted == pb.Answer_STEPS_AT_SCARCITY && isScarce(a)
+	})
 }
 
 // stepsLeftOut is empty unless the run ends on a first agreement that needs the others. It follows the word "because".
@@ -107,8 +105,8 @@ func (r *Run) conclude(main *branch) {
 	case len(r.Branches) > 0 || failed && s.Now == firstStep:
 	case failed:
 		r.returnToFirstStep()
-	case s.Now == freeLevels: // The first step's prices are nearer to the last one's.
-		s.FreeStates, r.Equilibrium = r.Best.States, s.first().Equilibrium
+	case s.Now == freeLevels:
+		s.FreeStates = r.Best.States
 		r.beginStep(cappedShedding)
 	case r.needsSteps() && r.Budget.spare() > 0:
 		s.First, s.FirstStates = r.smallCheckpoint(), r.Best.States
@@ -116,14 +114,24 @@ func (r *Run) conclude(main *branch) {
 	}
 }
 
-// beginStep lets the base version's flows be considered afresh, since they may suit this problem and not the one before.
 func (r *Run) beginStep(step pb.Task_Step) {
-	r.Steps.Now, r.Budget.FirstAgreement = step, 0
-	r.Base.Fell, r.Base.Held, r.Base.Repaired = false, false, false
-	r.link()
+	r.enter(step)
 	r.startOver()
 	r.Repricing = true
 	r.advance()
+}
+
+// enter goes back to the first step's prices. Whatever a poor agreement with free levels sheds would be allowed in the
+// last step. So the user's limits on the search do not hold for it, and nor does the preference for the base version's
+// flows. Its own prices may be nearly zero, and are no measure of its gap.
+func (r *Run) enter(step pb.Task_Step) {
+	first := r.Steps.first()
+	r.Steps.Now, r.Settings, r.Equilibrium, r.Base, r.Budget.FirstAgreement = step, first.Settings, first.Equilibrium, first.Base, 0
+	r.Base.Fell, r.Base.Held, r.Base.Repaired = false, false, false
+	if s := &r.Settings.Improve; step == freeLevels {
+		s.MostTime, s.WideGap, s.GoodEnoughMoney, r.Base.FlowsMW = -1, s.StandardGap, first.standardGap(), nil
+	}
+	r.link()
 }
 
 // abandonLateSteps keeps the reserve of time for publishing the first agreement, unless the last is ready.

@@ -46,8 +46,12 @@ def plan(request):
 
 
 def check(request):
-    prices = {name: price for name, price, _ in sources(request["file"], 0)}
-    return {"violations": [], "cost": sum(p * sum(request["plan"][n]) for n, p in prices.items())}
+    plan, offers = request["plan"], [*sources(request["file"], 0)]
+    units = (offer for offer in offers if offer[0] != "shed_mw")
+    return {
+        "violations": [f"{name} is too high" for name, _, mw in units if max(plan[name]) > mw],
+        "cost": sum(price * sum(plan[name]) for name, price, _ in offers),
+    }
 
 
 if __name__ == "__main__":

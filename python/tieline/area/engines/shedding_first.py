@@ -114,7 +114,7 @@ def _at_flows_of(plan: Plan, inputs: AreaInputs) -> Plan:
 def _commitment(inputs: AreaInputs, plan: Plan) -> list[Floats]:
     if inputs.own:
         return [plan.series[name] for name in inputs.own_solver().decisions]
-    return [1.0 * plan.thermal[unit.name].on for unit in build_problem(inputs).units]
+    return [plan.thermal[unit.name].on.astype(float) for unit in build_problem(inputs).units]
 
 
 def _exports_mw(inputs: AreaInputs, plan: Plan) -> Floats:

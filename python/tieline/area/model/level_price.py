@@ -16,7 +16,7 @@ import numpy as np
 from tieline.common.arrays import Floats
 from tieline.common.solver_interface import Dispatch
 
-# A neighbour's peaking units are to run first, and most shedding is dearer. In euros or dollars this
+# A neighbour's peaking units are to run first, and shedding is dearer. In euros or dollars this
 # price lies between the two. For smaller units of money it is so many typical prices. It is never
 # lowered, since a low typical price may only mean that the last day was windy.
 _USUAL_PER_MWH, _IN_TYPICAL_PRICES = 900, 10
