@@ -9,14 +9,14 @@ vary, a line's row adds a multiple of all that is injected, which is therefore a
 """
 
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 from scipy.sparse import csr_array, eye_array, hstack
 
-from tieline.common.arrays import Bools, Floats
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.curves import Curves
-from tieline.solvers.columns.first_order.metric import DenseRows, InverseMetric
 from tieline.solvers.columns.first_order.squares import Squares, without_weights
 from tieline.solvers.columns.fleet import Prices
 from tieline.solvers.columns.separable import Vertex
@@ -26,6 +26,23 @@ from tieline.solvers.relaxation import Terms
 _BALANCE, _RESERVE, _NET_EXPORT, _FIRST_MARKET_FLOW = range(4)
 _ROUNDING_PRICE = 1e-4  # in typical prices
 _FACTOR_DIGITS = 9
+
+
+class _DenseRows(NamedTuple):
+    """Each row is its kind's in its period, plus a multiple of the last kind's."""
+
+    row: Ints
+    kind: Ints
+    period: Ints
+    offset: Floats
+
+    def matrix(self, rows: int, kinds: int, periods: int) -> csr_array:
+        """Return the rows in terms of a flat [kind, period]."""
+        moved = np.flatnonzero(self.offset)
+        cells = self.kind * periods + self.period, (kinds - 1) * periods + self.period[moved]
+        places = np.append(self.row, self.row[moved]), np.concatenate(cells)
+        values = np.append(np.ones(len(self.row)), self.offset[moved])
+        return csr_array((values, places), (rows, kinds * periods))
 
 
 class DenseCoupling(Coupling):
@@ -102,24 +119,22 @@ class DenseCoupling(Coupling):
         weights = np.asarray(level_weights @ pattern) / rows**3
         return weights, np.asarray(pattern @ (rows * weights))
 
-    def products(self, node_weights: Floats) -> tuple[Floats, Floats]:
-        """Return the products of the kinds under weights that serve every period, and each row's
-        with itself. An own row stands alone, so it bears its variables' weights in full."""
-        of_sources = node_weights[-self.sources or len(node_weights) :]
+    def products(self, node_weights: Floats) -> tuple[list[tuple[Ints, Floats]], Floats]:
+        """Return each period's dense rows with their products under these weights, and the diagonal
+        of the own rows. One of those stands alone, so it bears its variables' weights in full."""
+        first = len(node_weights) - self.sources
         sharers = np.bincount(self._own.indices, minlength=self.sources)
-        doubled = np.pad(sharers > 0, (len(node_weights) - self.sources, 0))
-        most = (node_weights * (1 + doubled)).reshape(-1, self._periods).max(axis=1)
-        scaled = self.factors * np.sqrt(most)
-        gram, own = scaled @ scaled.T, np.empty(len(self.vertex.duals))
-        own[self._dense.row] = self._dense.squares(gram)
-        own[self._own_rows] = np.asarray(self._own**2 @ (2 * sharers * of_sources))
-        return gram, own
-
-    def inverse_metric(self, gram: Floats, own: Floats, level_weights: Floats) -> InverseMetric:
-        """From the `products`, with the levels' weights on the diagonal."""
-        diagonal = level_weights.copy()
-        diagonal[self._own_rows] += own[self._own_rows]
-        return InverseMetric(gram, diagonal, self._dense, self._common)
+        own = np.zeros(len(self.vertex.duals))
+        own[self._own_rows] = np.asarray(self._own**2 @ (2 * sharers * node_weights[first:]))
+        roots = np.sqrt(node_weights * (1 + np.pad(sharers > 0, (first, 0))))
+        roots, dense, blocks = roots.reshape(-1, self._periods), self._dense, []
+        moving = np.flatnonzero(roots.any(axis=1))
+        factors = self.factors[:, moving]
+        for period, root in enumerate(roots[moving].T):
+            now = np.flatnonzero(dense.period == period)
+            rows = (factors[dense.kind[now]] + np.outer(dense.offset[now], factors[-1])) * root
+            blocks.append((dense.row[now], rows @ rows.T))
+        return blocks, own
 
     def slack_rows(self) -> Bools:
         """Mark the reserves and the lines that have no price."""
@@ -168,7 +183,7 @@ class DenseCoupling(Coupling):
         rows, offsets = self._first_line + len(lines), lines.factors[:, 0] - by_site[kind, 0]
         kind = len(self._fixed_factors) + kind
         watched = np.arange(self._first_line, rows), kind, lines.limits.period, offsets
-        self._dense = DenseRows._make(map(np.append, self._fixed_rows, watched))
+        self._dense = _DenseRows._make(map(np.append, self._fixed_rows, watched))
         row, column, value = lines.overload_columns().moved(down=self._first_line)
         self._overloads = csr_array((value, (row, column)), shape=(rows, lines.overloads))
         own = self._own.tocoo()
@@ -209,11 +224,8 @@ class DenseCoupling(Coupling):
             factors = np.vstack([factors, np.concatenate(by_period)[example]])
         self._own_rows = slice(_FIRST_MARKET_FLOW * periods, self._first_market)
         rows, places = np.delete(np.arange(self._first_line), self._own_rows), np.arange(len(kinds))
-        self._fixed_rows = DenseRows(rows, kinds, places % periods, offsets)
-        self._fixed_factors, table = factors, places.reshape(-1, periods)
-        is_common = ~np.ptp(kinds[table], axis=1).astype(bool) & ~offsets[table].any(axis=1)
-        is_common[_RESERVE] = False  # It is slack in some periods.
-        self._common = table[is_common]
+        self._fixed_rows = _DenseRows(rows, kinds, places % periods, offsets)
+        self._fixed_factors = factors
 
         row, column, value = map(np.concatenate, zip(*sources.own_rows, strict=True))
         shape = sources.own_row_count, len(sources)

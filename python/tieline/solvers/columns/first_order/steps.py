@@ -22,11 +22,11 @@ from tieline.solvers.columns.unit_rows import Limits, UnitRows
 _SHORT_ROW = 8  # a row with more entries takes less of its variables' steps
 # A level's step, as a share of what the nodes move its row. One at a limit should hold its row
 # there, and a slack one should not hold it back.
-_BINDING_LEVEL, _SLACK_LEVEL = 0.1, 1
+_BINDING_LEVEL, _SLACK_LEVEL = 0.07, 1
 _SOURCE_IN_UNITS = 4  # a tie or a wind farm moves like so many average units, or its range
-# A tie with a weight moves at least this share of the way to where its price puts it. With a
-# unit's step, it took thousands of iterations to follow a difference in price between two ties.
-_SQUARE_SHARE, _MOST_EAGERNESS = 0.005, 1000
+# A variable with a square moves between these shares of the way to where its price puts it. With a
+# unit's step, a tie took thousands of iterations to follow a small difference in price.
+_LEAST_OF_SQUARE, _MOST_OF_SQUARE, _MOST_EAGERNESS = 0.008, 0.05, 1000
 _LEAST_SHARE = 1e-3  # of a unit's step: keeps that of a variable or a row without entries finite
 _TINY = 1e-9
 
@@ -87,15 +87,21 @@ class NetworkSteps(NamedTuple):
     def of(
         cls, coupling: DenseCoupling, supply: Floats, usual_mw: float, mw_per_price: float
     ) -> Self:
-        curves = coupling.curves
-        ranges_mw = (curves.end[curves.last] - curves.start[curves.first])[: coupling.sources]
+        curves, count = coupling.curves, coupling.sources
+        weights = coupling.squares.spread(len(curves))[0]
+        give = np.divide(1, weights, out=np.full(len(weights), np.inf), where=weights > 0)
+        ranges_mw = (curves.end[curves.last] - curves.start[curves.first])[:count]
         sources = mw_per_price * np.clip(ranges_mw, _TINY, _SOURCE_IN_UNITS * usual_mw)
-        weights = coupling.squares.spread(len(curves))[0, : coupling.sources]
-        eager = np.divide(_SQUARE_SHARE, weights, out=0 * weights, where=weights * ranges_mw > 0)
-        sources = np.clip(eager, sources, _MOST_EAGERNESS * sources)
-        gram, rows = coupling.products(np.append(mw_per_price * supply, sources))
-        levels = np.where(coupling.slack_rows(), _SLACK_LEVEL, _BINDING_LEVEL)
-        levels *= rows + _LEAST_SHARE**2 * usual_mw * mw_per_price
+        eager = np.minimum(_LEAST_OF_SQUARE * give[:count], _MOST_EAGERNESS * sources)
+        sources = np.maximum(sources, eager * (weights[:count] > 0))
+        sources = np.minimum(sources, _MOST_OF_SQUARE * give[:count])
+
+        blocks, own = coupling.products(np.append(mw_per_price * supply, sources))
+        levels = own + _LEAST_SHARE**2 * usual_mw * mw_per_price
+        for rows, block in blocks:
+            levels[rows] += block.diagonal()
+        levels *= np.where(coupling.slack_rows(), _SLACK_LEVEL, _BINDING_LEVEL)
+        levels = np.minimum(levels, _MOST_OF_SQUARE * give[count:][: len(levels)])
         overloads, added = coupling.overload_weights(levels)
-        metric = coupling.inverse_metric(gram, rows, levels + added)
+        metric = InverseMetric(own + levels + added, blocks)
         return cls(np.concatenate([sources, levels, overloads]), metric)
