@@ -13,6 +13,8 @@ type Curve struct {
 	Net                         []float64
 	// MarketFlows counts the last rows, which are no part of the net export.
 	MarketFlows int
+	// Ridges is nil, or has some directions d over the area's ties for each period. Each adds d·dᵀ to W. Only a grid with loops takes them.
+	Ridges []table.Table
 }
 
 // slopes returns the two weights that bear on a row, and netMW sums a period over the rows that are exports.
@@ -30,10 +32,26 @@ func (c *Curve) netMW(exportsMW table.Table, t int) float64 {
 // MultipliersAt returns the multipliers that call for the given exports.
 func (c *Curve) MultipliersAt(exportsMW table.Table) table.Table {
 	movedMW := table.Row(len(c.Net), func(t int) float64 { return c.netMW(exportsMW, t) - c.netMW(c.ExportsMW, t) })
-	return exportsMW.Map(func(i, t int) float64 {
+	multipliers := exportsMW.Map(func(i, t int) float64 {
 		net, split := c.slopes(i, t)
 		return c.Multipliers[i][t] - (split*(exportsMW[i][t]-c.ExportsMW[i][t]) + net*movedMW[t])
 	})
+	for t, ridges := range c.Ridges {
+		for _, ridge := range ridges {
+			climbed := along(ridge, exportsMW, t) - along(ridge, c.ExportsMW, t)
+			for i, share := range ridge {
+				multipliers[i][t] -= share * climbed
+			}
+		}
+	}
+	return multipliers
+}
+
+func along(ridge []float64, exportsMW table.Table, t int) (sum float64) {
+	for i, share := range ridge {
+		sum += share * exportsMW[i][t]
+	}
+	return sum
 }
 
 // Clear finds the flows at which the areas' curves meet. They minimise the sum over areas of
@@ -71,6 +89,11 @@ func (c *Coupling) fill(p *period, curves []Curve, t int) {
 			net, split := curve.slopes(i, t)
 			p.linear[end.Tie] -= end.Sign * (curve.Multipliers[i][t] + split*curve.ExportsMW[i][t] + net*netMW)
 			p.split[end.Tie] += split
+		}
+		if curve.Ridges != nil {
+			for _, shares := range curve.Ridges[t] {
+				p.addRidge(c.Ends[area][:len(shares)], shares, along(shares, curve.ExportsMW, t))
+			}
 		}
 	}
 }

@@ -39,7 +39,7 @@ func (c *Coupling) Constraints() (constraints []Constraint) {
 			within(t, c.Weights(l, t), math.Inf(-1), limit.MostMW[t])
 		}
 		if c.Meshed() {
-			for _, weights := range c.law(t).rows(len(c.Ties)) {
+			for _, weights := range c.law(t).rows() {
 				within(t, weights, 0, 0)
 			}
 		}

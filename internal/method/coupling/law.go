@@ -20,6 +20,8 @@ type loopLaw struct {
 	// blocks has the rows' entries. first has, for each loop, the earliest that shares a block with it.
 	blocks []lawBlock
 	first  []int
+	// places has each tie's block and its number in that, unless it is controllable.
+	places []*[2]int
 	// reactance is between the loops: a circulation y round them changes their angles by −reactance·y.
 	reactance func() *mat.LU
 }
@@ -73,6 +75,7 @@ func (c *Coupling) newLaw(t int) *loopLaw {
 		}
 		law.first = append(law.first, l)
 	}
+	law.places = make([]*[2]int, len(c.Ties))
 	places := map[[2]int]int{}
 	for k, tie := range c.Ties {
 		if tie.IsControllable() {
@@ -87,6 +90,7 @@ func (c *Coupling) newLaw(t int) *loopLaw {
 			}
 		}
 		b := &law.blocks[places[pair]]
+		law.places[k] = &[2]int{places[pair], len(b.ties)}
 		b.ties, b.weights = append(b.ties, k), append(b.weights, table.Each(b.loops, func(l int) float64 { return byTie[k][l] }))
 	}
 	law.reactance = sync.OnceValue(func() *mat.LU {
@@ -164,6 +168,14 @@ func (c *Coupling) ranks(t int) []int {
 	return ranks
 }
 
+// column returns the loops in which a tie has a weight, in order, and those weights.
+func (law *loopLaw) column(k int) (loops []int, weights []float64) {
+	if place := law.places[k]; place != nil {
+		return law.blocks[place[0]].loops, law.blocks[place[0]].weights[place[1]]
+	}
+	return nil, nil
+}
+
 // addAngles adds the sum of the angles round each loop, which is zero at flows that obey the law.
 func (law *loopLaw) addAngles(angles, flowsMW []float64) {
 	sums := make([]float64, len(law.loops))
@@ -179,14 +191,13 @@ func (law *loopLaw) addAngles(angles, flowsMW []float64) {
 	}
 }
 
-// rows spells the law out, for so many ties.
-func (law *loopLaw) rows(ties int) table.Table {
-	rows := table.Zeros(len(law.loops), ties)
-	for _, b := range law.blocks {
-		for n, k := range b.ties {
-			for i, l := range b.loops {
-				rows[l][k] = b.weights[n][i]
-			}
+// rows spells the law out.
+func (law *loopLaw) rows() table.Table {
+	rows := table.Zeros(len(law.loops), len(law.places))
+	for k := range law.places {
+		loops, weights := law.column(k)
+		for i, l := range loops {
+			rows[l][k] = weights[i]
 		}
 	}
 	return rows
@@ -194,11 +205,7 @@ func (law *loopLaw) rows(ties int) table.Table {
 
 // between returns the reactances between the loops.
 func (law *loopLaw) between() *mat.Dense {
-	ties := 0
-	for _, b := range law.blocks {
-		ties = max(ties, slices.Max(b.ties)+1)
-	}
-	rows := law.rows(ties)
+	rows := law.rows()
 	return dense(table.Of(len(rows), len(rows), func(i, j int) (sum float64) {
 		for _, leg := range law.loops[j] {
 			sum -= leg.Sign * rows[i][leg.Tie]

@@ -17,6 +17,7 @@ import (
 // journal/hundreds-of-ties.md has the measurements.
 type lawFactor struct {
 	*loopLaw
+	ridges []ridge
 	// lower is nil until it has been factored.
 	lower *envelope
 	// absorbsHolds says that every held tie is taken out of the factor. Otherwise only those that cannot move are, and each
@@ -28,6 +29,33 @@ type lawFactor struct {
 	pulls []float64
 }
 
+// A ridge adds half the square of a weighted sum of an area's exports to a period's cost. In the factor it is like a loop
+// whose angles may sum to their price, and comes after the loops.
+type ridge struct {
+	ends   []End
+	shares []float64
+}
+
+func (r ridge) at(flowsMW []float64) (sum float64) {
+	for i, end := range r.ends {
+		sum += end.Sign * r.shares[i] * flowsMW[end.Tie]
+	}
+	return sum
+}
+
+func (r ridge) addTo(values []float64, factor float64) {
+	for i, end := range r.ends {
+		values[end.Tie] += end.Sign * r.shares[i] * factor
+	}
+}
+
+// addRidge takes the sum at which it costs nothing.
+func (p *period) addRidge(ends []End, shares []float64, level float64) {
+	r := ridge{ends, shares}
+	r.addTo(p.linear, -level)
+	p.law.ridges = append(p.law.ridges, r)
+}
+
 // A law with fewer loops is factored anew as quickly as a row is added to it.
 const fewLoops = 24
 
@@ -36,7 +64,7 @@ var spareEnvelopes = sync.Pool{New: func() any { return &envelope{} }}
 
 // addLaw gives a period the loop law. Market flows have no limits, so whichever ties are held, a step can meet it.
 func (c *Coupling) addLaw(p *period, t int) {
-	if c.Meshed() && len(c.law(t).loops) > 0 {
+	if c.Meshed() {
 		p.law = &lawFactor{loopLaw: c.law(t), absorbsHolds: len(c.law(t).loops) < fewLoops, pulls: make([]float64, len(c.Ties))}
 	}
 }
@@ -54,9 +82,19 @@ func (f *lawFactor) factor(p *period) {
 	if f.reduced = map[int][]float64{}; f.lower == nil {
 		f.lower = spareEnvelopes.Get().(*envelope)
 	}
-	loops := len(f.loops)
-	f.lower.reset(slices.Concat(f.first, make([]int, len(p.net))))
+	loops, first := len(f.loops)+len(f.ridges), slices.Clone(f.first)
+	for _, r := range f.ridges {
+		column := len(f.loops)
+		for _, end := range r.ends {
+			if touched, _ := f.column(end.Tie); len(touched) > 0 {
+				column = min(column, touched[0])
+			}
+		}
+		first = append(first, column)
+	}
+	f.lower.reset(append(first, make([]int, len(p.net))...))
 	sums, exports := make([]float64, loops), f.lower.rows[loops:]
+	f.addRidgeProducts(p, exports)
 	for _, b := range f.blocks {
 		b.addProducts(f.lower, p.compliances, sums)
 		if ends := p.network.ends[b.ties[0]]; ends[0] != ends[1] {
@@ -77,6 +115,31 @@ func (f *lawFactor) factor(p *period) {
 		row[loops+n] = 1
 	}
 	f.lower.factor()
+}
+
+// addRidgeProducts fills in the ridges' rows, and their columns of the rows for the net exports.
+func (f *lawFactor) addRidgeProducts(p *period, exports table.Table) {
+	movesMW := make([]float64, len(p.z))
+	for n, r := range f.ridges {
+		own := len(f.loops) + n
+		row, first := f.lower.rows[own], f.lower.first[own]
+		r.addTo(movesMW, 1)
+		for _, end := range r.ends {
+			k := end.Tie
+			movesMW[k] *= p.compliances[k]
+			exports[p.network.ends[k][0]][own] += movesMW[k]
+			exports[p.network.ends[k][1]][own] -= movesMW[k]
+			loops, weights := f.column(k)
+			for i, l := range loops {
+				row[l-first] += movesMW[k] * weights[i]
+			}
+		}
+		for other, earlier := range f.ridges[:n+1] {
+			row[len(f.loops)+other-first] = earlier.at(movesMW)
+		}
+		row[own-first]++
+		clear(movesMW)
+	}
 }
 
 // addProducts adds the block's part of A·C·Aᵀ, four ties at a time.
@@ -110,6 +173,9 @@ func (f *lawFactor) reduce(flowsMW []float64) []float64 {
 	}
 	angles := make([]float64, len(f.lower.rows))
 	f.addAngles(angles, flowsMW)
+	for n, r := range f.ridges {
+		angles[len(f.loops)+n] = r.at(flowsMW)
+	}
 	f.lower.forward(angles)
 	return angles
 }
@@ -128,10 +194,14 @@ func (f *lawFactor) reducedOf(constraint int, step []float64) []float64 {
 // price finishes what reduce began, and sets the pulls.
 func (f *lawFactor) price(reduced []float64) {
 	f.lower.backward(reduced)
+	clear(f.pulls)
+	for n, r := range f.ridges {
+		r.addTo(f.pulls, reduced[len(f.loops)+n])
+	}
 	for _, b := range f.blocks {
 		prices := table.Each(b.loops, func(l int) float64 { return reduced[l] })
 		for n, k := range b.ties {
-			f.pulls[k] = floats.Dot(b.weights[n], prices)
+			f.pulls[k] += floats.Dot(b.weights[n], prices)
 		}
 	}
 }

@@ -55,6 +55,9 @@ func scatteredCurves(random *rand.Rand, c *Coupling, marketFactor float64) (curv
 				row[t] *= marketFactor
 			}
 		}
+		for range c.Periods {
+			curve.Ridges = append(curve.Ridges, table.Of(random.IntN(4), curve.MarketFlows, func(int, int) float64 { return 0.3 * random.NormFloat64() }))
+		}
 		curves = append(curves, curve)
 	}
 	return curves
