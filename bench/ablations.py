@@ -64,7 +64,7 @@ ABLATIONS: dict[str, dict[str, Any]] = {
     "blind-stiffness": {"IntegerOnly.BlindStiffness": 1},
     "engine-rest": {"IntegerOnly.RestShare": 0},
     "engine-leniency": {"IntegerOnly.StrictCalls": NEVER},
-    "steering-secants": {"Kirchhoff.LeastSteering": 2, "Kirchhoff.MostSteering": 2},
+    "ridges": {"Kirchhoff.FlatShare": 1},
     "row-firmness": {"Kirchhoff.StuckGrowth": 1},
     "straining": {"Kirchhoff.StrainingFirmness": NEVER},
     "proving-split": {"Kirchhoff.ProvingSplit": 1},

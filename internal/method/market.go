@@ -47,8 +47,8 @@ type area struct {
 	Congested []bool
 
 	Penalty penalty
-	// Steering is, for each period, the weight on its market flows over that on its net export.
-	Steering []float64
+	// Steering is the weight on its market flows over that on its ties.
+	Steering float64
 	// Firmness, unless it is nil, multiplies the weight on each row: see marketflows.go.
 	Firmness table.Table
 	// Straining says that a row is still stuck although it has been made much firmer.
@@ -139,10 +139,10 @@ func (m *market) forgetStates() {
 }
 
 // clear finds the flows at which the areas' supply curves meet, and sets every area's terms.
-func (m *market) clear() { m.clearWithin(nil) }
+func (m *market) clear() { m.clearWithin(m.curve, nil) }
 
-func (m *market) clearWithin(accuracy *coupling.Accuracy) {
-	curves := table.Each(m.Areas, m.curve)
+func (m *market) clearWithin(curve func(*area) coupling.Curve, accuracy *coupling.Accuracy) {
+	curves := table.Each(m.Areas, curve)
 	m.FlowsMW, m.RampRents = m.coupling.ClearWithin(curves, m.FlowsMW, m.RampRents, accuracy)
 	m.setFlows(m.FlowsMW)
 	for i, a := range m.Areas {

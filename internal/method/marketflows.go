@@ -18,7 +18,7 @@ func (a *area) weights() table.Table {
 		if i < a.Ties {
 			return a.firmness(i, t) * a.Penalty.Split[t]
 		}
-		return a.firmness(i, t) * a.Steering[t] * a.Penalty.Net[t]
+		return a.firmness(i, t) * a.Steering * a.Penalty.Split[t]
 	})
 }
 
@@ -47,7 +47,12 @@ func (m *market) lawfulPrices() table.Table {
 	s := m.settings.Kirchhoff
 	for _, a := range m.Areas {
 		a.Curve = a.Latest
-		a.Penalty.Split = table.Each(a.Penalty.Split, func(weight float64) float64 { return s.ProvingSplit * weight })
+		share := s.ProvingSplit
+		if m.steers(a) { // The weights on its ties are far stiffer, and are a part of that on its net export.
+			a.Penalty.Net = floats.AddScaledTo(make([]float64, m.coupling.Periods), a.Penalty.Net, 1/float64(a.Ties), a.Penalty.Split)
+			share *= s.ProvingTies
+		}
+		a.Penalty.Split, a.Steering = table.Each(a.Penalty.Split, func(weight float64) float64 { return share * weight }), a.Steering/share
 	}
 	// Flatter curves would lose accuracy. Each clearing from the last one's split does as much as they would.
 	for range s.ProvingClearings {
@@ -113,8 +118,10 @@ func (m *market) firmWhereStuck(a *area, wasMW, movedMW table.Table) {
 // straining is a reason to go on pricing. A few MW that are worth little at the present prices may have a true
 // price a hundred times as high, and units that are fixed without it leave no way to close them.
 func (p *pricing) straining(b *branch) bool {
-	return p.Rounds < b.run.Settings.Kirchhoff.StrainingRounds && !b.run.Budget.hurried() &&
-		b.Market.some(func(a *area) bool { return called(a) && a.Straining })
+	m, s := b.Market, b.run.Settings.Kirchhoff
+	steering := m.with(m.chosen(func(a *area) bool { return called(a) && m.steers(a) }))
+	return p.Rounds < s.StrainingRounds && !b.run.Budget.hurried() &&
+		(steering.some(func(a *area) bool { return a.Straining }) || b.run.Budget.ManyTies && steering.primalResidual() > s.MismatchTolerance*m.pricingScale())
 }
 
 // meshed reports whether the area has rows of market flows, after those of its ties.

@@ -3,7 +3,6 @@ package method
 import (
 	"cmp"
 	"math"
-	"slices"
 
 	"tieline/internal/method/table"
 )
@@ -37,8 +36,8 @@ func (m *market) setPenalty(a *area, weights func(t int) (net, split float64)) {
 		}
 		p.Split[t] = table.Clamp(split, s.LeastSplitShare*p.Net[t], most)
 	}
-	if a.Penalty = p; a.meshed() && a.Steering == nil {
-		a.Steering = slices.Repeat([]float64{m.settings.Kirchhoff.OpeningSteering}, m.coupling.Periods)
+	if a.Penalty = p; a.Steering == 0 {
+		a.Steering = m.settings.Kirchhoff.Steering
 	}
 }
 
@@ -115,21 +114,18 @@ func (m *market) followSecants(a *area, earlier point, answers uint32) {
 		ratio = table.Clamp(ratio, 1/s.StuckGrowth, s.StuckGrowth)
 		return weight * math.Pow(ratio, s.Trust/(1+float64(answers)/s.FadingAnswers))
 	}
-	steering, netWas := m.settings.Kirchhoff, a.Penalty.Net
-	a.Steering = slices.Clone(a.Steering)
 	m.setPenalty(a, func(t int) (net, split float64) {
 		move := a.movementSince(earlier, t)
-		net = moved(netWas[t], move.meanPrice, move.netMW)
-		if m.steers(a) {
-			a.Steering[t] = table.Clamp(moved(a.Steering[t]*netWas[t], move.marketPrice, move.marketMW)/net, steering.LeastSteering, steering.MostSteering)
+		if split = a.Penalty.Split[t]; !m.steers(a) { // Otherwise the secant is flat, and the loop law is what holds its ties: see ridges.go.
+			split = moved(split, move.splitPrice, move.splitMW)
 		}
-		return net, moved(a.Penalty.Split[t], move.splitPrice, move.splitMW)
+		return moved(a.Penalty.Net[t], move.meanPrice, move.netMW), split
 	})
 }
 
 // A movement holds the squared changes between two answers in one period.
 type movement struct {
-	netMW, meanPrice, splitMW, splitPrice, marketMW, marketPrice float64
+	netMW, meanPrice, splitMW, splitPrice float64
 }
 
 // movementSince counts each row as if it had the area's ordinary weight, whatever its own firmness.
@@ -142,14 +138,10 @@ func (a *area) movementSince(before point, t int) movement {
 	}
 	meanPrice /= ties
 	m := movement{netMW: net * net, meanPrice: meanPrice * meanPrice}
-	for i := range after.ExportsMW {
-		export, price := after.ExportsMW[i][t]-before.ExportsMW[i][t], after.Multipliers[i][t]-before.Multipliers[i][t]
-		if firmness := a.firmness(i, t); i < a.Ties {
-			export, price = export-net/(ties*firmness), price-meanPrice
-			m.splitMW, m.splitPrice = m.splitMW+export*export*firmness, m.splitPrice+price*price/firmness
-		} else {
-			m.marketMW, m.marketPrice = m.marketMW+export*export*firmness, m.marketPrice+price*price/firmness
-		}
+	for i := range a.Ties {
+		firmness := a.firmness(i, t)
+		export, price := after.ExportsMW[i][t]-before.ExportsMW[i][t]-net/(ties*firmness), after.Multipliers[i][t]-before.Multipliers[i][t]-meanPrice
+		m.splitMW, m.splitPrice = m.splitMW+export*export*firmness, m.splitPrice+price*price/firmness
 	}
 	return m
 }

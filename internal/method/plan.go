@@ -190,7 +190,7 @@ func (m *market) meshedPlanTerms(a *area, weight func(slope float64, t int) floa
 		return m.around(a, exportsMW).Areas[a.Index].Terms.Multipliers
 	}
 	s, above, below, own := m.settings.Kirchhoff, pricesAt(1), pricesAt(-1), m.copy().Areas[a.Index]
-	own.Penalty, own.Firmness, own.Steering = penalty{}, nil, slices.Repeat([]float64{s.PlanSteering}, m.coupling.Periods)
+	own.Penalty, own.Firmness, own.Steering = penalty{}, nil, s.PlanSteering
 	for t := range m.coupling.Periods {
 		now := a.Terms.Multipliers.Net(t)
 		slope := weight(min(above.Net(t)-now, now-below.Net(t))/(stepMW*float64(a.Ties)), t)

@@ -60,7 +60,7 @@ func (p *pricing) step(b *branch) event {
 	}
 
 	chooseStandIns(b)
-	m.clearWithin(p.accuracy(b))
+	m.clearWithin(m.pricingCurve, p.accuracy(b))
 	priced := p.Rounds > 0 && test == nil && m.every(func(a *area) bool { return a.StandIn || p.Heard[a.Index] })
 	if priced {
 		p.noteProgress(m)
@@ -82,7 +82,7 @@ func (p *pricing) step(b *branch) event {
 	default:
 		if p.Rounds++; (p.Rounds%s.PatientRounds == 0 || priced && m.every(called) && p.Rounds > s.PatientRounds && p.looksConverged(b)) && !p.flowsMeet(b) {
 			m.stiffen(s.Stiffening) // The answers move too little for a secant to be read from them.
-			m.clearWithin(p.accuracy(b))
+			m.clearWithin(m.pricingCurve, p.accuracy(b))
 		}
 		p.Heard = map[int]bool{}
 		b.ask(b.pricingTask)
@@ -119,7 +119,9 @@ func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 		a.Curve, a.Known, a.Plan = asked.toward(a.Latest, p.relaxation(m.settings)), true, nil
 		m.followSecants(a, earlier, b.run.Solves[a.Index])
 		m.stiffenWhereStuck(a, earlier, asked, m.settings.Price.Softening)
-		a.noteQuote()
+		if a.noteQuote(); m.steers(a) {
+			p.holdTies(m, a)
+		}
 	}
 }
 

@@ -258,22 +258,30 @@ type Settings struct {
 
 	// Kirchhoff is for networks whose ties have a reactance. See journal/loop-law.md.
 	Kirchhoff struct {
-		OpeningSteering   float64 `is:"2"` // weights on net export, at which that on market flows opens
-		LeastSteering     float64 `is:"0.03"`
-		MostSteering      float64 `is:"100"`
-		StuckMW           float64 `is:"1"`   // off its target, beyond which a row can be stuck
-		StuckGrowth       float64 `is:"1.5"` // of its firmness then
+		TieSlope          float64 `is:"2.7"` // typical prices by which the weight on a tie moves the price over the mean tie's capacity
+		OrdinaryPrices    float64 `is:"3"`   // typical prices, above which it follows a period's own
+		TieNets           float64 `is:"3"`   // or so many of the area's usual weights on net export, if that is more
+		OpeningRounds     int     `is:"8"`   // in which it grows to that, since the first targets are far from what any area can do
+		OpeningGrowth     float64 `is:"1.3"`
+		Steering          float64 `is:"0.7"`   // of that weight, on each market flow
+		FlatShare         float64 `is:"0.003"` // of the weight on a tie that pricing's clearings take, except along ridges: see ridges.go
+		RidgePrice        float64 `is:"0.01"`  // typical prices by which quotes must differ for a ridge of half the weight
+		RidgeFading       float64 `is:"0.8"`   // of a quote's evidence with each round
+		MismatchTolerance float64 `is:"0.006"` // of the primal residual where ties are many, since it may be that of a line without a price
+		StuckMW           float64 `is:"1"`     // off its target, beyond which a row can be stuck
+		StuckGrowth       float64 `is:"1.5"`   // of its firmness then
 		MostFirmness      float64 `is:"1e4"`
 		StrainingFirmness float64 `is:"8"`    // beyond which a stuck row holds up the stopping test
 		StrainingRounds   int     `is:"160"`  // but for no longer
 		ProvingSplit      float64 `is:"1e-3"` // of the weights on the split, in the clearings that give a bound's prices
+		ProvingTies       float64 `is:"0.01"` // of that again, in an area that steers
 		ProvingClearings  int     `is:"3"`
 		FixStiffness      float64 `is:"5"`   // or an area that rounds counts on flows that the law does not allow
 		TemperedPrices    float64 `is:"30"`  // since a full line can have a very high true price
 		SettleRounds      int     `is:"30"`  // to come within StuckMW of all targets
 		PremiumShare      float64 `is:"0.1"` // of the premium on an export, on a market flow
 		PlanSplit         float64 `is:"5"`   // weights on net export, on each tie in a slow area's terms
-		PlanSteering      float64 `is:"0.5"` // and on each market flow
+		PlanSteering      float64 `is:"0.1"` // of that, on each market flow
 	}
 }
 

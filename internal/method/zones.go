@@ -62,9 +62,7 @@ func (m *market) provingPrices(spread float64, byTangent func(*area) bool) table
 const mostQuotes, quoteNoise = 9, 5e-4
 
 func (a *area) noteQuote() {
-	if !a.meshed() {
-		a.Quotes = append([]table.Table{a.Latest.Multipliers}, a.Quotes[:min(len(a.Quotes), mostQuotes-1)]...)
-	}
+	a.Quotes = append([]table.Table{a.Latest.Multipliers[:a.Ties]}, a.Quotes[:min(len(a.Quotes), mostQuotes-1)]...)
 }
 
 func (m *market) forgetQuotes() {

@@ -1,0 +1,73 @@
+package method
+
+import (
+	"math"
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
+
+	"tieline/internal/method/coupling"
+	"tieline/internal/method/table"
+)
+
+// The loop law decides how an area's export divides among its ties, and the area does not care until one of its lines is full.
+// Under soft weights on its ties it passes round such a line as if each tie had a phase shifter, and that line's price
+// takes a hundred rounds to rise. Under stiff ones no flow moves without a price, and the prices are never right.
+//
+// So the area is sent stiff weights, and the clearing takes them for true only along a few ridges. A full line makes
+// the area's prices on its ties differ in one fixed proportion, so its recent quotes span those. In every other direction
+// the curve is nearly flat, as the area's cost is. journal/hundreds-of-ties.md has the measurements.
+
+// pricingCurve is an area's supply curve while its quotes are those of its relaxation.
+func (m *market) pricingCurve(a *area) coupling.Curve {
+	c, s := m.curve(a), m.settings.Kirchhoff
+	if !m.steers(a) || !called(a) || len(a.Quotes) == 0 {
+		return c
+	}
+	c.Net, c.Ridges = slices.Clone(c.Net), make([]table.Table, len(c.Net))
+	for t := range c.Net {
+		weights := c.Own[:a.Ties].Column(t)
+		compliance := floats.Sum(table.Each(weights, func(weight float64) float64 { return 1 / weight }))
+		c.Net[t] += (1 - s.FlatShare) / compliance
+		c.Ridges[t] = m.ridges(a, t, weights, compliance)
+		for i := range a.Ties {
+			c.Own[i][t] *= s.FlatShare
+		}
+	}
+	return c
+}
+
+// ridges makes the quotes orthogonal to one price on all ties and to each other, in the metric of the weights. A
+// direction in which they differ by little, or last did long ago, has only a share of those weights.
+func (m *market) ridges(a *area, t int, weights []float64, compliance float64) (ridges table.Table) {
+	const leastShare = 0.1
+	s, roots := m.settings.Kirchhoff, table.Each(weights, math.Sqrt)
+	basis := table.Table{table.Each(roots, func(root float64) float64 { return 1 / (root * math.Sqrt(compliance)) })}
+	noise := math.Pow(s.RidgePrice*m.TypicalPrice, 2) * compliance / float64(a.Ties)
+	for _, quote := range a.Quotes {
+		rest := floats.DivTo(make([]float64, a.Ties), quote.Column(t), roots)
+		for _, known := range basis {
+			floats.AddScaled(rest, -floats.Dot(rest, known), known)
+		}
+		square := floats.Dot(rest, rest)
+		if share := square / (square + noise); share > leastShare && len(basis) < a.Ties {
+			floats.Scale(1/math.Sqrt(square), rest)
+			basis, ridges = append(basis, rest), append(ridges, floats.MulTo(make([]float64, a.Ties), rest, roots))
+			floats.Scale(math.Sqrt(share*(1-s.FlatShare)), ridges[len(ridges)-1])
+		}
+		noise /= s.RidgeFading
+	}
+	return ridges
+}
+
+// holdTies raises the weights on the ties of an area that steers to where they belong in this round. Secants along its market flows would
+// mislead, since its dispatch can hardly move most combinations of those.
+func (p *pricing) holdTies(m *market, a *area) {
+	s := m.settings.Kirchhoff
+	share := math.Pow(s.OpeningGrowth, float64(min(p.Rounds-s.OpeningRounds, 0))) * math.Pow(m.settings.Price.Softening, float64(p.FailedTests))
+	bySecants := s.TieNets * median(a.Penalty.Net)
+	m.setPenalty(a, func(t int) (net, split float64) {
+		price := max(m.TypicalPrice, m.usualPrice(a, a.Latest.Multipliers[:a.Ties], t)/s.OrdinaryPrices)
+		return a.Penalty.Net[t], max(a.Penalty.Split[t], share*max(bySecants, s.TieSlope*price*float64(a.Ties)/max(a.CapacityMW, 1)))
+	})
+}
