@@ -1,6 +1,7 @@
 package method
 
 import (
+	"slices"
 	"testing"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -32,6 +33,23 @@ func TestASlowAreaFollowsInItsBandAndItsSolverIsSeldomCalled(t *testing.T) {
 		}
 		if calls[true] >= calls[false] {
 			t.Errorf("%s: %d slow calls with a band, and %d without", name, calls[true], calls[false])
+		}
+	}
+}
+
+func TestOnlySlowNeighboursWithoutBandsAreHeldToTheirTargetsByAPremium(t *testing.T) {
+	for _, bands := range []bool{false, true} {
+		d, held := bandDay, false
+		d.bands, d.areas = bands, 6
+		grid, fleets := d.study(0)
+		m := d.trial(t, Problem{Grid: grid}, fleets)
+		m.traders["1"].takes = each(slowCall)
+		m.answers = func(call Call) bool {
+			held = held || slices.ContainsFunc(call.Task.GetPlan().GetPremiums(), func(premium float64) bool { return premium > 0 })
+			return true
+		}
+		if m.version(); held == bands {
+			t.Errorf("with bands %v, there was a premium: %v", bands, held)
 		}
 	}
 }

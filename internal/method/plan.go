@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/table"
 )
@@ -73,16 +75,22 @@ func (p *planning) step(b *branch) event {
 }
 
 func (m *market) planTask(a *area) *pb.Task {
-	// Two slow neighbours plan at the same moment, so neither can follow the other.
-	premiums := a.Terms.ExportsMW.Map(func(i, _ int) float64 {
-		if other, _ := m.neighbour(a, i); other != a && other.StandIn && a.Known && other.Known && !a.ByRounds && !other.ByRounds {
-			return m.settings.SlowAreas.Premium * m.TypicalPrice
-		}
-		return 0
-	})
-	terms := a.terms()
+	terms, premiums := a.terms(), table.Zeros(len(a.Ends), m.coupling.Periods)
 	if !a.ByRounds {
 		terms = m.planTerms(a)
+	}
+	// Two slow neighbours plan at the same moment, and each would count on the other's whole response. Their bands take up what a stiffer
+	// tie leaves. Without bands only a premium makes their plans meet, although it may drive one to a price that then swings the flow.
+	for i, row := range premiums {
+		other, _ := m.neighbour(a, i)
+		if other == a || !other.StandIn || !a.Known || !other.Known || a.ByRounds || other.ByRounds {
+			continue
+		}
+		if a.Band.Offered && other.Band.Offered && !a.meshed() {
+			floats.Scale(m.settings.SlowAreas.NeighbourStiffness, terms.TieWeights[i*len(row):][:len(row)])
+		} else {
+			floats.AddConst(m.settings.SlowAreas.Premium*m.TypicalPrice, row)
+		}
 	}
 	if a.IntegerOnly {
 		m.foldNetWeights(a, terms)

@@ -119,12 +119,31 @@ func (m *market) followLack(first bool) {
 	}
 }
 
-// worthAnotherPlan reports whether the slow areas' plans leave a wide gap, which only they can narrow, and still do.
+// slowGapIsWide reports whether the slow areas' plans and tangents leave a gap that is worth another call to them.
+func (r *Run) slowGapIsWide(e *equilibrium) bool {
+	return e.Market.some(hasTangent) && !r.Budget.late() && !r.Budget.userTimeEndsIn(0) &&
+		e.SlowGap > max(r.Settings.Improve.GoodEnoughMoney, (r.Settings.Improve.WideGap+r.Settings.Improve.NarrowGap)*e.ValueTraded)
+}
+
+// onlyTangentsAreLoose reports whether that call had better prove a bound at the market's prices. The plans would hardly change, and two
+// tangents that meet on a tie lose the difference of their prices on all its spare capacity.
+func (r *Run) onlyTangentsAreLoose(e *equilibrium) bool {
+	m := e.Market
+	return r.slowGapIsWide(e) && len(m.chosen(hasTangent)) > 1 && (m.distance() <= r.toleratedLoss(m) || r.SlowCalls.LastGap > 0)
+}
+
+func (m *market) forgetTangents() {
+	for _, a := range m.chosen(hasTangent) {
+		a.Plan = new(*a.Plan)
+		a.Plan.Bounded = false
+	}
+}
+
+// worthAnotherPlan holds for as long as the plans still narrow such a gap.
 func (r *Run) worthAnotherPlan(e *equilibrium) bool {
 	narrowing := r.SlowCalls.LastGap == 0 || e.SlowGap < r.Settings.Settle.StalledShare*r.SlowCalls.LastGap
 	r.SlowCalls.LastGap = e.SlowGap
-	return e.Market.some(hasTangent) && narrowing && !r.Budget.late() && !r.Budget.userTimeEndsIn(0) &&
-		e.SlowGap > max(r.Settings.Improve.GoodEnoughMoney, (r.Settings.Improve.WideGap+r.Settings.Improve.NarrowGap)*e.ValueTraded)
+	return narrowing && r.slowGapIsWide(e)
 }
 
 // planIsAstray tests the primal residual of a slow area whose network is congested. Its prices may be right although its plan divides its

@@ -38,6 +38,11 @@ func (p *pricing) step(b *branch) event {
 		if e.LooseBound = loose; m.every(called) && (b.run.Budget.ManyTies || loose) {
 			e.SlowGap = m.optimalityResidual()
 		}
+		if test.Earlier == nil && b.run.onlyTangentsAreLoose(e) {
+			m.forgetTangents()
+			p.Test = askForBounds(b, p.FailedTests, test)
+			return pending
+		}
 		return b.concludePricing(e)
 	case test != nil && test.Earlier == nil && m.some(hasTangent):
 		p.Test = askForBounds(b, p.FailedTests, test)

@@ -152,7 +152,12 @@ func (r *Run) exhausted() bool {
 
 // affordsConsulting reports whether the patience that is left covers a call to the slow solvers, and as much work again to follow them.
 func (r *Run) affordsConsulting() bool {
-	return r.Best == nil || !r.Equilibrium.Market.some(r.slowToDecide) || r.Search.VainRounds+2*r.Settings.Improve.SlowRounds <= r.patience()
+	return r.Best == nil || r.slowRounds() == 0 || r.Search.VainRounds+2*r.slowRounds() <= r.patience()
+}
+
+// slowRounds is what a call to the slow solvers counts for. The more of them decide afresh at once, the less often all are lucky.
+func (r *Run) slowRounds() float64 {
+	return r.Settings.Improve.SlowRounds * math.Sqrt(float64(len(r.Equilibrium.Market.chosen(r.slowToDecide))))
 }
 
 // searchedFully reports whether later runs may be content with the gap that this one has reached. They may not if its
@@ -194,7 +199,7 @@ func (r *Run) noteWork(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	switch s := r.Settings.Improve; {
 	case !b.Attempt.Improving || len(b.Calls) > 0:
 	case r.slowToDecide(r.Equilibrium.Market.Areas[a.Index]) && callsSolverInFull(answer):
-		r.Search.VainRounds += s.SlowRounds
+		r.Search.VainRounds += r.slowRounds()
 	case task.GetConfirm().GetAfresh():
 		r.Search.VainRounds += s.AfreshRounds
 	default:

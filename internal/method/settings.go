@@ -214,28 +214,29 @@ type Settings struct {
 
 	// SlowAreas says which those are, and how the run goes on round them. See journal/plan-first.md.
 	SlowAreas struct {
-		Factor         float64       `is:"5"`    // by which their calls lengthen a round
-		BriefCall      time.Duration `is:"3s"`   // is never slow
-		OverdueCall    time.Duration `is:"6s"`   // a first call is waited for at least so long
-		LagFactor      float64       `is:"1.6"`  // by which a quote lengthens the first round before the others go on
-		LongCall       time.Duration `is:"20s"`  // one is evidence enough
-		LongFactor     float64       `is:"3"`    // in place of Factor for such a call
-		ManyTies       int           `is:"9"`    // of any area, with which it takes two in a row
-		RestShare      float64       `is:"0.2"`  // of the stand-ins' estimated gap, within which the others are at rest
-		MostStaleness  int           `is:"20"`   // rounds between two calls
-		MostDistance   float64       `is:"2e-3"` // the stopping test on that gap
-		AstrayCalls    int           `is:"3"`    // after which a plan is followed however it divides its exports
-		BandMisses     int           `is:"3"`    // of its targets, after which a slow area chooses other units
-		PeakShare      float64       `is:"0.25"` // of the largest trade that the areas have offered, which pricing's tests count at least
-		StrainShare    float64       `is:"0.01"` // that an area must lose by closing a mismatch, to be relieved
-		MildStrain     float64       `is:"0.1"`  // typical prices from its converged one at which it must have done so, until the run is late
-		StiffCalls     int           `is:"4"`    // after which every failed stopping test softens the weights
-		FirstSoftening float64       `is:"0.5"`  // of the first terms, since the area may have far to go
-		SteepestShare  float64       `is:"0.02"` // of tie capacity, within which no stand-in's price doubles
-		SplitShare     float64       `is:"0.1"`  // of its weight on net export that each tie has
-		Premium        float64       `is:"30"`   // by which its ties are dearer to move, and its premium grows with each call
-		HeldRounds     int           `is:"6"`    // for which the others try to follow its plan
-		PumpCalls      int           `is:"4"`    // in confirming, from which one that gains little ends the attempt
+		Factor             float64       `is:"5"`    // by which their calls lengthen a round
+		BriefCall          time.Duration `is:"3s"`   // is never slow
+		OverdueCall        time.Duration `is:"6s"`   // a first call is waited for at least so long
+		LagFactor          float64       `is:"1.6"`  // by which a quote lengthens the first round before the others go on
+		LongCall           time.Duration `is:"20s"`  // one is evidence enough
+		LongFactor         float64       `is:"3"`    // in place of Factor for such a call
+		ManyTies           int           `is:"9"`    // of any area, with which it takes two in a row
+		RestShare          float64       `is:"0.2"`  // of the stand-ins' estimated gap, within which the others are at rest
+		MostStaleness      int           `is:"20"`   // rounds between two calls
+		MostDistance       float64       `is:"2e-3"` // the stopping test on that gap
+		AstrayCalls        int           `is:"3"`    // after which a plan is followed however it divides its exports
+		NeighbourStiffness float64       `is:"3"`    // of the weight on a tie between two that have bands
+		BandMisses         int           `is:"3"`    // of its targets, after which a slow area chooses other units
+		PeakShare          float64       `is:"0.25"` // of the largest trade that the areas have offered, which pricing's tests count at least
+		StrainShare        float64       `is:"0.01"` // that an area must lose by closing a mismatch, to be relieved
+		MildStrain         float64       `is:"0.1"`  // typical prices from its converged one at which it must have done so, until the run is late
+		StiffCalls         int           `is:"4"`    // after which every failed stopping test softens the weights
+		FirstSoftening     float64       `is:"0.5"`  // of the first terms, since the area may have far to go
+		SteepestShare      float64       `is:"0.02"` // of tie capacity, within which no stand-in's price doubles
+		SplitShare         float64       `is:"0.1"`  // of its weight on net export that each tie has
+		Premium            float64       `is:"30"`   // by which its ties are dearer to move, and its premium grows with each call
+		HeldRounds         int           `is:"6"`    // for which the others try to follow its plan
+		PumpCalls          int           `is:"4"`    // in confirming, from which one that gains little ends the attempt
 	}
 
 	// IntegerOnly is for engines that return only whole plans. See journal/integer-only.md and journal/one-stand-in.md.
