@@ -130,3 +130,13 @@ func TestTheStepsOutlastAnyCheckpoint(t *testing.T) {
 		})
 	}
 }
+
+func TestTheStepsLeaveAHeldAreaAlone(t *testing.T) {
+	base := newTrial(t, 1).version()
+	m := withSteps(t, 1, pb.Answer_STEPS_ALWAYS, true)
+	m.followHolding(base, "west")
+	agreement := m.wantPublished(cappedShedding, firstStep, freeLevels, cappedShedding)
+	if calls := len(m.traders["west"].tasks); calls > 0 || !slices.Equal(agreement.Flows[1].Mw, base.Flows[1].Mw) {
+		t.Errorf("it had %d calls, and its flows %v became %v", calls, base.Flows[1].Mw, agreement.Flows[1].Mw)
+	}
+}
