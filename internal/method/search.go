@@ -120,7 +120,7 @@ func (r *Run) Withholds() bool { return r.hasAgreement() && !r.Best.Appraised &&
 // timeIsUp reports whether the run must make do with the agreement that it has. Only its deadline and its user have a say in that.
 func (r *Run) timeIsUp() bool {
 	late := r.Settings.Improve.MostTime < 0 && r.Budget.late()
-	return r.converged() && (r.Budget.mustPublish() || r.Budget.userTimeEndsIn(0) || r.stepsAreCertain() || late && !r.doubtful())
+	return r.yieldsToNextStep() || r.converged() && (r.Budget.mustPublish() || r.Budget.userTimeEndsIn(0) || late && !r.doubtful())
 }
 
 // patience is the number of rounds that may gain nothing. Much of a wide gap may be the relaxation's own, so nothing else can show

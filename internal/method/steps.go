@@ -3,6 +3,7 @@ package method
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
 )
@@ -21,6 +22,9 @@ const (
 
 	// scarcityPerMWh is the price that border.proto gives, less the error that an end price may have.
 	scarcityPerMWh = 900 * (1 - agreedShare)
+
+	// Once it has an agreement, each of the first two steps makes do with such a share of the time that is left to the steps.
+	firstStepShare, freeStepShare = 0.25, 0.4
 )
 
 // steps is the part of a run's state that lasts from one of its negotiations to the next.
@@ -35,6 +39,9 @@ type steps struct {
 	First []byte
 	// By area: the states of the plans with which the first two steps ended.
 	FirstStates, FreeStates []uint64
+	// FreeUntil is the time left at which the step with free levels ends. CutShort says that it had not converged by then.
+	FreeUntil time.Duration
+	CutShort  bool
 }
 
 func newSteps(grid *pb.Grid) steps {
@@ -87,9 +94,16 @@ func (r *Run) wantsSteps(isScarce func(*area) bool) bool {
 	})
 }
 
-// stepsLeftOut is empty unless the run ends on a first agreement that needs the others. It follows the word "because".
+// yieldsToNextStep reports whether the search for a better agreement must end for the sake of the later steps.
+func (r *Run) yieldsToNextStep() bool {
+	b := r.Budget
+	return r.hasAgreement() && (r.Steps.Now == freeLevels && b.Left < r.Steps.FreeUntil ||
+		r.stepsAreCertain() && (r.converged() || b.elapsed() > b.part(firstStepShare)))
+}
+
+// stepsLeftOut is empty unless the run has had to do without a step that it needs, or part of one. It follows the word "because".
 func (r *Run) stepsLeftOut() string {
-	if !r.needsSteps() {
+	if !r.needsSteps() && !r.Steps.CutShort {
 		return ""
 	}
 	return "the run could not finish checking that no load is shed for the sake of a store's final level"
@@ -106,7 +120,7 @@ func (r *Run) conclude(main *branch) {
 	case failed:
 		r.returnToFirstStep()
 	case s.Now == freeLevels:
-		s.FreeStates = r.Best.States
+		s.FreeStates, s.CutShort = r.Best.States, !r.converged()
 		r.beginStep(cappedShedding)
 	case r.needsSteps() && r.Budget.spare() > 0:
 		s.First, s.FirstStates = r.smallCheckpoint(), r.Best.States
@@ -130,6 +144,7 @@ func (r *Run) enter(step pb.Task_Step) {
 	r.Base.Fell, r.Base.Held, r.Base.Repaired = false, false, false
 	if s := &r.Settings.Improve; step == freeLevels {
 		s.MostTime, s.WideGap, s.GoodEnoughMoney, r.Base.FlowsMW = -1, s.StandardGap, first.standardGap(), nil
+		r.Steps.FreeUntil = r.Budget.Left - time.Duration(freeStepShare*float64(r.Budget.spare()))
 	}
 	r.link()
 }
