@@ -91,6 +91,7 @@ class BackedRelaxation:
         """Return a solver for dives and plans, which starts at this one's prices."""
         problem, fast = self._problem, self._fast
         is_big = problem.periods > _EXACT_PERIODS or len(problem.load_share) > _EXACT_BUSES
+        is_big |= problem.has_many_stores
         return BackedDispatcher(problem, fast.last_coupling, fast.rough if is_big else None)
 
     @cached_property
@@ -120,7 +121,8 @@ class BackedDispatcher:
         is_large = len(self._problem.load_share) >= _LARGE_NETWORK_BUSES
         strictness = _STRICTNESS_THERE if is_large else _STRICTNESS
         try:
-            if self._rough and is_open and not (terms.pin_prices.any() or terms.exact_prices):
+            by_moves = terms.pin_prices.any() or terms.exact_prices
+            if self._rough and is_open and (self._problem.has_many_stores or not by_moves):
                 solution = self._rough.solve(terms, fixings, strictness)
                 self._fast.origin = self._rough.last_coupling
                 return solution

@@ -15,6 +15,7 @@ from tieline.common.arrays import Bools, Floats
 from tieline.common.border import Border
 
 NOISE_MW = 1e-3  # how far a solver may have left an earlier plan beyond a limit
+MANY_STORES = 16
 
 
 class InfeasibleAreaError(Exception):
@@ -232,6 +233,11 @@ class AreaProblem:
         stretch = max(self.periods / 48, 1)
         units = len(self.units) and len(self.units) + 2 * (stretch - 1) * len(self.components)
         return units * self.periods * stretch
+
+    @property
+    def has_many_stores(self) -> bool:
+        """Water values then tie all periods together. See journal/hydro-areas.md."""
+        return len(self.components) >= MANY_STORES
 
     @property
     def load_shares(self) -> Floats:

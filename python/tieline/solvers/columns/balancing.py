@@ -22,6 +22,7 @@ _STEPS, _SWEEPS = 3, 2  # of the method of multipliers, and over all variables i
 _GRAIN = 2.0**-30  # flows are multiples of this, so that their sums are exact
 _NONE = -1
 _NEWTON_STEPS = 4  # for a chain; each may put more of it on a bound, or release some
+_LEAST_REACH = 0.01  # of such a step: a shorter one would bring fewer rows to their limits
 _SLACK_STIFFNESS = 1e-4  # as a share: what a row that does not bind counts for in such a step
 
 
@@ -72,8 +73,9 @@ class _Chains(NamedTuple):
     low: Floats  # the limits of the step
     high: Floats
     step: Floats
-    pull: Floats  # the gain that the step leaves
     factor: Floats
+    is_held: Bools  # at a limit
+    slack_share: Floats  # [row]: of its stiffness, while it does not bind
 
 
 def balance(
@@ -106,7 +108,10 @@ def balance(
     shape = 2, flows.counts.shape[1], MOST_ARCS
     tables = *np.empty(shape), *np.empty(shape, np.int64), np.empty(shape[1:], np.bool_)
     paths = _Paths._make([*tables, np.empty(size + 1, np.uint32), np.empty(size + 1)])
-    chains = _Chains(coupling.chains, *np.zeros((8, shape[1])))
+    slack_share = np.full(size, _SLACK_STIFFNESS)
+    slack_share[coupling.links()] = 1  # Or one small spill would seem a well of free water.
+    by_period = *np.zeros((7, shape[1])), np.zeros(shape[1], np.bool_)
+    chains = _Chains._make([coupling.chains, *by_period, slack_share])
     matrices = programme.matrix, coupling.feed
     _descend(*matrices, variables, rows, chains, flows, bus, paths, _STEPS, _SWEEPS)
     coupling.move_to(Vertex(values, vertex.basic, rows.dual))
@@ -233,12 +238,12 @@ def _model_chain(
         for e in range(matrix.start[j], matrix.start[j + 1]):
             i = matrix.row[e]
             pull = rows.stiffness[i] * matrix.value[e]
-            pull *= _SLACK_STIFFNESS if rows.room_mw[i] > 0 else 1.0
+            pull *= chain.slack_share[i] if rows.room_mw[i] > 0 else 1.0
             diagonal += pull * matrix.value[e]
             for f in range(matrix.start[j + 1], matrix.start[j + 2]):
                 above += (matrix.row[f] == i) * pull * matrix.value[f]
         at, value = variables.first[j], variables.value[j]
-        chain.gain[t] = chain.pull[t] = _price(matrix, rows, j) - variables.slope[at]
+        chain.gain[t] = _price(matrix, rows, j) - variables.slope[at]
         chain.diagonal[t], chain.above[t], chain.step[t] = diagonal, above, 0.0
         chain.low[t], chain.high[t] = variables.start[at] - value, variables.end[at] - value
     chain.above[-1] = 0.0
@@ -246,24 +251,46 @@ def _model_chain(
 
 @helper
 def _solve_chain(chain: _Chains) -> None:
-    """Minimise the model within its limits, by the primal-dual active set method."""
+    """Minimise the model within its limits, by an active set method."""
     step, factor, above, periods = chain.step, chain.factor, chain.above, len(chain.step)
+    for t in range(periods):
+        is_blocked = chain.high[t] <= 0 if chain.gain[t] > 0 else chain.low[t] >= 0
+        chain.is_held[t] = is_blocked
     for _ in range(_NEWTON_STEPS):
         for t in range(periods):  # Index -1 is harmless, since nothing is above the last period.
-            wanted = step[t] + chain.pull[t] / chain.diagonal[t]
-            if chain.low[t] < wanted < chain.high[t]:
+            if chain.is_held[t]:
+                step[t], factor[t] = min(max(step[t], chain.low[t]), chain.high[t]), 0.0
+            else:
                 scale = 1 / (chain.diagonal[t] * (1 + 1e-9) - above[t - 1] * factor[t - 1])
                 step[t] = (chain.gain[t] - above[t - 1] * step[t - 1]) * scale
                 factor[t] = above[t] * scale
-            else:
-                step[t], factor[t] = min(max(wanted, chain.low[t]), chain.high[t]), 0.0
         for t in range(periods - 2, -1, -1):
             step[t] -= factor[t] * step[t + 1]
-        for t in range(-1, periods - 1):
-            beside = above[t - 1] * step[t - 1] + above[t] * step[t + 1] if periods > 1 else 0.0
-            chain.pull[t] = chain.gain[t] - chain.diagonal[t] * step[t] - beside
+        if not _choose_held(chain):
+            break
     for t in range(periods):
         step[t] = min(max(step[t], chain.low[t]), chain.high[t])
+
+
+@helper
+def _choose_held(chain: _Chains) -> bool:
+    """Release what pulls away from its limit, and hold the worst of each excursion beyond one.
+    To hold the whole excursion would leave a store's last water unused. Return whether any is new.
+    """
+    step, above, periods = chain.step, chain.above, len(chain.step)
+    worst, most, is_new = _NONE, 0.0, False
+    for t in range(periods):
+        excess = max(chain.low[t] - step[t], step[t] - chain.high[t])
+        if chain.is_held[t]:
+            beside = above[t - 1] * step[t - 1] + above[t] * step[min(t + 1, periods - 1)]
+            pull = chain.gain[t] - chain.diagonal[t] * step[t] - beside
+            if step[t] < chain.high[t] if pull > 0 else step[t] > chain.low[t]:
+                chain.is_held[t], is_new = False, True
+        if excess > most:
+            worst, most = t, excess
+        if worst != _NONE and (excess <= 0 or t + 1 == periods):
+            chain.is_held[worst], is_new, worst, most = True, True, _NONE, 0.0
+    return is_new
 
 
 @helper
@@ -280,7 +307,10 @@ def _move_chain(
             continue
         if gain > 0:
             row, change_mw = paths.row[:size], paths.change_mw[:size]
-            share = min(gain * _softness(rows, row, change_mw, 1.0), 1.0)
+            share, reach = 0.0, 1.0
+            while reach > 2 * share and reach > _LEAST_REACH:
+                share = max(share, min(gain * _softness(rows, row, change_mw, reach), reach))
+                reach /= 4
             for e in range(size):
                 _supply(variables, rows, row[e], share * change_mw[e])
             for each in range(since, t):

@@ -18,6 +18,11 @@ def compiled(function: _Function) -> _Function:
     return cast(_Function, njit(cache=True, **_OPTIONS)(function))
 
 
+def vectorised(function: _Function) -> _Function:
+    """The same for one that may reorder its arithmetic, and need not be right for NaN."""
+    return cast(_Function, njit(cache=True, fastmath=True, **_OPTIONS)(function))
+
+
 def helper(function: _Function) -> _Function:
     """Compile a function that only compiled code calls. A real call would copy all its tuples."""
     return register_jitable(forceinline=True, **_OPTIONS)(function)

@@ -23,6 +23,7 @@ from tieline.solvers.columns.network import Network
 from tieline.solvers.columns.separable import Separable, Vertex
 from tieline.solvers.columns.sources import Sources
 from tieline.solvers.columns.sparse import Block, Sparse
+from tieline.solvers.columns.water_values import fit_rules
 from tieline.solvers.line_limits import LineRows
 from tieline.solvers.problem import AreaProblem, Quantity
 from tieline.solvers.relaxation import Terms
@@ -92,7 +93,7 @@ class Coupling:
         """Until new terms, keep their quantities and their rules' duals where they are. Little else
         ties the periods together, so a simplex is then several times quicker."""
         curves, values, own = self._curves, self.vertex.values, self._sources.quantity_places
-        rules = slice(self._first_market - self._sources.rule_count, self._first_market)
+        rules = self.rules
         levels = slice(len(self._sources) + rules.start, len(self._sources) + rules.stop)
         sums = self._matrix.times(values)[rules] + values[levels]
         held = curves.with_lines(own, values[own], values[own], curves.slope[curves.first[own]])
@@ -101,8 +102,31 @@ class Coupling:
         self._cost_of_rules = float(self.vertex.duals[rules] @ (values[levels] - sums))
         basic = self.vertex.basic.copy()
         basic[own], basic[levels] = False, True
-        self._curves = replace(held, constant=constant)
+        self._curves, self.holds_components = replace(held, constant=constant), True
         self.vertex = replace(self.vertex, basic=basic)
+
+    def rest_components(self) -> None:
+        """Start them within their rules. An empty lake would drive the prices to a shortfall's."""
+        values = self.vertex.values.copy()
+        values[self._sources.quantity_places] = self._sources.quantities_at_rest
+        self.vertex = replace(self.vertex, values=values)
+        self.release_components()
+
+    def release_components(self) -> None:
+        """Undo the holding, and fit the rules' duals to the prices that it led to."""
+        self._assemble_curves()
+        self._cost_of_rules, vertex = 0.0, self.vertex
+        duals = fit_rules(self._matrix, self._curves, vertex.duals, self.rules, self._periods)
+        self.vertex = replace(vertex, duals=duals)
+
+    @property
+    def rules(self) -> slice:
+        """The rows of the components' rules."""
+        return slice(self._first_market - self._sources.rule_count, self._first_market)
+
+    def links(self) -> Ints:
+        """Return the rules' rows that join two periods."""
+        return self.rules.start + np.flatnonzero(self._sources.links)
 
     def programme(self, supply_mw: Floats) -> Separable:
         """Return the programme that is left when the units give this much."""
@@ -146,6 +170,11 @@ class Coupling:
         rows = np.arange(len(self.vertex.duals))
         return np.delete(rows, np.s_[2 * self._periods : self._first_market])
 
+    def row_periods(self) -> Ints:
+        each, ramps = np.arange(self._periods), self._sources.ramp_periods
+        others = np.resize(each, self._first_line - 3 * self._periods - len(ramps))
+        return np.concatenate([each, each, each, ramps, others, self._lines.limits.period])
+
     def prices(self, duals: Floats) -> Prices:
         """Return what units earn at these duals."""
         prices = self.feed.transposed_times(duals).reshape(-1, self._periods)
@@ -165,7 +194,7 @@ class Coupling:
         values = self._curves.best_response(prices)
         return self._curves.cost(values) - float((prices * values).sum())
 
-    def watch_overloads(self, supply_mw: Floats, at_once: int) -> bool:
+    def watch_overloads(self, supply_mw: Floats, at_once: int, *, or_nearly: bool = False) -> bool:
         """Add rows for the most overloaded lines of each period. Return whether there were any."""
         if not self._lines.network.limits:
             return False
@@ -173,7 +202,7 @@ class Coupling:
         sources_mw = sources.sign * vertex.values[: len(sources.place)]
         injections_mw = supply_mw + sum_by_index(sources.place, sources_mw, len(supply_mw))
         by_site_mw = injections_mw.reshape(-1, self._periods)[:-1]
-        lines, flows_mw = self._lines.with_overloads(by_site_mw, at_once)
+        lines, flows_mw = self._lines.with_overloads(by_site_mw, at_once, or_nearly=or_nearly)
         if len(flows_mw) == 0:
             return False
         end, more = self._line_levels.stop, np.zeros(lines.overloads - self._lines.overloads, bool)
@@ -293,4 +322,4 @@ class Coupling:
 
     def _assemble_curves(self) -> None:
         lines = self._lines.curves(self._shortfall_price, self._ample_mw)
-        self._curves = Curves.stack(self._curves_but_lines, lines)
+        self._curves, self.holds_components = Curves.stack(self._curves_but_lines, lines), False

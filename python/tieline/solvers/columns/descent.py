@@ -24,6 +24,7 @@ from tieline.solvers.relaxation import Terms
 # The error allowed, as a share of the money at stake plus a share of what the weights charge. The
 # latter is large only while the targets are far off, when the next round will change them anyway.
 _TOLERANCE, _PENALTY_TOLERANCE = 2e-5, 0.01
+_WITH_STORES = 3  # The bound of many stores is rougher, by about this factor.
 # With weights the answer is wanted and not the bound. Each proof may fall this much further short.
 _LENIENCY = 4
 # The gains that are worth working for, as shares of the error allowed.
@@ -32,7 +33,8 @@ _MOST_PASSES = 60
 # Nearly parallel rows make the last digit slow, so a strict solve then eases off with each pass.
 _STRICT_PASSES, _EASING = 8, 0.8
 _MOST_WORK = 1e7  # about a second; a bound may take twice that
-_WORK_A_PASS, _WORK_A_CLEARED_ROW = 10_000, 100
+_WORK_A_PASS, _WORK_A_RULE = 10_000, 6
+_WORK_A_CLEARED_ROW, _WORK_A_HELD_RULE = 100, 15
 _IDLE_PASSES = 2  # without flow, after which an arc is dropped
 _PASSES_A_SURVEY = 3  # in between, only the units that last gained are asked
 _LINES_AT_ONCE = 3  # to watch in each period; relieving the worst often relieves the others
@@ -62,13 +64,13 @@ class Descent:
         self._count_supply()
         self._is_crowded = flows.crowded()
         self.bound = -np.inf  # on the objective
-        self.work = 0
+        self.work, self._rules = 0, coupling.rules.stop - coupling.rules.start
 
     def run(self, masks: Masks, strictness: float, *, is_warm: bool) -> Coupling:
         """Return the coupling, cleared against the units' last supply."""
         has_weights = bool(self._terms.tie_weights.any())
         if not (has_weights and is_warm):  # the ties have far to go
-            self._clear(self._coupling, 1 / self._stiffness.by_row(), _STEPS)
+            self._move_ties(is_warm=is_warm)
         allowed, leniency, most_work = 0.0, 1.0, _MOST_WORK * (1 if has_weights else 2)
         for passes in count(1):
             objective, error = self._balance(masks, _LEAST_MOVE * allowed)
@@ -90,6 +92,17 @@ class Descent:
                 break
         return cleared
 
+    def _move_ties(self, *, is_warm: bool) -> None:
+        """Clear the sources. Many stores are held, and left to the descent."""
+        coupling = self._coupling
+        if coupling.problem.has_many_stores:
+            if not is_warm:
+                coupling.rest_components()
+            coupling.hold_components()
+        self._clear(coupling, 1 / self._stiffness.by_row())
+        if coupling.holds_components:
+            coupling.release_components()
+
     def _balance(self, masks: Masks, least_gain: float) -> tuple[float, float]:
         """Return an estimate of the objective, and of the error that is due to the rows."""
         coupling, stiffness = self._coupling, self._stiffness
@@ -103,6 +116,7 @@ class Descent:
             coupling, self._flows, self._fleet.bus, self.supply_mw, stiffness.by_row(), least_gain
         )
         self.work += _WORK_A_PASS + int(self._flows.counts.sum()) + len(coupling.feed.value) // 2
+        self.work += _WORK_A_RULE * self._rules
         self._flows.follow(_IDLE_PASSES)
         self._is_crowded = self._flows.crowded()
         self._count_supply()
@@ -125,7 +139,10 @@ class Descent:
         off_mw = exports_mw - terms.targets_mw
         net_mw = off_mw[: len(coupling.problem.ties)].sum(axis=0)
         penalty = ((terms.tie_weights * off_mw**2).sum(axis=0) + terms.net_weights * net_mw**2) / 2
-        at_stake = max(abs(self._costs.sum()), self._price * (1 + np.abs(exports_mw).sum()))
+        moved_mw = 1 + np.abs(exports_mw).sum()
+        if coupling.problem.has_many_stores:  # They serve the demand, and may cost nothing.
+            moved_mw += _WITH_STORES * np.abs(coupling.problem.demand_mw).sum()
+        at_stake = max(abs(self._costs.sum()), self._price * moved_mw)
         return float(_TOLERANCE * at_stake + _PENALTY_TOLERANCE * (penalty / self._dearness).sum())
 
     def _offer_schedules(self, coupling: Coupling, masks: Masks, asked: Bools) -> float:
@@ -147,9 +164,11 @@ class Descent:
         A bound would otherwise lose a tie's whole range times the error in its price. Without one
         only the ties must be exact."""
         coupling = copy(self._coupling)
-        if not for_bound:
+        if coupling.problem.has_many_stores or not for_bound:
             coupling.hold_components()
-        programme = self._clear(coupling, self._stiffness.units_mw_per_price(), _STEPS)
+        programme = self._clear(coupling, self._stiffness.units_mw_per_price())
+        if coupling.holds_components and for_bound:
+            coupling.release_components()
         vertex, levels = coupling.vertex, programme.slacks[coupling.unit_rows()]
         # The virtual supply is no shortfall, so the levels go back to where their prices put them.
         prices, noise = coupling.variable_prices(vertex.duals), _ROUNDING * self._price
@@ -157,6 +176,7 @@ class Descent:
         vertex.values[levels] = vertex.values.clip(low, high)[levels]
         return coupling
 
-    def _clear(self, coupling: Coupling, mw_per_price: Floats, steps: Floats) -> Separable:
-        self.work += _WORK_A_CLEARED_ROW * len(mw_per_price)
-        return clear(coupling, self.supply_mw, mw_per_price, self._price, steps)
+    def _clear(self, coupling: Coupling, mw_per_price: Floats) -> Separable:
+        held = self._rules * coupling.holds_components
+        self.work += _WORK_A_CLEARED_ROW * (len(mw_per_price) - held) + _WORK_A_HELD_RULE * held
+        return clear(coupling, self.supply_mw, mw_per_price, self._price, _STEPS)

@@ -7,12 +7,22 @@ from tieline.common.named_code import import_without_settings
 # It looks for the file again whenever it compiles, and has no documented way to be told not to.
 import_without_settings("numba").config._config_fname = ""
 
-from numba import njit  # noqa: E402
+from numba import njit, types  # noqa: E402
 from numba.core import event  # noqa: E402
 from numba.cpython.unsafe import numbers  # noqa: E402
-from numba.extending import register_jitable  # noqa: E402
+from numba.extending import intrinsic, models, register_jitable, register_model  # noqa: E402
 
 leading_zeros: Any = numbers.leading_zeros
 trailing_zeros: Any = numbers.trailing_zeros
 
-__all__ = ["event", "leading_zeros", "njit", "register_jitable", "trailing_zeros"]
+__all__ = [
+    "event",
+    "intrinsic",
+    "leading_zeros",
+    "models",
+    "njit",
+    "register_jitable",
+    "register_model",
+    "trailing_zeros",
+    "types",
+]

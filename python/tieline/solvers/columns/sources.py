@@ -76,7 +76,9 @@ class Sources:
         )
 
         exports = np.arange(self._exports)
-        ramp_rows, self._ramp_limits_mw = _ramps(problem.ties, self._tie, periods)
+        ramp_rows, self._ramp_limits_mw, self.ramp_periods = _ramps(
+            problem.ties, self._tie, periods
+        )
         self.own_rows = [Block.filled(exports % periods, exports, 1)]
         self.own_rows += [block.moved(down=periods) for block in ramp_rows]
         self.tie_row_count = periods + self._ramp_limits_mw.shape[1]
@@ -86,6 +88,7 @@ class Sources:
         self.own_rows.append(self._components.rows.moved(first_rule, self._first_quantity))
         self.own_row_count = first_rule + self._components.row_limits.shape[1]
         self.quantity_places = slice(self._first_quantity, len(self.place))
+        self.quantities_at_rest, self.links = self._components.at_rest, self._components.links
         self.rule_count = self.own_row_count - first_rule
 
     def _loss_hulls(self) -> tuple[list[Block], Floats]:
@@ -224,8 +227,10 @@ def _limits(items: Sequence[Renewable | TieEnd], periods: int) -> Floats:
     return np.array(limits, dtype=np.float64).reshape(2, len(items), periods)
 
 
-def _ramps(ties: Sequence[TieEnd], lane_ties: Ints, periods: int) -> tuple[list[Block], Floats]:
-    """Return the rows of the changes in the ties' exports, and their limits."""
+def _ramps(
+    ties: Sequence[TieEnd], lane_ties: Ints, periods: int
+) -> tuple[list[Block], Floats, Ints]:
+    """Return the rows of the changes in the ties' exports, their limits and their periods."""
     limits_mw = np.full((2, len(ties), periods), np.nan)
     for index, tie in enumerate(ties):
         if tie.ramp_mw is not None:
@@ -236,7 +241,7 @@ def _ramps(ties: Sequence[TieEnd], lane_ties: Ints, periods: int) -> tuple[list[
     ramped = np.flatnonzero(np.isin(lane_exports, exports))
     row, later = np.searchsorted(exports, lane_exports[ramped]), ramped % periods > 0
     rows = [Block.filled(row, ramped, 1), Block.filled(row[later], ramped[later] - 1, -1)]
-    return rows, limits_mw.reshape(2, -1)[:, exports]
+    return rows, limits_mw.reshape(2, -1)[:, exports], exports % periods
 
 
 def _export_curves(terms: Terms, ties: Ints | slice, limits_mw: Floats) -> Curves:

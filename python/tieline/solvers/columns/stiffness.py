@@ -78,3 +78,6 @@ class Stiffness:
         hinders = (trend < 0) | (size_mw < _BUSY_SHARE * turnover_mw)
         change = np.where(is_stuck, _STIFFER, np.where(hinders, _SOFTER, 1))
         self._factor, self._lack_mw = np.clip(self._factor * change, *_FACTORS), lack_mw
+        # A store's rows hinder no trade. If they soften, its level and output swing without end.
+        rules = self._factor[self._coupling.rules]
+        np.maximum(rules, 1, out=rules)

@@ -26,6 +26,8 @@ from tieline.solvers.relaxation import OFF, ON, Fixings, Solution, Terms
 # These two are in units of money, each a hundredth of the typical price.
 _NEAR_PRICE = 5.0  # an output may move if its price is this near its cost
 _LEAST_GAIN = 0.01
+# With many stores a second programme is nearly as slow as the first, so the first has more in it.
+_NEAR_PRICE_WITH_STORES, _LINES_WITH_STORES = 50.0, 10
 _LINES_AT_ONCE = 3  # to watch in each period; relieving the worst often relieves the others
 # No more moves are sought once all would gain this share of the cost, or after so many passes.
 _TOLERANCE, _MOST_PASSES = 2e-5, 30
@@ -103,6 +105,8 @@ class Dispatcher:
             self._coupling = Coupling(self._problem, self._network, terms, guess)
             if self.origin:
                 self._coupling.resume(self.origin)
+            elif self._problem.has_many_stores:
+                self._coupling.rest_components()
         self._has_begun, self._terms = True, terms
         self._coupling.forget_slack_lines()
 
@@ -133,20 +137,24 @@ class Dispatcher:
 
     def _dispatch(self) -> None:
         """Solve with the known moves. Each pass only adds to the programme, so this ends."""
-        is_feasible = False
+        is_feasible = is_again = False
         while self._choose() or not is_feasible:
-            self._optimise()
-            is_feasible = self._watch()
+            self._optimise(is_again=is_again)
+            is_feasible, is_again = self._watch(), True
 
     def _choose(self) -> bool:
         """Let more outputs move. Return whether any of them could gain."""
-        gain = self._units.outputs.choose(self._prices(), _NEAR_PRICE * self._money)
+        near = _NEAR_PRICE_WITH_STORES if self._problem.has_many_stores else _NEAR_PRICE
+        gain = self._units.outputs.choose(self._prices(), near * self._money)
         return gain > ROUNDING_PRICE * self._money
 
-    def _optimise(self) -> None:
+    def _optimise(self, *, is_again: bool = False) -> None:
         """Moves and ramps tie the periods together, so each of them makes a pivot dearer."""
         units, sections = self._units, self._units.sections(self._prices())
-        step = optimise(self._coupling, units.supply_mw(), sections, self._money)
+        supply_mw = units.supply_mw()
+        if self._problem.has_many_stores:
+            self._coupling.watch_overloads(supply_mw, _LINES_WITH_STORES, or_nearly=True)
+        step = optimise(self._coupling, supply_mw, sections, self._money, is_again=is_again)
         units.move_to(*step.ends)
         moved = units.moves.holds[units.moves.basic].sum() * (2 + self._coupling.watched_lines())
         moved += min(moved, len(sections[0].rhs))

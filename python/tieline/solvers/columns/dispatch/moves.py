@@ -119,6 +119,7 @@ class Moves(NamedTuple):
             _METRIC,
             Vertex(values, np.append(self.basic, ~self.binds), self.dual),
             np.append(worth, -self.dual),
+            None,
         )
 
     def moved_to(self, vertex: Vertex) -> Self:

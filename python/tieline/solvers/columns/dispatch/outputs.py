@@ -178,6 +178,7 @@ class Outputs:
             _METRIC,
             Vertex(np.concatenate([mw, forgone.mw, levels - rhs]), np.concatenate(basic), duals),
             np.concatenate([parts.price.ravel()[chosen], forgone.price, -duals]),
+            into,
         )
 
     def move_to(self, vertex: Vertex) -> None:

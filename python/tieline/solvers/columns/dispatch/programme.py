@@ -5,11 +5,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tieline.common.arrays import Bools, Floats
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.dual_simplex import minimise
 from tieline.solvers.columns.groups import sum_by_index
+from tieline.solvers.columns.interior import path
 from tieline.solvers.columns.separable import Separable, Vertex
 from tieline.solvers.columns.sparse import Block, Sparse
 
@@ -26,6 +27,7 @@ class Section(NamedTuple):
     metric: float  # as in Separable
     start: Vertex
     prices: Floats  # of the variables, at the start
+    periods: Ints | None  # of the rows, unless a variable spans many
 
 
 class Step(NamedTuple):
@@ -36,8 +38,11 @@ class Step(NamedTuple):
     exchanges: int  # variables that entered the basis
 
 
-def optimise(coupling: Coupling, supply_mw: Floats, sections: list[Section], money: float) -> Step:
-    """Move the coupling to an optimum. The supply is that at the sections' starts."""
+def optimise(
+    coupling: Coupling, supply_mw: Floats, sections: list[Section], money: float, *, is_again: bool
+) -> Step:
+    """Move the coupling to an optimum. The supply is that at the sections' starts.
+    `is_again` says that they are an optimum of nearly the same programme."""
     for each in sections:
         moving_mw = each.feeds.value * each.start.values[each.feeds.column]
         supply_mw = supply_mw - sum_by_index(each.feeds.row, moving_mw, len(supply_mw))
@@ -45,10 +50,17 @@ def optimise(coupling: Coupling, supply_mw: Floats, sections: list[Section], mon
     starts = [coupling.vertex, *(each.start for each in sections)]
     basic = np.concatenate([start.basic for start in starts])
     values = np.concatenate([start.values for start in starts])
-    shared_prices = coupling.variable_prices(coupling.vertex.duals)
-    prices = np.concatenate([shared_prices, *(each.prices for each in sections)])
-    programme = _at_prices(programme, basic, prices, ROUNDING_PRICE * money)
-    end = minimise(programme, basic, values, prices, money)
+    end, periods = None, [each.periods for each in sections if each.periods is not None]
+    if coupling.problem.has_many_stores and len(periods) == len(sections):
+        duals = np.concatenate([start.duals for start in starts])
+        every = np.concatenate([coupling.row_periods(), *periods])
+        start = Vertex(values, basic, duals)
+        end = path.minimise(programme, every, start, money, is_again=is_again)
+    if end is None:
+        shared_prices = coupling.variable_prices(coupling.vertex.duals)
+        prices = np.concatenate([shared_prices, *(each.prices for each in sections)])
+        programme = _at_prices(programme, basic, prices, ROUNDING_PRICE * money)
+        end = minimise(programme, basic, values, prices, money)
 
     widths, heights = np.cumsum([(len(s.values), len(s.duals)) for s in starts[:-1]], axis=0).T
     parts = np.split(end.values, widths), np.split(end.basic, widths), np.split(end.duals, heights)
