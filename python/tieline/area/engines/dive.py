@@ -78,6 +78,7 @@ class Diver:
         self._priorities = self.sizes_mw * self.luck
         self.has_large_network = len(problem.load_share) >= settings.large_network_buses
         self.large = len(problem.units) >= settings.large_fleet_units or self.has_large_network
+        self.large |= problem.has_many_stores
         self.solves, self._work = 0, 0.0  # counted, not timed, so that results repeat
         self._patience = settings.patient_work * problem.periods**0.5
         self._patience *= settings.work_of_later_tries if seed else 1

@@ -1,5 +1,7 @@
 """Compiling ahead of time, so that no run has to wait for it."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
@@ -7,7 +9,15 @@ from tieline.solvers.columns.equilibrium import Equilibrium
 from tieline.solvers.columns.first_order.relaxation import FirstOrderRelaxation
 from tieline.solvers.columns.relaxation import ColumnRelaxation
 from tieline.solvers.columns.take_turns import compile_in_turn
-from tieline.solvers.problem import AreaProblem, Startup, Unit
+from tieline.solvers.problem import (
+    MANY_STORES,
+    AreaProblem,
+    Component,
+    Quantity,
+    Rule,
+    Startup,
+    Unit,
+)
 from tieline.solvers.relaxation import FREE, OFF, prices_only
 
 
@@ -47,3 +57,12 @@ def _solve_smallest_area() -> None:
     equilibrium = Equilibrium(area, typical_price=1.0)
     for _ in range(2):  # the second is a twin's
         equilibrium.bound(np.zeros((0, 1)), shortfall_price=100)
+    _solve_many_stores(area)
+
+
+def _solve_many_stores(area: AreaProblem) -> None:
+    one = np.ones(1)
+    store = Component("store", {"out": Quantity(0 * one, one, supply_mw=1)}, (Rule({"out": 1}),))
+    area = replace(area, demand_mw=50 * one, components=(store,) * MANY_STORES)  # short, so hard
+    terms = prices_only(np.zeros((0, 1)), shortfall_price=100)
+    Dispatcher(area).solve(terms, np.full((1, 1), OFF, np.int8))

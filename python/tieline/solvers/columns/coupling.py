@@ -126,7 +126,7 @@ class Coupling:
 
     def links(self) -> Ints:
         """Return the rules' rows that join two periods."""
-        return self.rules.start + np.flatnonzero(self._sources.links)
+        return np.flatnonzero(self._sources.links) + int(self.rules.start)
 
     def programme(self, supply_mw: Floats) -> Separable:
         """Return the programme that is left when the units give this much."""

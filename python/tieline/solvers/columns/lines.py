@@ -16,6 +16,7 @@ from tieline.solvers.line_limits import LineRows
 _OVERLOAD_IN_SHORTFALLS = 2  # as if the excess were spilt at one end and missing at the other
 _MOST_MARGIN = 0.02  # of the limit
 _WORTH_WATCHING = 0.9  # of the limit
+_NO_LIMIT_MW = 1e5
 
 
 @dataclass(frozen=True)
@@ -113,12 +114,17 @@ class WatchedLines:
         excess_mw = np.maximum(levels_mw - self.most_mw, 0)
         return _OVERLOAD_IN_SHORTFALLS * self.by_period(excess_mw)
 
-    def with_overloads(self, injections_mw: Floats, at_once: int) -> tuple["WatchedLines", Floats]:
+    def with_overloads(
+        self, injections_mw: Floats, at_once: int, *, or_nearly: bool = False
+    ) -> tuple["WatchedLines", Floats]:
         """Also watch the worst overloads of injections [site, period]. Return their levels."""
         if not (limits := self.network.limits):
             return self, np.zeros(0)
         flows_mw = self.network.flows_mw(injections_mw)
-        new = limits.broken(flows_mw, self.limits, at_once, self._margins_mw(limits.limits_mw))
+        margins_mw = self._margins_mw(limits.limits_mw)
+        if or_nearly:
+            margins_mw = (1 - _WORTH_WATCHING) * np.abs(limits.limits_mw).clip(max=_NO_LIMIT_MW)
+        new = limits.broken(flows_mw, self.limits, at_once, margins_mw)
         if len(new.line) == 0:
             return self, np.zeros(0)
         factors = np.vstack([self.factors, self.network.shift_factors(new)])

@@ -79,7 +79,7 @@ def _find_limits(rows: Sparse, variables: _Variables, supply: _Supply, rule: int
         i, level, low, high = rule + t, -1, 0.0, 0.0
         supply.ratio[t] = supply.worth[t] = 0.0
         for e in range(rows.start[i], rows.start[i + 1]):
-            j, weight = np.int64(rows.row[e]), rows.value[e]
+            j, weight = int(rows.row[e]), rows.value[e]
             if j == carried or weight == 0:
                 continue
             one, other = weight * variables.low[j], weight * variables.high[j]

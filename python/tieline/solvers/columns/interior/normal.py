@@ -1,8 +1,8 @@
 """The normal equations A diag(theta) A' y = r, of a programme whose rows each have a period.
 
-Most rows are *local*: they bind a few variables of one period, as a store's headroom does. A *group*
-of variables that such rows join is eliminated by itself. The other rows, in order of period, form
-a band that is about as wide as the number of stores.
+Most rows are *local*: they bind a few variables of one period, as a store's headroom does.
+A *group* of variables that such rows join is eliminated by itself. The other rows, in order of
+period, form a band that is about as wide as the number of stores.
 """
 
 from typing import NamedTuple
@@ -128,7 +128,7 @@ def _find_skyline(band: Sparse, first_variable: Ints, first_columns: Ints) -> No
         rows = band.row[band.start[first_variable[group]] : band.start[first_variable[group + 1]]]
         least = band.height
         for i in rows:
-            least = min(least, np.int64(i))
+            least = min(least, int(i))
         for i in rows:
             first_columns[i] = min(first_columns[i], least)
 

@@ -12,6 +12,7 @@ from scipy.sparse import csc_array
 
 from tieline.common.arrays import Floats, Ints
 from tieline.solvers.columns.compiled import vectorised
+from tieline.solvers.columns.groups import sum_by_index
 from tieline.solvers.columns.interior.normal import NormalEquations
 from tieline.solvers.columns.separable import Separable, Vertex
 from tieline.solvers.columns.sparse import Indices
@@ -143,7 +144,7 @@ class _Path:
         self._prices = self._normal.transposed_times(self._duals)
         self._point = _first_point(segments, self._prices, product)
         moved = self._point.filled - segments.began
-        self._moved = np.bincount(segments.variable, moved, len(self._free))
+        self._moved = sum_by_index(segments.variable, moved, len(self._free))
 
     def has_arrived(self) -> bool:
         self._gap, error = _weigh(self._point, self._prices, self._theta)
