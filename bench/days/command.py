@@ -58,7 +58,7 @@ def started(world: World, scratch: Path, random: np.random.Generator) -> Iterato
     for node in founding.found(folder, settings, list(world.areas), {}).nodes:
         if node.role != "worker":
             config = json.loads(node.config.read_bytes())
-            config["archive"]["keep"] = VERSIONS_IN_STORE
+            config["archive"] = {"keep": VERSIONS_IN_STORE}
             write_json(node.config, config)
     with lifecycle.running(folder, settings) as cluster:
         yield cluster

@@ -27,10 +27,10 @@ def footprint_mb(cluster: Cluster) -> dict[str, float]:
             family = [process, *process.children(recursive=True)]
             note(f"{node.role} memory", sum(member.memory_info().rss for member in family))
         if node.role != "worker":
-            note(f"{node.role} disk", _size(node.data_dir))
+            note(f"{node.role} disk", _size(node.data_dir / "member"))
             with suppress(OSError):  # it may be paused
                 note(f"{node.role} store in use", _store_in_use(node))
-            note(f"{node.role} archive", _size(cluster.archive(node.area)))
+            note(f"{node.role} archive", _size(node.data_dir / "archive"))
     return {name: round(size / 1e6, 1) for name, size in sorted(sizes.items())}
 
 

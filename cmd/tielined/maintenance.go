@@ -102,11 +102,11 @@ func backup(command *cobra.Command, node *config.Node, args []string) error {
 		disk.RemoveAbandoned(filepath.Dir(other))
 	}
 	previous, err := generations.Add(node.DataDir, func(file *os.File) (err error) {
-		source, err = replica.Backup(command.Context(), node, file, generations.Scratch(node.DataDir), func(copied store.Store) error {
+		source, err = replica.Backup(command.Context(), node, file, generations.Scratch(node.DataDir), func(copied store.Store, members replica.Members) error {
 			if !includesArchive(command) {
 				return nil
 			}
-			if err := shelf.Pack(command.Context(), copied, node, file); err != nil {
+			if err := shelf.Pack(command.Context(), shelf.ForBackup(command.Context(), copied, node, members), file); err != nil {
 				return fmt.Errorf("the archive: %w. To back up the store alone, add --%s", err, withoutArchive)
 			}
 			return nil
@@ -190,11 +190,20 @@ func restore(command *cobra.Command, node *config.Node, args []string, orders *r
 	if err != nil {
 		return fmt.Errorf("restoring %s: the backup cannot be read: %w", args[0], err)
 	}
-	if includesArchive(command) {
+	shared := node.Archive.SharedDir() != ""
+	if shared && includesArchive(command) {
 		err = shelf.CheckPacked(archived, node)
 	}
 	if err == nil { // The archive goes first, since a store that is in place passes for a finished restore.
-		err = replica.Restore(node, state, orders, func(copied store.Store) error { return restoreArchive(command, node, archived, copied) })
+		err = replica.Restore(node, state, orders, func(copied store.Store, lineage string) error {
+			switch {
+			case shared:
+				return restoreShared(command, node, archived, copied)
+			case includesArchive(command):
+				return shelf.UnpackOwn(archived, node, lineage)
+			}
+			return nil
+		})
 	}
 	if err != nil {
 		return fmt.Errorf("restoring %s: %w", args[0], err)
@@ -202,7 +211,7 @@ func restore(command *cobra.Command, node *config.Node, args []string, orders *r
 	return nil
 }
 
-func restoreArchive(command *cobra.Command, node *config.Node, archived *io.SectionReader, copied store.Store) error {
+func restoreShared(command *cobra.Command, node *config.Node, archived *io.SectionReader, copied store.Store) error {
 	discarded, err := shelf.Discard(command.Context(), node, includesArchive(command) && shelf.HasFiles(archived), copied)
 	if err == nil && discarded {
 		command.Println("This backup does not know the files that an earlier restore had left waiting in the archive. They are now in its folder set-aside-*.")

@@ -127,4 +127,4 @@ groups:
         expr: tieline_archive_failing == 1
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} cannot use its archive."}
+        annotations: {summary: "{{ $labels.instance }} cannot use its archive, lacks some of its files, or will soon have no room for them."}

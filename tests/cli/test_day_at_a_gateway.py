@@ -29,17 +29,18 @@ def test_a_late_day_needs_no_version_that_was_lost_long_ago(tmp_path):
         rig.run("--back-to", 2).json()
         rig.run("--start", "2090-01-20T00:00:00Z").json()
     for path in rig.folder.glob("nodes/*/node.json"):
-        if "archive" in (node := json.loads(path.read_bytes())):
-            node["archive"]["keep"] = 3
+        if "role" in (node := json.loads(path.read_bytes())):  # a replica
+            node["archive"] = {"keep": 3}
             write_json(path, node)
     cluster = Cluster.open(rig.folder)
-    archive = cluster.archive("b")
+    data = cluster.replicas("b")[0].data_dir
     day = "export", 5, "--format", "iec", "--day", "2090-01-20", "--zone", "UTC"
     with rig.running():
-        eventually((archive / "version" / f"{2:012}.gz").exists)  # So the first has left the store.
-        for copy in list(rig.folder.rglob(f"version/{1:012}.gz")):  # A lone replica has a spare.
+        # So the first has left the store.
+        (second,) = eventually(lambda: list(data.glob(f"archive/*/version/{2:012}.gz")))
+        (second.parents[1] / "lost-through-1").touch()
+        for copy in list(rig.folder.rglob(f"version/{1:012}.gz")):
             copy.unlink()
-        (archive / "lost-through-1").touch()
         with rig.paused(rig.leader()):
             done = tieline(*day, "--dir", cluster.organisation("b"))
     assert done.status == 0 and "your gateway's copy" in done.stderr, done.stderr

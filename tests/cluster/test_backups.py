@@ -27,7 +27,7 @@ def rig(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
 
 def test_a_backup_has_the_archived_versions_and_a_restore_keeps_the_documents(rig: Rig) -> None:
     cluster = Cluster.open(rig.folder)
-    replica, archive = cluster.replicas(None)[0], cluster.archive(None)
+    replica, archive = cluster.replicas(None)[0], nodes.shared_archive(cluster, None)
     versions = [rig.commit(), rig.commit(), rig.commit()]
     schedules = [rig.schedule("--version", version) for version in versions]
     nodes.stop(replica)
@@ -114,7 +114,7 @@ def test_a_backup_with_a_plan_that_the_archive_has_lost_outlives_the_next(
 ) -> None:
     with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
         cluster = Cluster.open(rig.folder)
-        replica, archive = cluster.replicas(NORTH)[0], cluster.archive(NORTH)
+        replica, archive = cluster.replicas(NORTH)[0], nodes.shared_archive(cluster, NORTH)
         first, second, _ = rig.commit(), rig.commit(), rig.commit()
         nodes.back_up(replica, backup := tmp_path / "backup")
         nodes.stop(replica)
@@ -130,6 +130,9 @@ def test_a_backup_with_a_plan_that_the_archive_has_lost_outlives_the_next(
         (archive / f"plan/{first:012}.gz").unlink()
         shutil.rmtree(replica.data_dir.with_suffix(".archive"), ignore_errors=True)
         rig.up()
+        with pytest.raises(subprocess.CalledProcessError):  # The version lists its plan.
+            nodes.back_up(replica, backup)
+        (archive / f"lost-through-{first}").touch()
         nodes.back_up(replica, backup)
         earlier = max(tmp_path.glob("backup.*"))
         assert earlier.read_bytes() == whole
@@ -142,7 +145,7 @@ def test_a_backup_with_a_plan_that_the_archive_has_lost_outlives_the_next(
 
 def test_the_archive_and_the_store_can_come_from_two_backups(rig: Rig) -> None:
     cluster = Cluster.open(rig.folder)
-    replica, archive = cluster.replicas(None)[0], cluster.archive(None)
+    replica, archive = cluster.replicas(None)[0], nodes.shared_archive(cluster, None)
     version = rig.commit()
     schedule = rig.schedule("--version", version)
     nodes.stop(replica)
@@ -190,7 +193,7 @@ def test_a_system_without_versions_refuses_another_systems_backups(
             assert done.returncode
             assert b"belongs to another group" in done.stderr
             assert not list(replica.data_dir.iterdir())
-            assert not list(Cluster.open(new.folder).archive(area).iterdir())
+            assert not list(new.folder.rglob("*.gz"))
 
 
 def test_an_expelled_area_is_an_obstacle_and_no_longer_answers_alone(rig: Rig) -> None:
@@ -347,7 +350,7 @@ def test_a_backup_removes_the_copies_that_killed_ones_have_left(rig, tmp_path):
 def test_a_restore_that_stops_in_the_archive_leaves_no_store_and_can_be_repeated(tmp_path):
     with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
         cluster = Cluster.open(rig.folder)
-        replica, archive = cluster.replicas(NORTH)[0], cluster.archive(NORTH)
+        replica, archive = cluster.replicas(NORTH)[0], nodes.shared_archive(cluster, NORTH)
         first, second, _ = rig.commit(), rig.commit(), rig.commit()
         nodes.stop(replica)
         nodes.configure(replica, archive={"dir": str(archive), "keep": 1})

@@ -125,7 +125,7 @@ def test_every_read_is_the_same_after_a_restore_or_says_that_it_is_lost(rig, arc
         rig("load", "--json").json()
         rig.run(*options).json()
     for party in (None, "a") if archived else ():
-        archive = Cluster.open(rig.folder).archive(party)
+        archive = nodes.shared_archive(Cluster.open(rig.folder), party)
         nodes.stop(replica(rig, party))
         nodes.configure(replica(rig, party), archive={"dir": str(archive), "keep": 1})
         rig.up()

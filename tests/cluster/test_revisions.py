@@ -46,7 +46,7 @@ def test_a_run_that_is_overtaken_takes_an_outage_that_was_loaded_meanwhile(rig: 
 
 def test_a_restored_coordinator_keeps_its_archive_and_waits_for_its_files(rig: Rig) -> None:
     cluster = Cluster.open(rig.folder)
-    replica, archive = cluster.replicas(None)[0], cluster.archive(None)
+    replica, archive = cluster.replicas(None)[0], nodes.shared_archive(cluster, None)
     nodes.stop(replica)
     nodes.configure(replica, archive={"dir": str(archive), "keep": 1})
     rig.up()

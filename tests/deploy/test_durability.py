@@ -1,5 +1,6 @@
 """A name outlasts a power cut only once its folder has been synced, which the system calls show."""
 
+import json
 import re
 import shutil
 import subprocess
@@ -9,6 +10,7 @@ import pytest
 from tieline.operations.party.party import Party
 from tieline.operations.programs import program
 
+from tests.privacy import nodes
 from tests.upgrade.fixture import Fixture
 
 pytestmark = pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
@@ -43,13 +45,17 @@ def test_a_new_store_is_on_disk_with_the_folders_above_it(tmp_path: Path) -> Non
     assert not unsynced_names(tmp_path, "tielined", "init", node / "node.json")
 
 
-@pytest.mark.parametrize("lost", ["files", "folder"])
+@pytest.mark.parametrize("lost", ["files", "folder", "setting"])
 def test_a_restored_archive_is_on_disk(tmp_path: Path, lost: str) -> None:
     cluster = Fixture("8262d353", tmp_path).cluster
     replica = cluster.replicas(None)[0]
     shutil.rmtree(replica.data_dir)
-    shutil.rmtree(cluster.archive(None))
+    shutil.rmtree(archive := nodes.shared_archive(cluster, None))
     if lost == "files":
-        cluster.archive(None).mkdir()
+        archive.mkdir()
+    elif lost == "setting":  # The replica then keeps the files itself.
+        settings = json.loads(replica.config.read_bytes())
+        del settings["archive"]
+        replica.config.write_text(json.dumps(settings))
     backup = tmp_path / "backups/latest/coordinator"
     assert not unsynced_names(tmp_path, "tielined", "restore", replica.config, backup)

@@ -101,9 +101,7 @@ func prepareDay(f folder) error {
 }
 
 func configureForDay(config map[string]any) {
-	if archive, ok := config["archive"].(map[string]any); ok {
-		archive["keep"] = shortDay.VersionsKept
-	}
+	config["archive"] = map[string]any{"keep": shortDay.VersionsKept}
 	if config["role"] == "coordinator" {
 		config["limits"] = map[string]int{
 			"improve_for_s":    3, // As testbed.Start has it.

@@ -26,6 +26,13 @@ def founded(folder: Path) -> Iterator[Cluster]:
         lifecycle.down(cluster)
 
 
+def shared_archive(cluster: Cluster, area: str | None) -> Path:
+    """A folder that a group's replicas can share, where earlier builds' `up` had it."""
+    folder = cluster.folder / "archive" / (f"areas/{area}" if area else "coordination")
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    return folder
+
+
 def configure(node: Node, **fields: object) -> None:
     files.write_json(node.config, json.loads(node.config.read_bytes()) | fields)
 

@@ -108,8 +108,10 @@ def found() -> None:
     subprocess.run(up, check=True)
     tieline("down")
     for path in Path("cluster/nodes").glob("*/node.json"):
-        if "archive" in (node := json.loads(path.read_bytes())):
-            node["archive"]["keep"] = KEPT
+        if "role" in (node := json.loads(path.read_bytes())):  # a replica
+            shared = f"archive/areas/{node['area']}" if node.get("area") else "archive/coordination"
+            Path("cluster", shared).mkdir(mode=0o700, parents=True, exist_ok=True)
+            node["archive"] = {"dir": f"../../{shared}", "keep": KEPT}
             write(path, node)
     tieline("up", "study")
 

@@ -14,6 +14,7 @@ from tieline.operations.cluster import Node, processes
 
 from tests.cluster.rig import write_json
 from tests.conftest import ROOT
+from tests.privacy import nodes
 from tests.upgrade.fixture import (
     BUILDS,
     Fixture,
@@ -107,7 +108,7 @@ def test_a_replica_waits_for_the_archive_with_its_disk_unchanged(old: Fixture) -
     """Later formats are migrated without it."""
     replicas = old.cluster.replicas("north")
     disks = [stored_files(replica, "member") for replica in replicas]
-    archive = old.cluster.archive("north")
+    archive = nodes.shared_archive(old.cluster, "north")
     shutil.move(archive, old.root / "unmounted")
     for replica in replicas:
         processes.start(replica)

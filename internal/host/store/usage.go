@@ -8,7 +8,7 @@ import (
 const (
 	// A store is filling once it has used this share of its quota, or will reach it within this many days.
 	fillingShare = 0.7
-	fillingDays  = 120
+	FillingDays  = 120
 
 	day = 24 * time.Hour
 	// samplesKept is a week of daily growth, and leastSamples the fewest that a forecast is made from.
@@ -38,7 +38,7 @@ func (u Usage) DaysLeft() (days float64, growing bool) {
 // Filling reports whether it is time to make room.
 func (u Usage) Filling() bool {
 	days, growing := u.DaysLeft()
-	return u.Full() || float64(u.UsedBytes) >= fillingShare*float64(u.QuotaBytes) || growing && days < fillingDays
+	return u.Full() || float64(u.UsedBytes) >= fillingShare*float64(u.QuotaBytes) || growing && days < FillingDays
 }
 
 // Growth is a store's size on each of the last few days, oldest first.

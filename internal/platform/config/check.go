@@ -25,7 +25,6 @@ func (n *Node) check() error {
 		required("tls.trust", n.TLS.Trust),
 		n.Monitor.check(),
 		n.Page.check(),
-		n.Archive.check(),
 		n.Store.check(),
 	)
 }

@@ -126,7 +126,7 @@ func (n *Node) resolvePaths(folder string) {
 	if n.Page != nil && n.Page.Cert != "" {
 		n.Page.Cert, n.Page.Key = resolve(n.Page.Cert), resolve(n.Page.Key)
 	}
-	if n.Archive != nil {
+	if n.Archive.SharedDir() != "" {
 		n.Archive.Dir = resolve(n.Archive.Dir)
 	}
 	if n.Monitor != nil {

@@ -16,9 +16,7 @@ import (
 
 	"tieline/internal/host/clock"
 	"tieline/internal/host/store"
-	"tieline/internal/platform/config"
 	"tieline/internal/platform/release"
-	"tieline/internal/platform/shelf"
 	"tieline/internal/protocol/publish/archive"
 )
 
@@ -32,11 +30,11 @@ const (
 var errUnderWay = errors.New("this group's leader has yet to bring its store up to this release's format")
 
 // Check returns an error if the migration of a store needs its archive and cannot read it. It only reads single keys.
-func Check(ctx context.Context, s store.Store, node *config.Node) error {
-	if format, err := formatOf(ctx, s); err != nil || format >= 6 {
+func Check(ctx context.Context, a archive.Archive) error {
+	if format, err := formatOf(ctx, a.Store); err != nil || format >= 6 {
 		return err
 	}
-	_, err := fromArchive(ctx, shelf.Behind(s, node))
+	_, err := fromArchive(ctx, a)
 	return err
 }
 
@@ -62,9 +60,9 @@ func isOfStore(err error) bool {
 
 // Run returns nil once a leader's store has the present format. It tries until the context or the term ends.
 // A gateway needs no clock.
-func Run(ctx context.Context, term store.Store, node *config.Node, now clock.Source, log *slog.Logger) error {
+func Run(ctx context.Context, term archive.Archive, now clock.Source, log *slog.Logger) error {
 	for logged := ""; ; {
-		err := migrate(ctx, shelf.Behind(term, node), now, log)
+		err := migrate(ctx, term, now, log)
 		if err == nil || isOfStore(err) {
 			return err
 		}
@@ -160,12 +158,12 @@ func write(ctx context.Context, s store.Store, change store.Change) error {
 }
 
 // Awaited returns a view of a store that refuses everything until the migration is done.
-func Awaited(s store.Store, node *config.Node) store.Store { return &awaited{Store: s, node: node} }
+func Awaited(a archive.Archive) store.Store { return &awaited{Store: a.Store, archive: a} }
 
 type awaited struct {
 	store.Store
-	node   *config.Node
-	passed atomic.Bool
+	archive archive.Archive
+	passed  atomic.Bool
 }
 
 func (a *awaited) check(ctx context.Context) error {
@@ -179,7 +177,7 @@ func (a *awaited) check(ctx context.Context) error {
 		return nil
 	}
 	reason := errUnderWay
-	if err := Check(ctx, a.Store, a.node); err != nil {
+	if err := Check(ctx, a.archive); err != nil {
 		reason = err
 	}
 	return fmt.Errorf("%w: %w", store.ErrUnavailable, reason)

@@ -66,7 +66,7 @@ func (o old) put(entries ...store.Entry) {
 }
 
 func (o old) migrateThrough(s store.Store) error {
-	return migrate(o.Context(), shelf.Behind(s, o.node), atNoon, slog.New(slog.DiscardHandler))
+	return migrate(o.Context(), shelf.Shared(s, o.node), atNoon, slog.New(slog.DiscardHandler))
 }
 
 func (o old) migrate() { o.Helper(); must(o.T, o.migrateThrough(o.Memory)) }
@@ -181,7 +181,7 @@ func TestAMigrationThatIsInterruptedAtAnyWriteEndsAlike(t *testing.T) {
 				if interrupted = err != nil; interrupted && !errors.Is(err, errKilled) || !interrupted && writes < 3 {
 					t.Fatalf("the %s, after %d writes: %v", name, writes, err)
 				}
-				if _, err := Awaited(o.Memory, o.node).Read(t.Context(), nil); err == nil && !sameValues(o.Memory, whole.Memory) {
+				if _, err := Awaited(shelf.Shared(o.Memory, o.node)).Read(t.Context(), nil); err == nil && !sameValues(o.Memory, whole.Memory) {
 					t.Errorf("the %s answers after %d writes", name, writes)
 				}
 				if o.migrate(); !sameValues(o.Memory, whole.Memory) {
@@ -196,8 +196,8 @@ func TestWithoutTheArchiveThatItNeedsAMigrationChangesNothingAndSaysSo(t *testin
 	for name, build := range groups {
 		o := build(t)
 		before, mount := maps.Clone(o.Memory), o.unmount()
-		_, refused := Awaited(o.Memory, o.node).Write(t.Context(), store.Change{Delete: []store.Span{store.Under("")}})
-		for _, err := range []error{Check(t.Context(), o.Memory, o.node), o.migrateThrough(o.Memory), refused} {
+		_, refused := Awaited(shelf.Shared(o.Memory, o.node)).Write(t.Context(), store.Change{Delete: []store.Span{store.Under("")}})
+		for _, err := range []error{Check(t.Context(), shelf.Shared(o.Memory, o.node)), o.migrateThrough(o.Memory), refused} {
 			if !strings.Contains(fmt.Sprint(err), "Mount the archive") || !sameValues(o.Memory, before) {
 				t.Errorf("the %s: %v", name, err)
 			}
@@ -283,7 +283,7 @@ func TestAScenariosCopyOfTheGridBecomesAPatchThatGivesTheSameTies(t *testing.T) 
 }
 
 func (o old) rolledFrom(number, base uint64) (string, error) {
-	plan, err := participant.Area{Store: shelf.Behind(o.Memory, o.node)}.RolledFromPlan(o.Context(), &pb.Brief{RolledFromVersion: number, BaseVersion: base})
+	plan, err := participant.Area{Store: shelf.Shared(o.Memory, o.node)}.RolledFromPlan(o.Context(), &pb.Brief{RolledFromVersion: number, BaseVersion: base})
 	return string(plan), err
 }
 

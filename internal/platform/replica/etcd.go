@@ -22,6 +22,7 @@ import (
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 	"tieline/internal/platform/replica/disk"
+	"tieline/internal/platform/replica/rejoin"
 )
 
 // A follower campaigns after one to two election timeouts of silence.
@@ -104,7 +105,7 @@ func (r *Replica) etcdConfig(databaseBytes int64) etcdconfig.ServerConfig {
 	c.MaxTxnOps = 1 << 16
 	// Entries here are kilobytes to megabytes, so far fewer than etcd's
 	// thousands may stay in memory. disk.BoundLog bounds the log's files.
-	c.SnapshotCount, c.SnapshotCatchUpEntries = r.settings.snapshotEntries, 256
+	c.SnapshotCount, c.SnapshotCatchUpEntries = r.settings.snapshotEntries, rejoin.EntriesKept
 	// The log is what makes a write durable. The database is written by keepUp, with a manifest.
 	// etcd would commit in a goroutine that no guard covers, where a damaged page ends the process.
 	c.BackendBatchInterval = never

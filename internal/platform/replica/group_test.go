@@ -29,6 +29,8 @@ type member struct {
 	replicatest.Member
 	*replica.Replica // nil while stopped
 	term             atomic.Pointer[replica.Term]
+	// copied says whether it took another member's state when it last joined.
+	copied atomic.Bool
 }
 
 func startGroup(t *testing.T, size int, options ...replica.Option) *group {
@@ -49,7 +51,7 @@ func (g *group) adopt(founded []replicatest.Member) {
 
 func (g *group) start(members ...*member) {
 	for _, m := range members {
-		log := slog.New(slog.NewTextHandler(g.t.Output(), nil)).With("node", m.Name)
+		log := slog.New(slog.NewTextHandler(g.t.Output(), &slog.HandlerOptions{ReplaceAttr: m.noteSource})).With("node", m.Name)
 		started, err := replica.Start(m.Node, log, g.options...)
 		must(g.t, err)
 		m.Replica = started
@@ -65,6 +67,13 @@ func (g *group) start(members ...*member) {
 			})
 		}()
 	}
+}
+
+func (m *member) noteSource(_ []string, logged slog.Attr) slog.Attr {
+	if logged.Key == "state_from" {
+		m.copied.Store(logged.Value.String() != m.Name)
+	}
+	return logged
 }
 
 func (g *group) stop(members ...*member) {

@@ -109,16 +109,16 @@ func mismatchAmong(failedCalls []error) error {
 	return errors.New(strings.Join(mismatches, "; "))
 }
 
-// survey gives the others only a moment more once the witnesses have vouched for the disk, since a
+// survey gives the others only a moment more once a leader has answered or the witnesses have vouched for the disk, since a
 // dead machine refuses no call, and the group may be waiting.
 func (r *Replica) survey(ctx context.Context, evidence rejoin.Evidence) (rejoin.Survey, []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	return r.peers.survey(ctx, r.signed(reportPath), evidence.Others, func(survey rejoin.Survey) bool {
-		if evidence.Vouched(survey) {
+		if evidence.Vouched(survey) || survey.HasLeader() {
 			time.AfterFunc(longestPause, cancel)
 		}
-		return survey.HasLeader()
+		return survey.HasLeader() && !evidence.AwaitsWitness(survey)
 	})
 }
 

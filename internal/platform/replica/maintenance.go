@@ -36,7 +36,7 @@ func Found(node *config.Node) error {
 // member that gave it. Only a leader's is sure to hold every acknowledged write;
 // without a leader it is the latest state among the members that answer. Each
 // of `then` may read that state once it has been written, and checked in a copy in the folder `scratch`.
-func Backup(ctx context.Context, node *config.Node, w io.Writer, scratch string, then ...func(store.Store) error) (rejoin.Report, error) {
+func Backup(ctx context.Context, node *config.Node, w io.Writer, scratch string, then ...func(store.Store, Members) error) (rejoin.Report, error) {
 	group := newPeers(node)
 	source, err := backupSource(ctx, node, group)
 	if err != nil {
@@ -49,8 +49,14 @@ func Backup(ctx context.Context, node *config.Node, w io.Writer, scratch string,
 	defer transfer.Close()
 	var afterwards error // which says nothing against the source's disk
 	look := func(image disk.Image) error {
+		identity, err := image.StoredIdentity()
+		if err != nil {
+			return err
+		}
+		members := Members{peers{group: group.group, route: newRoute(node, 0)}, lineageOf(image.Log.Generation, identity)}
+		defer members.peers.route.transport.CloseIdleConnections()
 		for _, use := range then {
-			afterwards = errors.Join(afterwards, image.View(use))
+			afterwards = errors.Join(afterwards, image.View(func(copied store.Store) error { return use(copied, members) }))
 		}
 		return nil
 	}
@@ -84,17 +90,18 @@ func backupSource(ctx context.Context, node *config.Node, group peers) (rejoin.R
 
 // Restore writes a backup to the empty data directory of one member of a stopped
 // group. The others copy it when they start, and store.RestoredKey is then present.
-// The orders may be nil. Each of `first` sees an accepted backup before it is installed, and an error leaves the directory empty.
-func Restore(node *config.Node, backup io.Reader, orders *records.RestoreOrders, first ...func(store.Store) error) error {
+// The orders may be nil. Each of `first` sees an accepted backup before it is installed, with the lineage that it begins.
+// An error leaves the directory empty.
+func Restore(node *config.Node, backup io.Reader, orders *records.RestoreOrders, first ...func(copied store.Store, lineage string) error) error {
 	dir, err := disk.Open(node.DataDir, groupOf(node))
 	if err != nil {
 		return err
 	}
-	err = dir.Restore(backup, time.Now(), func(image disk.Image) ([]store.Entry, error) {
+	err = dir.Restore(backup, time.Now(), func(image disk.Image, generation uint64) ([]store.Entry, error) {
 		puts, err := accept(node, image, proto.CloneOf(cmp.Or(orders, &records.RestoreOrders{})))
 		for _, use := range first {
 			if err == nil {
-				err = image.View(use)
+				err = image.View(func(copied store.Store) error { return use(copied, lineageOf(generation, nil)) })
 			}
 		}
 		return puts, err

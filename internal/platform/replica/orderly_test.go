@@ -29,6 +29,34 @@ func TestMembersRestartInOrderWhileAMinorityIsDead(t *testing.T) {
 	}
 }
 
+func TestOnlyAMemberThatStoppedInOrderKeepsItsOwnState(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			g := startGroup(t, size)
+			_, _, followers := g.roles()
+			m := followers[0]
+			// restart reports whether the member has copied the state, and not just what it lacked.
+			restart := func(version string, meanwhile func()) bool {
+				g.awaitReady(g.members...)
+				term := m.RaftTerm()
+				g.stop(m)
+				meanwhile()
+				g.put("version", version)
+				g.start(m)
+				g.expect("version", version, m)
+				return m.copied.Load() && m.RaftTerm() == term // After an election it cannot tell.
+			}
+			var rollBack func()
+			if restart("1", func() { rollBack = copyDisk(t, m.DataDir) }) {
+				t.Error("it has copied the whole state after an orderly stop")
+			}
+			if restart("2", rollBack); !m.copied.Load() {
+				t.Error("it has kept the disk of an earlier stop")
+			}
+		})
+	}
+}
+
 // The survivor would vouch for the first stop if nothing had told it of the second life, and for the
 // second stop if it did not ask which one the disk records.
 func TestACopyFromAnEarlierOrderlyStopDoesNotVote(t *testing.T) {

@@ -50,6 +50,7 @@ type Replica struct {
 	life       string
 	peers      peers
 	clockPeers peers
+	askedPeers peers // for questions, over connections that stay open
 	peerServer *http.Server
 	peerPort   net.Listener
 	settings   settings
@@ -114,6 +115,7 @@ func Start(node *config.Node, log *slog.Logger, options ...Option) (*Replica, er
 		life:       rand.Text(),
 		peers:      newPeers(node),
 		clockPeers: newClockPeers(node),
+		askedPeers: peers{group: groupOf(node), route: newRoute(node, 0)},
 		caughtUp:   make(chan struct{}),
 		done:       make(chan struct{}),
 		witness:    witness{stops: rejoin.Witness{}},
@@ -243,6 +245,7 @@ func (r *Replica) Close() {
 	_ = r.peerServer.Close()
 	_ = r.peerPort.Close() // The server knows of it only once its goroutine has run.
 	r.clockPeers.route.transport.CloseIdleConnections()
+	r.askedPeers.route.transport.CloseIdleConnections()
 	if e != nil {
 		r.recordStop(e)
 	}

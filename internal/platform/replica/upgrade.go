@@ -7,6 +7,7 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/platform/migration"
 	"tieline/internal/platform/replica/disk"
+	"tieline/internal/platform/shelf"
 )
 
 // keepIfOld is the last chance to leave a disk as an earlier release can open it, since joining replaces its state.
@@ -15,7 +16,7 @@ func (r *Replica) keepIfOld(dir *disk.Dir, image disk.Image) error {
 	if old, err := image.IsOld(); err != nil || !old {
 		return err
 	}
-	if err := image.View(func(s store.Store) error { return migration.Check(context.Background(), s, r.node) }); err != nil {
+	if err := image.View(func(s store.Store) error { return migration.Check(context.Background(), shelf.Shared(s, r.node)) }); err != nil {
 		return err
 	}
 	if err := dir.Keep(disk.BeforeUpgrade); err != nil {

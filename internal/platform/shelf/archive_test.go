@@ -25,7 +25,8 @@ func committed(t *testing.T, mw float64) storetest.Memory {
 		version := &pb.Version{Number: n, Key: &pb.PlanKey{Run: id}, Flows: []*pb.Flow{{Mw: []float64{mw + float64(n)}}}}
 		_, _ = k.Write(t.Context(), store.Change{Put: []store.Entry{
 			store.Record(fmt.Sprintf("version/%012d", n), version), store.Record(fmt.Sprintf("basis/%012d", n), &records.Basis{}),
-			store.Record("run/"+id, &records.Run{Run: &pb.Run{Version: n}}), store.Counter("latest", n),
+			store.Record("run/"+id, &records.Run{Run: &pb.Run{Version: n}}), store.Record("summary/"+id, &records.Run{Run: &pb.Run{Version: n}}),
+			store.Counter("latest", n),
 		}})
 	}
 	return k
@@ -41,7 +42,7 @@ func moveAll(t *testing.T, a archive.Archive, keep uint64) (err error) {
 func TestArchivedVersionsAndTheirRunsStayReadable(t *testing.T) {
 	k := committed(t, 0)
 	a := archive.Archive{Store: k, Shelf: Folder(t.TempDir())}
-	if err := moveAll(t, a, 2); err != nil || len(k) != 2*3+3 {
+	if err := moveAll(t, a, 2); err != nil || len(k) != 2*3+5+3 {
 		t.Fatalf("the store still has %d keys: %v", len(k), err)
 	}
 	ledger := ledger.Ledger{Store: a}
@@ -52,8 +53,8 @@ func TestArchivedVersionsAndTheirRunsStayReadable(t *testing.T) {
 			t.Errorf("version %d is %v of %v: %v, %v", n, schedule, run, err, runErr)
 		}
 	}
-	if runs, err := ledger.Runs(t.Context(), "", 10); err != nil || len(runs) != 2 {
-		t.Errorf("the list should have only the runs that are in the store: %v, %v", runs, err)
+	if runs, err := ledger.Runs(t.Context(), "", 10); err != nil || len(runs) != 5 {
+		t.Errorf("the list should still have the runs that have just left the store: %v, %v", runs, err)
 	}
 	for _, id := range []string{"run-0", "../version/000000000001", "run-9"} {
 		if _, err := ledger.Run(t.Context(), id); !errors.Is(err, publish.ErrNotFound) {

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"compress/gzip"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -14,6 +13,8 @@ import (
 	"math"
 	"os"
 	"strings"
+
+	"github.com/klauspost/compress/gzip"
 
 	"tieline/internal/host/store"
 	"tieline/internal/platform/config"
@@ -27,6 +28,7 @@ import (
 type packed struct {
 	Key, Owner string
 	Value      []byte
+	With       []string
 	// LostThrough is in the first, if the archive had given up versions. If no file is left, that one has no key.
 	LostThrough uint64
 }
@@ -34,19 +36,19 @@ type packed struct {
 func (p packed) onlyMark() bool { return p.Key == "" && p.LostThrough > 0 }
 
 // Pack adds to a backup all that has left the store of which it is a copy.
-func Pack(ctx context.Context, copied store.Store, node *config.Node, backup io.Writer) error {
+func Pack(ctx context.Context, copied archive.Archive, backup io.Writer) error {
 	var stream *gzip.Writer
 	var files *gob.Encoder
 	pack := func(key string, file archive.File) error {
-		next := packed{Key: key, Owner: file.Owner, Value: file.Value}
+		next := packed{Key: key, Owner: file.Owner, Value: file.Value, With: file.With}
 		if stream == nil {
-			stream = gzip.NewWriter(backup)
-			files, next.LostThrough = gob.NewEncoder(stream), Folder(node.Archive.Dir).lostThrough()
+			stream, _ = gzip.NewWriterLevel(backup, gzip.BestSpeed) // The level is valid.
+			files, next.LostThrough = gob.NewEncoder(stream), copied.LostThrough()
 		}
 		return files.Encode(next)
 	}
-	err := Behind(copied, node).Walk(ctx, pack)
-	if err == nil && stream == nil && node.Archive != nil && Folder(node.Archive.Dir).lostThrough() > 0 {
+	err := copied.Walk(ctx, pack)
+	if err == nil && stream == nil && copied.LostThrough != nil && copied.LostThrough() > 0 {
 		err = pack("", archive.File{})
 	}
 	if err != nil || stream == nil {
@@ -73,12 +75,7 @@ func Split(backup io.ReaderAt) (state, archived *io.SectionReader, err error) {
 }
 
 func eachPacked(archived *io.SectionReader, node *config.Node, visit func(Folder, packed) error) error {
-	return eachFile(archived, func(file packed) error {
-		if node.Archive == nil {
-			return errors.New("it has archived versions, and this replica's file names no archive for them")
-		}
-		return visit(Folder(node.Archive.Dir), file)
-	})
+	return eachFile(archived, func(file packed) error { return visit(sharedFolder(node), file) })
 }
 
 func eachFile(archived *io.SectionReader, visit func(packed) error) error {
@@ -104,7 +101,7 @@ func eachFile(archived *io.SectionReader, visit func(packed) error) error {
 	}
 }
 
-// CheckPacked changes nothing. It fails if a backup's files are damaged, or are not of the node's archive.
+// CheckPacked changes nothing. It fails if a backup's files are damaged, or are not of the shared folder.
 func CheckPacked(archived *io.SectionReader, node *config.Node) error {
 	return eachPacked(archived, node, func(folder Folder, file packed) error {
 		if file.onlyMark() {
@@ -137,20 +134,17 @@ func HasFiles(archived *io.SectionReader) bool {
 // They stay if they are of the backup that `view` shows, which may lack them. If it has none to replace them,
 // they also stay if nothing shows whose they are.
 func Discard(ctx context.Context, node *config.Node, replaced bool, copied store.Store) (bool, error) {
-	if node.Archive == nil {
-		return false, nil
-	}
-	waiting := string(Folder(node.Archive.Dir).restoring())
+	waiting := string(sharedFolder(node).restoring())
 	if _, err := patiently(waiting, func(fetch) (fs.FileInfo, error) { return os.Stat(waiting) }); err != nil {
 		return false, nil // The archive may be out of reach.
 	}
 	if err := checkWaiting(ctx, copied, node); err == nil || !replaced && errors.Is(err, archive.ErrNoHistory) {
 		return false, nil
 	}
-	return true, Folder(node.Archive.Dir).setAsideRestored()
+	return true, sharedFolder(node).setAsideRestored()
 }
 
-// Unpack gives the node's archive those of a backup's files that it lacks. A damaged one is moved aside.
+// Unpack gives the shared folder those of a backup's files that it lacks. A damaged one is moved aside.
 func Unpack(archived *io.SectionReader, node *config.Node) error {
 	var target Folder
 	return eachPacked(archived, node, func(folder Folder, file packed) error {
@@ -178,6 +172,6 @@ func Unpack(archived *io.SectionReader, node *config.Node) error {
 		case !errors.Is(err, fs.ErrNotExist):
 			return err
 		}
-		return folder.Put(file.Key, file.Owner, file.Value)
+		return folder.Put(file.Key, file.Owner, file.Value, file.With...)
 	})
 }

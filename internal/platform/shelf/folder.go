@@ -1,23 +1,20 @@
-// Package shelf keeps records that never change, and are seldom read, outside a group's store.
+// Package shelf keeps an archive's files on disk. By default each replica has them all in its data_dir, and fetches
+// from the others what it lacks: see archive.Copies. A group may instead share one folder.
 //
-// A version leaves the store only once a majority of the group has read its files back. No file is ever overwritten: if
-// one is damaged or holds something else, the version stays in the store until a person moves that file away. A restore
-// puts back the files that the folder lacks, and renames a damaged one to *.damaged. If only a run's file is damaged, only
-// that run stays.
+// A version then leaves the store only once a majority of the group has read its files back. No shared file is ever
+// overwritten: if one is damaged or holds something else, the version stays in the store until a person moves that file
+// away. A restore puts back the files that the folder lacks, and renames a damaged one to *.damaged. If only a run's file
+// is damaged, only that run stays.
 package shelf
 
 import (
 	"bytes"
-	"compress/gzip"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -26,9 +23,7 @@ import (
 	"tieline/internal/protocol/publish/archive"
 )
 
-// Folder has a file for each key, such as version/000000000007.gz. All of a group's replicas share
-// it. Gzip's checksum shows damage, and its header a file under the wrong name. The header's comment
-// has the file's serial and owner.
+// Folder has a file for each key, such as version/000000000007.gz.
 type Folder string
 
 func (f Folder) path(key string) string {
@@ -95,17 +90,7 @@ func (f Folder) read(key string, readFile fetch) (archive.File, error) {
 	if err != nil {
 		return archive.File{}, err
 	}
-	reader, err := gzip.NewReader(bytes.NewReader(packed))
-	var found archive.File
-	if err == nil {
-		found.Value, err = io.ReadAll(reader)
-	}
-	if err == nil && reader.Name != key {
-		err = fmt.Errorf("it holds %q", reader.Name)
-	}
-	if err == nil && reader.Comment != "" {
-		_, err = fmt.Sscanf(reader.Comment, "%s %q", &found.Serial, &found.Owner)
-	}
+	found, err := decode(bytes.NewReader(packed), key, true)
 	if err != nil {
 		return archive.File{}, damaged(f.path(key), err)
 	}
@@ -114,22 +99,24 @@ func (f Folder) read(key string, readFile fetch) (archive.File, error) {
 
 // Put returns once a value is on disk and has been read back. The folder itself must exist.
 // A file that is there already stays as it is, and the error is then fs.ErrExist.
-func (f Folder) Put(key, owner string, value []byte) error {
+func (f Folder) Put(key, owner string, value []byte, with ...string) error {
 	if err := f.checkMounted(mountTable); err != nil {
 		return err
 	}
+	return f.create(key, owner, value, with)
+}
+
+func (f Folder) create(key, owner string, value []byte, with []string) error {
 	path := f.path(key)
 	if err := os.Mkdir(filepath.Dir(path), 0o700); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	}
-	err := durable.Create(path, func(file *os.File) error {
-		writer := gzip.NewWriter(file)
-		writer.Name, writer.Comment = key, rand.Text()+" "+strconv.QuoteToASCII(owner)
-		_, err := writer.Write(value)
-		return errors.Join(err, writer.Close())
-	})
-	// Whoever wrote an existing file may have stopped before its name was on disk.
-	if err := errors.Join(durable.SyncFolder(filepath.Dir(path)), durable.SyncFolder(string(f))); err != nil {
+	err := durable.Create(path, func(file *os.File) error { return encode(file, key, owner, value, with) })
+	folders := map[string]bool{string(f): true}
+	if err != nil { // Whoever wrote an existing file may have stopped before its name was on disk.
+		folders[filepath.Dir(path)] = true
+	}
+	if err := syncFolders(folders); err != nil {
 		return err
 	}
 	if err != nil {

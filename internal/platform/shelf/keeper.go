@@ -1,6 +1,7 @@
 package shelf
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,8 +24,6 @@ const (
 	interval = 5 * time.Second
 	// reminderInterval is how often a lasting fault is logged.
 	reminderInterval = time.Minute
-	// pauseBetweenMoves keeps a long backlog from crowding out a run's writes.
-	pauseBetweenMoves = 50 * time.Millisecond
 	// longestMove is far more than a folder takes that does not hang.
 	longestMove = 30 * time.Second
 	// keptWhenShort is a day's versions. At their largest they take a fifth of the default quota.
@@ -33,28 +32,54 @@ const (
 	readBackQuestion = "archived"
 )
 
-// Behind puts a node's archive, if it has one, behind a store.
-func Behind(s store.Store, node *config.Node) archive.Archive {
-	a := withoutSpares(s, node)
-	if node.Archive != nil {
-		a.Spare = sparesOf(node).Get
+// sharedFolder is empty if each replica has its own.
+func sharedFolder(node *config.Node) Folder { return Folder(node.Archive.SharedDir()) }
+
+// Shared puts a node's shared folder, if it has one, behind a store. A running replica has Keeper.Behind.
+func Shared(s store.Store, node *config.Node) archive.Archive {
+	return withSpares(withoutSpares(s, node), node, func(string) (archive.File, error) { return archive.File{}, fs.ErrNotExist })
+}
+
+// withoutSpares is for judging the shared folder itself.
+func withoutSpares(s store.Store, node *config.Node) archive.Archive {
+	folder := sharedFolder(node)
+	if folder == "" {
+		return archive.Archive{Store: s, Area: node.Area}
+	}
+	return archive.Archive{Store: s, Shelf: folder, LostThrough: folder.lostThrough, Area: node.Area}
+}
+
+// withSpares also looks among the replica's own files, which it has from before the group shared a folder.
+func withSpares(a archive.Archive, node *config.Node, own func(key string) (archive.File, error)) archive.Archive {
+	a.Spare = func(key string, _ uint64) (archive.File, error) {
+		if file, err := sparesOf(node).Get(key); err == nil {
+			return file, nil
+		}
+		return own(key)
 	}
 	return a
 }
 
-// withoutSpares is for judging the folder itself.
-func withoutSpares(s store.Store, node *config.Node) archive.Archive {
-	if node.Archive == nil {
-		return archive.Archive{Store: s, Area: node.Area}
+// Behind puts the replica's archive behind a store.
+func (k *Keeper) Behind(s store.Store) archive.Archive {
+	if sharedFolder(k.node) != "" {
+		return withSpares(withoutSpares(s, k.node), k.node, k.disk.Get)
 	}
-	folder := Folder(node.Archive.Dir)
-	return archive.Archive{Store: s, Shelf: folder, LostThrough: folder.lostThrough, Area: node.Area}
+	fetch := func(key string, archived uint64) (archive.File, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), readPatience)
+		defer cancel()
+		return k.copies.Fetch(ctx, key, archived)
+	}
+	return archive.Archive{Store: s, Shelf: k.copies, Spare: fetch, LostThrough: k.disk.LostThrough, Area: k.node.Area}
 }
 
 // Group is a replica that can put questions to the others. See replica.Replica.
 type Group interface {
 	store.Store
+	Peers
 	Usage() store.Usage
+	OwnCount(key string) uint64
+	Serve(question string, answer func(url.Values) ([]byte, error))
 	Answer(question string, answer func(url.Values) error)
 	AskMajority(ctx context.Context, question string, details url.Values) error
 }
@@ -69,6 +94,15 @@ type Keeper struct {
 	// spared is set once the files that were there at the start have their spares.
 	spared atomic.Bool
 
+	disk   *ownDisk
+	copies *archive.Copies
+	taking atomic.Int64
+	// These belong to Watch.
+	scrubbed, pacedAt uint64
+	bytesPerDay       float64
+	ownKeys           []string
+	listedOwn         bool
+
 	mu               sync.Mutex
 	checking, moving fault
 }
@@ -79,35 +113,39 @@ type fault struct {
 	logged time.Time
 }
 
-// NewKeeper returns a keeper that reads files back for its leader from now on.
+// NewKeeper returns a keeper that answers the other replicas from now on.
 func NewKeeper(group Group, node *config.Node, log *slog.Logger) *Keeper {
 	group.Answer(readBackQuestion, func(details url.Values) error {
 		return confirm(withoutSpares(group, node), details["key"], details.Get("fingerprint"))
 	})
-	return &Keeper{group: group, node: node, log: log, alone: len(node.Group()) == 1}
+	k := &Keeper{group: group, node: node, log: log, alone: len(node.Group()) == 1, disk: &ownDisk{node: node, lineage: group.Lineage}}
+	k.copies = &archive.Copies{Disk: k.disk, Replicas: len(node.Group()), Ask: (&asker{Peers: group}).ask, AtOnce: fetchedAtOnce}
+	group.Serve(fileQuestion, k.serveFile)
+	group.Answer(takeQuestion, k.serveTake)
+	return k
 }
 
-// Trouble says why this replica cannot use its archive, or returns nil.
+// Trouble says what is wrong with this replica's archive, or returns nil.
 func (k *Keeper) Trouble() error {
+	incomplete := k.Incomplete()
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.checking.cause != nil {
-		return k.checking.cause
-	}
-	return k.moving.cause
+	return cmp.Or(k.checking.cause, incomplete, k.moving.cause)
 }
 
 // Watch looks at the archive from this replica, whether or not it leads, until the context ends.
 func (k *Keeper) Watch(ctx context.Context) {
-	for pause := time.Duration(0); machine.Sleep(ctx, pause); pause = interval {
+	for pause := time.Duration(0); machine.Sleep(ctx, pause); {
 		var err error
-		if k.node.Archive != nil {
-			err = Folder(k.node.Archive.Dir).check()
-		}
-		if err == nil {
-			err = k.check(ctx)
+		if shared := sharedFolder(k.node); shared == "" {
+			err = k.tendOwn(ctx)
+		} else if err = shared.check(); err == nil {
+			err = cmp.Or(k.handOver(shared), k.check(ctx))
 		}
 		k.note(ctx, &k.checking, "cannot use the archive", err)
+		if pause = interval; errors.Is(err, store.ErrUnavailable) && sharedFolder(k.node) == "" && !k.copies.Counted() {
+			pause = machine.TickInterval // Its disk counts as bad until it has looked.
+		}
 	}
 }
 
@@ -115,7 +153,7 @@ func (k *Keeper) Watch(ctx context.Context) {
 func (k *Keeper) check(ctx context.Context) error {
 	reconciled := store.Reconciled(k.group)
 	err := withoutSpares(reconciled, k.node).Check(ctx)
-	if errors.Is(err, fs.ErrNotExist) && Behind(reconciled, k.node).Check(ctx) == nil {
+	if errors.Is(err, fs.ErrNotExist) && Shared(reconciled, k.node).Check(ctx) == nil {
 		return fmt.Errorf("%w. If it was written before the folder was mounted, copy the contents of %s there", err, sparesOf(k.node).folder)
 	}
 	return err
@@ -124,19 +162,17 @@ func (k *Keeper) check(ctx context.Context) error {
 // Keep moves old versions from a leader's store to the archive, until the context ends.
 func (k *Keeper) Keep(ctx context.Context, term store.Store) {
 	const message = "cannot archive a version, which stays in the store"
-	if k.node.Archive == nil {
-		return
-	}
 	defer k.note(context.WithoutCancel(ctx), &k.moving, message, nil)
 	for pause := time.Duration(0); machine.Sleep(ctx, pause); {
 		hung := time.AfterFunc(longestMove, func() {
-			k.note(ctx, &k.moving, message, fmt.Errorf("%s has not answered for %s", k.node.Archive.Dir, longestMove))
+			k.note(ctx, &k.moving, message, fmt.Errorf("%s has not answered for %s", cmp.Or(k.node.Archive.SharedDir(), k.node.DataDir), longestMove))
 		})
+		began := time.Now()
 		moved, err := k.moveOne(ctx, term, versionsToKeep(k.node.Archive, k.group.Usage()))
 		hung.Stop()
 		k.note(ctx, &k.moving, message, err)
 		if pause = interval; moved {
-			pause = pauseBetweenMoves
+			pause = min(time.Since(began), interval) // A long backlog must not crowd out a run's writes.
 		}
 	}
 }
@@ -154,7 +190,10 @@ func (k *Keeper) moveOne(ctx context.Context, term store.Store, keep uint64) (bo
 	if err := store.Read(ctx, term, store.Has(store.RestoredKey, &restored)); err != nil || restored {
 		return false, err
 	}
-	folder, archive := Folder(k.node.Archive.Dir), withoutSpares(term, k.node)
+	folder, archive := sharedFolder(k.node), withoutSpares(term, k.node)
+	if folder == "" {
+		return k.Behind(term).MoveOne(ctx, keep, k.handOut, ledger.KeptCarried)
+	}
 	if _, err := os.Stat(string(folder.restoring())); err == nil {
 		// They may be those of a wrong backup, if the right one was restored while the folder was out of reach.
 		if err := checkWaiting(ctx, term, k.node); err != nil {
@@ -171,6 +210,14 @@ func (k *Keeper) moveOne(ctx context.Context, term store.Store, keep uint64) (bo
 		err = k.spare(nil)
 	}
 	return moved, err
+}
+
+// handOut is the archive.ReadBack of a group in which each replica has its own files.
+func (k *Keeper) handOut(ctx context.Context, keys []string, _ string) error {
+	if err := k.group.AskMajority(ctx, takeQuestion, url.Values{"key": keys, "lineage": {k.group.Lineage()}}); err != nil {
+		return fmt.Errorf("too few replicas have taken %s: %w", keys[0], err)
+	}
+	return nil
 }
 
 // readBackAlone is the part of a group of one. It reads the files again, since a mount may have come meanwhile.

@@ -12,7 +12,7 @@ func TestAnArchiveKeepsAStoreFromFillingHoweverLargeItsVersions(t *testing.T) {
 		var stored uint64
 		for range 2000 {
 			stored++
-			for stored > versionsToKeep(&config.Archive{}, store.Usage{UsedBytes: int64(stored) * versionBytes, QuotaBytes: 8 << 30}) {
+			for stored > versionsToKeep(&config.Archive{Dir: "shared"}, store.Usage{UsedBytes: int64(stored) * versionBytes, QuotaBytes: 8 << 30}) {
 				stored--
 			}
 		}

@@ -71,11 +71,11 @@ func TestAnArchiveWithoutItsFirstVersionSurvivesTwoRestores(t *testing.T) {
 	live, source := withoutItsFirst(t)
 	k := keeperOfOne(t, "north")
 	var backup bytes.Buffer
-	err := Pack(t.Context(), live, source, &backup)
+	err := Pack(t.Context(), Shared(live, source), &backup)
 	files := io.NewSectionReader(bytes.NewReader(backup.Bytes()), 0, int64(backup.Len()))
 	err = errors.Join(err, CheckPacked(files, k.node), Unpack(files, k.node), k.discard(t, live), k.moveAll(t, live))
 	_, admitted := Folder(k.node.Archive.Dir).getAdmitted("plan/000000000003")
-	if err := errors.Join(err, admitted, Pack(t.Context(), live, k.node, io.Discard)); err != nil {
+	if err := errors.Join(err, admitted, Pack(t.Context(), Shared(live, k.node), io.Discard)); err != nil {
 		t.Error(err)
 	}
 }
@@ -106,9 +106,9 @@ func TestABackupOfAnArchiveThatHasLostEverythingKeepsTheMark(t *testing.T) {
 	live, source := withoutItsFirst(t)
 	dir, k := source.Archive.Dir, keeperOfOne(t, "north")
 	var backup bytes.Buffer
-	err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700), Folder(dir).markLost(4), Pack(t.Context(), live, source, &backup))
+	err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700), Folder(dir).markLost(4), Pack(t.Context(), Shared(live, source), &backup))
 	files := io.NewSectionReader(bytes.NewReader(backup.Bytes()), 0, int64(backup.Len()))
-	err = errors.Join(err, CheckPacked(files, k.node), Unpack(files, k.node), k.moveAll(t, live), Pack(t.Context(), live, k.node, io.Discard))
+	err = errors.Join(err, CheckPacked(files, k.node), Unpack(files, k.node), k.moveAll(t, live), Pack(t.Context(), Shared(live, k.node), io.Discard))
 	if err != nil {
 		t.Error(err)
 	}

@@ -47,7 +47,9 @@ type renamed struct {
 	owner string
 }
 
-func (f renamed) Put(key, _ string, value []byte) error { return f.Folder.Put(key, f.owner, value) }
+func (f renamed) Put(key, _ string, value []byte, _ ...string) error {
+	return f.Folder.Put(key, f.owner, value)
+}
 
 func archiveTwo(t *testing.T, a archive.Archive, by naming) archive.Archive {
 	k, writer := a.Store.(storetest.Memory), a

@@ -26,7 +26,7 @@ func (f Folder) getAdmitted(key string) (archive.File, error) {
 
 // checkWaiting says why those files are not of the group that has this store.
 func checkWaiting(ctx context.Context, s store.Store, node *config.Node) error {
-	waiting := Folder(node.Archive.Dir).restoring()
+	waiting := sharedFolder(node).restoring()
 	return archive.Archive{Store: s, Shelf: waiting, Area: node.Area}.CheckOldest(ctx, waiting.oldest())
 }
 

@@ -21,7 +21,7 @@ func (k *Keeper) restore(t *testing.T, system string) storetest.Memory {
 	source := keeperOfOne(t, "north").node
 	copied := archiveTwo(t, gateway(t, system, "north", Folder(source.Archive.Dir)), byService).Store.(storetest.Memory)
 	var backup bytes.Buffer
-	if err := Pack(t.Context(), copied, source, &backup); err != nil {
+	if err := Pack(t.Context(), Shared(copied, source), &backup); err != nil {
 		t.Fatal(err)
 	}
 	files := io.NewSectionReader(bytes.NewReader(backup.Bytes()), 0, int64(backup.Len()))
@@ -120,7 +120,7 @@ func TestARestoresFilesGetTheirSparesAtOnce(t *testing.T) {
 	if err := errors.Join(k.moveAll(t, live), os.RemoveAll(point), os.Mkdir(point, 0o700)); err != nil {
 		t.Fatal(err)
 	}
-	if plan, err := read(t, Behind(live, k.node), "plan/000000000001"); plan == nil || err != nil {
+	if plan, err := read(t, Shared(live, k.node), "plan/000000000001"); plan == nil || err != nil {
 		t.Error(err)
 	}
 }
@@ -149,7 +149,7 @@ func TestAWrongBackupsFilesCostADiskThatIsPutBackNothing(t *testing.T) {
 	if err := k.moveAll(t, live); !strings.Contains(fmt.Sprint(err), waiting) || !reflect.DeepEqual(live, before) {
 		t.Fatal("the store has changed, or nobody is told: ", err)
 	}
-	if plan, err := read(t, Behind(live, k.node), "plan/000000000001"); err != nil || !bytes.Equal(plan, before["plan/000000000001"].Value) {
+	if plan, err := read(t, Shared(live, k.node), "plan/000000000001"); err != nil || !bytes.Equal(plan, before["plan/000000000001"].Value) {
 		t.Error("version 1 is not the group's own: ", err)
 	}
 	if err := errors.Join(os.RemoveAll(waiting), k.moveAll(t, live)); err != nil || live["plan/000000000004"].Value != nil {

@@ -29,7 +29,7 @@ const reserve = 3
 var errNoRoom = errors.New("the store needs the rest of the disk, so there is no room")
 
 func sparesOf(node *config.Node) spares {
-	return spares{Folder(node.Archive.Dir), Folder(filepath.Clean(node.DataDir) + ".archive"), node.DataDir}
+	return spares{sharedFolder(node), Folder(filepath.Clean(node.DataDir) + ".archive"), node.DataDir}
 }
 
 // Get stands in for a file that a mount hides. No mount makes the folder itself go away.
@@ -134,15 +134,18 @@ func room(folder, dataDir string, times int64) int64 {
 		return 0
 	}
 	room := int64(system.Bavail) * int64(system.Bsize)
-	if sameDevice(folder, dataDir) {
+	if times > 0 && sameDevice(folder, dataDir) {
 		room -= times * sizeOf(dataDir)
 	}
 	return room
 }
 
+// sizeOf is that of the store.
 func sizeOf(dataDir string) (size int64) {
-	_ = fs.WalkDir(os.DirFS(dataDir), ".", func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil {
+	_ = fs.WalkDir(os.DirFS(dataDir), ".", func(path string, entry fs.DirEntry, err error) error {
+		if path == ownFolders {
+			return fs.SkipDir // No restart or backup copies those here.
+		} else if err == nil {
 			if file, err := entry.Info(); err == nil {
 				size += file.Size()
 			}

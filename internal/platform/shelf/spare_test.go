@@ -19,9 +19,14 @@ import (
 )
 
 // storeOnly is a group that has nobody to ask.
-type storeOnly struct{ store.Store }
+type storeOnly struct {
+	store.Store
+	Peers
+}
 
-func (storeOnly) Usage() store.Usage { return store.Usage{} }
+func (storeOnly) OwnCount(string) uint64                         { return 0 }
+func (storeOnly) Serve(string, func(url.Values) ([]byte, error)) {}
+func (storeOnly) Usage() store.Usage                             { return store.Usage{} }
 
 func (storeOnly) Answer(string, func(url.Values) error)                 {}
 func (storeOnly) AskMajority(context.Context, string, url.Values) error { return nil }
@@ -60,8 +65,8 @@ func TestAGroupOfOneLosesNothingToAnEmptyMountPoint(t *testing.T) {
 			}
 		}
 	}
-	wantAll(Behind(s, k.node))
-	if err := Pack(t.Context(), s, k.node, &bytes.Buffer{}); err != nil {
+	wantAll(Shared(s, k.node))
+	if err := Pack(t.Context(), Shared(s, k.node), &bytes.Buffer{}); err != nil {
 		t.Error("no backup can be taken: ", err)
 	}
 
@@ -135,7 +140,7 @@ func TestSparesAcrossTwoFileSystems(t *testing.T) {
 	if err := errors.Join(k.moveAll(t, s), os.RemoveAll(filepath.Join(k.node.Archive.Dir, "version"))); err != nil {
 		t.Fatal(err)
 	}
-	if value, err := read(t, Behind(s, k.node), "version/000000000001"); value == nil || err != nil {
+	if value, err := read(t, Shared(s, k.node), "version/000000000001"); value == nil || err != nil {
 		t.Error("no copy was made: ", err)
 	}
 }

@@ -55,5 +55,5 @@ func Unchanged(key string, read proto.Message) store.Condition {
 const StandingPrefix = "standing/"
 
 // A run's record has its flows and its history, which can be a thousand times the rest. So a summary without them is
-// written and deleted with it, and lists read that. Only a run in the archive has none.
+// written with it, and lists read that. It stays in the store for a while after the run has been archived.
 const SummaryPrefix = "summary/"

@@ -89,7 +89,7 @@ type stream struct {
 func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	ctx, resign := context.WithCancel(ctx)
 	defer resign()
-	if err := migration.Run(ctx, term, b.node, b.replica.Clocks().Now, b.log); err != nil {
+	if err := migration.Run(ctx, b.keeper.Behind(term), b.replica.Clocks().Now, b.log); err != nil {
 		return err
 	}
 	s := &session{
@@ -98,7 +98,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 		recollections: recovery.Recollections{}, questions: map[uint64]*gridQuestion{},
 	}
 	s.machine, err = coordinator.Start(ctx, coordinator.Term{
-		Epoch: term.Epoch, Host: s.loop, Clock: b.replica.Clocks().Now, Ledger: ledger.Ledger{Store: shelf.Behind(term, b.node)},
+		Epoch: term.Epoch, Host: s.loop, Clock: b.replica.Clocks().Now, Ledger: ledger.Ledger{Store: b.keeper.Behind(term)},
 		Method: b.method, Limits: b.limits, Send: s.send, Watch: s.loop.Watch, Briefly: machine.Briefly,
 		Random: rand.Uint64, Secret: cryptorand.Text(),
 		Log: b.log.With("epoch", term.Epoch), Decided: observeUnlessCancelled, Missed: missedSlots.Inc, Mismatch: s.mismatch,
@@ -115,7 +115,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	go b.keeper.Keep(ctx, term)
 	go s.followGrid(b.replica.Watch(ctx, coordinator.GridKey), frontend.Frontend{Ledger: ledger.Ledger{Store: term}})
 	go s.watch(b.replica.Watch(ctx, ledger.OpenPrefix))
-	go b.settleDoubt(s, ledger.Ledger{Store: shelf.Behind(term, b.node)})
+	go b.settleDoubt(s, ledger.Ledger{Store: b.keeper.Behind(term)})
 	present := presence.Register{Host: s.loop, Store: term, Epoch: term.Epoch}
 	err = s.loop.Run(func() {
 		s.machine.Tick()

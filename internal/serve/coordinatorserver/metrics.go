@@ -67,7 +67,7 @@ func (s *Service) Ready(ctx context.Context) error {
 // Gauges implements monitor.Subject.
 func (s *Service) Gauges(gauge monitor.Gauge) {
 	presence.Gauges(s.replica, gauge)
-	gauge("archive_failing", "Whether the replica cannot use its archive.", monitor.Flag(s.border.keeper.Trouble() != nil))
+	gauge("archive_failing", "Whether the replica cannot use its archive, lacks some of its files, or will have no room for them within 120 days.", monitor.Flag(s.border.keeper.Trouble() != nil))
 	leads := false
 	s.border.ifLeading(func(current *session) {
 		leads = true

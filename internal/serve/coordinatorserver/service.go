@@ -60,17 +60,21 @@ type Service struct {
 	publishingLane, whatIfLane, operatorsLane *rpc.Lane
 }
 
+// Incomplete says why the replica's disk counts as bad although its store is sound, or returns nil.
+func (s *Service) Incomplete() error { return s.border.keeper.Incomplete() }
+
 // NewService returns a service that does nothing until its Handler is served and it is Run.
 func NewService(node *config.Node, r *replica.Replica, method coordinator.Method, log *slog.Logger) *Service {
 	startCounting()
-	ledger, limits := ledger.Ledger{Store: shelf.Behind(store.Reconciled(migration.Awaited(rpc.Witnessed(r), node)), node), Decided: observe}, frontend.Limits(node.Limits)
+	keeper := shelf.NewKeeper(r, node, log)
+	ledger, limits := ledger.Ledger{Store: keeper.Behind(store.Reconciled(migration.Awaited(keeper.Behind(rpc.Witnessed(r))))), Decided: observe}, frontend.Limits(node.Limits)
 	s := &Service{
 		node: node, replica: r, clock: clock.NewWatch(r.Clocks(), log),
 		frontend:       frontend.Frontend{Ledger: ledger, Limits: limits, Clock: r.Clocks().Now, Random: rand.Uint64, TrustedAreas: node.Credentials.Areas},
 		publishingLane: newSubmissionLane(), whatIfLane: newSubmissionLane(), operatorsLane: newSubmissionLane(),
 		border: &border{
 			node: node, replica: r, ledger: ledger, method: method, limits: limits, log: log,
-			peers: rpc.CoordinatorClients(node), keeper: shelf.NewKeeper(r, node, log),
+			peers: rpc.CoordinatorClients(node), keeper: keeper,
 			began: make(chan struct{}), doubt: newDoubt(len(node.Group())),
 		},
 	}

@@ -24,6 +24,7 @@ type service interface {
 	Page() http.Handler
 	Gate() rpc.Gate
 	Run(context.Context) error
+	Incomplete() error
 	monitor.Subject
 }
 
@@ -66,7 +67,7 @@ func Serve(ctx context.Context, node *config.Node, method coordinator.Method, lo
 
 // serveAPI runs the service, and takes its calls, until the context ends or the listener fails.
 func serveAPI(ctx context.Context, listener net.Listener, node *config.Node, r *replica.Replica, s service, log *slog.Logger) error {
-	server := rpc.NewServer(node.Credentials.Self, trustService{node, r}.before(s.Gate(), s.Handler()), log)
+	server := rpc.NewServer(node.Credentials.Self, trustService{node, r, s.Incomplete}.before(s.Gate(), s.Handler()), log)
 	ctx, stop := context.WithCancelCause(ctx)
 	served := make(chan error, 1)
 	go func() {

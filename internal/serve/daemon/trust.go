@@ -27,8 +27,9 @@ const (
 
 // trustService exchanges trust files with the party's own people and workers.
 type trustService struct {
-	node    *config.Node
-	replica *replica.Replica
+	node       *config.Node
+	replica    *replica.Replica
+	incomplete func() error
 }
 
 // before serves the exchange, and passes every other call on.
@@ -61,6 +62,9 @@ func (t trustService) ExchangeTrust(ctx context.Context, request *pb.ExchangeTru
 	if len(request.TrustJson) > 0 {
 		if err := t.publish(ctx, request.TrustJson, response); err != nil {
 			return nil, machine.InputErrorf("trust.json: %w", err)
+		}
+		if lack := t.incomplete(); lack != nil {
+			response.Incomplete = lack.Error()
 		}
 		response.Expiries = presence.Expiries(credentials)
 		if identity.FromContext(ctx).Is(identity.Operator, identity.Dispatcher) {

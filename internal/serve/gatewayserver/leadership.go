@@ -61,7 +61,7 @@ type session struct {
 func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
 	ctx, resign := context.WithCancel(ctx)
 	defer resign()
-	if err := migration.Run(ctx, term, ls.node, nil, ls.log); err != nil {
+	if err := migration.Run(ctx, ls.keeper.Behind(term), nil, ls.log); err != nil {
 		return err
 	}
 	ls.clock.Await(ctx)
@@ -69,7 +69,7 @@ func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
 	leader, err := gateway.NewLeader(ctx, gateway.Term{
 		Name: ls.node.Area, Host: loop, TimeOfDay: ls.clock.Now, Hung: ls.hung,
 		Area: participant.Area{
-			Store: shelf.Behind(term, ls.node), Doubt: ls.doubt,
+			Store: ls.keeper.Behind(term), Doubt: ls.doubt,
 			Inquire: ls.coordinator.inquire, Poll: ls.coordinator.poll, Unconfirmed: ls.coordinator.noteUnconfirmed,
 		},
 		Send: func(report *pb.Report) { uplink.send(ls.explained(report)) }, Random: rand.Uint64, Log: ls.log,

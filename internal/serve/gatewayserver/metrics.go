@@ -18,7 +18,7 @@ func (s *Service) Ready(ctx context.Context) error {
 // Gauges implements monitor.Subject.
 func (s *Service) Gauges(gauge monitor.Gauge) {
 	presence.Gauges(s.replica, gauge)
-	gauge("archive_failing", "Whether the replica cannot use its archive.", monitor.Flag(s.leadership.keeper.Trouble() != nil))
+	gauge("archive_failing", "Whether the replica cannot use its archive, lacks some of its files, or will have no room for them within 120 days.", monitor.Flag(s.leadership.keeper.Trouble() != nil))
 	current := s.leadership.current.Load()
 	var version uint64
 	err := current.do(func(l *gateway.Leader) error {

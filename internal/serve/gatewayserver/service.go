@@ -45,6 +45,9 @@ type Service struct {
 	inForce atomic.Pointer[versionShortages]
 }
 
+// Incomplete says why the replica's disk counts as bad although its store is sound, or returns nil.
+func (s *Service) Incomplete() error { return s.leadership.keeper.Incomplete() }
+
 // NewService returns a service that does nothing until its Handler is served and it is Run.
 func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Service {
 	coordinator := dialCoordinator(node, r.Standing(func(p placement.Position) placement.Distance { return p.Coordinator }), log)
@@ -54,10 +57,11 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 		s.Spare = !s.Leads // A probe costs a worker several times what it costs a replica.
 		return s
 	})
+	keeper := shelf.NewKeeper(r, node, log)
 	s := &Service{
 		node: node, replica: r,
-		area:       participant.Area{Name: node.Area, Store: shelf.Behind(store.Reconciled(migration.Awaited(rpc.Witnessed(r), node)), node), Inquire: coordinator.inquire, Poll: coordinator.poll},
-		leadership: &leadership{node: node, coordinator: coordinator, workerLinks: workerLinks, keeper: shelf.NewKeeper(r, node, log), log: log},
+		area:       participant.Area{Name: node.Area, Store: keeper.Behind(store.Reconciled(migration.Awaited(keeper.Behind(rpc.Witnessed(r))))), Inquire: coordinator.inquire, Poll: coordinator.poll},
+		leadership: &leadership{node: node, coordinator: coordinator, workerLinks: workerLinks, keeper: keeper, log: log},
 	}
 	s.area.MayBeExpelled = coordinator.reception.mayBeExpelled(s.area)
 	if len(node.Group()) == 1 {

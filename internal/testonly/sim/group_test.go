@@ -49,8 +49,9 @@ type group struct {
 	// files outlives a restore, as what the operators have loaded.
 	files disk
 
-	// shelf is nil unless the group archives its versions.
-	shelf shelf
+	// shelf is nil unless the group archives its versions in a shared folder, and keepers unless each replica has its own.
+	shelf   shelf
+	keepers []*keeper
 
 	// leaders has the processes that believe they lead. Only the last can be right.
 	leaders []*leader

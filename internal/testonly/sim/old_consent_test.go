@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"tieline/internal/host/store"
-	"tieline/internal/platform/config"
 	"tieline/internal/platform/migration"
+	"tieline/internal/protocol/publish/archive"
 )
 
 func TestAnAreaThatLeftBeforeAnUpgradeMustAgreeAgainAfterItsReturn(t *testing.T) {
@@ -18,7 +18,7 @@ func TestAnAreaThatLeftBeforeAnUpgradeMustAgreeAgainAfterItsReturn(t *testing.T)
 	// Earlier releases kept the consent when they installed a version without the area.
 	s.west.write(store.Change{Put: []store.Entry{store.Counter("leaving", 1), store.Counter("format", 6)}})
 	s.must(func() error {
-		return migration.Run(ctx, s.anyReplica(s.west), &config.Node{Area: "west"}, nil, withoutPanics)
+		return migration.Run(ctx, archive.Archive{Store: s.anyReplica(s.west), Area: "west"}, nil, withoutPanics)
 	})
 	s.grow()
 	s.commit(3, 3)

@@ -111,6 +111,14 @@ var plantedBugs = []struct {
 		"a slot is started without comparing the timetable", "protocol/publish/ledger/slots.go",
 		"If: []store.Condition{unchanged}", "If: []store.Condition{unchanged}[:0]", onceASlot,
 	},
+	{
+		"a version leaves on the word of a copy that has since been lost", "protocol/publish/archive/move.go",
+		", store.CounterAt(fenceKey, fence)}", "}", noCopyLeft,
+	},
+	{
+		"any majority can say that it has no copy because there is none", "protocol/publish/archive/copies.go",
+		"mayNotExist && whole && ", "mayNotExist && (whole || true) && ", readAsStored,
+	},
 }
 
 func TestTheSchedulesCatchPlantedBugs(t *testing.T) {
@@ -123,6 +131,8 @@ func TestTheSchedulesCatchPlantedBugs(t *testing.T) {
 			test := "^TestSchedules$"
 			if bug.breaks == onceASlot {
 				test = "^TestSchedulesWithATimetable$"
+			} else if strings.Contains(bug.name, "copy") {
+				test = "^TestSchedulesInWhichReplicasLoseArchivedFiles$"
 			} else if strings.Contains(bug.name, "absent") {
 				test = map[bool]string{false: "^TestSchedulesWithAbsences$", true: "^TestSchedulesWithAbsencesAndRestores$"}[strings.Contains(bug.name, "restore")]
 			} else if bug.breaks == closedPeriods {

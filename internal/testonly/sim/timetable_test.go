@@ -38,11 +38,11 @@ var everyPeriod = &pb.Timetable{
 // shelf is an archive, which outlives its group.
 type shelf map[string]archive.File
 
-func (s shelf) Put(key, owner string, value []byte) error {
+func (s shelf) Put(key, owner string, value []byte, with ...string) error {
 	if _, found := s[key]; found {
 		return fs.ErrExist
 	}
-	s[key] = archive.File{Value: value, Owner: owner}
+	s[key] = archive.File{Value: value, Owner: owner, With: with}
 	return nil
 }
 
@@ -55,7 +55,9 @@ func (s shelf) Get(key string) (archive.File, error) {
 
 // archived puts the group's shelf behind its store, if it has one.
 func (g *group) archived(s store.Store) store.Store {
-	if g.shelf == nil {
+	if len(g.keepers) > 0 {
+		return pick(&g.keepers[0].scheduler, g.keepers...).behind(s)
+	} else if g.shelf == nil {
 		return s
 	}
 	return archive.Archive{Store: s, Shelf: g.shelf, Area: g.area}

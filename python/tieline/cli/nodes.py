@@ -70,8 +70,8 @@ def up(
 
     All the private keys are in one folder, so do not use it in production. In DIR, `cluster.json`
     lists each node's `name`, `role`, `area`, `pid`, `data_dir`, `address`, `config`, `log` and
-    `monitor`. `nodes/NAME` has a node's files, `credentials` each party's, and `archive` the old
-    versions. Each cluster has its own loopback address, so several can run at once.
+    `monitor`. `nodes/NAME` has a node's files, and `credentials` each party's. Each cluster has
+    its own loopback address, so several can run at once.
 
     It returns when the cluster can take a run, and skips an invalid scenario with a warning. Run it
     again with the same arguments to start the nodes that are down and load what has changed. The

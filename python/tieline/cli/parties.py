@@ -296,7 +296,11 @@ def status(folder: Own, as_json: options.Json = False) -> None:
         replies = catch_up(folder)
     shown = {reply.certificate for reply in replies.values()}
     replicas: list[dict[str, object]] = [
-        {"replica": name, "release": reply.release or None, "state": reply.trouble or "ready"}
+        {
+            "replica": name,
+            "release": reply.release or None,
+            "state": reply.trouble or reply.incomplete or "ready",
+        }
         for name, reply in replies.items()
     ]
     certificates: list[dict[str, object]] = [
@@ -327,7 +331,7 @@ def status(folder: Own, as_json: options.Json = False) -> None:
     facts = {"replicas": replicas, "certificates": certificates, "partners": partners}
     dates = {"authority_expires": min(ends), "warnings": warnings}
     _say(as_json, lines, **facts, **dates, fingerprint=fingerprint)
-    if any(reply.trouble for reply in replies.values()):
+    if any(reply.trouble or reply.incomplete for reply in replies.values()):
         raise Exit(Status.UNAVAILABLE)
     if warnings:
         raise Exit(Status.REFUSED)

@@ -136,7 +136,7 @@ def runs(
     limit: Annotated[int, Option(min=1, max=10_000, help="The number of runs to list.")] = 20,
     as_json: options.Json = False,
 ) -> None:
-    """List the most recent runs, except those of archived versions."""
+    """List the most recent runs, back to those of the last thousand versions."""
     with Coordinator(Access.open(folder).endpoint()) as coordinator:
         listed = coordinator.runs(limit)
     if as_json:

@@ -36,8 +36,8 @@ def archives(stores: Mapping[str, StoreHealth]) -> Iterator[str]:
     for name, store in stores.items():
         if store.archive_trouble:
             yield (
-                f"{name} cannot use its archive: {store.archive_trouble}. Runs go on, and no "
-                "version leaves the store unless a majority of the group can read it there"
+                f"{name} cannot use its archive in full: {store.archive_trouble}. Runs go on, and "
+                "no version leaves the store unless a majority of the group has its files"
             )
 
 

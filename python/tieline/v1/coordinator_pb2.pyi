@@ -2373,7 +2373,7 @@ class StoreHealth(_message.Message):
     damage: _builtins.str
     """Damage that the replica has found in its files, and has not been able to repair yet."""
     archive_trouble: _builtins.str
-    """Why the replica cannot use its archive. Old versions then stay in the store."""
+    """What is wrong with the replica's archive: it cannot be used, lacks files, or will soon fill the disk."""
     def __init__(
         self,
         *,

@@ -95,6 +95,7 @@ class ExchangeTrustResponse(_message.Message):
     FORKED_FIELD_NUMBER: _builtins.int
     SEEN_FIELD_NUMBER: _builtins.int
     MACHINE_FIELD_NUMBER: _builtins.int
+    INCOMPLETE_FIELD_NUMBER: _builtins.int
     serial: _builtins.int
     """The serial of the replica's file, and the file itself if that is above the caller's or has forked from it."""
     trust_json: _builtins.bytes
@@ -110,6 +111,8 @@ class ExchangeTrustResponse(_message.Message):
     """The caller's file and the replica's each have changes that the other lacks, so the replica keeps its own."""
     machine: _builtins.bytes
     """For the same: the machine-id of the replica's machine, followed by its host name."""
+    incomplete: _builtins.str
+    """For a caller that publishes: why the replica's disk counts as bad although it has caught up. It lacks archived files."""
     @_builtins.property
     def expiries(self) -> _containers.RepeatedCompositeFieldContainer[Global___Expiry]:
         """For a caller that publishes: the replica's own, and those of the workers connected to it."""
@@ -130,10 +133,11 @@ class ExchangeTrustResponse(_message.Message):
         forked: _builtins.bool = ...,
         seen: _abc.Iterable[Global___SeenCertificate] | None = ...,
         machine: _builtins.bytes = ...,
+        incomplete: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate", b"certificate", "expiries", b"expiries", "forked", b"forked", "machine", b"machine", "release", b"release", "seen", b"seen", "serial", b"serial", "trouble", b"trouble", "trust_json", b"trust_json"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate", b"certificate", "expiries", b"expiries", "forked", b"forked", "incomplete", b"incomplete", "machine", b"machine", "release", b"release", "seen", b"seen", "serial", b"serial", "trouble", b"trouble", "trust_json", b"trust_json"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

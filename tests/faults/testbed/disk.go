@@ -43,18 +43,29 @@ func replace(old, with string) error {
 	return nil
 }
 
-// Corrupt damages one file on the disk of a node that is down, and says how.
+// Corrupt damages one file of the store on the disk of a node that is down, and one that it has archived, and says how.
 func (n *Node) Corrupt(random *rand.Rand) (string, error) {
 	files, err := n.filesInUse()
 	if err != nil || len(files) == 0 {
 		return "nothing to damage", err
 	}
-	path := files[random.IntN(len(files))]
+	damage, err := corrupt(files[random.IntN(len(files))], random)
+	if archived, _ := filepath.Glob(filepath.Join(n.DataDir, "archive", "*", "*", "*.gz")); err == nil && len(archived) > 0 {
+		more, err := corrupt(archived[random.IntN(len(archived))], random)
+		return damage + ", and " + more, err
+	}
+	return damage, err
+}
+
+func corrupt(path string, random *rand.Rand) (string, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return "", err
 	}
 	used := len(bytes.TrimRight(content, "\x00")) // The rest is only preallocated.
+	if used == 0 {
+		return "deleted " + filepath.Base(path), os.Remove(path)
+	}
 	at := random.IntN(used)
 	var damage string
 	switch random.IntN(4) {
@@ -76,7 +87,9 @@ func (n *Node) Corrupt(random *rand.Rand) (string, error) {
 
 func (n *Node) filesInUse() (files []string, err error) {
 	err = filepath.WalkDir(n.DataDir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+		if path == filepath.Join(n.DataDir, "archive") {
+			return fs.SkipDir
+		} else if err != nil || entry.IsDir() {
 			return err
 		}
 		content, err := os.ReadFile(path)

@@ -12,6 +12,7 @@ const mountLink, mountPoint = "archive", "mount-point"
 func (c *Cluster) addMountPoint(node *Node) error {
 	return errors.Join(
 		os.Mkdir(filepath.Join(filepath.Dir(node.Config), mountPoint), 0o700),
+		os.MkdirAll(c.folderOf("archive", node.Group()), 0o700),
 		c.UnmountArchive(node),
 		EditJSON(node.Config, func(config map[string]any) { config["archive"].(map[string]any)["dir"] = mountLink }),
 	)

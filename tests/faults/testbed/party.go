@@ -22,10 +22,15 @@ import (
 // Party is the folder of a group's authority.
 func (l *Layout) Party(group string) string { return l.folderOf("credentials", group) }
 
-// Archived counts the versions in a group's archive.
+// Archived counts the versions in a group's shared archive, or else in the fullest of its replicas' own.
 func (l *Layout) Archived(group string) uint64 {
 	files, _ := filepath.Glob(filepath.Join(l.folderOf("archive", group), "version", "*.gz"))
-	return uint64(len(files))
+	count := len(files)
+	for _, node := range l.Members(group) {
+		own, _ := filepath.Glob(filepath.Join(node.DataDir, "archive", "*", "version", "*.gz"))
+		count = max(count, len(own))
+	}
+	return uint64(count)
 }
 
 func (l *Layout) folderOf(kind, group string) string {

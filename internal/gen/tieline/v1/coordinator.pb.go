@@ -4461,7 +4461,7 @@ type StoreHealth struct {
 	Full bool `protobuf:"varint,5,opt,name=full,proto3" json:"full,omitempty"`
 	// Damage that the replica has found in its files, and has not been able to repair yet.
 	Damage string `protobuf:"bytes,6,opt,name=damage,proto3" json:"damage,omitempty"`
-	// Why the replica cannot use its archive. Old versions then stay in the store.
+	// What is wrong with the replica's archive: it cannot be used, lacks files, or will soon fill the disk.
 	ArchiveTrouble string `protobuf:"bytes,20,opt,name=archive_trouble,json=archiveTrouble,proto3" json:"archive_trouble,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

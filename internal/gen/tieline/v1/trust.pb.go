@@ -186,7 +186,9 @@ type ExchangeTrustResponse struct {
 	// For an operator or a dispatcher that publishes: the party's unexpired certificates that the replica has seen.
 	Seen []*SeenCertificate `protobuf:"bytes,22,rep,name=seen,proto3" json:"seen,omitempty"`
 	// For the same: the machine-id of the replica's machine, followed by its host name.
-	Machine       []byte `protobuf:"bytes,23,opt,name=machine,proto3" json:"machine,omitempty"`
+	Machine []byte `protobuf:"bytes,23,opt,name=machine,proto3" json:"machine,omitempty"`
+	// For a caller that publishes: why the replica's disk counts as bad although it has caught up. It lacks archived files.
+	Incomplete    string `protobuf:"bytes,24,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +284,13 @@ func (x *ExchangeTrustResponse) GetMachine() []byte {
 		return x.Machine
 	}
 	return nil
+}
+
+func (x *ExchangeTrustResponse) GetIncomplete() string {
+	if x != nil {
+		return x.Incomplete
+	}
+	return ""
 }
 
 type SeenCertificate struct {
@@ -422,7 +431,7 @@ const file_tieline_v1_trust_proto_rawDesc = "" +
 	"\x14ExchangeTrustRequest\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1d\n" +
 	"\n" +
-	"trust_json\x18\x02 \x01(\fR\ttrustJson\"\xb7\x02\n" +
+	"trust_json\x18\x02 \x01(\fR\ttrustJson\"\xd7\x02\n" +
 	"\x15ExchangeTrustResponse\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1d\n" +
 	"\n" +
@@ -433,7 +442,10 @@ const file_tieline_v1_trust_proto_rawDesc = "" +
 	"\bexpiries\x18\x14 \x03(\v2\x12.tieline.v1.ExpiryR\bexpiries\x12\x16\n" +
 	"\x06forked\x18\x15 \x01(\bR\x06forked\x12/\n" +
 	"\x04seen\x18\x16 \x03(\v2\x1b.tieline.v1.SeenCertificateR\x04seen\x12\x18\n" +
-	"\amachine\x18\x17 \x01(\fR\amachine\":\n" +
+	"\amachine\x18\x17 \x01(\fR\amachine\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x18 \x01(\tR\n" +
+	"incomplete\":\n" +
 	"\x0fSeenCertificate\x12\x10\n" +
 	"\x03der\x18\x01 \x01(\fR\x03der\x12\x15\n" +
 	"\x06in_use\x18\x02 \x01(\bR\x05inUse\"\x83\x01\n" +

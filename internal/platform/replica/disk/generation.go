@@ -32,7 +32,7 @@ func (d *Dir) Found() error {
 
 // Restore starts a new generation from a backup. `accept` refuses it, or returns what the generation's first entries
 // put. The last puts store.RestoredKey, so no read can see the old state without that mark.
-func (d *Dir) Restore(backup io.Reader, now time.Time, accept func(Image) ([]store.Entry, error)) error {
+func (d *Dir) Restore(backup io.Reader, now time.Time, accept func(image Image, generation uint64) ([]store.Entry, error)) error {
 	if err := d.checkEmpty(); err != nil {
 		return err
 	}
@@ -40,16 +40,16 @@ func (d *Dir) Restore(backup io.Reader, now time.Time, accept func(Image) ([]sto
 	if err != nil {
 		return fmt.Errorf("the backup cannot be read: %w", err)
 	}
-	puts, err := accept(image)
+	// Elections are slower than milliseconds, so this term is also above those
+	// that the old generation reached after the backup was taken.
+	generation := max(image.Log.Term+1, uint64(now.UnixMilli()))
+	puts, err := accept(image, generation)
 	if err != nil {
 		return errors.Join(err, d.finishInstall())
 	}
 	puts = append(puts, store.Entry{Key: store.RestoredKey, Value: []byte(now.UTC().Format(time.RFC3339))})
-	// Elections are slower than milliseconds, so this term is also above those
-	// that the old generation reached after the backup was taken.
 	log := &image.Log
-	log.Term = max(log.Term+1, uint64(now.UnixMilli()))
-	log.Generation = log.Term
+	log.Term, log.Generation = generation, generation
 	dropAnnouncements(log.Entries)
 	for _, put := range puts {
 		data, err := proto.Marshal(&etcdserverpb.InternalRaftRequest{

@@ -32,7 +32,7 @@ func TestAStoreOrABackupOfAnotherReleaseIsKeptAndSaysWhoMustUpgrade(t *testing.T
 		defer empty.Close()
 
 		_, inspected := d.Inspect()
-		for _, err := range []error{inspected, empty.Restore(&backup, time.Now(), func(Image) ([]store.Entry, error) { return nil, nil })} {
+		for _, err := range []error{inspected, empty.Restore(&backup, time.Now(), func(Image, uint64) ([]store.Entry, error) { return nil, nil })} {
 			if (err == nil) != (want == "") || errors.Is(err, ErrUnusable) || !strings.Contains(fmt.Sprint(err), want) {
 				t.Errorf("protocol %d: want %q, got %v", written, want, err)
 			}

@@ -61,6 +61,20 @@ func (w Witness) Vouch(member, life string) string {
 // Vouched reports whether a survey shows the member's disk to be as its last life left it.
 func (e Evidence) Vouched(survey Survey) bool { return e.stoppedLast(survey) || e.crashedLast(survey) }
 
+// EntriesKept is how far behind a member may be for its leader to send it entries, and not a whole database.
+const EntriesKept = 256
+
+// lacksLittleOf reports whether the member has forgotten nothing since its orderly stop, so that raft can send it the rest.
+// After a crash it copies the leader's state all the same, since it may have crashed on damage that no inspection sees.
+func (e Evidence) lacksLittleOf(leader Report) bool {
+	return e.stoppedLast(e.Latest) && leader.Generation == e.Self.Generation && leader.Last.Index <= e.Self.Last.Index+EntriesKept
+}
+
+// AwaitsWitness reports whether a survey lacks the report of one that could spare the member a copy.
+func (e Evidence) AwaitsWitness(survey Survey) bool {
+	return e.Stop != nil && slices.ContainsFunc(e.Stop.Witnesses, func(name string) bool { return survey[name].Member == "" })
+}
+
 func (e Evidence) stoppedLast(survey Survey) bool {
 	stop := e.Stop
 	if stop == nil || len(stop.Witnesses) < (len(e.Others)+1)/2 ||

@@ -118,7 +118,7 @@ func TestOrderlyRestartsKeepRaftSafeAndLive(t *testing.T) {
 		}
 		total.add(counted)
 	}
-	if t.Logf("%+v", total); total.viaWitnesses == 0 {
+	if t.Logf("%+v", total); total.viaWitnesses == 0 || total.withoutCopy == 0 {
 		t.Error("no witness ever vouched")
 	}
 }
@@ -414,7 +414,7 @@ func TestStopsInElectionsKeepRaftSafeAndLive(t *testing.T) {
 		}
 		total.add(counted)
 	}
-	if t.Logf("%+v", total); total.viaWitnesses == 0 {
+	if t.Logf("%+v", total); total.viaWitnesses == 0 || total.withoutCopy == 0 {
 		t.Error("no witness ever vouched")
 	}
 }

@@ -124,6 +124,9 @@ func Decide(e Evidence) (Plan, error) {
 	// A write that a majority accepted without this member comes after all that
 	// it acknowledged, and outdates every candidate that it may have voted for.
 	if i := slices.IndexFunc(heard, func(r Report) bool { return r.State == Leading }); i >= 0 {
+		if e.lacksLittleOf(heard[i]) {
+			return follow(e.Self, heard), nil
+		}
 		return follow(heard[i], heard), nil
 	}
 

@@ -32,7 +32,7 @@ const (
 	keepOwnTerm  shortcut = "keeping the term of its own log"
 )
 
-type tally struct{ commits, elections, badDisks, viaLeader, viaEveryone, viaWitnesses, viaMark int }
+type tally struct{ commits, elections, badDisks, viaLeader, viaEveryone, viaWitnesses, viaMark, withoutCopy int }
 
 func (t *tally) add(other tally) {
 	t.commits += other.commits
@@ -41,6 +41,7 @@ func (t *tally) add(other tally) {
 	t.viaLeader += other.viaLeader
 	t.viaEveryone += other.viaEveryone
 	t.viaWitnesses += other.viaWitnesses
+	t.withoutCopy += other.withoutCopy
 	t.viaMark += other.viaMark
 }
 
@@ -411,6 +412,8 @@ func (w *world) decide(m *member) {
 	}
 	if m.evidence.Latest[plan.Source].State == rejoin.Leading {
 		w.viaLeader++
+	} else if m.evidence.Latest.HasLeader() {
+		w.withoutCopy++
 	} else if len(m.evidence.Latest) < len(m.evidence.Others) && m.evidence.Mark != nil && m.evidence.Stop == nil {
 		w.viaMark++
 	} else if len(m.evidence.Latest) < len(m.evidence.Others) {

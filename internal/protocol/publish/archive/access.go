@@ -24,6 +24,9 @@ func ShelfOf(ctx context.Context, s store.Store) (read ShelfReader, err error) {
 	}
 	return func(key string, into proto.Message) bool {
 		file, err := a.get(key, gone)
+		if err == nil {
+			file.Value, err = a.expanded(key, file, gone)
+		}
 		return err == nil && proto.Unmarshal(file.Value, into) == nil
 	}, err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"tieline/internal/host/store"
@@ -27,10 +28,10 @@ var ErrShelfHangs = errors.New("i/o timeout")
 // ErrFileDamaged means that a shelf has a file, but not as it was written.
 var ErrFileDamaged = errors.New("damaged")
 
-// Shelf is durable storage that all of a group's replicas share. See shelf.Folder.
+// Shelf is durable storage for files that never change. Either a group's replicas all share one, or each has Copies.
 type Shelf interface {
 	// Put never replaces a file. It returns fs.ErrExist for a key that has one.
-	Put(key, owner string, value []byte) error
+	Put(key, owner string, value []byte, with ...string) error
 	// Get returns fs.ErrNotExist for a key that was never put.
 	Get(key string) (File, error)
 }
@@ -42,6 +43,8 @@ type File struct {
 	Owner string
 	// Serial is the shelf's own mark, which differs between two writings of the same value.
 	Serial string
+	// With has, for a version, the keys that left the store with it. The oldest files do not say.
+	With []string
 }
 
 // Archive is the store of a Ledger or an Area, with its old versions on a shelf. Reading a single key
@@ -50,8 +53,8 @@ type Archive struct {
 	store.Store
 	// Shelf is nil if the group has none.
 	Shelf Shelf
-	// Spare, if set, is asked for a file that has left the store, and that the shelf lacks.
-	Spare func(key string) (File, error)
+	// Spare, if set, is asked for a file that has left the store, and that the shelf lacks. So many versions have left.
+	Spare func(key string, archived uint64) (File, error)
 	// LostThrough, if set, returns the number up to which missing versions have been given up: see LostMark.
 	LostThrough func() uint64
 	// Area is empty at the coordinator.
@@ -110,18 +113,32 @@ func (a Archive) Read(ctx context.Context, spans []store.Span) ([][]store.Entry,
 func (a Archive) fetch(ctx context.Context, key string, gone extent) ([]store.Entry, error) {
 	file, err := a.get(key, gone)
 	if errors.Is(err, fs.ErrNotExist) && (strings.HasPrefix(key, publish.RunPrefix) || strings.HasPrefix(key, publish.PlanPrefix)) {
-		if _, err = a.get(publish.VersionKey(gone.versions), gone); err != nil {
+		if _, err := a.get(publish.VersionKey(gone.versions), gone); err != nil {
 			return nil, err
+		}
+		if a.isListed(key, gone) {
+			return nil, a.orGivenUp(key, err)
 		}
 		return nil, a.checkHistory(ctx, gone) // A run may have been pruned, and a plan lost in a restore.
 	}
-	if errors.Is(err, fs.ErrNotExist) && a.LostThrough != nil && (&extent{versions: a.LostThrough()}).covers(key) {
-		return nil, fmt.Errorf("%w: %w", ErrGivenUp, err)
+	if err != nil {
+		return nil, a.orGivenUp(key, err)
 	}
+	value, err := a.expanded(key, file, gone)
 	if err == nil && !a.owns(file, gone) {
 		err = a.checkHistory(ctx, gone)
 	}
-	return []store.Entry{{Key: key, Value: file.Value}}, err
+	return []store.Entry{{Key: key, Value: value}}, err
+}
+
+// isListed reports whether a plan's version says that it has one.
+func (a Archive) isListed(key string, gone extent) bool {
+	number, isPlan := strings.CutPrefix(key, publish.PlanPrefix)
+	if !isPlan {
+		return false
+	}
+	version, _ := a.get("version/"+number, gone)
+	return slices.Contains(version.With, key)
 }
 
 // Archivable reports whether a key is of a kind that leaves the store.

@@ -16,6 +16,14 @@ const LostMark = "lost-through-"
 
 var ErrGivenUp = errors.New("it is lost for good")
 
+// orGivenUp marks the error of reading a version's file, if that is missing and has been given up.
+func (a Archive) orGivenUp(key string, err error) error {
+	if errors.Is(err, fs.ErrNotExist) && a.LostThrough != nil && (&extent{versions: a.LostThrough()}).covers(key) {
+		return fmt.Errorf("%w: %w", ErrGivenUp, err)
+	}
+	return err
+}
+
 // unlessLost returns the error of reading an archived version, or nil if that is missing and has been given up.
 func (a Archive) unlessLost(number uint64, err error) error {
 	if !errors.Is(err, fs.ErrNotExist) || a.LostThrough == nil {

@@ -17,8 +17,8 @@ import (
 	"tieline/internal/protocol/publish"
 )
 
-// ReadBack returns nil once a majority of a group's replicas, the caller included, have each read the
-// files with these keys from their own shelves, and have found this Fingerprint.
+// ReadBack returns nil once a majority of a group's replicas, the caller included, durably have the files with these
+// keys. Each has either found this Fingerprint on the shelf that they share, or taken its own Copies.
 type ReadBack func(ctx context.Context, keys []string, fingerprint string) error
 
 // Alone is the ReadBack of a group of one.
@@ -51,10 +51,10 @@ type Completion func(ctx context.Context, a Archive, leaving, latest uint64) []s
 // the store once it has been read back. It reports whether there was one to move. Any replica may call it.
 func (a Archive) MoveOne(ctx context.Context, keep uint64, readBack ReadBack, completing Completion) (bool, error) {
 	var gone extent
-	var latest uint64
+	var latest, fence uint64
 	var restored bool   // Until it has been reconciled, the store may be another group's.
 	var missed []string // They have yet to get their plans.
-	err := store.Read(ctx, a.Store, append(gone.queries(), store.LastNames(publish.MissedPrefix, 1, &missed),
+	err := store.Read(ctx, a.Store, append(gone.queries(), store.LastNames(publish.MissedPrefix, 1, &missed), store.Count(fenceKey, &fence),
 		store.Count(publish.LatestKey, &latest), store.Count(publish.InstalledKey, &latest), store.Has(store.RestoredKey, &restored))...)
 	if err != nil || restored || len(missed) > 0 || gone.versions+keep >= latest {
 		return false, err
@@ -65,20 +65,21 @@ func (a Archive) MoveOne(ctx context.Context, keep uint64, readBack ReadBack, co
 		return err == nil, err
 	}
 	entries = slices.DeleteFunc(entries, func(entry store.Entry) bool { return a.staysInStore(entry.Key, gone) })
+	for i, entry := range entries {
+		entries[i] = condensed(entry, version)
+	}
 	if err := a.shelve(ctx, version, entries, gone); err != nil {
 		return false, err
 	}
 	change := store.Change{
-		If:  []store.Condition{store.CounterAt(ArchivedKey, gone.versions)},
+		If:  []store.Condition{store.CounterAt(ArchivedKey, gone.versions), store.CounterAt(fenceKey, fence)},
 		Put: append(completing(ctx, a, number, latest), store.Counter(ArchivedKey, number)),
 	}
 	var keys []string
 	for _, entry := range entries {
 		keys, change.Delete = append(keys, entry.Key), append(change.Delete, store.Key(entry.Key))
-		if id, isRun := strings.CutPrefix(entry.Key, publish.RunPrefix); isRun {
-			change.Delete = append(change.Delete, store.Key(publish.SummaryPrefix+id))
-		}
 	}
+	change.Delete = append(change.Delete, a.oldSummaries(number, gone)...)
 	fingerprint, err := a.Fingerprint(keys)
 	if err == nil {
 		err = readBack(ctx, keys, fingerprint)
@@ -92,6 +93,23 @@ func (a Archive) MoveOne(ctx context.Context, keep uint64, readBack ReadBack, co
 	}
 	_, err = a.Store.Write(ctx, change)
 	return err == nil, err
+}
+
+// runsListed is how many archived versions leave the summaries of their runs in the store, from which runs are listed.
+const runsListed = 1000
+
+// oldSummaries returns those that go as a version leaves. One that stays because its file cannot be read does no harm.
+func (a Archive) oldSummaries(leaving uint64, gone extent) (spans []store.Span) {
+	if a.Area != "" || leaving <= runsListed {
+		return nil
+	}
+	old, _ := a.get(publish.VersionKey(leaving-runsListed), gone)
+	for _, key := range old.With {
+		if id, isRun := strings.CutPrefix(key, publish.RunPrefix); isRun {
+			spans = append(spans, store.Key(publish.SummaryPrefix+id))
+		}
+	}
+	return spans
 }
 
 // staysInStore reports whether a key is that of a run whose file is damaged. A restore has rebuilt such a run, so the
@@ -147,8 +165,12 @@ func (a Archive) shelve(ctx context.Context, version *pb.Version, entries []stor
 			return err
 		}
 	}
-	for _, entry := range entries {
-		if err = a.Shelf.Put(entry.Key, a.owner(gone), entry.Value); errors.Is(err, fs.ErrExist) {
+	with := make([][]string, len(entries))
+	for _, entry := range entries[1:] {
+		with[0] = append(with[0], entry.Key)
+	}
+	for i, entry := range entries {
+		if err = a.Shelf.Put(entry.Key, a.owner(gone), entry.Value, with[i]...); errors.Is(err, fs.ErrExist) {
 			err = stands(entry)
 		}
 		if err != nil {

@@ -66,8 +66,8 @@ func (a Archive) get(key string, gone extent) (File, error) {
 	}
 	file, err := a.Shelf.Get(key)
 	if errors.Is(err, fs.ErrNotExist) && a.Spare != nil && gone.covers(key) {
-		if spare, failed := a.Spare(key); failed == nil {
-			file, err = spare, nil
+		if spare, failed := a.Spare(key, gone.versions); failed == nil || errors.Is(failed, ErrNoCopy) {
+			file, err = spare, failed
 		}
 	}
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -45,14 +46,14 @@ func (a Archive) walkVersion(ctx context.Context, number uint64, gone extent, vi
 	if err != nil {
 		return err
 	}
-	keys := []string{publish.StoredPlanKey(number)}
+	listed, keys := file.With, []string{publish.StoredPlanKey(number)}
 	if a.Area == "" {
 		keys = []string{publish.BasisKey(number), publish.RunPrefix + version.Key.GetRun()}
 	}
 	for _, key := range keys {
 		if file, err = a.get(key, gone); err == nil {
 			err = visit(key, file)
-		} else if number > gone.versions || errors.Is(err, fs.ErrNotExist) && key != publish.BasisKey(number) {
+		} else if number > gone.versions || errors.Is(err, fs.ErrNotExist) && key != publish.BasisKey(number) && !slices.Contains(listed, key) {
 			continue // The store still has it, or it never existed: see fetch.
 		} else if kept := false; errors.Is(err, ErrFileDamaged) && store.Read(ctx, a.Store, store.Has(key, &kept)) == nil && kept {
 			continue // See staysInStore.

@@ -9,7 +9,6 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
-	"tieline/internal/protocol/publish"
 )
 
 // changedMeanwhile makes a change just after one of its reads.
@@ -30,8 +29,8 @@ func (c *changedMeanwhile) Read(ctx context.Context, spans []store.Span) ([][]st
 func withRuns(t *testing.T, ids ...string) store.Store {
 	memory, change := storetest.Memory{}, store.Change{}
 	for _, id := range ids {
-		change.Put = append(change.Put, store.Record(publish.RunPrefix+id, &records.Run{Run: &pb.Run{Id: id, Progress: &pb.Progress{}}}),
-			store.Record(progressKey(id), &pb.Progress{Round: 32}))
+		change.Put = append(change.Put, RunEntries(&records.Run{Run: &pb.Run{Id: id, Progress: &pb.Progress{}}})...)
+		change.Put = append(change.Put, store.Record(progressKey(id), &pb.Progress{Round: 32}))
 	}
 	if _, err := memory.Write(t.Context(), change); err != nil {
 		t.Fatal(err)
@@ -41,7 +40,7 @@ func withRuns(t *testing.T, ids ...string) store.Store {
 
 func TestARunThatIsDecidedWhileItIsListedKeepsItsRound(t *testing.T) {
 	decided := &pb.Run{Id: "a", Outcome: pb.Run_OUTCOME_COMMITTED, Progress: &pb.Progress{Round: 32}}
-	decision := store.Change{Put: []store.Entry{store.Record(publish.RunPrefix+"a", &records.Run{Run: decided})}, Delete: Closing("a")}
+	decision := store.Change{Put: RunEntries(&records.Run{Run: decided}), Delete: Closing("a")}
 	for reads := 1; reads < 4; reads++ {
 		runs, err := Ledger{Store: &changedMeanwhile{withRuns(t, "a"), reads, decision}}.Runs(t.Context(), "", 10)
 		if err != nil || runs[0].Progress.GetRound() != 32 {

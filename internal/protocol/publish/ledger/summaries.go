@@ -53,9 +53,9 @@ func strip(run *pb.Run) {
 // Runs reads the newest runs, or those before an identifier, newest first and without their flows and history.
 func (l Ledger) Runs(ctx context.Context, before string, limit int) ([]*pb.Run, error) {
 	var ids []string
-	listing := store.LastNames(publish.RunPrefix, limit, &ids)
+	listing := store.LastNames(publish.SummaryPrefix, limit, &ids)
 	if before != "" {
-		listing = store.Names(publish.RunPrefix, &ids)
+		listing = store.Names(publish.SummaryPrefix, &ids)
 	}
 	if err := store.Read(ctx, l.Store, listing); err != nil {
 		return nil, err

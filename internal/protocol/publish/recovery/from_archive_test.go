@@ -17,8 +17,8 @@ import (
 
 type memoryShelf map[string]archive.File
 
-func (s memoryShelf) Put(key, owner string, value []byte) error {
-	s[key] = archive.File{Value: value, Owner: owner}
+func (s memoryShelf) Put(key, owner string, value []byte, with ...string) error {
+	s[key] = archive.File{Value: value, Owner: owner, With: with}
 	return nil
 }
 

@@ -23,7 +23,7 @@ export function storeWarnings() {
   const unarchived = ownStores().filter(({ store }) => store.archiveTrouble);
   return [
     ...damaged.map(({ name }) => `The disk of ${name} is damaged`),
-    ...unarchived.map(({ name }) => `The archive cannot be used by ${name}`),
+    ...unarchived.map(({ name }) => `The archive needs attention at ${name}`),
     ...(own ? [filling(own.store)] : []),
     ...areas.map(({ name }) => `The store of ${name} is filling`),
   ];

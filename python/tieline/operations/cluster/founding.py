@@ -1,7 +1,6 @@
 """Making a new cluster's folder: what docs/runbook.md has each party do, done for all."""
 
 import json
-import os
 import secrets
 import shutil
 import subprocess
@@ -108,7 +107,6 @@ def _found_party(cluster: Cluster, area: str | None) -> Party:
 
 
 def _enrol(cluster: Cluster, party: Party, area: str | None, solver: str) -> None:
-    cluster.archive(area).mkdir(mode=0o700, parents=True, exist_ok=True)
     for node in cluster.nodes:
         if node.area == area:
             party.enrol(
@@ -126,8 +124,7 @@ def _settings(cluster: Cluster, node: Node, solver: str) -> dict[str, object]:
     if node.role == "coordinator" and cluster.settings.improve_for_s is not None:
         settings["limits"] = {"improve_for_s": cluster.settings.improve_for_s}
     if node.role != "worker":
-        archive = {"dir": os.path.relpath(cluster.archive(node.area), node.folder)}
-        return settings | {"archive": archive}
+        return settings
     floors_s = cluster.settings.solve_floor_s
     floor_s = floors_s.get(node.area or "", floors_s.get("", 0.0))
     if not solver and {node.area, "all"} & set(cluster.settings.bids_only):

@@ -5,7 +5,6 @@ cluster.json        the nodes and their pids, for other programs to read
 former-areas.json   the areas that have left, whose nodes still run
 loaded.json         digests of the study's files as they were loaded
 credentials/        coordination/ and areas/<area>/: each party's own folder
-archive/            coordination/ and areas/<area>/: the versions before the last thousand
 nodes/<name>/       what `tieline enrol` writes, node.log, and data/ for replicated state
 """
 
@@ -126,9 +125,6 @@ class Cluster:
 
     def replicas(self, area: str | None) -> list[Node]:
         return [node for node in self.nodes if node.area == area and node.role != "worker"]
-
-    def archive(self, area: str | None) -> Path:
-        return self.folder / "archive" / (f"areas/{area}" if area else "coordination")
 
     def organisation(self, area: str | None) -> Path:
         """A party's own folder."""

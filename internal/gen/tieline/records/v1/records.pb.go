@@ -223,9 +223,11 @@ type Run struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   *v1.Run                `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// The plans of a committed or evaluated run.
-	Key           *v1.PlanKey `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Key *v1.PlanKey `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Only in an archived file: the run's flows are those of this version, without their tails.
+	FlowsInVersion uint64 `protobuf:"varint,3,opt,name=flows_in_version,json=flowsInVersion,proto3" json:"flows_in_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -270,6 +272,13 @@ func (x *Run) GetKey() *v1.PlanKey {
 		return x.Key
 	}
 	return nil
+}
+
+func (x *Run) GetFlowsInVersion() uint64 {
+	if x != nil {
+		return x.FlowsInVersion
+	}
+	return 0
 }
 
 // Timetable is the timetable in force, if there is one, and how far it has been followed.
@@ -343,9 +352,11 @@ type Basis struct {
 	// A restore has rebuilt the version without its shared limits.
 	LimitsLost bool `protobuf:"varint,590,opt,name=limits_lost,json=limitsLost,proto3" json:"limits_lost,omitempty"`
 	// The absent areas' ties that a restore has copied from the version before. Their flows are proven, but not their limits.
-	CopiedTies    []string `protobuf:"bytes,591,rep,name=copied_ties,json=copiedTies,proto3" json:"copied_ties,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CopiedTies []string `protobuf:"bytes,591,rep,name=copied_ties,json=copiedTies,proto3" json:"copied_ties,omitempty"`
+	// Only in an archived file: the prices follow from the flows of this version.
+	PricesInVersion uint64 `protobuf:"varint,592,opt,name=prices_in_version,json=pricesInVersion,proto3" json:"prices_in_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Basis) Reset() {
@@ -446,6 +457,13 @@ func (x *Basis) GetCopiedTies() []string {
 		return x.CopiedTies
 	}
 	return nil
+}
+
+func (x *Basis) GetPricesInVersion() uint64 {
+	if x != nil {
+		return x.PricesInVersion
+	}
+	return 0
 }
 
 // Carried is what had been committed for the one period before a version's horizon.
@@ -1919,13 +1937,14 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x02ms\x18\x01 \x03(\v2$.tieline.records.v1.Silences.MsEntryR\x02ms\x1a5\n" +
 	"\aMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"U\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x7f\n" +
 	"\x03Run\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\x12%\n" +
-	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03keyJ\x04\b\x15\x10\x18\"x\n" +
+	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12(\n" +
+	"\x10flows_in_version\x18\x03 \x01(\x04R\x0eflowsInVersionJ\x04\b\x15\x10\x18\"x\n" +
 	"\tTimetable\x123\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x126\n" +
-	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\xcc\x03\n" +
+	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\xf9\x03\n" +
 	"\x05Basis\x12$\n" +
 	"\x04grid\x18\x01 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12\x1d\n" +
 	"\n" +
@@ -1940,7 +1959,8 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\vlimits_lost\x18\xce\x04 \x01(\bR\n" +
 	"limitsLost\x12 \n" +
 	"\vcopied_ties\x18\xcf\x04 \x03(\tR\n" +
-	"copiedTiesJ\x04\b)\x10*\"\xd1\x01\n" +
+	"copiedTies\x12+\n" +
+	"\x11prices_in_version\x18\xd0\x04 \x01(\x04R\x0fpricesInVersionJ\x04\b)\x10*\"\xd1\x01\n" +
 	"\aCarried\x12\x16\n" +
 	"\x06rolled\x18\x01 \x01(\bR\x06rolled\x123\n" +
 	"\x04ties\x18\x02 \x03(\v2\x1f.tieline.records.v1.Carried.TieR\x04ties\x12\x18\n" +

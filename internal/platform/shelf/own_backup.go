@@ -1,0 +1,98 @@
+package shelf
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tieline/internal/host/store"
+	"tieline/internal/platform/config"
+	"tieline/internal/platform/durable"
+	"tieline/internal/protocol/publish/archive"
+)
+
+// ForBackup puts a group's archive behind a copy of its store. The node's own replica need not be running.
+func ForBackup(ctx context.Context, copied store.Store, node *config.Node, members Peers) archive.Archive {
+	anywhere := &anyMember{ctx: ctx, nearest: ownFolder(node, members.Lineage()), members: &asker{Peers: members}}
+	if sharedFolder(node) == "" {
+		return archive.Archive{Store: copied, Shelf: anywhere, LostThrough: anywhere.lostThrough, Area: node.Area}
+	}
+	return withSpares(withoutSpares(copied, node), node, anywhere.nearest.getAdmitted)
+}
+
+// anyMember is the shelf of all the files that some member of a group will give.
+type anyMember struct {
+	ctx     context.Context
+	nearest Folder
+	members *asker
+	lost    uint64
+}
+
+func (a *anyMember) Get(key string) (archive.File, error) {
+	if file, err := a.nearest.getAdmitted(key); err == nil {
+		return file, nil
+	}
+	ctx, cancel := context.WithCancel(a.ctx)
+	defer cancel()
+	denials := 0
+	for reply := range a.members.ask(ctx, key, 0) {
+		if a.lost = max(a.lost, reply.LostThrough); reply.File != nil {
+			return *reply.File, nil
+		}
+		// It most likely does not exist, and the last member may be paused. If it must exist, the backup fails.
+		if denials++; denials == len(a.members.Others())/2+1 {
+			defer time.AfterFunc(readPatience, cancel).Stop()
+		}
+	}
+	return archive.File{}, cmp.Or(a.ctx.Err(), fmt.Errorf("no replica has given %s: %w", key, fs.ErrNotExist))
+}
+
+func (a *anyMember) Put(string, string, []byte, ...string) error { return errors.ErrUnsupported }
+
+func (a *anyMember) lostThrough() uint64 { return max(a.lost, a.nearest.ownMark()) }
+
+// UnpackOwn writes a backup's files to the folder of the lineage that a restore begins. An error leaves none.
+func UnpackOwn(archived *io.SectionReader, node *config.Node, lineage string) error {
+	folder := ownFolder(node, lineage)
+	var writing errgroup.Group
+	writing.SetLimit(fetchedAtOnce)
+	put := func(file packed) {
+		writing.Go(func() error {
+			if err := folder.create(file.Key, file.Owner, file.Value, file.With); !errors.Is(err, fs.ErrExist) { // A repeat has its original's run.
+				return err
+			}
+			return nil
+		})
+	}
+	var version packed // It waits for the files that follow it, since an old one does not list them.
+	err := eachFile(archived, func(file packed) error {
+		if err := cmp.Or(durable.MakeFolder(string(folder)), folder.markLost(file.LostThrough)); err != nil || file.onlyMark() {
+			return err
+		}
+		if strings.HasPrefix(file.Key, "version/") {
+			version, file = file, version
+		} else if !slices.Contains(version.With, file.Key) {
+			version.With = append(version.With, file.Key)
+		}
+		if file.Key != "" {
+			put(file)
+		}
+		return nil
+	})
+	if version.Key != "" {
+		put(version)
+	}
+	if err = errors.Join(err, writing.Wait()); err != nil {
+		return errors.Join(err, os.RemoveAll(string(folder)))
+	}
+	return nil
+}
