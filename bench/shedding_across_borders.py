@@ -14,6 +14,7 @@ from tieline.area.model.level_price import level_price
 from tieline.common.arrays import Floats
 
 PERIODS, BEST_SHARE, TYPICAL, NOISE_MWH = 4, 0.92, 50, 0.01
+SCARCITY = 900
 GAS, SHED_A, GOOD, POOR, PUMP, BASE, PEAKER, SHED_B, FLOW, MISS = range(10)
 SHED = [SHED_A, SHED_B]
 
@@ -80,19 +81,22 @@ class Study:
 
 def compare(study: Study) -> Counter[str]:
     level, lowest = study.level_price(study.costs[SHED_A]), study.costs[SHED].min()
-    today, twice = study.in_one_area(level), study.in_two_steps(level)
-    has_missed, is_dear = today.mw[MISS, -1] > NOISE_MWH, today.prices.max() > 0.99 * lowest
+    alone, twice = study.in_one_area(level), study.in_two_steps(level)
+    has_missed, is_dear = alone.mw[MISS, -1] > NOISE_MWH, alone.prices.max() > 0.99 * lowest
+    is_scarce = lowest < SCARCITY or alone.prices.max() >= 0.95 * SCARCITY
     rules = {
-        "today": today,
+        "as built": twice if is_scarce else alone,
+        "one area alone": alone,
         "stated ceiling": study.in_one_area(study.level_price(lowest)),
         "dearer shedding": study.solve(level, least=1.1 * level / (study.poor_share or BEST_SHARE)),
         "always twice": twice,
-        "twice after a miss": twice if has_missed else today,
-        "twice after a dear price": twice if is_dear else today,
+        "twice after a miss": twice if has_missed else alone,
+        "twice after a dear price": twice if is_dear else alone,
     }
     free, counts = study.solve(0), Counter[str]()
     counts["repeated after a miss"] += int(has_missed)
     counts["repeated after a dear price"] += int(is_dear)
+    counts["repeated as built"] += int(is_scarce)
     for name, rule in rules.items():
         more_mwh = rule.mw[SHED].sum() - free.mw[SHED].sum()
         counts[f"{name}: sheds for a level"] += int(more_mwh > NOISE_MWH)
@@ -106,7 +110,7 @@ def compare(study: Study) -> Counter[str]:
         last > 1.005 * first
     )
     counts["always twice: an end price moves over 5%"] += int(
-        not np.allclose(twice.prices, today.prices, rtol=0.05)
+        not np.allclose(twice.prices, alone.prices, rtol=0.05)
     )
     return counts
 

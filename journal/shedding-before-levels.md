@@ -1,5 +1,7 @@
 # Shedding before levels
 
+[A later entry](shedding-across-borders.md) takes this rule across the border. That ended W860, and the lowering of the price for poorer outlets.
+
 ## The problem
 
 A missing MWh of [a final level](final-levels.md) has one price. That must be high enough that the best turbine does not replace gas, and low enough that

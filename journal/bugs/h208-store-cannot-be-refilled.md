@@ -19,8 +19,8 @@ Both neighbours were rehearsed, and gave the same flows and the same total cost.
 | Shedding counts as dearer than 900 in every later run | Units that cost more than the stated shedding price would run, even in a grid without stores. |
 | Negotiate with free final levels first, and then again while each area sheds no more than it did | It tells nobody who sheds, and is the likeliest fix. But every run that continues a version would negotiate twice, since the coordinator may not learn who has a store. |
 
-[A later entry](../shedding-across-borders.md) measures these options, and gives the design to build.
+[A later entry](../shedding-across-borders.md) measures these options, and has the one that was built.
 
-**Test.** `tests/negotiation/test_final_levels.py`. `test_a_neighbour_that_sheds_load_cheaply_sheds_none_to_refill_a_store` is expected to fail.
+**Test.** `tests/negotiation/test_final_levels.py`. `test_a_neighbour_that_sheds_load_cheaply_sheds_none_to_refill_a_store` was expected to fail until then.
 
-**Cost and limits.** What is open takes a shedding price below that of the level, which is usually 900 a MWh, or four times the cost of the dearest unit in the store's area.
+**Cost and limits.** What was left open took a shedding price below that of the level, which is usually 900 a MWh, or four times the cost of the dearest unit in the store's area.
