@@ -49,11 +49,13 @@ func (r *Run) slowToDecide(a *area) bool {
 	return r.consulted(a) && (r.Budget.dearToCall(a.Index) || r.Twins[a.Index].Call > r.Settings.SlowAreas.BriefCall)
 }
 
-// consults leaves every other branch to the moves of the quick areas, for as long as those gain anything.
+// consults leaves every other branch to the moves of the quick areas, for as long as those gain anything. The main branch may be the
+// only one with workers. It begins with moves if bands can follow them, and the gap is not gross.
 func (b *branch) consults() bool {
 	r := b.run
 	spent := r.Best != nil && (r.Attempts-r.Search.LastGainAt > r.Settings.Improve.DoubtfulAttempts || nobodyFixes(b) || onlyWholePlans(b) || r.usesTwins())
-	return b.Attempt.Number > 0 && b.Market.some(r.consulted) && (b.Number%2 == 0 && r.affordsConsulting() || spent)
+	waits := b.isMain() && r.Best != nil && b.Market.some(banded) && !r.gapIsGross() && r.Search.VainRounds < r.patience()/2
+	return b.Attempt.Number > 0 && b.Market.some(r.consulted) && (b.Number%2 == 0 && r.affordsConsulting() && !waits || spent)
 }
 
 // startConsulting goes on from the branch's last attempt if that has shown a wall.

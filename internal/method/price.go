@@ -47,7 +47,7 @@ func (p *pricing) step(b *branch) event {
 	case test != nil && test.Earlier == nil && m.some(hasTangent):
 		p.Test = askForBounds(b, p.FailedTests, test)
 		return pending
-	case test != nil && m.distance() > m.estimatedGap(called):
+	case test != nil && m.distance() > max(m.estimatedGap(called), b.run.toleratedLoss(m)):
 		if b.run.SlowCalls.Count > m.settings.SlowAreas.StiffCalls { // A slow area's terms have the others' weights, so it may only be creeping.
 			m.stiffen(s.Softening)
 		}

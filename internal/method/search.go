@@ -120,7 +120,7 @@ func (r *Run) Withholds() bool { return r.hasAgreement() && !r.Best.Appraised &&
 // timeIsUp reports whether the run must make do with the agreement that it has. Only its deadline and its user have a say in that.
 func (r *Run) timeIsUp() bool {
 	late := r.Settings.Improve.MostTime < 0 && r.Budget.late()
-	return r.yieldsToNextStep() || r.converged() && (r.Budget.mustPublish() || r.Budget.userTimeEndsIn(0) || late && !r.doubtful())
+	return r.yieldsToNextStep() || r.converged() && (r.Budget.mustPublish() || r.Budget.userTimeEndsIn(0) || late && !r.gapIsGross() && !(r.awaitsProof() && r.doubtful()))
 }
 
 // patience is the number of rounds that may gain nothing. Much of a wide gap may be the relaxation's own, so nothing else can show
@@ -138,7 +138,8 @@ func (r *Run) patience() float64 {
 	return min(s.Patience*(math.Pow(width, s.PatiencePower)/(crowd*crowd*crowd)-1), s.MostRounds/(crowd*crowd*crowd))
 }
 
-// exhausted also counts the attempts. Few areas have few schedules to try, and trading finds the good ones sooner than moves do.
+// exhausted begins no attempt for the last few rounds beside a slow area, since one takes dozens.
+// It also counts the attempts. Few areas have few schedules to try, and trading finds the good ones sooner than moves do.
 func (r *Run) exhausted() bool {
 	areas := len(r.Names)
 	most := areas * r.Settings.Offers.FailuresAnArea
@@ -146,7 +147,7 @@ func (r *Run) exhausted() bool {
 		most *= areas
 	}
 	needsConsulting := r.Equilibrium.Market.every(func(a *area) bool { return r.slowToDecide(a) || r.isHeld(a.Index) })
-	return r.searchedEverySchedule() || r.Search.VainRounds >= r.patience() || needsConsulting && !r.affordsConsulting() ||
+	return r.searchedEverySchedule() || r.Search.VainRounds+r.slowRounds()/2 >= r.patience() || needsConsulting && !r.affordsConsulting() ||
 		r.Attempts-r.Search.LastGainAt >= min(most, r.Settings.Improve.MostFailures)
 }
 

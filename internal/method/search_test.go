@@ -80,6 +80,19 @@ func TestAFullSearchIsNotRepeatedOnUnchangedData(t *testing.T) {
 	}
 }
 
+func TestAFullSearchBesideASlowAreaIsNotRepeatedEither(t *testing.T) {
+	trial := func() *trial {
+		m := wasteful(t, math.MaxUint32)
+		m.traders["east"].lumpLoss, m.traders["west"].takes = 500, each(slowCall)
+		return m
+	}
+	m := trial().withStandingPlans().follow(trial().version())
+	m.traders["east"].planLoss = 500
+	if m.version(); m.traders["east"].calls("price") > 0 {
+		t.Error("it looked for other flows")
+	}
+}
+
 func TestAGapWithoutABoundIsNeverTakenForNarrow(t *testing.T) {
 	m := engineTrial(t, 0, "east")
 	if agreement := m.version(); !agreement.WideGap || m.run.Attempts < 2 {

@@ -102,8 +102,8 @@ func (r *Run) attainedGap() (gap float64, periods int) {
 		return 0, r.Coupling.Periods
 	case r.Equilibrium.Market.some(integerOnly): // Their plans may be that far from their best unseen.
 		return min(r.LeastGap, r.Equilibrium.SlowGap+r.Settings.Improve.NarrowGap*r.Equilibrium.ValueTraded) + r.toleratedLoss(r.Equilibrium.Market), r.Coupling.Periods
-	case r.Equilibrium.Market.some(standIn):
-		return min(r.LeastGap, r.Settings.Improve.NarrowGap*r.Equilibrium.ValueTraded), r.Coupling.Periods
+	case r.Equilibrium.Market.some(standIn): // The next run proves their bounds at the market's prices, which is tighter than a tangent.
+		return min(r.LeastGap, max(r.LeastGap-r.Equilibrium.SlowGap, r.Settings.Improve.NarrowGap*r.Equilibrium.ValueTraded)), r.Coupling.Periods
 	default:
 		return r.LeastGap, r.Coupling.Periods
 	}

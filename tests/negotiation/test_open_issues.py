@@ -27,10 +27,6 @@ def test_a_tiny_study_beside_a_slow_black_box_is_nearly_the_cheapest(tmp_path, n
     assert dict(cost_trial(7161, tmp_path, negotiator)).keys() <= HARMLESS
 
 
-@known_issue(
-    "known issue H732: Beside an area at 40 s a call, a study of over ten periods with ramps can be"
-    " refused after 900 s although it has a schedule. Give that area a twin, or a later deadline."
-)
 def test_a_small_study_beside_a_slow_area_is_priced_in_time(negotiator):
     setting = Setting(negotiator, floor=lambda area, _: 40 if area == "a1" else 2, improve_for_s=0)
     study = load_study(Path(__file__).parent / "slow-behind-ramps")
