@@ -12,7 +12,7 @@ import numpy as np
 from tieline.area.engines.appraisal import REACH_MW
 from tieline.area.engines.engine import NOISE_MW, Redispatch
 from tieline.common.arrays import Bools, Floats
-from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
+from tieline.solvers.columns.hybrid import dispatcher_for
 from tieline.solvers.losses import as_planned, loss_shares
 from tieline.solvers.problem import AreaProblem, TieEnd
 from tieline.solvers.relaxation import Terms
@@ -48,7 +48,7 @@ class Redispatcher:
 
     def __init__(self, problem: AreaProblem) -> None:
         ties = tuple(replace(tie, ramp_mw=None) for tie in with_room(problem.ties))
-        self._solver = Dispatcher(replace(problem, ties=ties))
+        self._solver = dispatcher_for(replace(problem, ties=ties))
         self._ties = ties
 
     def redispatch(self, terms: Terms, on: Bools, plan_mw: Floats) -> Redispatch:

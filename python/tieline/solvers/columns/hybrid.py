@@ -11,6 +11,7 @@ from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
 from tieline.solvers.columns.equilibrium import Equilibrium
 from tieline.solvers.columns.first_order.relaxation import FirstOrderRelaxation
+from tieline.solvers.columns.newton.dispatcher import NewtonDispatcher
 from tieline.solvers.columns.relaxation import ColumnRelaxation
 from tieline.solvers.money import typical_price
 from tieline.solvers.problem import AreaProblem
@@ -21,6 +22,16 @@ _BUSES_A_UNIT = 4  # with more, nearly every unit may be held at the margin by a
 _FEW_UNITS = 12  # with no more, the simplex is fast in any network
 
 
+def _is_large_mesh(problem: AreaProblem) -> bool:
+    """Each market flow is a dense row in every period, as a full line is."""
+    return bool(problem.market_flows) and len(problem.load_share) >= _LARGE_NETWORK_BUSES
+
+
+def dispatcher_for(problem: AreaProblem, origin: Coupling | None = None) -> Dispatcher:
+    """Return the best solver for commitments that are wholly fixed."""
+    return (NewtonDispatcher if _is_large_mesh(problem) else Dispatcher)(problem, origin)
+
+
 class HybridRelaxation:
     """In a congested network a fractional optimum may be approximate. An integral one never is."""
 
@@ -28,9 +39,7 @@ class HybridRelaxation:
         self._problem = problem
         self._rough: FirstOrderRelaxation | None = None
         self._dispatcher: Dispatcher | None = None  # of its integral commitments
-        # Each market flow is a dense row in every period, as a full line is.
-        is_meshed = problem.market_flows and len(problem.load_share) >= _LARGE_NETWORK_BUSES
-        if is_meshed and len(problem.units) > _FEW_UNITS:
+        if _is_large_mesh(problem) and len(problem.units) > _FEW_UNITS:
             self._rough = FirstOrderRelaxation(problem)
         self._has_chosen = self._rough is not None
         is_large = problem.size >= _LARGE_UNIT_PERIODS and not self._rough
@@ -50,7 +59,7 @@ class HybridRelaxation:
             if (solution.on % 1).any():
                 return solution
             fixings = solution.on.astype(np.int8)
-        self._dispatcher = self._dispatcher or Dispatcher(self._problem, self.last_coupling)
+        self._dispatcher = self._dispatcher or dispatcher_for(self._problem, self.last_coupling)
         return self._dispatcher.solve(terms, fixings)
 
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:

@@ -20,6 +20,7 @@ from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.first_order.squares import Squares, without_weights
 from tieline.solvers.columns.fleet import Prices
 from tieline.solvers.columns.separable import Vertex
+from tieline.solvers.columns.sparse import Block
 from tieline.solvers.losses import loss_shares
 from tieline.solvers.relaxation import Terms
 
@@ -28,7 +29,7 @@ _ROUNDING_PRICE = 1e-4  # in typical prices
 _FACTOR_DIGITS = 9
 
 
-class _DenseRows(NamedTuple):
+class DenseRows(NamedTuple):
     """Each row is its kind's in its period, plus a multiple of the last kind's."""
 
     row: Ints
@@ -112,6 +113,13 @@ class DenseCoupling(Coupling):
         nodes_mw = np.append(supply_mw, values[: self.sources]).reshape(-1, self._periods)
         return np.asarray(self._exact_rows @ np.append(self.factors @ nodes_mw, values))
 
+    def matrices(self) -> tuple[Block, Block]:
+        """Return the two parts of `rows`, in double precision."""
+        entries, cells = self._exact_rows.tocoo(), len(self.factors) * self._periods
+        both = np.int64(1) * entries.row, np.int64(1) * entries.col, entries.data
+        by_kind, rest = (Block(*(f[(entries.col < cells) == k] for f in both)) for k in (1, 0))
+        return by_kind, rest.moved(right=-cells)
+
     def overload_weights(self, level_weights: Floats) -> tuple[Floats, Floats]:
         """Return weights for the priced overloads, and the most that they add to each row's."""
         pattern = abs(self._overloads)
@@ -127,7 +135,7 @@ class DenseCoupling(Coupling):
         own = np.zeros(len(self.vertex.duals))
         own[self._own_rows] = np.asarray(self._own**2 @ (2 * sharers * node_weights[first:]))
         roots = np.sqrt(node_weights * (1 + np.pad(sharers > 0, (first, 0))))
-        roots, dense, blocks = roots.reshape(-1, self._periods), self._dense, []
+        roots, dense, blocks = roots.reshape(-1, self._periods), self.dense_rows, []
         moving = np.flatnonzero(roots.any(axis=1))
         factors = self.factors[:, moving]
         for period, root in enumerate(roots[moving].T):
@@ -183,14 +191,17 @@ class DenseCoupling(Coupling):
         rows, offsets = self._first_line + len(lines), lines.factors[:, 0] - by_site[kind, 0]
         kind = len(self._fixed_factors) + kind
         watched = np.arange(self._first_line, rows), kind, lines.limits.period, offsets
-        self._dense = _DenseRows._make(map(np.append, self._fixed_rows, watched))
+        self.dense_rows = DenseRows._make(map(np.append, self._fixed_rows, watched))
         row, column, value = lines.overload_columns().moved(down=self._first_line)
         self._overloads = csr_array((value, (row, column)), shape=(rows, lines.overloads))
         own = self._own.tocoo()
         by_source = csr_array(
             (own.data, (self._own_rows.start + own.row, own.col)), (rows, self.sources)
         )
-        by_kind, by_level = self._dense.matrix(rows, len(self.factors), periods), -eye_array(rows)
+        by_kind, by_level = (
+            self.dense_rows.matrix(rows, len(self.factors), periods),
+            -eye_array(rows),
+        )
         self._exact_rows = csr_array(hstack([by_kind, by_source, by_level, self._overloads]))
         self.rows = self._exact_rows.astype(np.float32)
 
@@ -224,7 +235,7 @@ class DenseCoupling(Coupling):
             factors = np.vstack([factors, np.concatenate(by_period)[example]])
         self._own_rows = slice(_FIRST_MARKET_FLOW * periods, self._first_market)
         rows, places = np.delete(np.arange(self._first_line), self._own_rows), np.arange(len(kinds))
-        self._fixed_rows = _DenseRows(rows, kinds, places % periods, offsets)
+        self._fixed_rows = DenseRows(rows, kinds, places % periods, offsets)
         self._fixed_factors = factors
 
         row, column, value = map(np.concatenate, zip(*sources.own_rows, strict=True))

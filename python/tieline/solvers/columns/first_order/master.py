@@ -30,6 +30,8 @@ _LINES_AT_ONCE = 40
 _IDLE_ROW_PRICE = 0.3  # in typical prices: a broken row counts at least this much as an error
 _FRACTIONS = 16  # a commitment is rounded to so many parts, since the rest is noise
 _LEAST_SIZE_MW = 1e-3
+# A restart takes as long as so many iterations, and a shared row as so many of a unit's own.
+_RESTART_ITERATIONS, _OWN_ROWS = 70, 15
 # A unit rests if it has moved by less than the first share of its size, and if a change in price by
 # the second share would gain it less than its size for one period at the third.
 _STILL_SHARE, _PRICE_SHARE, _GAIN_SHARE = 2e-3, 0.02, 0.01
@@ -49,6 +51,7 @@ class FirstOrderMaster:
         self._steps: UnitSteps
         self._rests, self._unpaid = np.zeros(len(fleet.bus), np.bool_), np.zeros(len(fleet.bus))
         self.mixture = Mixture(*np.zeros((4, *model.on.shape)))
+        self.work = 0  # of the last approach, as a Solution counts it
         self.unpaid = 0.0  # what it would cost to mend the rows that the mixture breaks
 
     def copy(self) -> Self:
@@ -63,7 +66,7 @@ class FirstOrderMaster:
     ) -> None:
         """Iterate until the errors are worth no more than is allowed, or for long enough."""
         self._set_masks(masks, coupling)
-        done, error = 0, np.inf
+        done, error, self.work = 0, np.inf, 0
         while error > allowed and done < most_iterations:
             iterations, before = max(_ITERATIONS, int(_RESTART_SHARE * done)), self._values
             self._iterate(coupling, iterations)
@@ -98,6 +101,8 @@ class FirstOrderMaster:
         start = Point(self._values, self._duals, vertex.values, vertex.duals.astype(np.float32))
         self._values, self._duals, shared, duals = halpern.run(start, iterations)
         coupling.move_near(shared, duals.astype(float), self._price)
+        own = int(np.diff(self._units.first_row)[awake].sum())
+        self.work += (iterations + _RESTART_ITERATIONS) * (own // _OWN_ROWS + len(duals)) // 2
 
     def _assess(self, coupling: DenseCoupling, supply_mw: Floats) -> float:
         """Note what is unpaid. Return what the broken rows are worth, and what the variables could

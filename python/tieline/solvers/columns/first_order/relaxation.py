@@ -45,6 +45,7 @@ class FirstOrderRelaxation(ColumnRelaxation):
             objective=solution.objective + self._master.unpaid,
             cost=solution.cost + self._master.unpaid,
             on=self._lawful(solution.on, fixings),
+            work=self._master.work,
             price_noise=_TOLERANCE * self._price,
         )
 

@@ -1,0 +1,1 @@
+"""The dispatch of a fixed commitment under true squares. See journal/meshed-dispatch.md."""
