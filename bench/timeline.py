@@ -18,7 +18,6 @@ from typing import Any, NamedTuple
 import psutil
 
 from bench import main_job, targets
-from bench.forecast import NEW_FORECAST, add_new_forecast
 from bench.main_job import Job, tieline
 from bench.spread import ask_monitor
 
@@ -205,9 +204,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
 def main(arguments: argparse.Namespace) -> int:
     job = targets.job_for(arguments, int(arguments.seed))
     with main_job.workspace(arguments.keep) as folder:
-        study, cluster = arguments.study or main_job.study_of(job, folder), folder / "cluster"
-        if job.intraday == [NEW_FORECAST] and not arguments.study:
-            add_new_forecast(study, job.day, int(job.from_period))
+        study, cluster = arguments.study or targets.new_study(job, folder), folder / "cluster"
         areas = json.loads((study / "grid.json").read_bytes())["areas"]
         checks = main_job.Checks(study, job.checker)
         runs: dict[str, tuple[object, ...]] = {"cold": ()}

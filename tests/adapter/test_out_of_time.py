@@ -12,10 +12,12 @@ from harbour import Harbour
 from tieline.adapter import Call, OutOfTimeError, Request, Result, Solution
 from tieline.adapter.search import Search
 from tieline.area.engines import patience
+from tieline.area.engines.builtin_engine import BuiltinEngine
 from tieline.area.engines.own.conformance import examine
 from tieline.area.engines.patience import Attempt
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.tasks.responder import Responder
+from tieline.area.tasks.state import State
 from tieline.study import load_study
 from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask, PlanTask, Task, Terms
 from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
@@ -244,6 +246,29 @@ def test_a_built_in_search_goes_on_while_it_is_cut_short_and_far_from_its_bound(
     assert answer(ENGINES, "town", solver, kind, search_seconds=1e-6).plan_json
     assert verdicts[0]
     assert not verdicts[-1]
+
+
+def test_a_weak_bound_does_not_repeat_a_search_that_is_as_good_as_the_last(monkeypatch) -> None:
+    study, searches = load_study(ENGINES, only=["town"]), []
+    brief, search = study.brief("town"), BuiltinEngine.nearest_plan
+    responder = Responder(
+        GetInputsResponse(area="town", brief=brief, area_json=study.area_json["town"])
+    )
+    task = Task(typical_price=55, search_seconds=1)
+    task.MergeFrom(task_of("confirm", 8 * len(brief.ties)))
+    last = State.from_bytes(responder.answer(Job(task=task)).state)
+    weak = replace(last, bound=0.7 * last.cost)
+
+    def cut_short(*arguments):
+        searches.append(search(*arguments))
+        return replace(searches[-1], timed_out=len(searches) < 3)
+
+    monkeypatch.setattr(BuiltinEngine, "nearest_plan", cut_short)
+    assert responder.answer(Job(task=task, state=weak.to_bytes())).plan_json
+    assert len(searches) == 1
+    cheaper = replace(weak, cost=0.9 * last.cost)
+    assert responder.answer(Job(task=task, state=cheaper.to_bytes())).plan_json
+    assert len(searches) == 3
 
 
 def test_validate_names_the_files_whose_solvers_can_run_out_of_time() -> None:

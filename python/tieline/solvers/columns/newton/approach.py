@@ -93,7 +93,7 @@ class _Path:
 
     def _reduced_costs(self) -> Floats:
         slope = self._slope + self._weight * (self._above_target + self._distances[0])
-        return slope - self._programme.prices(self.duals)[self._owner]
+        return np.asarray(slope - self._programme.prices(self.duals)[self._owner])
 
     def _by_variable(self, by_segment: Floats) -> Floats:
         return np.bincount(self._owner, by_segment, len(self._lowest)).astype(float)

@@ -57,7 +57,7 @@ def minimise(
             if is_exact or steps >= most_steps or np.abs(gradient).max() < _ROUNDING_MW / 10:
                 break
             step = hessian.solve(free, gradient)
-            rise, fall = step @ gradient, row_give * (step @ step)
+            rise, fall = float(step @ gradient), row_give * float(step @ step)
             share, is_exact = _search_line(
                 segments, programme.prices(step), give, rise, fall, scratch
             )

@@ -92,7 +92,7 @@ def _add_products(
     for j in variables:
         low, high = len(column), 0
         for e in range(direct.start[j], direct.start[j + 1]):
-            i = np.int64(direct.row[e])
+            i = int(direct.row[e])
             column[i], low, high = direct.value[e], min(low, i), max(high, i)
         if columns.node[j] >= 0:
             factors, t = columns.factors[columns.node[j]], columns.period[j]

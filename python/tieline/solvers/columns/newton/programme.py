@@ -80,7 +80,7 @@ class Programme:
         direct, feeding, place, factors, kinds = self.matrix
         nodes_mw = np.bincount(place, values[feeding], factors.shape[1] * self.periods)
         by_kind_mw = factors @ nodes_mw.reshape(-1, self.periods)
-        return direct.times(values) + np.asarray(kinds @ by_kind_mw.ravel())
+        return np.asarray(direct.times(values) + kinds @ by_kind_mw.ravel())
 
     def prices(self, duals: Floats) -> Floats:
         direct, feeding, place, factors, _ = self.matrix
