@@ -104,18 +104,18 @@ class DenseCoupling(Coupling):
 
     def _worth(self, duals: Floats) -> tuple[Floats, Floats]:
         """Return that of [kind, period], and that of the variables outside the kinds."""
-        by_kind, rest = np.split(self._exact_rows.T @ duals, [len(self.factors) * self._periods])
+        by_kind, rest = np.split(self.rows.T @ duals, [len(self.factors) * self._periods])
         return by_kind.reshape(-1, self._periods), rest
 
     def excess_mw(self, supply_mw: Floats) -> Floats:
         """Return by how much this supply and the sources give each row more than its level."""
         values = self.vertex.values
         nodes_mw = np.append(supply_mw, values[: self.sources]).reshape(-1, self._periods)
-        return np.asarray(self._exact_rows @ np.append(self.factors @ nodes_mw, values))
+        return np.asarray(self.rows @ np.append(self.factors @ nodes_mw, values))
 
     def matrices(self) -> tuple[Block, Block]:
-        """Return the two parts of `rows`, in double precision."""
-        entries, cells = self._exact_rows.tocoo(), len(self.factors) * self._periods
+        """Return the two parts of `rows`."""
+        entries, cells = self.rows.tocoo(), len(self.factors) * self._periods
         both = np.int64(1) * entries.row, np.int64(1) * entries.col, entries.data
         by_kind, rest = (Block(*(f[(entries.col < cells) == k] for f in both)) for k in (1, 0))
         return by_kind, rest.moved(right=-cells)
@@ -202,8 +202,7 @@ class DenseCoupling(Coupling):
             self.dense_rows.matrix(rows, len(self.factors), periods),
             -eye_array(rows),
         )
-        self._exact_rows = csr_array(hstack([by_kind, by_source, by_level, self._overloads]))
-        self.rows = self._exact_rows.astype(np.float32)
+        self.rows = csr_array(hstack([by_kind, by_source, by_level, self._overloads]))
 
     def _assemble_constants(self) -> None:
         problem, periods, sources = self.problem, self._periods, self._sources

@@ -103,5 +103,5 @@ class NetworkSteps(NamedTuple):
         levels *= np.where(coupling.slack_rows(), _SLACK_LEVEL, _BINDING_LEVEL)
         levels = np.minimum(levels, _MOST_OF_SQUARE * give[count:][: len(levels)])
         overloads, added = coupling.overload_weights(levels)
-        metric = InverseMetric(own + levels + added, blocks)
+        metric = InverseMetric.of(own + levels + added, blocks)
         return cls(np.concatenate([sources, levels, overloads]), metric)
