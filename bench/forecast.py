@@ -1,4 +1,4 @@
-"""A new forecast for a public grid, or for a day to which the generator gives only small updates."""
+"""A new forecast for a public grid, or for a day whose generated updates are only small."""
 
 import json
 from pathlib import Path
