@@ -3,11 +3,13 @@
 import argparse
 import json
 import math
+from pathlib import Path
 from statistics import median
 from typing import Any
 
 from bench import main_job
 from bench.forecast import NEW_FORECAST, add_new_forecast
+from bench.public_grids import PUBLIC_GRIDS, date_of, import_grid
 
 _QUARTER_HOURS = {"periods": 192, "period_minutes": 15}
 _CONTINENT = _QUARTER_HOURS | {"areas": 60, "ties": 150, "networks": "all", "buses": 100}
@@ -22,6 +24,7 @@ CASES: dict[str, dict[str, Any]] = {
     "continent-hydro": _CONTINENT | _FEATURES | {"hydro_areas": 6},
     "continent-slow": _CONTINENT | {"solve_floor": [f"{area}=40" for area in _SLOW_AREAS]},
     "continent-twins": _CONTINENT | {"solve_floor": ["40"], "bids_only": "all", "twin": "all"},
+    **{name: {"periods": 48, "day": "public"} for name in PUBLIC_GRIDS},
 }
 DAYS = "ordinary", "scarce", "solar", "ordinary", "ordinary"
 COLUMNS = "Cold s", "Core-s", "Rounds", "Gap %", "Update s", "Gap %"
@@ -42,14 +45,12 @@ def main(arguments: argparse.Namespace) -> int:
     for seed in range(int(arguments.seed), int(arguments.seed) + arguments.count):
         job = job_for(arguments, seed)
         with main_job.workspace(arguments.keep and arguments.keep / str(seed)) as folder:
-            study = main_job.study_of(job, folder)
-            if job.intraday == [NEW_FORECAST] and not job.study:
-                add_new_forecast(study, job.day, int(job.from_period))
-            figures = main_job.measure(job, folder, study)
-        label, failure = f"{seed} {job.day}", figures["reason"] or "; ".join(figures["faults"])
+            figures = main_job.measure(job, folder, new_study(job, folder))
+        day = date_of(seed) if job.case in PUBLIC_GRIDS else job.day
+        label, failure = f"{seed} {day}", figures["reason"] or "; ".join(figures["faults"])
         status = status or main_job.exit_status(figures)
         if arguments.json:
-            print(json.dumps({"seed": seed, "day": job.day} | figures), flush=True)
+            print(json.dumps({"seed": seed, "day": day} | figures), flush=True)
         elif failure:
             print(f"{label:<16} failed: {failure}", flush=True)
         else:
@@ -66,13 +67,23 @@ def main(arguments: argparse.Namespace) -> int:
 
 def job_for(arguments: argparse.Namespace, seed: int) -> argparse.Namespace:
     """The options of one main job. Those that were given replace the case's."""
-    case = CASES[arguments.case] | {"day": DAYS[seed % len(DAYS)]}
+    case = {"day": DAYS[seed % len(DAYS)]} | CASES[arguments.case]
     chosen = {name: value for name, value in vars(arguments).items() if value or name not in case}
     job = argparse.Namespace(**case | chosen | {"seed": str(seed)})
     job.from_period = str(int(job.periods) // 4)
     if not job.updates and not job.intraday:
         job.intraday = ["wind-forecast" if job.day == "ordinary" else NEW_FORECAST]
     return job
+
+
+def new_study(job: argparse.Namespace, folder: Path) -> Path:
+    if job.case in PUBLIC_GRIDS and not job.study:
+        study = import_grid(job.case, int(job.seed), folder / "study")
+    else:
+        study = main_job.study_of(job, folder)
+    if job.intraday == [NEW_FORECAST] and not job.study:
+        add_new_forecast(study, job.day, int(job.from_period))
+    return study
 
 
 def _updates(figures: dict[str, Any]) -> list[dict[str, Any]]:

@@ -18,6 +18,7 @@ def committed(seed, money=1.0):
     problem, terms = congested_area(seed)
     problem = with_every_feature(problem) if seed % 2 else problem
     on = PlainRelaxation(problem).commit(terms, nothing_fixed(problem), 60, gap=0.05).on
+    assert on is not None
     units = tuple(
         replace(
             unit,

@@ -404,11 +404,13 @@ def _round_down(bound: float) -> float:
 
 
 def _gap(task: Task, state: State, found: Optimum) -> float | None:
-    """Against the area's proven bound, since another relaxation can take minutes."""
+    """Against the area's proven bound, since another relaxation can take minutes. In a congested
+    network that can be 30% too low, so a plan that is as good as the last answer is near enough."""
     if state.bound == -np.inf:
         return None
     after = _after(state, found)
-    return relative_gap(after.residual(), found.cost, after.value(), task.typical_price or 1)
+    gap = min(after.residual(), abs(after.value() - state.value()))
+    return relative_gap(gap, found.cost, after.value(), task.typical_price or 1)
 
 
 def _nothing_fixed(state: State) -> Fixings:
