@@ -6,7 +6,7 @@ are in [docs/performance.md](../docs/performance.md).
 
 | | |
 |---|---|
-| **The goal** | [The main job and the target](main-job.md) · [Rivals](rivals.md) · [Earlier figures](earlier-figures.md) · [The suite of hard days](suite.md) |
+| **The goal** | [The main job and the target](main-job.md) · [Where the time goes](where-the-time-goes.md) · [Rivals](rivals.md) · [Earlier figures](earlier-figures.md) · [The suite of hard days](suite.md) |
 | **The mathematics** | [The structure of the method](method-structure.md) · [What each heuristic gains](ablation.md) · [Fixing units in rungs](rungs.md) · [Improving a wide gap](improving.md) · [Trading in turns](offers.md) · [Slow areas plan first](plan-first.md) · [Integer-only areas](integer-only.md) · [The penalty rule](penalty-rule.md) · [The stopping test](stopping-test.md) · [Unusual days](unusual-days.md) · [Integers](integers.md) · [Size classes](size-classes.md) · [Polishing](polishing.md) · [The pump](pump.md) · [Slow areas](slow-areas.md) · [A tight deadline](deadline.md) · [Warm starts](warm-starts.md) · [Ramps, loops and open borders](clearing.md) · [Kirchhoff's loop law](loop-law.md) |
 | **An area** | [The column solver](area-solver.md) · [Its simplex](simplex.md) · [Large networks](large-networks.md) · [A first-order method](first-order.md) · [The plain model and the central solve](plain-model.md) · [The past in an intraday run](intraday-past.md) · [Generating studies](generator.md) · [Public grids](public-grids.md) · [An own solver](own-solver.md) · [Three ways to connect an engine](connecting-engines.md) · [Priced shortages](shortages.md) |
 | **The service** | [Architecture](architecture.md) · [Publication](publication.md) · [Rejoining](rejoining.md) · [An orderly restart](orderly-restart.md) · [The race detector](race-detector.md) · [One flipped bit](damage.md) · [Failover](failover.md) · [Partial partitions](partial-partitions.md) · [Wrong clocks](clocks.md) · [Scheduling](scheduling.md) · [What-ifs that finish](what-ifs.md) · [Several calls to an area](branches.md) · [A run's trace](trace.md) · [The service's share](service-share.md) · [Processor time](processor-time.md) · [A cluster on one machine](local-cluster.md) · [Compiling on first start](first-start.md) · [The control room](control-room.md) · [Acting from the page](acting-from-the-page.md) |
