@@ -28,6 +28,8 @@ func init() {
 const (
 	// mostWholeBytes is the largest checkpoint that has the whole state, from which no call need be repeated.
 	mostWholeBytes = 3 << 20
+	// mostBytes leaves room in one write of the store for the run's progress.
+	mostBytes = 15 << 20
 	// A market's tables take at least this much for each row and period, once the areas have answered.
 	marketCellBytes = 60
 )
@@ -46,7 +48,28 @@ func (r *Run) Checkpoint() []byte {
 	return r.smallCheckpoint()
 }
 
-func (r *Run) smallCheckpoint() []byte { return compressed(encode(r.essentials()), flate.BestSpeed) }
+func (r *Run) smallCheckpoint() []byte {
+	if small := compressed(encode(r.essentials()), flate.BestSpeed); len(small) <= mostBytes || r.Equilibrium == nil {
+		return small
+	}
+	return r.leastCheckpoint()
+}
+
+// leastCheckpoint has only the best agreement, and the flows and prices at which pricing ended. It gives up the attempt
+// that is under way and the base version's flows, which only the largest grids with reactances have no room for.
+func (r *Run) leastCheckpoint() []byte {
+	run := r.essentials()
+	if run.Base.FlowsMW, run.Base.Prices = nil, nil; len(run.Branches) > 0 {
+		run.Branches = []*branch{{Round: run.Branches[0].Round}}
+	}
+	if len(run.Branches) > 0 && !r.hasAgreement() {
+		run.Repricing, run.SlowCalls = r.publicStage() != pb.Progress_STAGE_PRICE, slowCalls{}
+	}
+	for _, a := range run.Equilibrium.Market.chosen(called) {
+		a.Curve, a.Firmness = point{}, nil
+	}
+	return compressed(encode(run), flate.BestSpeed)
+}
 
 func compressed(encoded []byte, level int) []byte {
 	checkpoint := bytes.NewBufferString(checkpointFormat)
@@ -219,6 +242,9 @@ func rounded(values table.Table) table.Table {
 func (r *Run) refill(m *market, withPlans bool) {
 	m.setFlows(m.FlowsMW)
 	for _, a := range m.Areas {
+		if a.Curve.ExportsMW == nil && r.Equilibrium != nil && called(a) {
+			a.Curve = point{a.Terms.ExportsMW, r.Coupling.Rows(a.Index, r.Equilibrium.Prices)}
+		}
 		if a.Terms.Multipliers = a.Curve.Multipliers; a.StandIn {
 			continue
 		}

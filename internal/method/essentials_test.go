@@ -169,13 +169,37 @@ func TestALargeRunsCheckpointFitsOneWrite(t *testing.T) {
 	}
 }
 
-// The stated limit of 160,000 ties times periods admits this size.
+// The stated limit is 160,000 ties times periods.
 func TestTheCheckpointOfTheLargestMeshedRunFitsOneWrite(t *testing.T) {
-	if size := len(large(120, 300, 384, 6, true).Checkpoint()); size > store.MaxChangeBytes {
-		t.Logf("it has %d bytes, and a write takes %d", size, store.MaxChangeBytes)
-		t.Skip("known issue KH17: With 300 ties that have reactances and 384 periods no checkpoint fits, so a failover loses the run's progress.")
+	if size := len(large(120, 416, 384, 6, true).Checkpoint()); size > store.MaxChangeBytes {
+		t.Errorf("it has %d bytes, and a write takes %d", size, store.MaxChangeBytes)
 	}
-	t.Error("known issue KH17 is gone: the checkpoint fits")
+}
+
+func TestARunGoesOnFromTheLeastCheckpointAfterAnyAnswer(t *testing.T) {
+	for after := 0; ; after++ {
+		m, answers := newTrial(t, 1), 0
+		for ; (m.run.Equilibrium == nil || answers < after) && len(m.run.Branches) > 0; m.now += time.Second / 4 {
+			m.run.Tick(trialDeadline - m.now)
+			if calls := m.run.Calls(); len(calls) > 0 {
+				if m.run.Equilibrium != nil {
+					answers++
+				}
+				m.serve(calls[0])
+			}
+		}
+		agreed, over := m.run.Best != nil, len(m.run.Branches) == 0
+		var err error
+		if m.run, err = Restore(m.run.leastCheckpoint()); err != nil {
+			t.Fatal(err)
+		}
+		if agreed && m.run.Best == nil {
+			t.Fatalf("the agreement is lost after answer %d", after)
+		}
+		if m.version(); over {
+			return
+		}
+	}
 }
 
 func TestTheEssentialsKeepTheAgreementExactly(t *testing.T) {

@@ -125,7 +125,7 @@ func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 		m.followSecants(a, earlier, b.run.Solves[a.Index])
 		m.stiffenWhereStuck(a, earlier, asked, m.settings.Price.Softening)
 		if a.noteQuote(); m.steers(a) {
-			p.holdTies(m, a)
+			p.holdTies(b, a)
 		}
 	}
 }

@@ -62,9 +62,12 @@ func (m *market) ridges(a *area, t int, weights []float64, compliance float64) (
 
 // holdTies raises the weights on the ties of an area that steers to where they belong in this round. Secants along its market flows would
 // mislead, since its dispatch can hardly move most combinations of those.
-func (p *pricing) holdTies(m *market, a *area) {
-	s := m.settings.Kirchhoff
-	share := math.Pow(s.OpeningGrowth, float64(min(p.Rounds-s.OpeningRounds, 0))) * math.Pow(m.settings.Price.Softening, float64(p.FailedTests))
+func (p *pricing) holdTies(b *branch, a *area) {
+	m, s := b.Market, b.run.Settings.Kirchhoff
+	share := math.Pow(m.settings.Price.Softening, float64(p.FailedTests))
+	if !b.run.Base.Warm {
+		share *= math.Pow(s.OpeningGrowth, float64(min(p.Rounds-s.OpeningRounds, 0)))
+	}
 	bySecants := s.TieNets * median(a.Penalty.Net)
 	m.setPenalty(a, func(t int) (net, split float64) {
 		price := max(m.TypicalPrice, m.usualPrice(a, a.Latest.Multipliers[:a.Ties], t)/s.OrdinaryPrices)

@@ -1,4 +1,4 @@
-# KH17: the checkpoint of the largest meshed run does not fit (open)
+# KH17: the checkpoint of the largest meshed run does not fit
 
 **Found by** [arithmetic on the size of checkpoints](../small-checkpoints.md).
 
@@ -6,9 +6,9 @@
 
 **Cause.** The checkpoint is larger than one write to the store may be.
 
-**Fix.** None is built. The run's progress reports it.
+**Fix.** A checkpoint that would pass 15 MiB keeps only the best agreement, and the flows and prices at which pricing ended. The areas' curves are rebuilt from those.
+A failover then loses the attempt that is under way and the preference for the base version's flows. An area's equivalent network is stored once for each set of lines in service, and no longer for each period.
 
-**Tried.** To leave out more. Without the attempt that is under way, the test's checkpoint still has 20 MB: 7.9 for the prices, 5.6 for the base version, 4.6 for the agreement and 2.0 for the ties.
-Without the base version too, it would by arithmetic still pass 16 MiB at the stated limit. So a fix needs a checkpoint in several writes, which is a new stored format.
+**Tried before.** To leave out only the attempt that is under way left 20 MB: 7.9 for the prices, 5.6 for the base version, 4.6 for the agreement and 2.0 for the ties.
 
-**Test.** `TestTheCheckpointOfTheLargestMeshedRunFitsOneWrite` is expected to fail.
+**Tests.** `TestTheCheckpointOfTheLargestMeshedRunFitsOneWrite`, at the stated limit, and `TestARunGoesOnFromTheLeastCheckpointAfterAnyAnswer`.

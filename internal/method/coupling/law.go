@@ -39,7 +39,7 @@ func (c *Coupling) law(t int) *loopLaw {
 	}
 	if c.loops[t] == nil {
 		if t > 0 && !slices.ContainsFunc(c.Ties, func(tie Tie) bool { return tie.conducts(t) != tie.conducts(t-1) }) &&
-			!slices.ContainsFunc(c.Meshes, func(mesh Mesh) bool { return mesh.changesAt(t) }) {
+			!slices.ContainsFunc(c.Meshes, func(mesh Mesh) bool { return len(mesh.Ends) > 0 && mesh.caseIn(t) != mesh.caseIn(t-1) }) {
 			c.loops[t] = c.law(t - 1)
 		} else {
 			c.loops[t] = c.newLaw(t)

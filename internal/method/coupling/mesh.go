@@ -22,8 +22,9 @@ const largestMarketFlowMW = 1e7
 type Mesh struct {
 	// Ends are those ties among the area's own. Its market flows are its last len(Ends) rows.
 	Ends []int
-	// Equivalents has one for each period, or one for all if the area's network does not change.
+	// Equivalents has those that differ. Cases says which holds in each period, or has one for all.
 	Equivalents []Equivalent
+	Cases       []int
 	// OneBus says that the ties meet at one bus. The market flows are then constant, whatever the dispatch.
 	OneBus bool
 	// Outside is nil unless the area has contingencies.
@@ -37,12 +38,8 @@ type Equivalent struct {
 	Reactance, Drive, Admittance table.Table
 }
 
-func (m Mesh) in(t int) Equivalent { return m.Equivalents[t%len(m.Equivalents)] }
-
-// changesAt reports whether the network differs from that of the period before.
-func (m Mesh) changesAt(t int) bool {
-	return len(m.Equivalents) > 1 && !slices.EqualFunc(m.in(t).Reactance, m.in(t-1).Reactance, slices.Equal)
-}
+func (m Mesh) caseIn(t int) int    { return m.Cases[t%len(m.Cases)] }
+func (m Mesh) in(t int) Equivalent { return m.Equivalents[m.caseIn(t)] }
 
 // addMeshes gives each area that needs them its rows of market flows. They come after all real ties.
 func (c *Coupling) addMeshes(areas []string) {
@@ -90,7 +87,13 @@ func (c *Coupling) Describe(area int, thevenin []float64) error {
 	if mesh.OneBus {
 		thevenin = make([]float64, size)
 	}
+	var distinct [][]float64
 	for matrix := range slices.Chunk(thevenin, size) {
+		if known := slices.IndexFunc(distinct, func(other []float64) bool { return slices.Equal(other, matrix) }); known >= 0 {
+			mesh.Cases = append(mesh.Cases, known)
+			continue
+		}
+		mesh.Cases, distinct = append(mesh.Cases, len(distinct)), append(distinct, matrix)
 		equivalent, err := c.equivalent(area, matrix)
 		if err != nil && !mesh.OneBus {
 			return errors.New("is singular")
