@@ -41,7 +41,7 @@ func (r *Run) consider(b *branch, m *market) bool {
 	found := &agreement{GapBound: m.gap(), Unavoidable: r.Equilibrium.unavoidable(), MismatchMW: m.mismatchMW(), Held: holding(b)}
 	mismatchCost := r.Settings.Improve.MismatchPrices * m.TypicalPrice * m.totalMismatchMW()
 	found.Score = m.refinedGap() + mismatchCost
-	found.FlowsMW = m.sumByTie(func(a *area, i, t int) float64 { return a.Ends[i].Sign * a.Latest.ExportsMW[i][t] * a.share(i) })
+	found.FlowsMW = m.meanFlowsMW()
 	if !is[*keeping](b.Stage) && !(m.keepRampsAndLimits(found.FlowsMW) && m.endsCanRampFrom(found.FlowsMW)) {
 		return false
 	}
@@ -88,6 +88,11 @@ func (r *Run) consider(b *branch, m *market) bool {
 		r.Best = found
 	}
 	return true
+}
+
+// meanFlowsMW are midway between the latest answers at each tie's two ends.
+func (m *market) meanFlowsMW() table.Table {
+	return m.sumByTie(func(a *area, i, t int) float64 { return a.Ends[i].Sign * a.Latest.ExportsMW[i][t] * a.share(i) })
 }
 
 // keepRampsAndLimits replaces means that break any by the nearest flows that do not, and reports whether the ends are near enough to those.

@@ -75,6 +75,9 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 func (b *branch) receive(a *area, open *call, answer *pb.Answer) {
 	r, task, status, name := b.run, open.Task.task, answer.GetStatus(), b.run.Names[a.Index]
 	solved := status == pb.Answer_STATUS_SOLVED
+	if awaitsChoice(task) {
+		a = new(*a)
+	}
 	if solved && (len(answer.GetEndPrices()) > 0 || answer.GetPricesKeptBack()) {
 		a.Stated = statement{answer.GetState(), b.Market.readEndPrices(a, answer), answer.GetPricesKeptBack()}
 	}
@@ -200,7 +203,7 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 		checkNumbers("end_prices", append(knownPrices, unknown...), size, len(answer.GetEndPrices()) > 0),
 		checkNumbers("exports_mw", answer.GetExportsMw(), size, hasExports),
 		checkNumbers("relaxed_exports_mw", answer.GetRelaxedExportsMw(), size, kind == "plan" || task.GetKeep().GetTerms() != nil),
-		checkNumbers("multipliers", answer.GetMultipliers(), size, hasExports && kind != "alternative"),
+		checkNumbers("multipliers", answer.GetMultipliers(), size, hasExports && kind != "alternative" && !awaitsChoice(task)),
 		checkNumbers("thevenin", answer.GetThevenin(), thevenin, kind == "survey" && len(answer.GetThevenin()) > 0),
 		checkNumbers("offered_mw", answer.GetOfferedMw(), len(task.GetOffer().GetShifts()), len(answer.GetOfferedMw()) > 0),
 		checkNumbers("residual_change", []float64{answer.GetResidualChange()}, 1, true),

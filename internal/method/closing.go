@@ -3,194 +3,131 @@ package method
 import (
 	"math"
 	"slices"
-	"time"
+
+	"gonum.org/v1/gonum/floats"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
 )
 
-const (
-	// firmPremium is in typical prices. At first it does not pay for shedding load, and it grows tenfold with each further full call.
-	// A period that stays open gains up to mostOwnPremium of its own price.
-	firmPremium, mostOwnPremium = 15, 200
-	// firmMW is how near an engine comes to a firm target. The narrow bids that show its prices take it that far off.
-	firmMW = 0.004
-	// After so many full calls to the engines the twins are given up.
-	mostFirmCalls = 4
-	// The twins have so many rounds, and so long, to come to their targets first.
-	mostApproaches, longestApproach = 20, 20 * time.Second
-)
+// closedMW is the mismatch that closing leaves on a tie at most. More would be free energy on hundreds of ties.
+const closedMW = 0.05
 
-// closing takes the place of confirming where engines have twins. Each engine plans once, for firm targets. The flows then
-// move to just inside the walls that the answers show, and the engines follow with their unit commitments kept.
+// closing brings areas with fixed units to the same flows. Each meets its targets if it can, and otherwise shows a wall.
+// The flows move to the nearest that are inside all walls. Where those leave no room, the areas bid for changing their
+// units, and only the cheapest bids are taken. See walls.go, bids.go and journal/closing.md.
 type closing struct {
-	// AnchorMW are the flows on which the twins agreed after so many Approaches, or nil until then.
-	AnchorMW   table.Table
-	Approaches int
-	Walls      walls
-	// Calls counts the times that the mismatch has stopped falling, and Afresh has the areas that plan again for that,
-	// as true until they are asked.
-	Calls  int
-	Afresh map[int]bool
-	// EngineRounds counts those in which engines were called, and Waited the others' rounds since the last.
-	EngineRounds, Waited int
-	// LeastMW is the least mismatch that any has left since the last full call, and Stalls counts those that hardly lowered it.
-	LeastMW float64
-	Stalls  int
-	// Misses counts, for each period, those that have left it open.
-	Misses []int
+	Walls []wall
+	// Conflicts are those of the latest clearing.
+	Conflicts []conflict
+	// Misses counts, for each period, the rounds that have left it open. Mended counts, by area, those that have left it short.
+	Misses, Mended []int
+	Bidding        bidding
 }
 
-// closesByWalls leaves loops and stand-ins to the pump, which an engine follows by redispatching too.
-func closesByWalls(b *branch) bool {
-	return b.run.usesTwins() && b.Attempt.Consulting == nil && b.Market.every(called) && !b.run.Coupling.Meshed()
+// closes leaves small studies to the pump. Their few, large units often fit in only one way, which its jumps find.
+func closes(b *branch) bool {
+	m := b.Market
+	rows := m.sum(func(a *area) float64 { return float64(len(a.Ends)) })
+	return int(rows)*m.coupling.Periods >= m.settings.Close.LeastCells && m.every(called) && !b.run.usesTwins() &&
+		b.Attempt.Consulting == nil && b.Attempt.FromBase == nil
 }
 
 func startClosing(b *branch) stage {
-	none := make(walls, b.run.Coupling.Periods)
-	b.Attempt.SettledAgain = true // The twins would only come to the same flows.
-	return &closing{Walls: none, Afresh: map[int]bool{}, LeastMW: math.Inf(1), Misses: make([]int, len(none))}
+	m, periods := b.Market, b.run.Coupling.Periods
+	m.setFlows(m.coupling.Project(m.FlowsMW))
+	return &closing{Misses: make([]int, periods), Mended: make([]int, len(m.Areas)), Bidding: bidding{Rises: make([]int, periods)}}
 }
 
 func (c *closing) step(b *branch) event {
-	r, m := b.run, b.Market
-	if c.AnchorMW == nil && c.approach(b) {
+	m, s := b.Market, b.run.Settings.Close
+	switch {
+	case b.StageRounds == 0:
+	case c.Bidding.Open:
+		c.award(b)
+	case m.every(confirmed) && m.mismatchMW() <= closedMW && b.run.consider(b, m):
+		return b.agreed(m)
+	case b.waiting() || b.Stage == nil: // The areas are checking their lines, or the run has started over.
 		return pending
-	}
-	if b.StageRounds > 0 {
-		if m.every(confirmed) && c.isClosed(m) && r.consider(b, m) {
-			return finished
-		}
-		if b.Stage == nil { // The run has started over.
+	case b.StageRounds >= s.MostRounds || c.Bidding.Vain >= s.MostVainBids || slices.Max(c.Mended) > s.MostMending:
+		return unclosed
+	default:
+		missedMW := c.countMisses(m)
+		if c.clear(b); c.worthBidding(b, missedMW) && c.askForBids(b) {
 			return pending
 		}
-		flowsMW := c.Walls.nearest(m, c.AnchorMW)
-		if c.Waited == 0 && c.hasStalled(m, flowsMW) {
-			flowsMW = c.startAfresh(b, flowsMW)
-		}
-		if c.Calls >= mostFirmCalls || holding(b) && (c.Calls > 1 || m.optimalityResidual() > r.allowedGap()) {
-			return stuck
-		}
-		m.setFlows(flowsMW)
 	}
-	taskFor := func(a *area) *pb.Task { return c.task(b, a) }
-	if c.Waited++; c.Waited <= m.settings.Confirm.ExactRounds { // The engines wait until the others have found their own walls.
-		b.askOnly(func(a *area) bool { return !r.twinned(a) }, taskFor)
-	}
-	if len(b.Calls) == 0 {
-		c.EngineRounds, c.Waited = c.EngineRounds+1, 0
-		b.ask(taskFor)
-	}
-	if len(b.Calls) == 0 { // Every plan is at its targets.
+	if b.ask(func(a *area) *pb.Task { return c.task(b, a) }); len(b.Calls) == 0 { // Every plan is at its targets.
 		b.StageRounds++
 	}
 	return pending
 }
 
-// approach goes on settling until the twins agree to the MW, and reports whether it has opened a round for that. An engine
-// would meet a target that is just out of reach at almost any cost.
-func (c *closing) approach(b *branch) bool {
-	m := b.Market
-	if b.Attempt.FromBase == nil && c.Approaches < min(mostApproaches, int(longestApproach/b.run.Budget.roundTime())) {
-		if m.clear(); !m.every(func(a *area) bool { return a.within(m.noiseMW(a)) }) {
-			c.Approaches++
-			b.askAside(m.settleTask)
-			return true
-		}
-	}
-	c.AnchorMW = m.coupling.Project(m.FlowsMW)
-	m.setFlows(c.AnchorMW)
-	return false
-}
-
-// isClosed tolerates more as the engines' rounds go on.
-func (c *closing) isClosed(m *market) bool {
-	return openMW(m) == 0 || c.EngineRounds > 1 && openMW(m) <= toleratedMW/2 || c.EngineRounds > 3 && m.mismatchMW() <= toleratedMW
-}
-
-// hasStalled takes in a round of the engines. It reports whether the mismatch has stopped falling, or the walls leave
-// the flows nowhere to go.
-func (c *closing) hasStalled(m *market, nextMW table.Table) bool {
-	const fallingShare, mostStalls, leastMove = 0.7, 3, 0.05
-	mismatchesMW := m.mismatchesMW()
+func (c *closing) countMisses(m *market) (sumMW float64) {
 	for t := range c.Misses {
-		if mismatchesMW.Exceeds(t, 2*firmMW) {
+		mw := m.sum(func(a *area) float64 {
+			return floats.Norm(table.Row(len(a.Ends), func(i int) float64 { return a.offTargetMW(i, t) }), 1)
+		})
+		if sumMW += mw; mw > closedMW {
 			c.Misses[t]++
 		}
 	}
-	if c.Stalls++; openMW(m) < fallingShare*c.LeastMW {
-		c.LeastMW, c.Stalls = openMW(m), 0
-	}
-	movedMW := nextMW.Minus(m.FlowsMW).Largest()
-	return c.Stalls >= mostStalls || c.EngineRounds > 1 && movedMW < leastMove*(mismatchesMW.Largest()-toleratedMW) || c.Walls.yielder(m, nextMW, nil) != nil
+	return sumMW
 }
 
-// startAfresh has as few areas choose other unit commitments as leave room between the walls. If that has been tried, or the
-// walls are not at fault, every area that has to move does. It returns the flows for that.
-func (c *closing) startAfresh(b *branch, flowsMW table.Table) table.Table {
-	m, priced, tried := b.Market, b.run.Equilibrium.Market, len(c.Afresh)
-	c.Calls, c.LeastMW = c.Calls+1, math.Inf(1)
-	for a := c.Walls.yielder(priced, flowsMW, c.Afresh); a != nil; a = c.Walls.yielder(priced, flowsMW, c.Afresh) {
-		c.Afresh[a.Index] = true
-		c.Walls = c.Walls.without(func(wall coupling.Wall) bool { return wall.Area == a.Index })
-		flowsMW = c.Walls.nearest(m, c.AnchorMW)
+// calmPrices splits an area's converged multipliers into an ordinary part, and by how much each period's exceed that. With its
+// units fixed, an area's costs do not show a spike. They would all look like walls if they were measured from one.
+func calmPrices(b *branch, a *area) (multipliers table.Table, spikes []float64) {
+	converged, most := b.run.Equilibrium.Market.Areas[a.Index].Curve.Multipliers, b.run.Settings.Close.CalmPrices*b.Market.TypicalPrice
+	if b.Market.steers(a) { // A full line sets its ties' prices far apart for good.
+		most = math.Inf(1)
 	}
-	if len(c.Afresh) > tried && c.Calls < mostFirmCalls-1 {
-		return flowsMW
-	}
-	for _, a := range m.Areas {
-		c.Afresh[a.Index] = true
-	}
-	c.Walls = c.Walls.without(func(wall coupling.Wall) bool { return !wall.Firm })
-	return c.Walls.nearest(m, c.AnchorMW)
+	spikes = table.Row(b.run.Coupling.Periods, func(t int) float64 {
+		return max(floats.Norm(converged.Column(t), math.Inf(1))-b.run.Settings.Close.CalmPrices*b.Market.TypicalPrice, 0)
+	})
+	return converged.Map(func(i, t int) float64 { return table.Clamp(converged[i][t], -most, most) }), spikes
 }
 
-// openMW sums the mismatches that are more than the engines' noise.
-func openMW(m *market) (sum float64) {
-	for _, mw := range m.mismatchesMW().Flatten() {
-		sum += max(math.Abs(mw)-2*firmMW, 0)
-	}
-	return sum
-}
-
+// task returns nil if the area's plan is already at its targets.
 func (c *closing) task(b *branch, a *area) *pb.Task {
-	if a.Confirmed && a.within(firmMW) {
+	if a.Confirmed && a.within(exactMW) {
 		return nil
 	}
-	m, s, converged := b.Market, b.run.Settings.Confirm, b.run.Equilibrium.Market.Areas[a.Index].Curve.Multipliers
-	premiums := converged.Map(func(_, t int) float64 {
-		// In a scarce hour, a few MW at such a multiple of its own price would cost more than all other rounding.
-		share := min(math.Pow(s.PremiumGrowth, float64(1+c.Misses[t])), mostOwnPremium)
-		premium := firmPremium*m.TypicalPrice + share*m.usualPrice(a, converged, t)
-		return min(premium*math.Pow(10, float64(c.Calls)), mostPremium*m.TypicalPrice)
-	})
-	margins := s.MarginPeriods
-	task := &pb.ConfirmTask{
-		TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: converged.Flatten(), Premiums: premiums.Flatten(),
-		MarginPeriods: margins[min(2*c.Calls, len(margins)-1)], Seed: uint32(c.Calls), Thorough: c.Calls > 0,
-		Exact: b.run.twinned(a) && (c.Afresh[a.Index] || a.short()),
+	s, typical := b.run.Settings.Close, b.Market.TypicalPrice
+	multipliers, spikes := calmPrices(b, a)
+	task := &pb.ConfirmTask{TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: multipliers.Flatten(), KeepUnits: true}
+	task.Premiums = multipliers.Map(func(i, t int) float64 {
+		premium, doublings := s.Premium*typical+2*spikes[t], max(c.Misses[t]-s.PatientMisses, 0) // A miss that lasts may be only a dear choice.
+		most := premium * math.Exp2(float64(min(doublings, s.MostDoublings)))
+		if i >= a.Ties { // A market flow need only be near its target, and the last MW can be dear.
+			return min(s.SteeringPremium*typical*math.Exp2(float64(doublings)), most)
+		}
+		return most
+	}).Flatten()
+	// Switches that cost next to nothing need no bid, and an area that is short has only itself to ask.
+	if a.short() || b.StageRounds == 0 && !b.Market.steers(a) && !b.run.slowToDecide(a) {
+		mended := c.Mended[a.Index]
+		task.MarginPeriods, task.Seed, task.Thorough = 2<<mended, uint32(mended), mended > 1
+		task.TrialPremiums = multipliers.Map(func(i, t int) float64 { return s.FreePremium*typical + math.Abs(multipliers[i][t]) + spikes[t]/2 }).Flatten()
 	}
-	if c.Afresh[a.Index] {
-		c.Afresh[a.Index] = false
+	if a.short() {
+		c.Mended[a.Index]++
+		c.Walls = slices.DeleteFunc(c.Walls, func(w wall) bool { return w.Area == a.Index })
 	}
 	return b.confirmTask(a, task)
 }
 
 func (c *closing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
-	if m := b.Market; task.GetSettle() != nil {
-		m.absorb(a, task.GetSettle().GetTerms(), answer)
-		m.rescale(a, func(t int) float64 {
-			if slices.ContainsFunc(a.OffMW, func(row []float64) bool { return math.Abs(row[t]) > m.noiseMW(a) }) {
-				return 2
-			}
-			return 1
-		})
+	if task.GetConfirm().GetBid() {
+		c.Bidding.learn(b, a, task.GetConfirm(), answer)
 		return
 	}
-	b.Market.recordPlan(a, task, answer)
-	if b.run.consulted(a) {
+	if b.Market.recordPlan(a, task, answer); b.run.consulted(a) {
 		b.run.noteStops(a, a.Latest.ExportsMW, true)
 	}
-	c.Walls = c.Walls.with(a, task.GetConfirm(), answer.GetSource() != pb.Answer_SOURCE_REDISPATCH)
+	c.moveWalls(a)
+	for _, w := range wallsShown(a, task.GetConfirm(), b.run.Coupling.Periods) {
+		w.Round, c.Walls = b.StageRounds, slices.DeleteFunc(c.Walls, w.replaces)
+		c.Walls = append(c.Walls, w)
+	}
 }

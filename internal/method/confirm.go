@@ -41,8 +41,14 @@ type confirming struct {
 
 func startConfirming(b *branch) stage {
 	if closesByWalls(b) {
+		return startTwinClosing(b)
+	} else if closes(b) {
 		return startClosing(b)
 	}
+	return startPumping(b)
+}
+
+func startPumping(b *branch) stage {
 	presumeSlowAreas(b)
 	return &confirming{Pump: startPump(b), PinnedCalls: make([]int, len(b.Market.Areas))}
 }

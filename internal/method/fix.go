@@ -20,9 +20,10 @@ type fixing struct {
 	// Unpolished is the sum of the residuals before each area's latest turn to polish.
 	Unpolished float64
 	// Below has the areas as they were before the latest rung, at RungBelow.
-	Below     []*area
-	RungBelow int
-	Turns     turns
+	Below      []*area
+	RungBelow  int
+	Turns      turns
+	Cancelling cancelling
 }
 
 func startFixing(*branch) stage { return &fixing{Stride: 1} }
@@ -30,6 +31,9 @@ func startFixing(*branch) stage { return &fixing{Stride: 1} }
 func (f *fixing) step(b *branch) event {
 	if turnedSlow(b) {
 		return slowed
+	}
+	if f.cancelsErrors(b) {
+		return pending
 	}
 	r, s := b.run, b.run.Settings.Fix
 	b.Market.clear()
@@ -118,7 +122,7 @@ func (f *fixing) climb(b *branch) {
 	remaining := len(s.RungsMW) + 1 - f.Rung
 	stride := max(f.Stride, remaining/max(b.run.Budget.rounds()/s.RoundsPerRung, 1))
 	f.Below, f.RungBelow = b.Market.copy().Areas, f.Rung
-	f.Rung, f.Repriced, f.Turns.Taken = f.Rung+min(stride, remaining), 0, 0
+	f.Rung, f.Repriced, f.Turns.Taken, f.Cancelling = f.Rung+min(stride, remaining), 0, 0, cancelling{}
 }
 
 // worthPolishing is false for an attempt that makes a move, since more moves gain more in the same time.
@@ -168,6 +172,10 @@ func (m *market) unitScale() float64 {
 }
 
 func (f *fixing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
+	if task.ExpectedResidual != nil {
+		f.Cancelling.learn(b, a, answer)
+		return
+	}
 	m := b.Market
 	earlier, asked := a.Latest, m.asked(a, task.GetFix().GetTerms())
 	m.record(a, answer)

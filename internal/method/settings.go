@@ -62,11 +62,51 @@ type Settings struct {
 		TemperedPrices     float64   `is:"4"`                                // usual prices: any higher one is a shortfall's, and would mislead the others
 	}
 
+	// Spikes is for the roundings whose errors cancel. See journal/cancelling-errors.md.
+	Spikes struct {
+		Tolerance      float64   `is:"1.5e-3"`      // that the errors must be worth, for another round of roundings
+		FirmMW         float64   `is:"30"`          // over which an area's price doubles once its large units are fixed
+		ZoneSpread     float64   `is:"0.1"`         // of a spike, within which neighbours share a zone
+		MarginMW       float64   `is:"15"`          // times the root of the areas, on the safe side, since ramps and small units take some
+		LackingShare   float64   `is:"2"`           // of the spike, that closing pays for a MW on the wrong side
+		LeastLacking   float64   `is:"100"`         // typical prices, if that is more
+		SpareShare     float64   `is:"0.5"`         // of the spike, that a MW to spare loses
+		Asked          float64   `is:"2"`           // times the root of the areas
+		Shares         []float64 `is:"[1,0.5,1.5]"` // of a lack, for which they are asked in turn
+		MostShiftMW    float64   `is:"600"`
+		Pull           float64   `is:"0.25"` // of a lack's price, by which their terms draw them
+		ElsewhereShare float64   `is:"0.3"`  // of the other periods' penalty, which a rounding really loses
+	}
+
 	// Settle ends that stage.
 	Settle struct {
 		Tolerance    float64 `is:"1e-5"` // of the estimated gap, times the square of the rounds so far
 		StalledShare float64 `is:"0.8"`  // of a residual that a step leaves if it has stalled
 		MostRounds   int     `is:"10"`
+	}
+
+	// Close is for walls and bids. Prices are in typical ones. See journal/closing.md.
+	Close struct {
+		LeastCells      int       `is:"4000"` // rows of all areas times periods; a smaller study takes the pump
+		CalmPrices      float64   `is:"3"`    // beyond which a price is a spike's
+		Premium         float64   `is:"60"`   // for a MW off target, besides twice the spike
+		SteeringPremium float64   `is:"1"`    // on a market flow
+		PatientMisses   int       `is:"3"`    // after which it doubles in a period that stays open
+		MostDoublings   int       `is:"2"`
+		FreePremium     float64   `is:"1"`    // for which an area changes its units without a bid, at first
+		DetourMW        float64   `is:"1000"` // how far the flows go to keep a MW inside a wall
+		HintMW          float64   `is:"30"`
+		Offer           float64   `is:"40"`           // for a MW of room at first, besides twice the spike
+		OfferGrowth     float64   `is:"3"`            // where bids leave most of a conflict
+		Shares          []float64 `is:"[1,0.5,0.25]"` // of a conflict, for which areas bid in turn
+		SpareMW         float64   `is:"3"`            // that they are asked for besides
+		SparePrice      float64   `is:"10"`           // of room for as much again
+		TightPremium    float64   `is:"10"`           // on a bid's side effects, where many areas are walled in
+		LoosePremium    float64   `is:"0.5"`          // usual prices, elsewhere
+		ChangeShare     float64   `is:"1e-4"`         // that it costs if every area takes a bid, since walls must then be found again
+		MostRounds      int       `is:"50"`           // after which the pump takes over
+		MostVainBids    int       `is:"5"`            // or after so many rounds of bids in a row that close little
+		MostMending     int       `is:"5"`            // or so many that leave one area short
 	}
 
 	// Confirm is for the pump. See journal/pump.md.

@@ -24,7 +24,9 @@ func is[T stage](s stage) bool {
 func anyStage(stage) bool { return true }
 
 // confirms holds for the stages that end in an agreement.
-func confirms(s stage) bool { return is[*confirming](s) || is[*closing](s) || is[*scouting](s) }
+func confirms(s stage) bool {
+	return is[*confirming](s) || is[*closing](s) || is[*twinClosing](s) || is[*scouting](s)
+}
 
 type event int
 
@@ -38,6 +40,7 @@ const (
 	declined                // no area makes an offer
 	strained                // an area has closed a mismatch dearly, and a slow one may do it for less
 	overtaken               // the side branches' proof has taken the place of pricing
+	unclosed                // walls and bids have not brought the flows together
 	stuck                   // these unit commitments cannot be brought to agree
 )
 
@@ -82,6 +85,8 @@ var transitions = []transition{
 	{is[*trading], finished, always, startConfirming}, // Offers respect the units' limits to the MW, which settling does not.
 
 	{is[*settling], finished, always, startConfirming},
+
+	{is[*closing], unclosed, always, startPumping},
 
 	{confirms, finished, keptCheaply, endRun},
 	{confirms, finished, holding, negotiate},
@@ -143,7 +148,7 @@ func public(s stage) pb.Progress_Stage {
 		return pb.Progress_STAGE_FIX
 	case *settling:
 		return pb.Progress_STAGE_SETTLE
-	case *confirming, *closing, *scouting, *proving, *appraising:
+	case *confirming, *closing, *twinClosing, *scouting, *proving, *appraising:
 		return pb.Progress_STAGE_CONFIRM
 	}
 	return pb.Progress_STAGE_PRICE

@@ -11,117 +11,201 @@ import (
 	"tieline/internal/method/table"
 )
 
-// An area that misses a firm target, or meets it only at a good part of the premium, is at the edge of what it can do.
-// The rise in its prices is the normal of that edge, as in a feasibility cut of Benders' method. Flows that lie inside all
-// such walls close a mismatch in one step, where the pump would hand it from area to area. journal/twins.md has the measurements.
+// With its units fixed, an area's exports range over a polyhedron. Where it misses a target, or meets one only at about the premium,
+// it is on the edge of that. The pull of its marginal costs is the normal there, as in a feasibility cut of Benders' method.
 
-// walls has those of each period.
-type walls [][]coupling.Wall
+// A wall says that an area keeps Normal·exports ≤ MostMW, over some periods from the First.
+type wall struct {
+	Area, First int
+	Normal      table.Table
+	MostMW      float64
+	// Round is the one that showed it. A Hint is one period's part of a longer wall, and is cheap to pass.
+	Round int
+	Hint  bool
+}
 
-const (
-	// A price that has risen by this share of the premium shows a wall although the target was met.
-	strainedShare = 0.4
-	// After a miss the flows stay inside the wall by a margin, and by a share of the miss up to a limit.
-	wallMarginMW, wallShare, mostWallMarginMW = 0.05, 0.02, 1
-	// A wall that was only touched yields far more than one that was hit.
-	strainedGive, missedGive = 1e-2, 1e-5
-)
+func (w *wall) end() int { return w.First + len(w.Normal[0]) }
 
-// with returns these walls and those that the area's latest answer shows.
-func (w walls) with(a *area, task *pb.ConfirmTask, firm bool) walls {
-	w = slices.Clone(w)
-	offered, premiums := table.Unflatten(task.GetMultipliers(), a.Ties, len(w)), table.Unflatten(task.GetPremiums(), a.Ties, len(w))
-	for t := range w {
-		normal, exportsMW, missedMW, strained := make([]float64, a.Ties), make([]float64, a.Ties), 0.0, false
-		for i := range a.Ties {
-			normal[i], exportsMW[i] = offered[i][t]-a.MarginalCosts[i][t], a.Latest.ExportsMW[i][t]
-			if offMW := a.offTargetMW(i, t); math.Abs(offMW) > firmMW { // Not every solver has prices to show that with.
-				normal[i], missedMW = math.Copysign(max(premiums[i][t], math.Abs(normal[i])), -offMW), missedMW+math.Abs(offMW)
-			}
-			strained = strained || math.Abs(normal[i]) > strainedShare*premiums[i][t]
-		}
-		if strained {
-			floats.Scale(1/floats.Norm(normal, math.Inf(1)), normal)
-			cut := coupling.Wall{Area: a.Index, Normal: normal, MostMW: floats.Dot(normal, exportsMW), Give: strainedGive}
-			if missedMW > 0 {
-				cut.Give, cut.Firm = missedGive, firm
-				cut.MostMW -= min(wallMarginMW+wallShare*missedMW, mostWallMarginMW)
-			}
-			w[t] = append(slices.Clip(w[t]), cut)
+func (w *wall) along(exportsMW table.Table) (sum float64) {
+	for i, row := range w.Normal {
+		sum += floats.Dot(row, exportsMW[i][w.First:w.end()])
+	}
+	return sum
+}
+
+func (w *wall) replaces(old wall) bool {
+	const alike = 0.02
+	return old.Area == w.Area && old.First == w.First && old.end() == w.end() && old.Hint == w.Hint && (w.Hint || old.Normal.Minus(w.Normal).Largest() < alike)
+}
+
+// moveWalls takes any that the area's latest exports have passed to those. They were not true, or were of other units.
+func (c *closing) moveWalls(a *area) {
+	for n := range c.Walls {
+		if w := &c.Walls[n]; w.Area == a.Index {
+			w.MostMW = max(w.MostMW, w.along(a.Latest.ExportsMW))
 		}
 	}
-	return w
 }
 
-// nearest returns the flows inside the walls that cost least to move to from the anchor. Walls may contradict each other
-// or the ties' limits, and then give way.
-func (w walls) nearest(m *market, anchorMW table.Table) table.Table {
-	anchored := func(a *area) table.Table { return m.coupling.Exports(a.Index, anchorMW) }
-	return w.clear(m, anchorMW, anchored, func(a *area, _ int) float64 { return m.openingWeight(a) })
+// wallsShown splits the pull of an area's latest answer. As one wall it would be certain, but would say little of each period.
+// A ramp pulls two periods in opposite ways, so only those are kept together.
+func wallsShown(a *area, task *pb.ConfirmTask, periods int) (walls []wall) {
+	const noiseShare, firmShare, ownShare = 0.05, 0.5, 1.5
+	pull, premiums := table.Unflatten(task.GetMultipliers(), len(a.Ends), periods).Minus(a.MarginalCosts), task.GetPremiums()
+	missMW := a.Terms.ExportsMW.Minus(a.Latest.ExportsMW)
+	size := func(t int) float64 {
+		if t < 0 || t >= periods || !missMW.Exceeds(t, exactMW) && !pull.Exceeds(t, noiseShare*premiums[t]) {
+			return 0
+		}
+		return floats.Norm(pull.Column(t), math.Inf(1))
+	}
+	opposed := func(t, u int) float64 {
+		if size(t) == 0 || size(u) == 0 || floats.Dot(pull.Column(t), pull.Column(u)) >= 0 {
+			return 0
+		}
+		return size(u)
+	}
+	add := func(first, end int, hint bool) {
+		normal, largest := a.normalOf(table.Each(pull, func(row []float64) []float64 { return row[first:end] }))
+		w := wall{Area: a.Index, First: first, Normal: normal, Hint: hint}
+		if w.MostMW = w.along(a.Latest.ExportsMW); largest > 0 && (w.along(missMW) > exactMW/10 || !hint && largest > firmShare*premiums[first]) {
+			walls = append(walls, w)
+		}
+	}
+	for t := range periods { // What its ramps do not explain of a period's pull is a wall by itself.
+		if whole, held := size(t), opposed(t, t-1)+opposed(t, t+1); held > 0 && whole > ownShare*held {
+			add(t, t+1, false)
+			for _, row := range pull {
+				row[t] *= held / whole
+			}
+		}
+	}
+	for first, end := 0, 1; first < periods; first, end = end, end+1 {
+		for opposed(end-1, end) > 0 {
+			end++
+		}
+		if size(first) > 0 {
+			add(first, end, false)
+		}
+		for t := first; t < end && end > first+1; t++ {
+			add(t, t+1, true)
+		}
+	}
+	return walls
 }
 
-// clear takes curves without prices, whose slopes say how unwilling each area is to leave some exports.
-func (w walls) clear(m *market, startMW table.Table, exportsMW func(*area) table.Table, slope func(a *area, t int) float64) table.Table {
-	const clearings = 8
-	curves := table.Each(m.Areas, func(a *area) coupling.Curve {
-		net := table.Row(len(w), func(t int) float64 { return slope(a, t) })
-		split := table.Row(len(w), func(t int) float64 { return m.settings.SlowAreas.SplitShare * net[t] })
-		return coupling.Curve{ExportsMW: exportsMW(a), Multipliers: table.Zeros(a.Ties, len(w)), Net: net, Own: slices.Repeat(table.Table{split}, a.Ties)}
+// normalOf scales a pull to a largest entry of 1. Small differences between ties are costs, and would only make flows go round in circles.
+func (a *area) normalOf(pull table.Table) (normal table.Table, largest float64) {
+	const costShare = 0.06
+	normal, largest = table.Each(pull, slices.Clone), pull.Largest()
+	for t := range pull[0] {
+		column := pull.Column(t)
+		ties, marketFlows := column[:a.Ties], column[a.Ties:]
+		if a.meshed() { // Market flows sum to zero.
+			floats.AddConst(-floats.Sum(marketFlows)/float64(len(marketFlows)), marketFlows)
+		} else if floats.Max(ties)-floats.Min(ties) < costShare*largest {
+			column = slices.Repeat([]float64{floats.Sum(ties) / float64(a.Ties)}, a.Ties)
+		}
+		for i, entry := range column {
+			normal[i][t] = entry / largest
+		}
+	}
+	return normal, largest
+}
+
+// clear moves the flows inside the walls, from the middle of each tie's two ends.
+func (c *closing) clear(b *branch) {
+	const insideMW, testedShare = 0.01, 1.5
+	m, s := b.Market, b.run.Settings.Close
+	cuts := table.Each(c.Walls, func(w wall) coupling.Cut {
+		cut := coupling.Cut{MostMW: w.MostMW - insideMW, Price: s.DetourMW}
+		if w.Hint {
+			cut.Price = s.HintMW
+		} else if w.Round == b.StageRounds { // A conflict falls on the older walls, which tests them.
+			cut.Price *= testedShare
+		}
+		for t := w.First; t < w.end(); t++ {
+			for i, end := range m.Areas[w.Area].Ends {
+				cut.Terms = append(cut.Terms, coupling.Term{Tie: end.Tie, Period: t, Weight: end.Sign * w.Normal[i][t-w.First]})
+			}
+		}
+		return cut
 	})
-	walled, flowsMW, rents := m.coupling.Within(w), startMW, table.Table(nil)
-	for range clearings { // Where ramps bind, each is a step of an iteration.
-		flowsMW, rents = walled.Clear(curves, flowsMW, rents)
-	}
-	return m.coupling.Project(flowsMW)
+	flowsMW, priced := m.coupling.Inside(m.meanFlowsMW(), cuts)
+	m.setFlows(flowsMW)
+	c.Conflicts = c.conflicts(m, priced)
 }
 
-func (w walls) without(gone func(coupling.Wall) bool) walls {
-	return table.Each(w, func(own []coupling.Wall) []coupling.Wall { return slices.DeleteFunc(slices.Clone(own), gone) })
+// A conflict is a certificate that some walls leave no room: weighted by their Shares, every schedule passes them by so many MW.
+type conflict struct {
+	Walls  []wall
+	Shares []float64
+	MW     float64
 }
 
-// yielder returns the one area that is to choose another unit commitment because the flows pass walls, or nil. If several shared a lack
-// of one MW, each would start a unit for it. One that has missed by choice has rounded a marginal unit down, and so comes first.
-func (w walls) yielder(m *market, flowsMW table.Table, tried map[int]bool) (yielder *area) {
-	excessesMW, least := m.coupling.Within(w).ExcessesMW(flowsMW)[len(m.coupling.Limits):], math.Inf(1)
-	for t := range w {
-		for n, wall := range w[t] {
-			reluctance := m.Areas[wall.Area].Penalty.Net[t] / excessesMW[n][t]
-			if wall.Firm {
-				reluctance = -1 / reluctance
-			}
-			if _, again := tried[wall.Area]; !again && excessesMW[n][t] > 2*wallMarginMW && reluctance < least {
-				yielder, least = m.Areas[wall.Area], reluctance
+// conflicts gathers the walls with a high multiplier, in groups that share a flow directly or by way of a limit.
+func (c *closing) conflicts(m *market, priced []coupling.Cut) []conflict {
+	const dearShare, leastWeight = 0.2, 0.01
+	dear := func(cut coupling.Cut) bool { return cut.Price > dearShare*m.settings.Close.DetourMW }
+	groups, holders := newGroups(len(priced)), map[[2]int]int{}
+	for n, cut := range priced {
+		for _, term := range cut.Terms {
+			if flow := [2]int{term.Tie, term.Period}; dear(cut) && math.Abs(term.Weight) > leastWeight {
+				if other, known := holders[flow]; known {
+					groups.join(n, other)
+				}
+				holders[flow] = n
 			}
 		}
 	}
-	return yielder
-}
-
-// The pump hands a mismatch from one area to its neighbour, a round at a time. In a scarce hour most areas have nothing to
-// spare, so it wanders for many rounds, and that is too long if each is a call to an engine. So where engines must be called
-// again anyway, the mismatch is shared at once, within the walls that the areas have shown.
-
-// dearEngine reports whether an area is to confirm after plans that were only rounds of ADMM.
-func dearEngine(a *area) bool { return explores(a) && a.Pinned }
-
-// shares reports whether engines must be called again: two of them disagree, or the others have failed to follow them.
-// In the end the pump takes over, since only its jumps find a unit commitment that is hard to hit.
-func (p *pump) shares(b *branch, mismatchesMW table.Table) bool {
-	m, due := b.Market, b.StageRounds > p.HeldUntil
-	for k := range m.coupling.Ties {
-		from, to := m.ends(k)
-		due = due || dearEngine(from) && dearEngine(to) && mismatchesMW[k:k+1].Largest() > toleratedMW
-	}
-	return p.Walls != nil && due && b.StageRounds < m.settings.Confirm.Patience
-}
-
-// sharedMW returns the flows that are nearest to the areas' latest exports. Quick areas take the most, and then those with
-// soft weights, whose supply was still following the price.
-func (p *pump) sharedMW(m *market) table.Table {
-	return p.Walls.clear(m, m.FlowsMW, func(a *area) table.Table { return a.Latest.ExportsMW }, func(a *area, t int) float64 {
-		if a.Pinned {
-			return m.settings.SlowAreas.Premium * a.Penalty.Net[t]
+	conflicts := make([]conflict, len(priced))
+	for n, w := range c.Walls {
+		if k := &conflicts[groups.of(n)]; dear(priced[n]) {
+			share := min(priced[n].Price/m.settings.Close.DetourMW, 1)
+			k.Walls, k.Shares = append(k.Walls, w), append(k.Shares, share)
+			k.MW += share * max(w.along(m.Areas[w.Area].Terms.ExportsMW)-w.MostMW, 0)
 		}
-		return a.Penalty.Net[t]
-	})
+	}
+	return slices.Clone(slices.DeleteFunc(conflicts, func(k conflict) bool { return k.MW < closedMW/2+2*exactMW*float64(len(k.Walls)) }))
 }
+
+// periods marks those that the conflict bears on.
+func (k *conflict) periods(count int) []bool {
+	marked := make([]bool, count)
+	for _, w := range k.Walls {
+		for t := w.First; t < w.end(); t++ {
+			marked[t] = true
+		}
+	}
+	return marked
+}
+
+// beyondMW is how far an area's exports are beyond its walls in the conflict.
+func (k *conflict) beyondMW(a *area) (sum float64) {
+	for n, w := range k.Walls {
+		if w.Area == a.Index {
+			sum += k.Shares[n] * max(w.along(a.Latest.ExportsMW)-w.MostMW, 0)
+		}
+	}
+	return sum
+}
+
+// groups is a union-find structure.
+type groups []int
+
+func newGroups(count int) groups {
+	g := make(groups, count)
+	for n := range g {
+		g[n] = n
+	}
+	return g
+}
+
+func (g groups) of(n int) int {
+	for ; g[n] != n; n = g[n] {
+		g[n] = g[g[n]]
+	}
+	return n
+}
+
+func (g groups) join(n, other int) { g[g.of(other)] = g.of(n) }

@@ -213,11 +213,13 @@ class BuiltinEngine:
 
     def nearest_plan(self, terms: Terms, on: Bools, task: ConfirmTask, search_s: float) -> Optimum:
         diver = self._diver(terms, task.seed, search_s)
+        if (task.bid or task.keep_units) and not task.seed:
+            diver.settings = replace(diver.settings, switching_steps=diver.settings.brief_steps)
         try:
             node = diver.solve(on.astype(np.int8))
         except ImpossibleFixingsError:
             node = diver.advance(diver.solve(np.full(on.shape, FREE, np.int8)))
-        if task.trial_premiums:
+        if task.trial_premiums and not task.keep_units:
             lenient = replace(terms, pin_price=self.terms.table(task.trial_premiums))
             node = relieve(
                 diver, self._diver(lenient, task.seed, search_s), node, task.margin_periods
@@ -315,7 +317,8 @@ def _search(diver: Diver, node: Node, missed: Bools, task: ConfirmTask) -> Node:
     if diver.large and node.solution.unit_prices:
         node = switch_units(diver, node)
         missed = diver.misses(node)
-        if not (missed.any() and ((task.thorough and task.exact) or node.has_shortfall)):
+        dives = task.thorough if task.bid else (task.thorough and task.exact) or node.has_shortfall
+        if not (missed.any() and dives):
             return node
     released, thorough = to_release(missed, task.margin_periods), task.thorough or not diver.large
     by_highs_alone = task.afresh and diver.problem.size <= diver.settings.tiny_size
@@ -345,6 +348,8 @@ def _worth_a_search(diver: Diver, node: Node, task: ConfirmTask) -> Bools:
     is_short = node.solution.shortfall_mw > NOISE_MW
     if diver.problem.market_flows is None:
         return diver.misses(node)
+    if task.bid:
+        return np.asarray((off_mw > NOISE_MW).any(axis=0) | is_short)
     if task.seed >= settings.patient_tries:
         return np.asarray(diver.misses(node) | (off_mw > settings.market_flow_miss_mw).any(axis=0))
     far = off_mw[: len(diver.problem.ties)].sum(axis=0) > settings.network_miss_mw

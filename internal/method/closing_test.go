@@ -1,0 +1,65 @@
+package method
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/coupling"
+	"tieline/internal/method/table"
+)
+
+func TestWallsAndBidsCloseWithoutThePump(t *testing.T) {
+	crowded := day{areas: 12, units: 4, periods: 3, largestMW: 1200, limitMW: 200, spread: 0.4, load: 0.8, call: brisk}
+	bids := 0
+	for name, d := range map[string]day{"crowded": crowded, "congested": congestedDay} {
+		for seed := range uint64(12) {
+			settings := DefaultSettings()
+			settings.Close.LeastCells, settings.Improve.MostFailures, settings.Improve.SideAttempts = 0, 0, 0
+			settings.Fix.MostRepricing, settings.Fix.PolishRounds, settings.Fix.ClashTolerance = 0, 0, math.Inf(1) // So the units do not fit.
+			grid, fleets := d.study(seed)
+			m := d.trial(t, Problem{Grid: grid, Settings: settings}, fleets)
+			m.border = func(call Call, answer *pb.Answer) *pb.Answer {
+				if confirm := call.Task.GetConfirm(); confirm.GetBid() {
+					bids++
+				} else if confirm != nil && !confirm.KeepUnits {
+					t.Fatalf("%s %d: the pump has taken over", name, seed)
+				}
+				return answer
+			}
+
+			if agreement, failure := m.playUntilDeadline(); agreement == nil || m.run.Best.MismatchMW > 0.05 {
+				t.Fatalf("%s %d: the ends are not within 0.05 MW: %v", name, seed, failure)
+			}
+		}
+	}
+	if bids == 0 {
+		t.Error("the units have always fitted, so no bid was tested")
+	}
+}
+
+func TestAWallJoinsOnlyThePeriodsThatARampPullsApart(t *testing.T) {
+	// The area cannot export less in period 0 nor in period 1, and cannot rise by more from period 1 to period 2.
+	a := &area{Ties: 1, Ends: make([]coupling.End, 1), MarginalCosts: table.Table{{60, 60, -60, 0}}}
+	a.Terms.ExportsMW, a.Latest.ExportsMW = table.Table{{5, 10, 40, 40}}, table.Table{{8, 10, 30, 40}}
+	task := &pb.ConfirmTask{Multipliers: make([]float64, 4), Premiums: slices.Repeat([]float64{60}, 4)}
+
+	walls := slices.DeleteFunc(wallsShown(a, task, 4), func(w wall) bool { return w.Hint })
+
+	want := []wall{{First: 0, Normal: table.Table{{-1}}, MostMW: -8}, {First: 1, Normal: table.Table{{-1, 1}}, MostMW: 20}}
+	if !slices.EqualFunc(walls, want, func(w, v wall) bool { return w.replaces(v) && math.Abs(w.MostMW-v.MostMW) < 1e-9 }) {
+		t.Errorf("the walls are %v, want %v", walls, want)
+	}
+}
+
+func TestTwoRoundingsAreTakenIfOnlyTogetherTheyCancel(t *testing.T) {
+	offered := table.Each([]int{0, 1, 2}, func(i int) alternative { return alternative{&area{Index: i}, 10} })
+	offered[2].Cost = 500
+	// 100 MW lack. The first gives 500 and the second takes 400, while the third fits but is dear.
+	needs := []need{{MW: 100, Price: 20, SparePrice: 10, ReliefMW: []float64{500, -400, 100}}}
+
+	if chosen := cheapestChoice(offered, needs); !slices.Equal(chosen, []int{0, 1}) {
+		t.Errorf("it took %v, want the first two", chosen)
+	}
+}
