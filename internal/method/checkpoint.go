@@ -17,10 +17,10 @@ import (
 
 // checkpointFormat begins every checkpoint. Change it when a field changes its meaning: gob would
 // otherwise read an old checkpoint as far as the names match.
-const checkpointFormat = "tieline method 10\n"
+const checkpointFormat = "tieline method 11\n"
 
 func init() {
-	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &trading{}, &settling{}, &confirming{}, &probing{}, &closing{}, &scouting{}, &anchoring{}, &proving{}, &appraising{}} {
+	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &trading{}, &settling{}, &confirming{}, &probing{}, &closing{}, &twinClosing{}, &scouting{}, &anchoring{}, &proving{}, &appraising{}} {
 		gob.Register(s)
 	}
 }
@@ -196,11 +196,13 @@ func withoutOpenRound(s stage) stage {
 		return &p
 	case *fixing:
 		f := *s
-		if f.Below, f.Turns = nil, (turns{Failed: true}); f.Repriced == 0 || s.Turns.Taken > 0 {
+		if f.Below, f.Cancelling, f.Turns = nil, (cancelling{}), (turns{Failed: true}); f.Repriced == 0 || s.Turns.Taken > 0 {
 			f.Rung = f.RungBelow // An area that has already taken a rung has nothing more to fix when it is asked again.
 		}
 		return &f
-	case *planning, *settling, *confirming, *closing:
+	case *closing: // Its walls are soon shown again.
+		return &closing{Misses: s.Misses, Mended: s.Mended, Bidding: bidding{Rounds: s.Bidding.Rounds, Last: s.Bidding.Last, Rises: s.Bidding.Rises}}
+	case *planning, *settling, *confirming, *twinClosing:
 		return s
 	}
 	return nil

@@ -29,7 +29,7 @@ type closing struct {
 func closes(b *branch) bool {
 	m := b.Market
 	rows := m.sum(func(a *area) float64 { return float64(len(a.Ends)) })
-	return int(rows)*m.coupling.Periods >= m.settings.Close.LeastCells && m.every(called) && !b.run.usesTwins() &&
+	return int(rows)*m.coupling.Periods >= m.settings.Close.LeastCells && m.every(called) && !b.run.usesTwins() && !m.coupling.Meshed() &&
 		b.Attempt.Consulting == nil && b.Attempt.FromBase == nil
 }
 

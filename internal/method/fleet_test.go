@@ -230,6 +230,9 @@ func (f *fleet) confirmed(t int, terms periodTerms, was dispatch, task *pb.Confi
 		return f.planned(t, terms)
 	}
 	d := f.solve(t, terms, was.fixings)
+	if task.GetKeepUnits() && (task.GetTrialPremiums() == nil || d.shortfallMW <= exactMW) {
+		return d
+	}
 	if d.shortfallMW > exactMW || !slices.EqualFunc(d.exportsMW, terms.targetsMW, func(x, z float64) bool { return math.Abs(x-z) < exactMW/10 }) {
 		return f.polish(t, terms, d, task.GetThorough())
 	}
@@ -313,6 +316,9 @@ func (f *fleet) answer(task *pb.Task) *pb.Answer {
 	exportsMW, multipliers := f.tables(s.periods)
 	if answer.ExportsMw = exportsMW.Flatten(); answer.Multipliers == nil {
 		answer.Multipliers = multipliers.Flatten()
+	}
+	if awaitsChoice(task) {
+		answer.Multipliers, answer.ResidualChange = nil, new(f.value(s)-f.value(f.states[task.GetFromState()]))
 	}
 	for _, d := range s.periods {
 		answer.Shortfall = append(answer.Shortfall, d.shortfallMW > exactMW)

@@ -474,7 +474,8 @@ class Task(_message.Message):
     """
     expected_residual: _builtins.float
     """If set, the task asks for an alternative: one of several plans among which the coordinator chooses. It is an
-    AlternativeTask or a ConfirmTask, and Answer.residual_change is counted from this residual.
+    AlternativeTask or a ConfirmTask, and Answer.residual_change is counted from this residual. Or it is a FixTask, whose
+    answer then has only the exports, the shortfall and the usual residual.
     """
     @_builtins.property
     def proposed_prices(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
@@ -896,6 +897,8 @@ class ConfirmTask(_message.Message):
     BOUND_MULTIPLIERS_FIELD_NUMBER: _builtins.int
     TRIAL_PREMIUMS_FIELD_NUMBER: _builtins.int
     AFRESH_FIELD_NUMBER: _builtins.int
+    KEEP_UNITS_FIELD_NUMBER: _builtins.int
+    BID_FIELD_NUMBER: _builtins.int
     margin_periods: _builtins.int
     """The area may change its unit commitment within so many periods of a target that it would miss."""
     seed: _builtins.int
@@ -913,6 +916,14 @@ class ConfirmTask(_message.Message):
     afresh: _builtins.bool
     """The area decides all its units again, even if its latest unit commitment could meet the targets. Those are only
     tried out, so the gateway gives each price in the answer just two digits of its distance from the one in the task.
+    """
+    keep_units: _builtins.bool
+    """The area meets its targets as far as its latest unit commitment can. If there are `trial_premiums`, it first changes
+    that as far as those pay for it.
+    """
+    bid: _builtins.bool
+    """The task asks for an alternative, after a brief search. Answer.residual_change is counted from the residual of the plan in
+    `from_state`. The answer has no prices, and the plan is not validated.
     """
     @_builtins.property
     def targets_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
@@ -944,10 +955,12 @@ class ConfirmTask(_message.Message):
         bound_multipliers: _abc.Iterable[_builtins.float] | None = ...,
         trial_premiums: _abc.Iterable[_builtins.float] | None = ...,
         afresh: _builtins.bool = ...,
+        keep_units: _builtins.bool = ...,
+        bid: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["afresh", b"afresh", "bound_multipliers", b"bound_multipliers", "exact", b"exact", "from_base", b"from_base", "margin_periods", b"margin_periods", "multipliers", b"multipliers", "premiums", b"premiums", "seed", b"seed", "targets_mw", b"targets_mw", "thorough", b"thorough", "trial_premiums", b"trial_premiums"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["afresh", b"afresh", "bid", b"bid", "bound_multipliers", b"bound_multipliers", "exact", b"exact", "from_base", b"from_base", "keep_units", b"keep_units", "margin_periods", b"margin_periods", "multipliers", b"multipliers", "premiums", b"premiums", "seed", b"seed", "targets_mw", b"targets_mw", "thorough", b"thorough", "trial_premiums", b"trial_premiums"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

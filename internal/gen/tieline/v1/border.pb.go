@@ -1286,7 +1286,8 @@ type Task struct {
 	// commitment of its latest plan, and only moves the outputs within their limits. Only an area that has said `has_band` is asked so.
 	InBand bool `protobuf:"varint,1120,opt,name=in_band,json=inBand,proto3" json:"in_band,omitempty"`
 	// If set, the task asks for an alternative: one of several plans among which the coordinator chooses. It is an
-	// AlternativeTask or a ConfirmTask, and Answer.residual_change is counted from this residual.
+	// AlternativeTask or a ConfirmTask, and Answer.residual_change is counted from this residual. Or it is a FixTask, whose
+	// answer then has only the exports, the shortfall and the usual residual.
 	ExpectedResidual *float64 `protobuf:"fixed64,920,opt,name=expected_residual,json=expectedResidual,proto3,oneof" json:"expected_residual,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
@@ -2240,7 +2241,13 @@ type ConfirmTask struct {
 	TrialPremiums []float64 `protobuf:"fixed64,42,rep,packed,name=trial_premiums,json=trialPremiums,proto3" json:"trial_premiums,omitempty"`
 	// The area decides all its units again, even if its latest unit commitment could meet the targets. Those are only
 	// tried out, so the gateway gives each price in the answer just two digits of its distance from the one in the task.
-	Afresh        bool `protobuf:"varint,43,opt,name=afresh,proto3" json:"afresh,omitempty"`
+	Afresh bool `protobuf:"varint,43,opt,name=afresh,proto3" json:"afresh,omitempty"`
+	// The area meets its targets as far as its latest unit commitment can. If there are `trial_premiums`, it first changes
+	// that as far as those pay for it.
+	KeepUnits bool `protobuf:"varint,1100,opt,name=keep_units,json=keepUnits,proto3" json:"keep_units,omitempty"`
+	// The task asks for an alternative, after a brief search. Answer.residual_change is counted from the residual of the plan in
+	// `from_state`. The answer has no prices, and the plan is not validated.
+	Bid           bool `protobuf:"varint,1101,opt,name=bid,proto3" json:"bid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2348,6 +2355,20 @@ func (x *ConfirmTask) GetTrialPremiums() []float64 {
 func (x *ConfirmTask) GetAfresh() bool {
 	if x != nil {
 		return x.Afresh
+	}
+	return false
+}
+
+func (x *ConfirmTask) GetKeepUnits() bool {
+	if x != nil {
+		return x.KeepUnits
+	}
+	return false
+}
+
+func (x *ConfirmTask) GetBid() bool {
+	if x != nil {
+		return x.Bid
 	}
 	return false
 }
@@ -6207,7 +6228,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06shifts\x18\x02 \x03(\x01R\x06shifts\"5\n" +
 	"\n" +
 	"SettleTask\x12'\n" +
-	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"\xe0\x02\n" +
+	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"\x93\x03\n" +
 	"\vConfirmTask\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
@@ -6220,7 +6241,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\tfrom_base\x18( \x01(\bR\bfromBase\x12+\n" +
 	"\x11bound_multipliers\x18) \x03(\x01R\x10boundMultipliers\x12%\n" +
 	"\x0etrial_premiums\x18* \x03(\x01R\rtrialPremiums\x12\x16\n" +
-	"\x06afresh\x18+ \x01(\bR\x06afresh\"\x97\x02\n" +
+	"\x06afresh\x18+ \x01(\bR\x06afresh\x12\x1e\n" +
+	"\n" +
+	"keep_units\x18\xcc\b \x01(\bR\tkeepUnits\x12\x11\n" +
+	"\x03bid\x18\xcd\b \x01(\bR\x03bid\"\x97\x02\n" +
 	"\x0fAlternativeTask\x12 \n" +
 	"\vmultipliers\x18\x01 \x03(\x01R\vmultipliers\x12\x15\n" +
 	"\x06low_mw\x18\x02 \x03(\x01R\x05lowMw\x12\x17\n" +

@@ -20,13 +20,14 @@ from tieline.area.tasks.joint_dispatch import dispatched
 from tieline.area.tasks.standing import standing_json, standing_plan
 from tieline.area.tasks.state import NO_PLAN, NO_PRICES, State
 from tieline.area.validator import Verdict, validate
-from tieline.common.arrays import Floats
+from tieline.common.arrays import Bools, Floats
 from tieline.solvers.relaxation import FREE, Fixings, ImpossibleFixingsError, Terms, prices_only
 from tieline.study.times import hours
 from tieline.v1.border_pb2 import Answer, FixTask, KeepTask, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
 
 _GRAIN_PRICES = 1e-3  # typical ones: what a kW is worth
+_FIRMER_SHORTFALL = 30
 AnyState = TypeVar("AnyState", bound=State)
 
 
@@ -159,7 +160,8 @@ class Tasks:
         if task.fix.reverse:
             fixings = self._engine.reverse(terms, fixings, state.on, task.fix.seed)
         fixings, optimum = self._fixed(task, state, terms, fixings, task.fix)
-        return moved(replace(state, fixings=fixings), optimum)
+        priced = not task.HasField("expected_residual")
+        return moved(replace(state, fixings=fixings), optimum, priced=priced)
 
     def _fixed(
         self, task: Task, state: State, terms: Terms, fixings: Fixings, fix: FixTask
@@ -192,6 +194,17 @@ class Tasks:
         if task.confirm.from_base:
             state = self._from_base(task, task.confirm.bound_multipliers, state)
         terms = self._terms.exact(task)
+        if task.confirm.keep_units:
+            on = self._after_free_switches(task, state, terms)
+            return self._validated(task, state, self._engine.solve(terms, on.astype(np.int8)))
+        if task.confirm.bid:
+            search_s = task.search_seconds or np.inf
+            found = self._engine.nearest_plan(terms, state.on, task.confirm, search_s)
+            reply = moved(state, found, priced=False)
+            reply.answer.residual_change = _change(
+                task, _after(state, found).value() - state.value()
+            )
+            return reply
 
         def search(limit_s: float, start: Optimum | None) -> Attempt[Optimum]:
             on = start.on > 0.5 if start else state.on
@@ -200,6 +213,19 @@ class Tasks:
 
         optimum = until_good(search, task.search_seconds or np.inf)
         return self._validated(task, state, optimum)
+
+    def _after_free_switches(self, task: Task, state: State, terms: Terms) -> Bools:
+        asked = task.confirm
+        if not asked.trial_premiums:
+            return state.on
+        # No plan may have a shortfall, though the switch that ends its last kW can be dear.
+        firm = terms.shortfall_price * _FIRMER_SHORTFALL ** (1 + min(asked.seed, 1))
+        premiums = self._terms.table(asked.trial_premiums)
+        lenient = replace(terms, pin_price=premiums, shortfall_price=firm)
+        return (
+            self._engine.nearest_plan(lenient, state.on, asked, task.search_seconds or np.inf).on
+            > 0.5
+        )
 
     def _plan(self, task: Task, state: State) -> FinishJobRequest:
         terms = self._terms.quadratic(task, task.plan.terms)
@@ -316,10 +342,12 @@ def with_typical_price(inputs: AreaInputs, plan: Plan, verdict: Verdict, task: T
     return replace(plan, typical_per_mwh=task.typical_price / hours(inputs.brief))
 
 
-def moved(state: State, optimum: Optimum) -> FinishJobRequest:
+def moved(state: State, optimum: Optimum, *, priced: bool = True) -> FinishJobRequest:
     """Answer with an optimum that is not yet a validated plan, and with its residual."""
     state, answer = _after(state, optimum), _answer(optimum)
     answer.residual = _plans_residual(state)
+    if not priced:
+        answer.ClearField("multipliers")
     return solved(state, answer)
 
 

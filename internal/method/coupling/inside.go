@@ -1,0 +1,261 @@
+package coupling
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"gonum.org/v1/gonum/floats"
+
+	"tieline/internal/method/boxqp"
+	"tieline/internal/method/table"
+)
+
+// A Cut bounds a weighted sum of flows from above. It may span periods, and it gives way at its Price for each MW.
+type Cut struct {
+	Terms         []Term
+	MostMW, Price float64
+}
+
+// ExcessMW is how far some flows pass the cut.
+func (cut *Cut) ExcessMW(flowsMW table.Table) float64 {
+	sum := -cut.MostMW
+	for _, term := range cut.Terms {
+		sum += term.Weight * flowsMW[term.Tie][term.Period]
+	}
+	return sum
+}
+
+// Inside returns the allowed flows that minimise half the squared distance from the wanted ones, plus what the cuts charge for
+// any excess. It also returns the cuts with their multipliers as their prices, and after them the limits and ramps that it met.
+//
+// Most cuts and limits are far from binding. So it takes in those that the flows come near, and goes on until they pass no other.
+// journal/closing.md has the measurements.
+func (c *Coupling) Inside(wantedMW table.Table, cuts []Cut) (flowsMW table.Table, priced []Cut) {
+	const mostPasses, hardness, accuracy, noiseShare, nearShare = 12, 1e3, 1e-3, 0.02, 0.1
+	moves, hardPrice := c.lawfulMoves(), hardness
+	startMW := c.lawful(moves, wantedMW)
+	all, multipliers, taken := slices.Clone(cuts), make([]float64, len(cuts)), make([]bool, len(cuts))
+	for _, cut := range cuts {
+		hardPrice = max(hardPrice, hardness*cut.Price)
+	}
+	knownLimits := map[[3]int]bool{}
+	flowsMW = startMW
+	for range mostPasses {
+		// The largest excess in a period says how far its flows may yet move, and how accurately they need to be found.
+		passedMW, movedMW := make([]float64, c.Periods), flowsMW.Minus(startMW)
+		notePassed := func(cut *Cut) {
+			mw := cut.ExcessMW(flowsMW)
+			for _, term := range cut.Terms {
+				if t := term.Period; mw > passedMW[t] && mw > negligibleMW && !movedMW.Exceeds(t, mw/noiseShare) {
+					passedMW[t] = mw
+				}
+			}
+		}
+		c.eachLimit(flowsMW, func(name [3]int, excessMW float64, cut func() Cut) {
+			if excessMW > 0 && !knownLimits[name] {
+				notePassed(new(cut()))
+			}
+		})
+		for n := range cuts {
+			if !taken[n] {
+				notePassed(&cuts[n])
+			}
+		}
+		if floats.Max(passedMW) == 0 {
+			break
+		}
+		near := func(t int, excessMW float64) bool {
+			return excessMW > -nearShare*floats.Max(passedMW[max(t-1, 0):min(t+2, c.Periods)])
+		}
+		for n, cut := range cuts {
+			taken[n] = taken[n] || near(cut.Terms[0].Period, cut.ExcessMW(flowsMW))
+		}
+		c.eachLimit(flowsMW, func(name [3]int, excessMW float64, cut func() Cut) {
+			if near(name[2], excessMW) && !knownLimits[name] {
+				knownLimits[name], all, multipliers, taken = true, append(all, cut()), append(multipliers, 0), append(taken, true)
+				all[len(all)-1].Price = hardPrice
+			}
+		})
+		parts := slices.DeleteFunc(c.apart(all, taken), func(p part) bool { return floats.Max(passedMW[p.first:p.end]) == 0 })
+		c.eachInTurn(len(parts), func(n int) {
+			own := table.Each(parts[n].cuts, func(n int) Cut { return all[n] })
+			excessesMW, prices := table.Each(own, func(cut Cut) float64 { return cut.ExcessMW(startMW) }), table.Each(own, func(cut Cut) float64 { return cut.Price })
+			for i, y := range boxqp.Minimise(products(own, moves), excessesMW, prices, max(negligibleMW, accuracy*floats.Max(excessesMW))) {
+				multipliers[parts[n].cuts[i]] = y
+			}
+		})
+		pulledMW := startMW.Map(func(k, t int) float64 { return startMW[k][t] })
+		for n, cut := range all {
+			for _, term := range cut.Terms {
+				pulledMW[term.Tie][term.Period] -= multipliers[n] * term.Weight * moves[term.Period].movable[term.Tie]
+			}
+		}
+		flowsMW = c.lawful(moves, pulledMW)
+	}
+	for n, y := range multipliers {
+		all[n].Price = y
+	}
+	return c.Project(flowsMW), all
+}
+
+// eachLimit offers every limit and ramp as a cut, with the flows' excess. Its name ends with its period.
+func (c *Coupling) eachLimit(flowsMW table.Table, offer func(name [3]int, excessMW float64, cut func() Cut)) {
+	const shared, own, ramp = 0, 1, 3
+	for k, tie := range c.RealTies() {
+		for t, mw := range flowsMW[k] {
+			for n, sign := range [2]float64{1, -1} {
+				mostMW := max(sign*tie.LowMW[t], sign*tie.HighMW[t])
+				if t == 0 {
+					mostMW = min(mostMW, sign*tie.InitialMW+tie.RampMW[0])
+				} else {
+					offer([3]int{ramp + n, k, t}, sign*(mw-flowsMW[k][t-1])-tie.RampMW[t], func() Cut {
+						return Cut{Terms: []Term{{k, t - 1, -sign}, {k, t, sign}}, MostMW: tie.RampMW[t]}
+					})
+				}
+				if tie.LowMW[t] < tie.HighMW[t] {
+					offer([3]int{own + n, k, t}, sign*mw-mostMW, func() Cut { return Cut{Terms: []Term{{k, t, sign}}, MostMW: mostMW} })
+				}
+			}
+		}
+	}
+	for l, excessesMW := range c.ExcessesMW(flowsMW) {
+		for t, mw := range excessesMW {
+			offer([3]int{shared, l, t}, mw, func() Cut {
+				cut := Cut{Terms: []Term{{Period: t}}, MostMW: c.Limits[l].MostMW[t]}
+				for k, weight := range c.Weights(l, t) {
+					if weight != 0 {
+						cut.Terms = append(cut.Terms, Term{k, t, weight})
+					}
+				}
+				return cut
+			})
+		}
+	}
+}
+
+// A part has the cuts of some periods that no cut joins to any others.
+type part struct {
+	first, end int
+	cuts       []int
+}
+
+// apart lists the largest first. It needs each cut's terms in the order of their periods.
+func (c *Coupling) apart(cuts []Cut, taken []bool) (parts []part) {
+	starting := make([][]int, c.Periods)
+	for n, cut := range cuts {
+		if t := cut.Terms[0].Period; taken[n] {
+			starting[t] = append(starting[t], n)
+		}
+	}
+	for t, own := range starting {
+		for _, n := range own {
+			if len(parts) == 0 || parts[len(parts)-1].end <= t {
+				parts = append(parts, part{first: t})
+			}
+			p, terms := &parts[len(parts)-1], cuts[n].Terms
+			p.cuts, p.end = append(p.cuts, n), max(p.end, terms[len(terms)-1].Period+1)
+		}
+	}
+	slices.SortStableFunc(parts, func(a, b part) int { return len(b.cuts) - len(a.cuts) })
+	return parts
+}
+
+// products has, for each pair of cuts, how far one's multiplier takes the flows inside the other.
+func products(cuts []Cut, moves []*lawfulMoves) boxqp.Matrix {
+	ties := len(moves[0].movable)
+	byFlow := map[int][][]boxqp.Entry{} // by period and tie
+	for n, cut := range cuts {
+		for _, term := range cut.Terms {
+			if byFlow[term.Period] == nil {
+				byFlow[term.Period] = make([][]boxqp.Entry, ties)
+			}
+			byFlow[term.Period][term.Tie] = append(byFlow[term.Period][term.Tie], boxqp.Entry{Column: n, Value: term.Weight})
+		}
+	}
+	matrix, stepMW, places := make(boxqp.Matrix, len(cuts)), make([]float64, ties), make([]int, len(cuts))
+	for n, cut := range cuts {
+		var row []boxqp.Entry
+		for i, term := range cut.Terms {
+			t := term.Period
+			if stepMW[term.Tie] += term.Weight * moves[t].movable[term.Tie]; i+1 < len(cut.Terms) && cut.Terms[i+1].Period == t {
+				continue
+			}
+			others := byFlow[t]
+			for k, mw := range moves[t].project(stepMW) {
+				for j := 0; mw != 0 && j < len(others[k]); j++ {
+					other := others[k][j]
+					if at := places[other.Column]; at >= len(row) || row[at].Column != other.Column {
+						places[other.Column], row = len(row), append(row, boxqp.Entry{Column: other.Column})
+					}
+					row[places[other.Column]].Value += mw * other.Value
+				}
+			}
+			clear(stepMW)
+		}
+		matrix[n] = row
+	}
+	return matrix
+}
+
+// lawfulMoves are those of one period that keep the loop law, and leave alone the flows that have no choice.
+type lawfulMoves struct {
+	movable []float64 // 1 or 0
+	law     *loopLaw
+	lower   envelope
+}
+
+func (c *Coupling) lawfulMoves() []*lawfulMoves {
+	moves := make([]*lawfulMoves, c.Periods)
+	c.prepared().each(c.Periods, func(t int) {
+		m := &lawfulMoves{movable: make([]float64, len(c.Ties))}
+		for k, tie := range c.Ties {
+			if tie.LowMW[t] < tie.HighMW[t] && !(tie.Market && c.Meshes[tie.Sides[0].Area].OneBus) {
+				m.movable[k] = 1
+			}
+		}
+		if moves[t] = m; c.Meshed() && len(c.law(t).loops) > 0 {
+			m.law = c.law(t)
+			m.lower.reset(m.law.first)
+			for _, b := range m.law.blocks {
+				b.addProducts(&m.lower, m.movable, make([]float64, len(b.loops)))
+			}
+			m.lower.factor()
+		}
+	})
+	return moves
+}
+
+// lawful returns the nearest flows that obey the loop law.
+func (c *Coupling) lawful(moves []*lawfulMoves, flowsMW table.Table) table.Table {
+	columns := make(table.Table, c.Periods)
+	c.each(c.Periods, func(t int) { columns[t] = moves[t].project(flowsMW.Column(t)) })
+	return flowsMW.Map(func(k, t int) float64 { return columns[t][k] })
+}
+
+// project does that in place, for one period.
+func (m *lawfulMoves) project(flowsMW []float64) []float64 {
+	if m.law == nil {
+		return flowsMW
+	}
+	angles := make([]float64, len(m.law.loops))
+	m.law.addAngles(angles, flowsMW)
+	m.lower.forward(angles)
+	m.lower.backward(angles)
+	for _, b := range m.law.blocks {
+		prices := table.Each(b.loops, func(l int) float64 { return angles[l] })
+		for n, k := range b.ties {
+			flowsMW[k] -= m.movable[k] * floats.Dot(b.weights[n], prices)
+		}
+	}
+	return flowsMW
+}
+
+// eachInTurn is each for calls of very unequal length. A core takes the next whenever it is free.
+func (c *Coupling) eachInTurn(n int, call func(i int)) {
+	var next atomic.Int64
+	c.each(mostCores, func(int) {
+		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+			call(i)
+		}
+	})
+}

@@ -1,0 +1,45 @@
+package coupling
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
+)
+
+func TestFlowsMoveTheLeastThatTakesThemInsideTheCuts(t *testing.T) {
+	const price = 1000
+	atMost := func(period int, sign, mw, price float64) Cut { return Cut{[]Term{{0, period, sign}}, sign * mw, price} }
+	for name, each := range map[string]struct {
+		rampMW float64
+		cuts   []Cut
+		wantMW []float64
+	}{
+		"a cut over two periods moves both":    {200, []Cut{{[]Term{{0, 0, -1}, {0, 1, 1}}, -10, price}}, []float64{55, 45, 50}},
+		"the tie's ramp takes others along":    {4, []Cut{atMost(1, 1, 40, price)}, []float64{44, 40, 44}},
+		"the tie's limit is never passed":      {200, []Cut{atMost(2, -1, 130, price)}, []float64{50, 50, 100}},
+		"the cheaper of two that clash yields": {200, []Cut{atMost(0, 1, 40, price), atMost(0, -1, 44, 2*price)}, []float64{44, 50, 50}},
+		"a cheap one is worth only its price":  {200, []Cut{atMost(0, 1, 10, 3)}, []float64{47, 50, 50}},
+	} {
+		limitsMW := []float64{100, 100, 100}
+		c := New(&pb.Grid{Periods: 3, Areas: []string{"a", "b"}, Ties: []*pb.Tie{
+			{Name: "ab", FromArea: "a", ToArea: "b", LimitMw: limitsMW, ReverseLimitMw: limitsMW, RampMw: slices.Repeat([]float64{each.rampMW}, 3)},
+		}}, 0)
+		if flowsMW, _ := c.Inside(table.Table{{50, 50, 50}}, each.cuts); !(flowsMW.Minus(table.Table{each.wantMW}).Largest() < 0.05) {
+			t.Errorf("%s: the flows are %.3f MW, want %g", name, flowsMW[0], each.wantMW)
+		}
+	}
+}
+
+func TestFlowsInsideACutObeyTheLoopLaw(t *testing.T) {
+	c := twoZones(t)
+	// The two parallel ties carry 3 MW and 1 MW of every 4, so both must fall.
+	wantedMW := table.Zeros(len(c.Ties), 2)
+	wantedMW[4], wantedMW[5] = []float64{30, 30}, []float64{-10, -10}
+	flowsMW, _ := c.Inside(wantedMW, []Cut{{[]Term{{4, 0, 1}}, 15, 1000}})
+	if math.Abs(flowsMW[4][0]-15) > 0.05 || math.Abs(flowsMW[5][0]+5) > 0.05 || math.Abs(flowsMW[4][1]-30) > 1e-6 {
+		t.Errorf("the flows are %.3f and %.3f MW, want 15 and -5 in the first period only", flowsMW[4], flowsMW[5])
+	}
+}
