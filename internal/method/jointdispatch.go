@@ -17,15 +17,23 @@ import (
 
 const (
 	// The rounds come in windows. Each starts from the mean of the last, which damps ADMM's spirals, and under new weights.
-	windowRounds, mostWindows = 20, 50
+	// A dispatch that needs many moves slowly, so its windows are twice as long from then on.
+	windowRounds, quickRounds, mostRounds = 10, 100, 1000
+	// The first clearings are along ridges. Later they would keep the last digits from settling.
+	ridgedRounds = 30
 	// The share of the way from its terms to its answer that an area's curve moves.
 	dispatchStep = 0.9
 	// A price is known if it has kept within this share of itself for two windows, and if the means of the last one leave
 	// no area in its period further than this from its targets. A smaller price than leastShare of the typical one counts as that.
 	steadyShare, balancedMW, leastShare = 0.01, 0.3, 0.1
+	// Among many ties, output is nearly always sliding between two units of one cost. So there the distance may be this, and
+	// other areas' multipliers so many times further from their terms than an area's own.
+	slidingMW, distantFactor = 3, 3
+	// There a period counts as short once a multiplier has grown by this factor in so many windows in a row, to so many typical prices.
+	risingFactor, risingWindows, runawayPrices = 1.05, 4, 10
 	// Answers this near to their terms need no second window.
 	exactShare, exactlyMW = 0.001, 0.01
-	// The last few prices take the longest. So once this share is known, the rounds go on for only a third as long again.
+	// The last few prices take the longest. So once this share is known, the rounds go on for only a quarter as long again.
 	enoughKnown = 0.97
 	// Units ramp for a period that is short, so the prices this near to it rest on how the shortfall is counted.
 	rampingPeriods = 2
@@ -43,6 +51,8 @@ type jointDispatch struct {
 	// ClearingMW is, by period, how far the flows still moved in the last pass of a clearing.
 	ClearingMW []float64
 	Rounds     int
+	// ManyTies says that rounds are dear, and that some of the many rows are always on the move.
+	ManyTies bool
 	// LastRound is set once enough prices are known.
 	LastRound int
 	// Began is the time that was left when the first round was opened, and Asked when the latest was.
@@ -67,10 +77,13 @@ func startJointDispatch(b *branch) *jointDispatch {
 	if !m.some(m.isJoined) {
 		return nil
 	}
-	d := &jointDispatch{FlowsMW: r.Best.FlowsMW, Began: r.Budget.Left}
+	d := &jointDispatch{FlowsMW: r.Best.FlowsMW, Began: r.Budget.Left, ManyTies: r.Budget.ManyTies}
 	for _, a := range m.Areas {
 		prices := b.convergedPrices(a)
 		start := point{r.Coupling.Exports(a.Index, d.FlowsMW), prices.Map(func(i, t int) float64 { return -prices[i][t] })}
+		if r.Equilibrium != nil {
+			a = r.Equilibrium.Market.Areas[a.Index]
+		}
 		d.Areas = append(d.Areas, newDispatchedArea(m, a, start, a.Ties > 0 && !r.isHeld(a.Index)))
 	}
 	return d
@@ -92,7 +105,7 @@ func (d *jointDispatch) goesOn(b *branch) bool {
 		d.Over = true
 		return d.conclude(b)
 	}
-	d.clear(b.run.Coupling)
+	d.clear(b.Market)
 	d.Rounds, d.Failures, d.Asked = d.Rounds+1, 0, b.run.Budget.Left
 	for _, own := range d.Areas {
 		own.Awaited = own.Called
@@ -115,9 +128,9 @@ func (d *jointDispatch) ask(b *branch) {
 }
 
 // clear takes several passes where the ties have ramps, since one is then only a step toward the best flows.
-func (d *jointDispatch) clear(c *coupling.Coupling) {
+func (d *jointDispatch) clear(m *market) {
 	const mostPasses = 8
-	curves := table.Each(d.Areas, (*dispatchedArea).curve)
+	c, curves := m.coupling, table.Each(d.Areas, func(own *dispatchedArea) coupling.Curve { return m.alongRidges(own.curve(), own.Quotes) })
 	d.FlowsMW, d.Rents = c.Clear(curves, d.FlowsMW, d.Rents)
 	d.ClearingMW = make([]float64, c.Periods)
 	hasRamps := slices.ContainsFunc(c.Ties, func(tie coupling.Tie) bool { return !math.IsInf(slices.Min(tie.RampMW), 1) })
@@ -159,28 +172,47 @@ func (d *jointDispatch) keepsUp(b *budget) bool {
 func (d *jointDispatch) absorb(b *branch) {
 	typical, areas := cmp.Or(b.Market.TypicalPrice, 1), d.called()
 	for _, own := range areas {
-		own.step()
+		own.step(d.window(), d.Rounds < ridgedRounds)
 	}
 	agreed := d.periodsIn(exactlyMW, func(own *dispatchedArea, t int) bool {
 		return own.meets(own.Off, t, exactlyMW, exactShare, leastShare*typical)
 	})
-	isExact := !slices.Contains(agreed, false)
-	if !isExact && d.Rounds%windowRounds != 0 {
+	isExact, endsWindow := !slices.Contains(agreed, false), d.Rounds%d.window() == 0
+	if !isExact && !endsWindow {
 		return
 	}
+	mw, factor := balancedMW, 1.0
+	if d.ManyTies {
+		mw, factor = slidingMW, distantFactor
+	}
+	rests := func(own *dispatchedArea, t int, factor float64) bool {
+		return own.meets(own.Window.Off, t, mw, factor*steadyShare/2, typical)
+	}
 	if !isExact {
-		agreed = d.periodsIn(balancedMW/10, func(own *dispatchedArea, t int) bool {
-			return own.meets(own.Window.Off, t, balancedMW, steadyShare/2, typical)
-		})
+		agreed = d.periodsIn(balancedMW/10, func(own *dispatchedArea, t int) bool { return rests(own, t, factor) })
 	}
 	d.Agreed, d.LimitPrices = agreed, b.run.Coupling.LimitPrices(d.Rents)
 	d.Short = d.shortPeriods(typical)
 	for _, own := range areas {
-		own.state(typical, func(i, t int) bool { return d.isKnown(t) && (isExact || own.isSteady(i, t, leastShare*typical)) })
-		if d.Rounds%windowRounds == 0 {
+		atRest := make([]bool, len(agreed))
+		for t := range atRest {
+			atRest[t] = rests(own, t, 1)
+		}
+		own.state(typical, d.Short, func(i, t int) bool {
+			return d.isKnown(t) && (isExact || atRest[t] && own.isSteady(i, t, leastShare*typical))
+		})
+		if endsWindow {
 			own.restart(typical)
 		}
 	}
+}
+
+// window is the length of the present one.
+func (d *jointDispatch) window() int {
+	if d.Rounds > quickRounds {
+		return 2 * windowRounds
+	}
+	return windowRounds
 }
 
 // shortPeriods says in which of them the prices may rest on a shortfall.
@@ -190,6 +222,9 @@ func (d *jointDispatch) shortPeriods(typical float64) []bool {
 		served = d.periodsIn(math.Inf(1), func(own *dispatchedArea, t int) bool {
 			return own.isServed(t) && table.Table{own.Prices.Column(t)}.Largest() <= shortfallPrices*typical
 		})
+	}
+	for t := range served {
+		served[t] = served[t] && !(d.ManyTies && slices.ContainsFunc(d.called(), func(own *dispatchedArea) bool { return own.runsAway(t, typical) }))
 	}
 	short := make([]bool, len(served))
 	for t := range served {
@@ -213,15 +248,15 @@ func (d *jointDispatch) isDone(b *branch) bool {
 	unknown, all, budget := 0, 0, b.run.Budget
 	for _, a := range b.Market.chosen(b.Market.isJoined) {
 		for t := 0; d.Areas[a.Index].Called && t < b.run.Coupling.Periods; t++ {
-			if d.Agreed == nil || !d.Agreed[t] || !d.Short[t] {
+			if d.Agreed == nil || !d.Short[t] || !d.Agreed[t] && !d.ManyTies {
 				unknown, all = unknown+unknownIn(table.Table{d.Areas[a.Index].Stated.Column(t)}), all+a.Ties
 			}
 		}
 	}
 	if d.LastRound == 0 && float64(unknown) <= (1-enoughKnown)*float64(all) {
-		d.LastRound = d.Rounds + max(d.Rounds/3, 2*windowRounds)
+		d.LastRound = d.Rounds + max(d.Rounds/4, 2*windowRounds)
 	}
-	isLast := d.Rounds%windowRounds == 0 && d.Rounds >= min(cmp.Or(d.LastRound, math.MaxInt), mostWindows*windowRounds)
+	isLast := d.Rounds%d.window() == 0 && d.Rounds >= min(cmp.Or(d.LastRound, math.MaxInt), mostRounds)
 	return unknown == 0 || isLast || d.Began-budget.Left > budget.part(dispatchShare) || budget.spare() < budget.roundTime()
 }
 

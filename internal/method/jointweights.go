@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
@@ -15,7 +17,7 @@ import (
 // move in its multiplier to that in its flow.
 
 const (
-	// Weights are in typical prices for a MW. The first two are those at the start.
+	// Weights are in typical prices for a MW. The first two are those at the start, unless the area steers.
 	firstWeight, firstSplitWeight, softestWeight, stiffestWeight = 0.02, 0.002, 1e-6, 0.5
 	// A weight changes by its ratio to this power, and by at most this factor to that power.
 	weightTrust, mostWeightFactor = 0.8, 10.0
@@ -38,7 +40,12 @@ type dispatchedArea struct {
 	Prices      table.Table
 	Short       []bool
 
+	// Quotes has the multipliers on the ties in its last few answers, for as long as its curve has ridges.
+	Quotes []table.Table
+
 	Window, Earlier window
+	// Rises counts, for each period, the windows in a row over which its largest multiplier has climbed.
+	Rises []int
 	// Stated has its prices as of the last judgement, with NaN for any that is not known.
 	Stated, StatedMultipliers table.Table
 }
@@ -49,10 +56,11 @@ type window struct {
 	Lowest, Highest table.Table
 }
 
-func newDispatchedArea(m *market, a *area, start point, called bool) *dispatchedArea {
+// newDispatchedArea takes the area as pricing left it.
+func newDispatchedArea(m *market, a *area, start point, isCalled bool) *dispatchedArea {
 	const vertical = 1e6
 	typical, periods := cmp.Or(m.TypicalPrice, 1), m.coupling.Periods
-	own := &dispatchedArea{Called: called, Ties: a.Ties, Moving: a.Ties, Curve: start, Stated: m.unknownPrices(a)}
+	own := &dispatchedArea{Called: isCalled, Ties: a.Ties, Moving: a.Ties, Curve: start, Stated: m.unknownPrices(a)}
 	if m.steers(a) {
 		own.Moving = len(a.Ends)
 	}
@@ -66,7 +74,13 @@ func newDispatchedArea(m *market, a *area, start point, called bool) *dispatched
 		}
 		return vertical * typical
 	})
-	own.Earlier, own.Window = own.emptyWindow(), own.emptyWindow()
+	if m.steers(a) && called(a) {
+		within := func(weight float64) float64 {
+			return table.Clamp(weight, softestWeight*typical, stiffestWeight*typical)
+		}
+		own.NetWeights, own.Weights = table.Each(a.Penalty.Net, within), table.Each(a.weights(), func(row []float64) []float64 { return table.Each(row, within) })
+	}
+	own.Earlier, own.Window, own.Rises = own.emptyWindow(), own.emptyWindow(), make([]int, periods)
 	own.Earlier.Curve, own.Earlier.Lowest, own.Earlier.Highest = start, own.Window.Highest, own.Window.Lowest // Nothing is steady yet.
 	return own
 }
@@ -99,9 +113,12 @@ func (own *dispatchedArea) note(latest point, prices table.Table, answer *pb.Ans
 	}
 }
 
-// step is the area's half of a round of ADMM.
-func (own *dispatchedArea) step() {
-	w, share := &own.Window, 1.0/windowRounds
+// step is the area's half of a round of ADMM, which is one of so many in its window.
+func (own *dispatchedArea) step(rounds int, withRidges bool) {
+	w, share := &own.Window, 1/float64(rounds)
+	if own.Quotes = withQuote(own.Quotes, own.Latest.Multipliers[:own.Ties]); !withRidges || own.Moving == own.Ties {
+		own.Quotes = nil
+	}
 	own.Curve = own.Terms.toward(own.Latest, dispatchStep)
 	copy(own.Curve.ExportsMW[own.Moving:], own.Latest.ExportsMW[own.Moving:])
 	w.Curve, w.Off = w.Curve.plus(share, own.Curve), w.Off.plus(share, own.Off)
@@ -131,18 +148,28 @@ func (own *dispatchedArea) meets(off point, t int, mw, share, leastPrice float64
 
 func (own *dispatchedArea) isServed(t int) bool { return len(own.Short) == 0 || !own.Short[t] }
 
+// runsAway reports a multiplier that is high and keeps climbing. It would take hundreds of rounds to reach the charge for a shortfall.
+func (own *dispatchedArea) runsAway(t int, typical float64) bool {
+	return own.Rises[t] >= risingWindows && floats.Norm(own.Terms.Multipliers.Column(t), math.Inf(1)) > runawayPrices*typical
+}
+
 func (own *dispatchedArea) isSteady(i, t int, leastPrice float64) bool {
 	now, before := own.Window, own.Earlier
 	return max(now.Highest[i][t], before.Highest[i][t])-min(now.Lowest[i][t], before.Lowest[i][t]) <= steadyShare*max(math.Abs(own.Prices[i][t]), leastPrice)
 }
 
-func (own *dispatchedArea) state(typical float64, known func(i, t int) bool) {
+// state keeps a price that was known before, for as long as it stays where it was and no shortfall is near.
+func (own *dispatchedArea) state(typical float64, short []bool, known func(i, t int) bool) {
 	const zeroShare = 1e-5 // of the typical price. A smaller one is what the rounds have left of zero.
 	own.Stated = own.Prices.Map(func(i, t int) float64 {
-		if math.Abs(own.Prices[i][t]) < zeroShare*typical {
-			return knownIf(known(i, t), 0)
+		price, was := own.Prices[i][t], own.Stated[i][t]
+		if !known(i, t) {
+			return knownIf(!short[t] && math.Abs(price-was) <= steadyShare*max(math.Abs(was), leastShare*typical), was)
 		}
-		return knownIf(known(i, t), own.Prices[i][t])
+		if math.Abs(price) < zeroShare*typical {
+			return 0
+		}
+		return price
 	})
 	own.StatedMultipliers = own.Latest.Multipliers
 }
@@ -159,6 +186,9 @@ func (own *dispatchedArea) restart(typical float64) {
 			return table.Clamp(weight, softestWeight*typical, stiffestWeight*max(typical, math.Abs(level)))
 		}
 		levels := own.Window.Curve.Multipliers.Column(t)
+		if own.Rises[t]++; !(floats.Norm(levels, math.Inf(1)) > risingFactor*floats.Norm(own.Earlier.Curve.Multipliers.Column(t), math.Inf(1))) {
+			own.Rises[t] = 0
+		}
 		if own.NetWeights[t] > 0 { // That weight answers for the move that all the ties' multipliers share.
 			common := own.meanOverTies(prices, t)
 			for i := range own.Ties {

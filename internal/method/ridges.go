@@ -1,6 +1,7 @@
 package method
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -20,17 +21,25 @@ import (
 
 // pricingCurve is an area's supply curve while its quotes are those of its relaxation.
 func (m *market) pricingCurve(a *area) coupling.Curve {
-	c, s := m.curve(a), m.settings.Kirchhoff
-	if !m.steers(a) || !called(a) || len(a.Quotes) == 0 {
+	if !m.steers(a) || !called(a) {
+		return m.curve(a)
+	}
+	return m.alongRidges(m.curve(a), a.Quotes)
+}
+
+// alongRidges flattens a curve in the directions that no quote shows. The quotes have a row for each tie, and the latest comes first.
+func (m *market) alongRidges(c coupling.Curve, quotes []table.Table) coupling.Curve {
+	if len(quotes) == 0 {
 		return c
 	}
-	c.Net, c.Ridges = slices.Clone(c.Net), make([]table.Table, len(c.Net))
+	s, ties := m.settings.Kirchhoff, len(quotes[0])
+	c.Own, c.Net, c.Ridges = table.Each(c.Own, slices.Clone), slices.Clone(c.Net), make([]table.Table, len(c.Net))
 	for t := range c.Net {
-		weights := c.Own[:a.Ties].Column(t)
+		weights := c.Own[:ties].Column(t)
 		compliance := floats.Sum(table.Each(weights, func(weight float64) float64 { return 1 / weight }))
 		c.Net[t] += (1 - s.FlatShare) / compliance
-		c.Ridges[t] = m.ridges(a, t, weights, compliance)
-		for i := range a.Ties {
+		c.Ridges[t] = m.ridges(quotes, t, weights, compliance)
+		for i := range ties {
 			c.Own[i][t] *= s.FlatShare
 		}
 	}
@@ -39,20 +48,20 @@ func (m *market) pricingCurve(a *area) coupling.Curve {
 
 // ridges makes the quotes orthogonal to one price on all ties and to each other, in the metric of the weights. A
 // direction in which they differ by little, or last did long ago, has only a share of those weights.
-func (m *market) ridges(a *area, t int, weights []float64, compliance float64) (ridges table.Table) {
+func (m *market) ridges(quotes []table.Table, t int, weights []float64, compliance float64) (ridges table.Table) {
 	const leastShare = 0.1
 	s, roots := m.settings.Kirchhoff, table.Each(weights, math.Sqrt)
 	basis := table.Table{table.Each(roots, func(root float64) float64 { return 1 / (root * math.Sqrt(compliance)) })}
-	noise := math.Pow(s.RidgePrice*m.TypicalPrice, 2) * compliance / float64(a.Ties)
-	for _, quote := range a.Quotes {
-		rest := floats.DivTo(make([]float64, a.Ties), quote.Column(t), roots)
+	noise := math.Pow(s.RidgePrice*cmp.Or(m.TypicalPrice, 1), 2) * compliance / float64(len(weights))
+	for _, quote := range quotes {
+		rest := floats.DivTo(make([]float64, len(weights)), quote.Column(t), roots)
 		for _, known := range basis {
 			floats.AddScaled(rest, -floats.Dot(rest, known), known)
 		}
 		square := floats.Dot(rest, rest)
-		if share := square / (square + noise); share > leastShare && len(basis) < a.Ties {
+		if share := square / (square + noise); share > leastShare && len(basis) < len(weights) {
 			floats.Scale(1/math.Sqrt(square), rest)
-			basis, ridges = append(basis, rest), append(ridges, floats.MulTo(make([]float64, a.Ties), rest, roots))
+			basis, ridges = append(basis, rest), append(ridges, floats.MulTo(make([]float64, len(weights)), rest, roots))
 			floats.Scale(math.Sqrt(share*(1-s.FlatShare)), ridges[len(ridges)-1])
 		}
 		noise /= s.RidgeFading

@@ -162,7 +162,7 @@ func (r *Run) inherit(problem Problem, m *market) {
 		low, high := m.openingWeight(a)/r.Settings.Warm.WeightRange, m.openingWeight(a)*r.Settings.Warm.WeightRange
 		a.Curve, a.Latest, a.Known = curves[i], curves[i], true
 		m.setPenalty(a, func(t int) (net, split float64) {
-			return table.Clamp(penalties[i].Net[t], low, high), min(penalties[i].Split[t], high)
+			return table.Clamp(penalties[i].Net[t], low, high), min(penalties[i].Split[t], high*float64(max(len(a.Ends)-a.Ties, 1)))
 		})
 	}
 	m.clear()

@@ -61,8 +61,10 @@ func (m *market) provingPrices(spread float64, byTangent func(*area) bool) table
 // So many quotes show how an area's prices may differ, apart from this share of the typical price.
 const mostQuotes, quoteNoise = 9, 5e-4
 
-func (a *area) noteQuote() {
-	a.Quotes = append([]table.Table{a.Latest.Multipliers[:a.Ties]}, a.Quotes[:min(len(a.Quotes), mostQuotes-1)]...)
+func (a *area) noteQuote() { a.Quotes = withQuote(a.Quotes, a.Latest.Multipliers[:a.Ties]) }
+
+func withQuote(quotes []table.Table, latest table.Table) []table.Table {
+	return append([]table.Table{latest}, quotes[:min(len(quotes), mostQuotes-1)]...)
 }
 
 func (m *market) forgetQuotes() {
