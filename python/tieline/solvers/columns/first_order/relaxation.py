@@ -17,13 +17,14 @@ from tieline.solvers.columns.fleet import Masks
 from tieline.solvers.columns.relaxation import ColumnRelaxation
 from tieline.solvers.columns.unit_dp import cheapest_schedules
 from tieline.solvers.problem import AreaProblem
-from tieline.solvers.relaxation import Fixings, Solution, Terms
+from tieline.solvers.relaxation import FREE, Fixings, Solution, Terms
 
 # The errors that are allowed, as shares of the demand's value at the typical price. Each bound is
 # more accurate than the last, so that this solver is never what holds up the stopping test.
 _TOLERANCE, _FIRST_BOUND_TOLERANCE, _BOUND_TIGHTENING = 1e-3, 3e-4, 0.5
 # A solve that is like the last gets fewer, since the next will go on from it.
 _MOST_ITERATIONS, _MOST_WARM_ITERATIONS = 3000, 800
+_STRAINED_PRICES = 50
 
 
 class FirstOrderRelaxation(ColumnRelaxation):
@@ -39,7 +40,10 @@ class FirstOrderRelaxation(ColumnRelaxation):
 
     def solve(self, terms: Terms, fixings: Fixings) -> Solution:
         self._tolerance = _TOLERANCE
+        starts = (copy(self._snapshots), self._terms) if self._snapshots else None
         solution = super().solve(terms, fixings)
+        if starts and (fixings != FREE).any() and self._is_strained(terms):
+            self._snapshots, self._terms = starts
         return replace(
             solution,
             objective=solution.objective + self._master.unpaid,
@@ -53,6 +57,13 @@ class FirstOrderRelaxation(ColumnRelaxation):
         self._tolerance = self._bound_tolerance
         self._bound_tolerance *= _BOUND_TIGHTENING
         return super().bound(multipliers, shortfall_price)
+
+    def _is_strained(self, terms: Terms) -> bool:
+        """Fixings that leave the area short drive its prices up ten-thousandfold. They would take
+        thousands of iterations to come down, so no later solve starts from there."""
+        usual = max(self._price, np.abs(terms.multipliers).max(initial=0))
+        prices = self._coupling.prices(self._coupling.vertex.duals)
+        return bool(max(np.abs(each).max() for each in prices) > _STRAINED_PRICES * usual)
 
     def _lawful(self, on: Floats, fixings: Fixings) -> Floats:
         """Replace an integral commitment that is impossible by the unit's best response."""

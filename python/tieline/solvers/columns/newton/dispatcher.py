@@ -13,6 +13,7 @@ from tieline.solvers.relaxation import Terms
 
 _NEAR_STEPS, _LAST_STEPS = 70, 200  # of Newton's method, before and after an approach
 _STEPS_OF_AN_APPROACH = 150  # of Newton's, which take as long
+_LINES_AT_ONCE = 40  # to watch in each period
 _WORK_OF_A_ROW = 2  # in one step
 
 
@@ -49,6 +50,11 @@ class NewtonDispatcher(Dispatcher):
                 return
             self._begin_as(Coupling, self._terms, coupling)
         super()._optimise(is_again=is_again)
+
+    def _watch(self) -> bool:
+        """A pass takes about as long however many lines it adds."""
+        overloads = self._coupling.watch_overloads(self._units.supply_mw(), _LINES_AT_ONCE)
+        return not (self._units.outputs.watch_broken_ramps() or overloads)
 
     def _minimise(self, programme: Programme) -> Vertex | None:
         price, steps = self._money / money_unit(1), 0
