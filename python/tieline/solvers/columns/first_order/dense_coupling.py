@@ -144,6 +144,16 @@ class DenseCoupling(Coupling):
             blocks.append((dense.row[now], rows @ rows.T))
         return blocks, own
 
+    def free_rows(self) -> Bools:
+        """Mark the net exports and the market flows that have a price and nothing else."""
+        curves, periods = self._curves, self._periods
+        is_free = np.zeros(len(self.vertex.duals), np.bool_)
+        is_free[_NET_EXPORT * periods :][:periods] = True
+        is_free[self._first_market : self._first_line] = True
+        is_linear = curves.slope[curves.first] == curves.slope[curves.last]
+        is_linear[self.squares.variable] = False
+        return np.asarray(is_free & is_linear[self.sources : self._line_levels.stop])
+
     def slack_rows(self) -> Bools:
         """Mark the reserves and the lines that have no price."""
         is_slack = self.vertex.basic[self.sources : self._line_levels.stop].copy()

@@ -27,9 +27,9 @@ _SOURCE_IN_UNITS = 4  # a tie or a wind farm moves like so many average units, o
 # A variable with a square moves between these shares of the way to where its price puts it. With a
 # unit's step, a tie took thousands of iterations to follow a small difference in price.
 _LEAST_OF_SQUARE, _MOST_OF_SQUARE, _MOST_EAGERNESS = 0.008, 0.05, 1000
-# One with only a price, and far from its limits, steps so many times as far. In a bound, the market
-# flows would otherwise creep towards theirs for thousands of iterations.
-_FREE_SOURCE, _FREE_LEVEL = 4, 200
+# A level with only a price steps so many times as far. In a bound, the market flows would otherwise
+# creep towards their optimum for thousands of iterations.
+_FREE_LEVEL = 200
 _LEAST_SHARE = 1e-3  # of a unit's step: keeps that of a variable or a row without entries finite
 _TINY = 1e-9
 
@@ -92,20 +92,16 @@ class NetworkSteps(NamedTuple):
     ) -> Self:
         curves, count = coupling.curves, coupling.sources
         weights = coupling.squares.spread(len(curves))[0]
-        low, high = curves.start[curves.first], curves.end[curves.last]
-        is_free = (low + 1 < coupling.vertex.values) & (coupling.vertex.values < high - 1)
-        is_free &= (weights == 0) & (curves.slope[curves.first] == curves.slope[curves.last])
-        ranges_mw = (high - low)[:count]
+        ranges_mw = (curves.end[curves.last] - curves.start[curves.first])[:count]
         sources = mw_per_price * np.clip(ranges_mw, _TINY, _SOURCE_IN_UNITS * usual_mw)
         sources = _fitted(sources, weights[:count], _MOST_EAGERNESS * sources)
-        sources *= np.where(is_free[:count], _FREE_SOURCE, 1)
 
         blocks, own = coupling.products(np.append(mw_per_price * supply, sources))
         levels = own + _LEAST_SHARE**2 * usual_mw * mw_per_price
         for rows, block in blocks:
             levels[rows] += block.diagonal()
         levels *= np.where(coupling.slack_rows(), _SLACK_LEVEL, _BINDING_LEVEL)
-        levels *= np.where(is_free[count:][: len(levels)], _FREE_LEVEL, 1)
+        levels *= np.where(coupling.free_rows(), _FREE_LEVEL, 1)
         levels = _fitted(levels, weights[count:][: len(levels)], np.inf)
         overloads, added = coupling.overload_weights(levels)
         metric = InverseMetric.of(own + levels + added, blocks)
