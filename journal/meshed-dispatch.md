@@ -1,0 +1,49 @@
+# The calls of an area with thousands of buses
+
+**Problem.** `case13659_pegase` in 16 areas took 558 s on 32 cores. Half of its areas had answered all their pricing calls after 9 s, and the last after 279.
+With market flows, every period has a dense row for each tie. A central solver needs 180 to 200 core-seconds for such grids, and ours used 1,200.
+
+Times are processor seconds from single rehearsals, or from replays of one area's recorded calls, on a busy machine. They vary by a third.
+*Europe* is that study, and *many ties* is `case20758_epigrids` in 24 areas with 521 ties. Everything was tuned on those two, on their July day.
+
+## Fractional commitments: the first-order method
+
+| Change | Gain by itself |
+|---|---|
+| Use [the method](first-order.md) in every network of 150 buses with market flows | The slowest call of a round of Europe fell from about 3.2 to 0.64 s. The areas of many ties together took 3.2 s a round, in place of 11. |
+| Units *rest* while their dynamic programmes find nothing better within 2% of the prices | Four units in five rest in Europe's largest area. A call took 65 ms in place of 304, with the same error. In an area of 234 units it took 49 in place of 83. |
+| True squares, in place of fifty segments for each tie and period | Not timed alone. Walking the segments had been 11 to 26% of an iteration. |
+| A tie's step follows its weight | At 100 iterations, the ties' flows were 49 MW from an accurate answer, which was twice their distance from the targets. They are now 1 to 3 MW from it. |
+| A level with only a price steps 200 times as far | Bounds of four areas took 0.1 to 0.8 s in place of 0.9 to 2.2, and their residuals were 12 to 73% smaller. |
+| No solve starts from one that was short | Prices of 100,000 had been inherited, and gave objectives of minus 100 million where 8 million is right. |
+
+Pricing Europe then took 15 s in place of 279, before any change to the coordinator.
+
+What failed:
+
+- **One metric for all periods** (25d406d0). The market flows were eliminated once, and each period kept only its watched lines. That was cheap to build. But the coordinator's weights
+  differ by seven orders of magnitude between periods, and the softest set the steps of all. One area took 880 iterations a call, against 100 with a metric for each period.
+- Smaller steps for variables that press on a limit changed nothing.
+- Larger steps for free ties in a bound helped public grids a little, and cost ties with ramps 0.4% of the bound.
+
+## Fixed commitments: Newton's method
+
+Settling and the joint dispatch make 300 calls with every unit fixed. Each took the dual simplex 0.27 s, or 1,200 pivots. Nearly all of those only moved a tie
+to another segment of its square. Under true squares, 25 to 400 variables change between two rounds.
+
+| Option | Outcome |
+|---|---|
+| The first-order method | 40 to 60 ms, but one price in a hundred was 3 to 15% off. These prices are published. |
+| **Semismooth Newton steps on the dual,** with a very weak pull to the last answer | 25 to 50 steps of about 1.5 ms, or 53 to 74 ms a call. Prices agree with the simplex's to 0.3% at worst, which is the blur of its segments. |
+| The same from a cold start | Each step ends at the first kink, and 400 were not enough. |
+| A stronger pull at first, then eased | Worse in nearly every case: 1,055 to 7,089 steps for one area's 14 programmes, against 774. |
+| Damping in proportion to the residual | Worse in all 24 trials. |
+| **An interior-point method first,** on the same band matrix | 17 to 33 steps from anywhere, and then a few of Newton's. A cold call takes 0.6 to 1 s in place of 2 to 3. It also takes over after 70 of Newton's steps. |
+| Newton's method for pins without weights | Four to six times slower than the simplex, which keeps them. |
+
+A cold dispatch with N-1 took 26 s while it watched three more lines a period in each pass. With forty it takes 8.
+
+## A weak bound is no solver that gave up
+
+A built-in search that runs out of time is repeated while it is 2% above the area's bound. In `case3022_goc` every plan is some 30% above it, so the searches doubled until the deadline.
+A plan within 2% of the area's last answer now passes too. That answer came from a search that had finished, or had passed this rule.
