@@ -219,7 +219,8 @@ class BuiltinEngine:
             node = diver.solve(on.astype(np.int8))
         except ImpossibleFixingsError:
             node = diver.advance(diver.solve(np.full(on.shape, FREE, np.int8)))
-        if task.trial_premiums and not task.keep_units:
+        is_strained = not (task.keep_units or self._problem.has_many_stores)  # Those take it up.
+        if task.trial_premiums and is_strained:
             lenient = replace(terms, pin_price=self.terms.table(task.trial_premiums))
             node = relieve(
                 diver, self._diver(lenient, task.seed, search_s), node, task.margin_periods

@@ -95,6 +95,11 @@ class Diver:
         return self.left_s > 0 and self._work < self.settings.last_search_at * self._patience
 
     @property
+    def may_dispatch(self) -> bool:
+        """A dispatch costs next to nothing, unless there are many stores."""
+        return self.may_search if self.problem.has_many_stores else self.left_s > 0
+
+    @property
     def _impatience(self) -> float:
         """The factor by which a long dive accepts dearer roundings."""
         excess = max(self._work / self._patience - 1, 0)

@@ -31,7 +31,7 @@ def switch_units(diver: Diver, best: Node) -> Node:
     """Each step goes on from the last, even if that was worse, and knows the cuts of all."""
     search, node, trials = _Search(diver), best, []
     for _ in range(diver.settings.switching_steps):
-        if not (node.solution.unit_prices and diver.left_s):
+        if not (node.solution.unit_prices and diver.may_dispatch):
             break
         trials.append(
             _Trial(node.solution.on > 0.5, node.solution.unit_prices, search.penalties(node))

@@ -14,16 +14,25 @@ from numpy.typing import NDArray
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.compiled import compiled, helper
 from tieline.solvers.columns.coupling import Coupling
-from tieline.solvers.columns.flows import MOST_ARCS, Flows
+from tieline.solvers.columns.flows import Flows
+from tieline.solvers.columns.forks import Forks
 from tieline.solvers.columns.separable import Vertex
 from tieline.solvers.columns.sparse import Indices, Sparse
 
 _STEPS, _SWEEPS = 3, 2  # of the method of multipliers, and over all variables in each of those
 _GRAIN = 2.0**-30  # flows are multiples of this, so that their sums are exact
 _NONE = -1
+_NO_GAIN = 1e-12
+_LEAST_SOURCE_GAIN = 0.1  # of the least for a unit, since stores have far more moves to make
 _NEWTON_STEPS = 4  # for a chain; each may put more of it on a bound, or release some
 _LEAST_REACH = 0.01  # of such a step: a shorter one would bring fewer rows to their limits
 _SLACK_STIFFNESS = 1e-4  # as a share: what a row that does not bind counts for in such a step
+# While a row's supply stays between `low_mw` and `high_mw`, its dual falls by `rate` for each MW.
+# That is zero if its level is within a segment, and its stiffness if the level is at a kink.
+_ROW = np.dtype(
+    [(name, np.float64) for name in ("supply_mw", "low_mw", "high_mw", "rate", "stiffness")]
+    + [("turnover_mw", np.float64)]  # all changes to the supply, either way
+)
 
 
 class _Variables(NamedTuple):
@@ -41,23 +50,15 @@ class _Variables(NamedTuple):
 class _Rows(NamedTuple):
     first_level: int  # among the variables
     least_gain: float
-    stiffness: Floats  # what the dual rises by for each MW that the row lacks
-    softness: Floats  # its inverse
+    each: NDArray[Any]
+    softness: Floats  # the inverse of the stiffness, by which the dual rises for a MW that it lacks
     centre: Floats  # the dual if it lacks nothing
-    supply_mw: Floats
     dual: Floats
-    turnover_mw: Floats  # all changes to the supply, either way
-    room_mw: Floats  # how far the supply can move either way before the dual does
 
 
-class _Paths(NamedTuple):
-    """One unit's cheapest paths and its dearest with flow, [period, arc], and a move's column."""
+class _Column(NamedTuple):
+    """What a move adds to the rows."""
 
-    least: Floats
-    most: Floats
-    next_cheapest: Ints
-    next_dearest: Ints
-    is_relieved: Bools
     row: Indices
     change_mw: Floats
 
@@ -88,34 +89,27 @@ def balance(
 ) -> tuple[Floats, Floats]:
     """Move the flows and the coupling's vertex. Return what each row lacks, and its turnover."""
     programme, vertex = coupling.programme(supply_mw), coupling.vertex
-    curves, size = programme.curves, len(stiffness)
+    curves, size, periods = programme.curves, len(stiffness), flows.counts.shape[1]
     values = np.clip(vertex.values, curves.start[curves.first], curves.end[curves.last])
     at = (curves.first + curves.last) // 2
     variables = _Variables(
         curves.first, curves.last, curves.start, curves.end, curves.slope, at, values
     )
-    levels, centre = programme.slacks, vertex.duals.copy()
-    by_row_mw = programme.matrix.times(values) + values[levels] - programme.rhs
-    rows = _Rows(
-        int(levels[0]),
-        least_gain,
-        stiffness,
-        1 / stiffness,
-        centre,
-        by_row_mw,
-        *np.zeros((3, size)),
-    )
-    shape = 2, flows.counts.shape[1], MOST_ARCS
-    tables = *np.empty(shape), *np.empty(shape, np.int64), np.empty(shape[1:], np.bool_)
-    paths = _Paths._make([*tables, np.empty(size + 1, np.uint32), np.empty(size + 1)])
+    levels, each = programme.slacks, np.zeros(size, _ROW)
+    each["supply_mw"] = programme.matrix.times(values) + values[levels] - programme.rhs
+    each["stiffness"] = stiffness
+    centre = vertex.duals.copy()
+    rows = _Rows(int(levels[0]), least_gain, each, 1 / stiffness, centre, np.empty(size))
+    column = _Column(np.empty(size + 1, np.uint32), np.empty(size + 1))
     slack_share = np.full(size, _SLACK_STIFFNESS)
     slack_share[coupling.links()] = 1  # Or one small spill would seem a well of free water.
-    by_period = *np.zeros((7, shape[1])), np.zeros(shape[1], np.bool_)
-    chains = _Chains._make([coupling.chains, *by_period, slack_share])
+    by_period = *np.zeros((7, periods)), np.zeros(periods, np.bool_)
+    chains, forks = _Chains._make([coupling.chains, *by_period, slack_share]), Forks.of(flows, bus)
     matrices = programme.matrix, coupling.feed
-    _descend(*matrices, variables, rows, chains, flows, bus, paths, _STEPS, _SWEEPS)
+    _descend(*matrices, variables, rows, chains, forks, column, _STEPS, _SWEEPS)
+    forks.give_back(flows)
     coupling.move_to(Vertex(values, vertex.basic, rows.dual))
-    return values[levels] - rows.supply_mw, rows.turnover_mw
+    return values[levels] - each["supply_mw"], each["turnover_mw"].copy()
 
 
 @compiled
@@ -125,13 +119,12 @@ def _descend(
     variables: _Variables,
     rows: _Rows,
     chains: _Chains,
-    flows: Flows,
-    bus: Ints,
-    paths: _Paths,
+    forks: Forks,
+    column: _Column,
     steps: int,
     sweeps: int,
 ) -> None:
-    units, periods = flows.counts.shape
+    periods = len(chains.step)
     for step in range(steps + 1):
         for i in range(len(rows.dual)):
             if 0 < step < steps:
@@ -142,22 +135,13 @@ def _descend(
                 if not 0 <= j - rows.first_level < len(rows.dual):
                     _move_source(matrix, variables, rows, j)
             for j in chains.first:
-                _model_chain(matrix, variables, rows, j, chains)
-                _solve_chain(chains)
-                _move_chain(matrix, variables, rows, j, chains.step, paths)
-            for u in range(units):
-                arcs, count, place, t = flows.arcs[u], flows.counts[u], bus[u] * periods, 0
-                most = np.int8(0)
-                for each in range(periods):
-                    most = max(most, count[each])
-                while most > 1 and t < periods:
-                    first = t
-                    while t < periods and count[t] > 1:
-                        t += 1
-                    if t > first:
-                        _find_paths(feed, rows, arcs, count, place, first, t, paths)
-                        _move_flows(feed, variables, rows, arcs, count, place, first, t, paths)
-                    t += 1
+                if _model_chain(matrix, variables, rows, j, chains):
+                    _solve_chain(chains)
+                    _move_chain(matrix, variables, rows, j, chains.step, column)
+            for run in range(len(forks.first_fork) - 1):
+                first, stop = forks.first_fork[run], forks.first_fork[run + 1]
+                _find_paths(feed, rows, forks, periods, first, stop)
+                _move_flows(feed, variables, rows, forks, periods, first, stop, column)
 
 
 @helper
@@ -179,21 +163,32 @@ def _settle(
 
 @helper
 def _supply(variables: _Variables, rows: _Rows, i: int, more_mw: float) -> None:
-    rows.supply_mw[i] += more_mw
-    rows.turnover_mw[i] += abs(more_mw)
-    rows.room_mw[i] -= abs(more_mw)
-    if rows.room_mw[i] < 0:
+    row = rows.each[i]
+    row.supply_mw += more_mw
+    row.turnover_mw += abs(more_mw)
+    rows.dual[i] -= row.rate * more_mw
+    if not row.low_mw <= row.supply_mw <= row.high_mw:
         _follow_supply(variables, rows, i)
 
 
 @helper
 def _follow_supply(variables: _Variables, rows: _Rows, i: int) -> None:
-    """Set a row's level, dual and room."""
-    j = np.uint64(rows.first_level + i)
-    level = _settle(variables, j, rows.supply_mw[i], -rows.centre[i], rows.softness[i])
+    """Set a row's level and dual, and find how far they follow the supply in this way."""
+    j, row, softness = np.uint64(rows.first_level + i), rows.each[i], rows.softness[i]
+    level = _settle(variables, j, row.supply_mw, -rows.centre[i], softness)
     variables.value[j], at = level, variables.at[j]
-    rows.dual[i] = rows.centre[i] + rows.stiffness[i] * (level - rows.supply_mw[i])
-    rows.room_mw[i] = min(level - variables.start[at], variables.end[at] - level)
+    rows.dual[i] = rows.centre[i] + row.stiffness * (level - row.supply_mw)
+    low, high = variables.start[at], variables.end[at]
+    below = above = variables.slope[at]
+    row.rate = 0.0
+    if level <= low:
+        row.rate, high = row.stiffness, low
+        below = variables.slope[at - 1] if at > variables.first[j] else -np.inf
+    if level >= variables.end[at]:
+        row.rate, low = row.stiffness, level
+        above = variables.slope[at + 1] if at < variables.last[j] else np.inf
+    row.low_mw = low + softness * (rows.centre[i] + below)
+    row.high_mw = high + softness * (rows.centre[i] + above)
 
 
 @helper
@@ -201,8 +196,10 @@ def _softness(rows: _Rows, row: Indices, change_mw: Floats, reach: float) -> flo
     """Return the step along a column that lowers its price by 1, at the rates within reach."""
     curvature = 1e-30
     for e in range(len(row)):
-        binds = abs(change_mw[e]) * reach >= rows.room_mw[row[e]]
-        curvature += binds * rows.stiffness[row[e]] * change_mw[e] ** 2
+        each = rows.each[row[e]]
+        reached_mw = each.supply_mw + reach * change_mw[e]
+        stays = (each.low_mw < reached_mw) & (reached_mw < each.high_mw)
+        curvature += (each.rate if stays else each.stiffness) * change_mw[e] ** 2
     return 1 / curvature
 
 
@@ -216,12 +213,17 @@ def _price(matrix: Sparse, rows: _Rows, j: int) -> float:
 
 @helper
 def _move_source(matrix: Sparse, variables: _Variables, rows: _Rows, j: int) -> None:
-    price, old = _price(matrix, rows, j), variables.value[j]
+    price, old, at = _price(matrix, rows, j), variables.value[j], variables.at[j]
+    is_linear, gain = variables.first[j] == variables.last[j], price - variables.slope[at]
+    if is_linear and (old >= variables.end[at] if gain > 0 else old <= variables.start[at]):
+        return
+    if is_linear and gain == 0:
+        return
     first, stop, new = matrix.start[j], matrix.start[j + 1], old
     for _ in range(2):
-        softness = _softness(rows, matrix.row[first:stop], matrix.value[first:stop], abs(new - old))
+        softness = _softness(rows, matrix.row[first:stop], matrix.value[first:stop], new - old)
         new = _settle(variables, j, old, price, softness)
-        if new == old:
+        if new == old or (is_linear and gain * (new - old) < _LEAST_SOURCE_GAIN * rows.least_gain):
             return
     variables.value[j] = new
     for e in range(first, stop):
@@ -231,22 +233,30 @@ def _move_source(matrix: Sparse, variables: _Variables, rows: _Rows, j: int) -> 
 @helper
 def _model_chain(
     matrix: Sparse, variables: _Variables, rows: _Rows, first: int, chain: _Chains
-) -> None:
-    """One variable at a time would move a store's energy by only a period in each sweep."""
+) -> bool:
+    """One variable at a time would move a store's energy by only a period in each sweep.
+    Return whether it has anything to gain, which a lake with water to spare has not."""
+    largest = 0.0
+    for t in range(len(chain.step)):
+        j = first + t
+        chain.gain[t] = _price(matrix, rows, j) - variables.slope[variables.first[j]]
+        largest = max(largest, abs(chain.gain[t]))
+    if largest < _NO_GAIN:
+        return False
     for t in range(len(chain.step)):
         j, diagonal, above = first + t, 1e-30, 0.0
         for e in range(matrix.start[j], matrix.start[j + 1]):
             i = matrix.row[e]
-            pull = rows.stiffness[i] * matrix.value[e]
-            pull *= chain.slack_share[i] if rows.room_mw[i] > 0 else 1.0
+            row = rows.each[i]
+            pull = max(row.rate, chain.slack_share[i] * row.stiffness) * matrix.value[e]
             diagonal += pull * matrix.value[e]
             for f in range(matrix.start[j + 1], matrix.start[j + 2]):
                 above += (matrix.row[f] == i) * pull * matrix.value[f]
         at, value = variables.first[j], variables.value[j]
-        chain.gain[t] = _price(matrix, rows, j) - variables.slope[at]
         chain.diagonal[t], chain.above[t], chain.step[t] = diagonal, above, 0.0
         chain.low[t], chain.high[t] = variables.start[at] - value, variables.end[at] - value
     chain.above[-1] = 0.0
+    return True
 
 
 @helper
@@ -295,7 +305,7 @@ def _choose_held(chain: _Chains) -> bool:
 
 @helper
 def _move_chain(
-    matrix: Sparse, variables: _Variables, rows: _Rows, first: int, step: Floats, paths: _Paths
+    matrix: Sparse, variables: _Variables, rows: _Rows, first: int, step: Floats, column: _Column
 ) -> None:
     """Take as much of each stretch of a step as pays, now that slack rows may come to bind."""
     since, size, gain = 0, 0, 0.0
@@ -303,10 +313,10 @@ def _move_chain(
         j = first + t
         if t < len(step) and step[t] != 0:
             gain += step[t] * (_price(matrix, rows, j) - variables.slope[variables.first[j]])
-            size = _merge_column(matrix, j, step[t], size, paths)
+            size = _merge_column(matrix, j, step[t], size, column)
             continue
         if gain > 0:
-            row, change_mw = paths.row[:size], paths.change_mw[:size]
+            row, change_mw = column.row[:size], column.change_mw[:size]
             share, reach = 0.0, 1.0
             while reach > 2 * share and reach > _LEAST_REACH:
                 share = max(share, min(gain * _softness(rows, row, change_mw, reach), reach))
@@ -319,58 +329,38 @@ def _move_chain(
 
 
 @helper
-def _merge_column(matrix: Sparse, j: int, step: float, size: int, paths: _Paths) -> int:
+def _merge_column(matrix: Sparse, j: int, step: float, size: int, column: _Column) -> int:
     """Add to a move's column, which is empty or ends with the variable before. Return its size."""
     recent = max(size - int(matrix.start[j]) + int(matrix.start[max(j - 1, 0)]), 0)
     for e in range(matrix.start[j], matrix.start[j + 1]):
-        at, paths.row[size], paths.change_mw[size] = recent, matrix.row[e], 0.0
-        while paths.row[at] != matrix.row[e]:
+        at, column.row[size], column.change_mw[size] = recent, matrix.row[e], 0.0
+        while column.row[at] != matrix.row[e]:
             at += 1
-        paths.change_mw[at] += step * matrix.value[e]
+        column.change_mw[at] += step * matrix.value[e]
         size += at == size
     return size
 
 
 @helper
 def _find_paths(
-    feed: Sparse,
-    rows: _Rows,
-    arcs: NDArray[Any],
-    count: NDArray[np.int8],
-    place: int,
-    first: int,
-    stop: int,
-    paths: _Paths,
+    feed: Sparse, rows: _Rows, forks: Forks, periods: int, first: int, stop: int
 ) -> None:
-    """Value the paths from each arc to the end of a run of periods that all have several arcs."""
-    of_reserve = len(feed.start) - 1 - len(count)
-    for t in range(stop - 1, first - 1, -1):
-        energy, reserve = _price(feed, rows, place + t), _price(feed, rows, of_reserve + t)
-        for k in range(count[t]):
-            arc, least, most = arcs[k, t], 0.0, 0.0
-            if t + 1 < stop:
-                cheapest, dearest, least, most = _exits(arcs, count, t + 1, arc.head, paths)
-                paths.next_cheapest[t, k], paths.next_dearest[t, k] = cheapest, dearest
-            elif stop < len(count) and arc.head != arcs[0, stop].tail:
-                least = np.inf
+    """Value the cheapest path from each state to the end of a run, and the dearest with flow."""
+    for state in range(forks.first_state[first], forks.first_state[stop]):
+        forks.states[state].least, forks.states[state].most = np.inf, -np.inf
+    for fork in range(stop - 1, first - 1, -1):
+        energy, reserve = (
+            _price(feed, rows, forks.place[fork]),
+            rows.dual[periods + forks.period[fork]],
+        )
+        for k in range(forks.first_arc[fork], forks.first_arc[fork + 1]):
+            arc, forks.is_relieved[k] = forks.arcs[k], False
+            tail, head = forks.states[arc.tail], forks.states[arc.head]
             value = arc.cost - energy * arc.output_mw - reserve * arc.reserve_mw
-            paths.least[t, k], paths.is_relieved[t, k] = value + least, False
-            paths.most[t, k] = value + most if arc.flow > 0 else -np.inf
-
-
-@helper
-def _exits(
-    arcs: NDArray[Any], count: NDArray[np.int8], t: int, state: int, paths: _Paths
-) -> tuple[int, int, float, float]:
-    """Return the cheapest and the dearest way out of a state, and their values."""
-    cheapest, dearest, least, most = _NONE, _NONE, np.inf, -np.inf
-    for k in range(count[t]):
-        if arcs[k, t].tail == state:
-            if paths.least[t, k] < least:
-                cheapest, least = k, paths.least[t, k]
-            if paths.most[t, k] > most:
-                dearest, most = k, paths.most[t, k]
-    return cheapest, dearest, least, most
+            least, most = value + head.least, value + head.most if arc.flow > 0 else -np.inf
+            tail.cheapest = k if least < tail.least else tail.cheapest
+            tail.dearest = k if most > tail.most else tail.dearest
+            tail.least, tail.most = min(tail.least, least), max(tail.most, most)
 
 
 @helper
@@ -378,20 +368,20 @@ def _move_flows(
     feed: Sparse,
     variables: _Variables,
     rows: _Rows,
-    arcs: NDArray[Any],
-    count: NDArray[np.int8],
-    place: int,
+    forks: Forks,
+    periods: int,
     first: int,
     stop: int,
-    paths: _Paths,
+    column: _Column,
 ) -> None:
     """Make a move wherever two paths part. Only one may relieve an arc, which bounds the work."""
-    for t in range(first, stop):
-        for k in range(count[t]):
-            if arcs[k, t].flow > 0 and not paths.is_relieved[t, k]:
-                cheapest, dearest, _, _ = _exits(arcs, count, t, arcs[k, t].tail, paths)
-                if k == dearest and k != cheapest:
-                    _move_flow(feed, variables, rows, arcs, place, t, cheapest, dearest, paths)
+    for fork in range(first, stop):
+        for each in range(forks.first_state[fork], forks.first_state[fork + 1]):
+            state = forks.states[each]
+            if state.most > state.least and state.cheapest != state.dearest:
+                could_gain = (state.most - state.least) * forks.arcs[state.dearest].flow
+                if could_gain > rows.least_gain and not forks.is_relieved[state.dearest]:
+                    _move_flow(feed, variables, rows, forks, periods, fork, each, column)
 
 
 @helper
@@ -399,48 +389,48 @@ def _move_flow(
     feed: Sparse,
     variables: _Variables,
     rows: _Rows,
-    arcs: NDArray[Any],
-    place: int,
+    forks: Forks,
+    periods: int,
     first: int,
-    cheapest: int,
-    dearest: int,
-    paths: _Paths,
+    state: int,
+    column: _Column,
 ) -> None:
     """Move flow from one path to another, up to where they meet, until they are worth the same."""
-    of_reserve = len(feed.start) - 1 - arcs.shape[1]
-    stop, to, off, size, gain, most = first, cheapest, dearest, 0, 0.0, 1.0
+    to, off = forks.states[state].cheapest, forks.states[state].dearest
+    stop, size, gain, most = first, 0, 0.0, 1.0
     while True:
-        new, old = arcs[to, stop], arcs[off, stop]
+        new, old = forks.arcs[to], forks.arcs[off]
+        forks.is_relieved[off] = True
         gain, most = gain + old.cost - new.cost, min(most, old.flow)
-        paths.is_relieved[stop, off] = True
-        size = _note(feed, place + stop, new.output_mw - old.output_mw, size, paths)
-        size = _note(feed, of_reserve + stop, new.reserve_mw - old.reserve_mw, size, paths)
-        stop, to, off = stop + 1, paths.next_cheapest[stop, to], paths.next_dearest[stop, off]
+        mw = new.output_mw - old.output_mw
+        if mw != 0:
+            for e in range(feed.start[forks.place[stop]], feed.start[forks.place[stop] + 1]):
+                column.row[size], column.change_mw[size] = feed.row[e], mw * feed.value[e]
+                gain, size = gain + mw * feed.value[e] * rows.dual[feed.row[e]], size + 1
+        row, mw = periods + forks.period[stop], new.reserve_mw - old.reserve_mw
+        column.row[size], column.change_mw[size] = row, mw
+        gain, size, stop = gain + mw * rows.dual[row], size + (mw != 0), stop + 1
         if new.head == old.head:
             break
-    row, change_mw, share = paths.row[:size], paths.change_mw[:size], 0.0
-    for e in range(size):
-        gain += change_mw[e] * rows.dual[row[e]]
+        to, off = forks.states[new.head].cheapest, forks.states[old.head].dearest
     if not gain * most > rows.least_gain:
         return
+    changed, change_mw, share = column.row[:size], column.change_mw[:size], 0.0
     for _ in range(2):
-        share = min(most, np.floor(gain * _softness(rows, row, change_mw, share) / _GRAIN) * _GRAIN)
+        wanted = gain * _softness(rows, changed, change_mw, share)
+        share = min(most, np.floor(wanted / _GRAIN) * _GRAIN)
         if gain * share <= rows.least_gain:
             return
     for e in range(size):
-        _supply(variables, rows, row[e], share * change_mw[e])
-    to, off = cheapest, dearest
-    for t in range(first, stop):
-        arcs[to, t].flow += share
-        arcs[off, t].flow -= share
-        to, off = paths.next_cheapest[t, to], paths.next_dearest[t, off]
+        _supply(variables, rows, changed[e], share * change_mw[e])
+    _shift(forks, state, stop - first, share)
 
 
 @helper
-def _note(feed: Sparse, place: int, mw: float, size: int, paths: _Paths) -> int:
-    """Add some supply to a move's column, and return its new size."""
-    if mw != 0:
-        for e in range(feed.start[place], feed.start[place + 1]):
-            paths.row[size], paths.change_mw[size] = feed.row[e], mw * feed.value[e]
-            size += 1
-    return size
+def _shift(forks: Forks, state: int, length: int, share: float) -> None:
+    to = off = np.uint32(state)
+    for _ in range(length):
+        new, old = forks.arcs[forks.states[to].cheapest], forks.arcs[forks.states[off].dearest]
+        new.flow += share
+        old.flow -= share
+        to, off = new.head, old.head

@@ -9,6 +9,7 @@ from tieline.solvers.columns.equilibrium import Equilibrium
 from tieline.solvers.columns.first_order.relaxation import FirstOrderRelaxation
 from tieline.solvers.columns.newton.dispatcher import NewtonDispatcher
 from tieline.solvers.columns.relaxation import ColumnRelaxation
+from tieline.solvers.columns.sparse import Block, Sparse
 from tieline.solvers.columns.take_turns import compile_in_turn
 from tieline.solvers.problem import (
     MANY_STORES,
@@ -64,6 +65,8 @@ def _solve_smallest_area() -> None:
     for _ in range(2):  # the second is a twin's
         equilibrium.bound(np.zeros((0, 1)), shortfall_price=100)
     _solve_many_stores(area)
+    matrix, every = Sparse.of(1, 1, Block.filled(np.arange(1), np.arange(1), 1)), ~no
+    matrix.only(every, every).above(matrix)  # as when lines are watched
 
 
 def _solve_many_stores(area: AreaProblem) -> None:

@@ -53,6 +53,9 @@ class Coupling:
         duals = np.pad(energy_prices, (0, self._first_line - self._periods))
         self.vertex = Vertex(np.zeros(len(is_level)), is_level, duals)
         self._curves: Curves
+        self._matrix: Sparse
+        self.feed: Sparse
+        self.metric: Floats
         self._assemble_matrices()
         self.set_terms(terms)
 
@@ -212,7 +215,10 @@ class Coupling:
             np.concatenate([vertex.basic[:end], is_basic, vertex.basic[end:], more]),
             np.append(vertex.duals, np.zeros(len(flows_mw))),
         )
-        self._watch(lines)
+        if lines.overloads:  # whose columns reach back into the older rows
+            self._watch(lines)
+        else:
+            self._watch_more(lines)
         return True
 
     def forget_slack_lines(self) -> None:
@@ -223,9 +229,14 @@ class Coupling:
             kept |= vertex.basic[levels.stop :] | (vertex.values[levels.stop :] > 0)
         if not kept.all():
             variables = np.concatenate([np.ones(levels.start, np.bool_), kept, kept[:priced]])
-            duals = vertex.duals[variables[len(self._sources) : levels.stop]]
-            self.vertex = Vertex(vertex.values[variables], vertex.basic[variables], duals)
-            self._watch(self._lines.only(kept))
+            rows = variables[len(self._sources) : levels.stop]
+            self.vertex = Vertex(
+                vertex.values[variables], vertex.basic[variables], vertex.duals[rows]
+            )
+            self.feed = self.feed.only(rows, np.ones(self.feed.width, np.bool_))
+            self._matrix, self.metric = self._matrix.only(rows, variables), self.metric[rows]
+            self._lines = self._lines.only(kept)
+            self._assemble_curves()
 
     def cost(self) -> float:
         """Return what the terms, the sources and the shortfall add."""
@@ -291,6 +302,19 @@ class Coupling:
     def _watch(self, lines: WatchedLines) -> None:
         self._lines = lines
         self._assemble_matrices()
+        self._assemble_curves()
+
+    def _watch_more(self, lines: WatchedLines) -> None:
+        """The same, for lines that begin with the present ones. It spares building their rows."""
+        new, old = lines.only(np.arange(len(lines)) >= len(self._lines)), self.feed.height
+        rows, sources = old + np.arange(len(new)), self._sources
+        feed = Sparse.of(old + len(new), self.feed.width, new.rows().moved(down=old))
+        blocks = feed.times_block(sources.injections), Block.filled(rows, len(sources) + rows, -1)
+        self._matrix = self._matrix.above(
+            Sparse.of(feed.height, len(sources) + feed.height, *blocks)
+        )
+        self.feed, self._lines = self.feed.above(feed), lines
+        self.metric = np.append(self.metric, new.mean_square_factors())
         self._assemble_curves()
 
     def _assemble_matrices(self) -> None:

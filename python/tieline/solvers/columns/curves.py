@@ -65,7 +65,7 @@ class Curves:
     @cached_property
     def last(self) -> Ints:
         """Each variable's last segment."""
-        return np.flatnonzero(np.roll(begins_group(self.variable), -1))
+        return np.asarray(np.append(self.first, len(self.variable))[1:] - 1)
 
     def cost(self, values: Floats) -> float:
         return self.constant + _cost(

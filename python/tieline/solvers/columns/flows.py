@@ -107,7 +107,10 @@ def _renew(arcs: NDArray[Any], count: int, t: int, offered: Arcs, offer: int) ->
 def _follow(flows: Flows, idle_passes: int) -> None:
     mixture = flows.mixture
     for u, count in enumerate(flows.counts):
+        others = 0
         for t in range(len(count)):
+            others |= count[t] ^ 1
+        for t in range(len(count) if others else 0):
             if count[t] == 1:
                 continue
             kept, on, output_mw, reserve_mw, cost = 0, 0.0, 0.0, 0.0, 0.0
@@ -118,7 +121,8 @@ def _follow(flows: Flows, idle_passes: int) -> None:
                     on, cost = on + arc.flow * arc.on, cost + arc.flow * arc.cost
                     output_mw += arc.flow * arc.output_mw
                     reserve_mw += arc.flow * arc.reserve_mw
-                    flows.arcs[u, kept, t] = arc
+                    if kept < k:
+                        flows.arcs[u, kept, t] = arc
                     kept += 1
             count[t], mixture.on[u, t], mixture.cost[u, t] = kept, on, cost
             mixture.output_mw[u, t], mixture.reserve_mw[u, t] = output_mw, reserve_mw

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tieline.common.arrays import Floats, Ints
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.compiled import compiled
 
 Indices = NDArray[np.uint32]  # unsigned, which spares compiled code a test at every look-up
@@ -54,6 +54,17 @@ class Sparse(NamedTuple):
             np.concatenate([self.value, other.value]),
         )
 
+    def above(self, other: "Sparse") -> "Sparse":
+        """Add the entries of a matrix that is at least as large, and has none in these rows."""
+        matrix = _room(other.height, other.width - 1, len(self.value) + len(other.value))
+        _interleave(self, other, matrix)
+        return matrix
+
+    def only(self, rows: Bools, columns: Bools) -> "Sparse":
+        matrix = _room(int(rows.sum()), int(columns.sum()) - 1, len(self.value) + 1)
+        size = _select(self, np.where(rows, rows.cumsum() - 1, -1), columns, matrix)
+        return matrix._replace(row=matrix.row[:size], value=matrix.value[:size])
+
     def transposed(self) -> "Sparse":
         matrix = _room(self.width, self.height, len(self.value))
         _transpose(*self[1:], *matrix[1:])
@@ -93,6 +104,33 @@ def _compress(
     for e, j in enumerate(columns):
         row[start[j + 1]], value[start[j + 1]] = rows[e], values[e]
         start[j + 1] += 1
+
+
+@compiled
+def _interleave(upper: Sparse, lower: Sparse, both: Sparse) -> None:
+    size = np.uint64(0)
+    for j in range(len(lower.start) - 1):
+        if j + 1 < len(upper.start):
+            for e in range(upper.start[j], upper.start[j + 1]):
+                both.row[size], both.value[size] = upper.row[e], upper.value[e]
+                size += np.uint64(1)
+        for e in range(lower.start[j], lower.start[j + 1]):
+            both.row[size], both.value[size] = lower.row[e], lower.value[e]
+            size += np.uint64(1)
+        both.start[j + 1] = size
+
+
+@compiled
+def _select(matrix: Sparse, new_row: Ints, columns: Bools, part: Sparse) -> int:
+    size, width = np.uint64(0), 0
+    for j in range(len(columns)):
+        if columns[j]:
+            for e in range(matrix.start[j], matrix.start[j + 1]):
+                part.row[size], part.value[size] = new_row[matrix.row[e]], matrix.value[e]
+                size += np.uint64(new_row[matrix.row[e]] >= 0)
+            width += 1
+            part.start[width] = size
+    return int(size)
 
 
 @compiled

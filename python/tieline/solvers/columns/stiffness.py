@@ -51,9 +51,13 @@ class Stiffness:
         return self._usual * self._factor
 
     def _first_factors(self) -> Floats:
-        feed, metric, periods = self._coupling.feed, self._coupling.metric, len(self._net_weights)
+        fed, metric, periods = (
+            self._coupling.unit_rows(),
+            self._coupling.metric,
+            len(self._net_weights),
+        )
         first, net = np.ones(len(metric)), slice(2 * periods, 3 * periods)
-        first[feed.row] = np.resize(self._first_factor, feed.width).repeat(np.diff(feed.start))
+        first[fed] = self._first_factor[self._coupling.row_periods()[fed]]
         first[net] = np.maximum(self._net_weights / self._usual[net], _LEAST_OF_NET_EXPORT)
         prices = np.abs(self._coupling.vertex.duals) * np.sqrt(metric)
         return np.asarray(np.maximum(first, _OF_DUAL * prices / self._price))
