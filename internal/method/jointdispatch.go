@@ -223,12 +223,10 @@ func (d *jointDispatch) shortPeriods(typical float64) []bool {
 			return own.isServed(t) && table.Table{own.Prices.Column(t)}.Largest() <= shortfallPrices*typical
 		})
 	}
-	for t := range served {
-		served[t] = served[t] && !(d.ManyTies && slices.ContainsFunc(d.called(), func(own *dispatchedArea) bool { return own.runsAway(t, typical) }))
-	}
 	short := make([]bool, len(served))
 	for t := range served {
-		short[t] = slices.Contains(served[max(t-rampingPeriods, 0):min(t+rampingPeriods+1, len(served))], false)
+		short[t] = slices.Contains(served[max(t-rampingPeriods, 0):min(t+rampingPeriods+1, len(served))], false) ||
+			d.ManyTies && slices.ContainsFunc(d.called(), func(own *dispatchedArea) bool { return own.runsAway(t, typical) })
 	}
 	return short
 }

@@ -82,14 +82,8 @@ func (s *surveying) conclude(r *Run) *Failure {
 		return &Failure{pb.Run_REFUSAL_BAD_INPUT, fmt.Sprintf("base_mva: the files of the network that joins %s differ in it, so grid.json "+
 			"and the file of each area with lines must give it", strings.Join(unclear, ", ")), unclear}
 	}
-	for _, area := range heard {
-		if s.Heard[area].NeedsOutside {
-			outside, err := r.Coupling.Outside(area)
-			if err != nil {
-				return &Failure{Refusal: pb.Run_REFUSAL_BAD_INPUT, Reason: "the reactances beyond " + r.Names[area] + " cancel, so it has no outside equivalent"}
-			}
-			r.Coupling.Meshes[area].Outside = outside
-		}
+	if area := r.Coupling.AddOutsides(slices.DeleteFunc(heard, func(area int) bool { return !s.Heard[area].NeedsOutside })); area >= 0 {
+		return &Failure{Refusal: pb.Run_REFUSAL_BAD_INPUT, Reason: "the reactances beyond " + r.Names[area] + " cancel, so it has no outside equivalent"}
 	}
 	return nil
 }

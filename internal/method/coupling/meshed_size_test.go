@@ -131,3 +131,14 @@ func BenchmarkAClearingOf559TiesWithReactances(b *testing.B) {
 	}
 	b.ReportMetric(float64(full)/float64(c.Periods), "full")
 }
+
+func BenchmarkTheOutsideEquivalentsOf20Areas(b *testing.B) {
+	c := continent(rand.New(rand.NewPCG(1, 0)), 4, 5, 13, 48, 110)
+	for b.Loop() {
+		for area := range c.Ends {
+			if _, err := c.Outside(area); err != nil {
+				b.Fatal(err)
+			}
+		}
+	}
+}
