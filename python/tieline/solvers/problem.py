@@ -16,6 +16,7 @@ from tieline.common.border import Border
 
 NOISE_MW = 1e-3  # how far a solver may have left an earlier plan beyond a limit
 MANY_STORES = 16
+_A_STORE_OF_MANY = 6  # counts for at least so many units
 
 
 class InfeasibleAreaError(Exception):
@@ -231,7 +232,8 @@ class AreaProblem:
     def size(self) -> float:
         """Units times periods. Many periods count for more, as ramps and stores link them."""
         stretch = max(self.periods / 48, 1)
-        units = len(self.units) and len(self.units) + 2 * (stretch - 1) * len(self.components)
+        a_store = max(2 * (stretch - 1), _A_STORE_OF_MANY * self.has_many_stores)
+        units = len(self.units) and len(self.units) + a_store * len(self.components)
         return units * self.periods * stretch
 
     @property

@@ -289,3 +289,17 @@ def test_going_alone_is_not_credited_with_a_penalty_that_it_does_not_have():
         thermal_generators={"g": unit_document(0, 99, 7)},
     )
     assert go_alone(given, penalty=1e6).cost == pytest.approx(7 * (5 * 10 + 20))
+
+
+@SOLVERS
+@pytest.mark.parametrize(
+    ("initial_mwh", "sold_mw"),
+    [(1000, [12] * 6), (140, [12] * 6), (44, [12, 12, 0, 0, 0, 12])],
+    ids=["a lake", "just never dry", "a pond"],
+)
+def test_a_store_keeps_power_and_water_for_its_reserve(solver, initial_mwh, sold_mw):
+    """Of its 20 MW, 8 are held back, and so are 8 MWh. The pond sells the rest where dearest."""
+    store = {"charge_mw": 0, "capacity_mwh": 1000, "initial_mwh": initial_mwh, "final_mwh": 0}
+    plan = planned(inputs(store | {"holds_reserve": True}, reserves=8), solver).storage["s"]
+    assert plan.discharge_mw == pytest.approx(sold_mw)
+    assert (plan.reserve_mw >= 8 - 1e-6).all()

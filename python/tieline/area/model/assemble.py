@@ -5,7 +5,7 @@ from typing import Protocol
 
 import numpy as np
 
-from tieline.area.model.build_store import RESERVE, join_stores
+from tieline.area.model.build_store import RESERVE, join_stores, with_reserve
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.overhead import overhead
 from tieline.area.model.plan import Plan, UnitPlan
@@ -48,8 +48,10 @@ def assemble_plan(inputs: AreaInputs, problem: AreaProblem, dispatch: Dispatch) 
     farms = [farm.name for farm in problem.renewables]
     renewables = dict(zip(farms, dispatch.renewable_mw, strict=True))
     reliefs = {r.name: mw for r, mw in zip(problem.reliefs, dispatch.relief_mw, strict=True)}
-    rows = iter(dispatch.quantities.round(DECIMALS) + 0.0) if problem.components else iter(())
-    components = {c.name: {key: next(rows) for key in c.quantities} for c in problem.components}
+    rows, components = iter(dispatch.quantities if problem.components else ()), {}
+    for each in problem.components:
+        found = with_reserve({key: next(rows) for key in each.quantities})
+        components[each.name] = {key: row.round(DECIMALS) + 0.0 for key, row in found.items()}
     stored_mw = sum(each.get(RESERVE, 0) for each in components.values())
     spare_mw = (dispatch.reserve_mw * (dispatch.on > 0.5)).sum(axis=0) + stored_mw
     return Plan(

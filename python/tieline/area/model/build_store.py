@@ -1,6 +1,7 @@
 """A store as the linear component that solvers take, and its plan from their answer."""
 
 from collections.abc import Mapping
+from dataclasses import replace
 
 import numpy as np
 
@@ -15,6 +16,7 @@ from tieline.study.times import hours
 CHARGE, DISCHARGE, RESERVE, LEVEL = StorePlan._fields
 # What the final level lacks. A solver's LEVEL includes it, so that it needs no rule of its own.
 MISSED = "missed_mwh"
+_POWER = "power_mw"
 
 
 def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
@@ -57,12 +59,28 @@ def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
         larger = np.maximum(most_in, most_out).clip(min=1e-9)
         shares = {CHARGE: most_out / larger, DISCHARGE: most_in / larger}
         rules.append(Rule(shares, maximum=most_in * most_out / larger))
-    if store.holds_reserve:
+    lowest_mwh = store.initial_mwh - np.cumsum(drain * most_out)
+    if (
+        store.holds_reserve
+        and (lowest_mwh - drain * (most_in + most_out) >= store.minimum_mwh).all()
+    ):
+        # Its level always backs all its spare power, which is then its reserve and needs no rules.
+        quantities = {key: replace(q, reserve_mw=-q.supply_mw) for key, q in quantities.items()}
+        quantities[_POWER] = Quantity(most_out, most_out, reserve_mw=1)
+    elif store.holds_reserve:
         quantities[RESERVE] = Quantity(zeros, most_in + most_out, reserve_mw=1)
         rules.append(Rule(present({RESERVE: 1, DISCHARGE: 1, CHARGE: -1}), maximum=most_out))
         backing = present({LEVEL: 1 / drain, MISSED: -1 / drain, RESERVE: -1})
         rules.append(Rule(backing, minimum=store.minimum_mwh / drain))
     return Component(name, quantities, tuple(rules))
+
+
+def with_reserve(quantities: dict[str, Floats]) -> dict[str, Floats]:
+    """Complete a solver's answer for a store whose reserve is all its spare power."""
+    if _POWER not in quantities:
+        return quantities
+    spare_mw = quantities[_POWER] - quantities[DISCHARGE] + quantities.get(CHARGE, 0)
+    return quantities | {RESERVE: spare_mw.clip(min=0)}
 
 
 def join_stores(

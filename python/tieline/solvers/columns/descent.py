@@ -72,6 +72,8 @@ class Descent:
         if not (has_weights and is_warm):  # the ties have far to go
             self._move_ties(is_warm=is_warm)
         allowed, leniency, most_work = 0.0, 1.0, _MOST_WORK * (1 if has_weights else 2)
+        if is_warm and has_weights and strictness == 1 and self._coupling.problem.has_many_stores:
+            most_work /= 2  # All areas would wait, and the next round goes on from here.
         for passes in count(1):
             objective, error = self._balance(masks, _LEAST_MOVE * allowed)
             if passes > _STRICT_PASSES and strictness > 1:

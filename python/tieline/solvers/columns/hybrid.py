@@ -44,7 +44,7 @@ class HybridRelaxation:
         self._has_chosen = self._rough is not None
         is_large = problem.size >= _LARGE_UNIT_PERIODS and not self._rough
         most_buses = max(_LARGE_NETWORK_BUSES, _BUSES_A_UNIT * len(problem.units))
-        suits = is_large and len(problem.load_share) < most_buses
+        suits = is_large and (len(problem.load_share) < most_buses or problem.has_many_stores)
         price = typical_price(problem.units) if suits else None
         self.rough = Equilibrium(problem, price) if price else None
 
