@@ -20,6 +20,11 @@ def stamped(channel: grpc.Channel) -> grpc.Channel:
     return grpc.intercept_channel(channel, _Stamp())
 
 
+def number_for(method: str) -> int:
+    """What the header of a call says."""
+    return _NODE_OFFSET + PROTOCOL if method.startswith(_BETWEEN_NODES) else API
+
+
 def mismatch(error: grpc.RpcError) -> str | None:
     """Who must upgrade, if that is why a replica turned a call away."""
     details = error.details() or ""
@@ -34,8 +39,8 @@ class _Details(NamedTuple):
 
 
 def _with_header(call: Any) -> _Details:
-    number = _NODE_OFFSET + PROTOCOL if call.method.startswith(_BETWEEN_NODES) else API
-    return _Details(call.method, call.timeout, (*(call.metadata or ()), (HEADER, str(number))))
+    header = HEADER, str(number_for(call.method))
+    return _Details(call.method, call.timeout, (*(call.metadata or ()), header))
 
 
 class _Stamp(grpc.UnaryUnaryClientInterceptor, grpc.StreamStreamClientInterceptor):

@@ -12,6 +12,7 @@ import math
 import threading
 import time
 from collections.abc import Callable
+from operator import methodcaller
 from queue import Empty, Queue
 from typing import Any, Generic, Self, TypeVar
 
@@ -41,6 +42,8 @@ DISTRUSTS_US = "it seems to refuse our certificate, and its log says why"
 # gRPC's TLS connector has no keys. It never gets them later, even if our files are sound.
 _NO_HANDSHAKER = "cannot connect: Failed to create security handshaker."
 
+_BY_GRPC = methodcaller("channels")
+
 # Every replica would give the same answer.
 _FINAL_CODES = {
     grpc.StatusCode.INVALID_ARGUMENT,
@@ -55,8 +58,13 @@ _FINAL_CODES = {
 class Replicas(Generic[Stub]):
     """The replicas of one group. A call starts with whichever answered last. Safe for threads."""
 
-    def __init__(self, endpoint: Endpoint, stub: Callable[[grpc.Channel], Stub]) -> None:
-        self._stub = stub
+    def __init__(
+        self,
+        endpoint: Endpoint,
+        stub: Callable[[grpc.Channel], Stub],
+        dial: Callable[[Endpoint], dict[str, grpc.Channel]] = _BY_GRPC,
+    ) -> None:
+        self._stub, self._dial = stub, dial
         self._reconnecting = threading.Lock()
         self._endpoint = endpoint
         self._shown: dict[str, str | None] = {}
@@ -94,7 +102,7 @@ class Replicas(Generic[Stub]):
             self._shown[replica] = self._endpoint.shown_by(replica)
 
     def _connect(self, endpoint: Endpoint, keys: tuple[bytes, ...]) -> None:
-        self._dialled, self._keys, self.channels = endpoint, keys, endpoint.channels()
+        self._dialled, self._keys, self.channels = endpoint, keys, self._dial(endpoint)
         self._stubs = {name: self._stub(channel) for name, channel in self.channels.items()}
 
     def stubs(self) -> list[Stub]:

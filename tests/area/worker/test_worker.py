@@ -19,7 +19,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from queue import Empty, Queue
 
-import grpc
 import psutil
 import pytest
 from tieline.area.worker.config import WorkerConfig
@@ -27,9 +26,8 @@ from tieline.area.worker.watchdog import Thread, Watchdog
 from tieline.operations.cluster import processes
 from tieline.v1 import worker_pb2 as pb
 from tieline.v1.border_pb2 import Answer
-from tieline.v1.worker_pb2_grpc import WorkerServiceServicer, add_WorkerServiceServicer_to_server
 
-from tests.client.servers import Servers
+from tests.area.worker.http_server import HttpServer, RefusedError
 from tests.waiting import PATIENCE_S, eventually
 
 FLOOR_S = 0.3
@@ -42,7 +40,7 @@ WORKER = (
 )
 
 
-class ScriptedGateway(WorkerServiceServicer):
+class ScriptedGateway:
     def __init__(self) -> None:
         self.jobs: Queue[pb.TakeJobResponse] = Queue()
         self.what_ifs: Queue[pb.TakeJobResponse] = Queue()
@@ -71,11 +69,9 @@ class ScriptedGateway(WorkerServiceServicer):
         self.give(job, run, keep)
         return self.finished.get(timeout=PATIENCE_S)
 
-    def TakeJob(
-        self, request: pb.TakeJobRequest, context: grpc.ServicerContext
-    ) -> pb.TakeJobResponse:
+    def TakeJob(self, request: pb.TakeJobRequest) -> pb.TakeJobResponse:
         if request.HasField("finished"):
-            self.FinishJob(request.finished, context)
+            self.FinishJob(request.finished)
         if not request.what_if:
             self.asked += 1
             self.warm_runs, self.paused_job = set(request.warm_runs), request.paused_job
@@ -85,24 +81,22 @@ class ScriptedGateway(WorkerServiceServicer):
         reply.what_ifs_open = self.what_ifs_open
         return reply
 
-    def GetInputs(self, request: pb.GetInputsRequest, context: object) -> pb.GetInputsResponse:
+    def GetInputs(self, request: pb.GetInputsRequest) -> pb.GetInputsResponse:
         self.inputs_read.append(request.inputs)
         return pb.GetInputsResponse(area="north")
 
-    def KeepJob(self, request: pb.KeepJobRequest, context: object) -> pb.KeepJobResponse:
+    def KeepJob(self, request: pb.KeepJobRequest) -> pb.KeepJobResponse:
         self.renewed.append(request.job)
         return pb.KeepJobResponse(wanted=request.job not in self.unwanted)
 
-    def Probe(self, request: pb.ProbeRequest, context: object) -> pb.ProbeResponse:
+    def Probe(self, request: pb.ProbeRequest) -> pb.ProbeResponse:
         time.sleep(0.2)
         return pb.ProbeResponse()
 
-    def FinishJob(
-        self, request: pb.FinishJobRequest, context: grpc.ServicerContext
-    ) -> pb.FinishJobResponse:
+    def FinishJob(self, request: pb.FinishJobRequest) -> pb.FinishJobResponse:
         if self.results_to_turn_away:
             self.results_to_turn_away -= 1
-            context.abort(grpc.StatusCode.UNAVAILABLE, "no leader")
+            raise RefusedError("unavailable", "no leader")
         self.finished.put(request)
         return pb.FinishJobResponse()
 
@@ -131,10 +125,9 @@ def neighbour() -> str:
 @pytest.fixture
 def rig(tmp_path: Path, settings: dict[str, object], neighbour: str) -> Iterator[Rig]:
     gateway = ScriptedGateway()
-    with closing(Servers(tmp_path)) as servers:
-        address = servers.start(lambda s: add_WorkerServiceServicer_to_server(gateway, s))
+    with closing(HttpServer(tmp_path, gateway)) as server:
         config = {
-            "gateways": ["127.0.0.1:1", address],
+            "gateways": ["127.0.0.1:1", server.address],
             "tls": {"cert": "node.pem", "key": "node.key", "ca": "ca.pem"},
             "solve_floor_s": FLOOR_S,
         }

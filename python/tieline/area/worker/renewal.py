@@ -5,7 +5,7 @@ import threading
 import time
 from typing import NoReturn
 
-from tieline.area.worker import monitor
+from tieline.area.worker import http_channel, monitor
 from tieline.area.worker.config import Tls, WorkerConfig
 from tieline.client import exchange
 from tieline.client.replicas import Replicas
@@ -22,7 +22,7 @@ _LINGER_S = 1.5
 
 def connect(config: WorkerConfig) -> Replicas[WorkerServiceStub]:
     """The gateways, by connections that are replaced when what they were made from changes."""
-    gateways = Replicas(config.endpoint(), WorkerServiceStub)
+    gateways = Replicas(config.endpoint(), WorkerServiceStub, http_channel.channels)
     monitor.CERTIFICATE_EXPIRY.set_function(lambda: _earliest_expiry_s(config.tls))
     threading.Thread(target=_follow, args=(config, gateways), daemon=True).start()
     return gateways
