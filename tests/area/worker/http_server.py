@@ -58,6 +58,7 @@ class HttpServer(ThreadingTCPServer):
 
 class _Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
+    server: HttpServer
 
     def do_POST(self):
         method = self.path.rpartition("/")[2]

@@ -6,6 +6,7 @@ from unittest.mock import patch
 import pytest
 from tieline.area.worker.priority import Priority
 from tieline.area.worker.solver import Solver
+from tieline.area.worker.template import Template
 from tieline.area.worker.watchdog import LOOK_S
 from tieline.v1.worker_pb2 import GetInputsResponse, Job
 
@@ -25,7 +26,7 @@ class LeftLoopingError(Exception):
 @pytest.mark.usefixtures("named_engines")
 def test_a_built_in_solver_is_replaced_after_an_hour_in_a_loop(tmp_path):
     scripted = "tests.area.worker.scripted:Scripted"
-    solver = Solver(scripted, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    solver = Solver(Template(scripted), Priority.FOREGROUND, lambda _: GetInputsResponse())
     call = solver.start(Job(id=f"compute inf {tmp_path / 'begun'}", state=b"any"), [])
     signals: list[int] = []
     try:

@@ -8,9 +8,10 @@ from pathlib import Path
 import psutil
 import pytest
 from tieline.area.worker import solver as solving
-from tieline.area.worker import solver_process
+from tieline.area.worker import solver_process, template
 from tieline.area.worker.priority import Priority
 from tieline.area.worker.solver_process import CrashedError, SolverProcess
+from tieline.area.worker.template import Template
 from tieline.area.worker.watchdog import Thread
 from tieline.operations.cluster.processes import is_alive
 from tieline.v1.border_pb2 import Answer
@@ -32,7 +33,7 @@ def test_a_solver_that_is_loading_is_not_interrupted(
     monkeypatch.setattr(solving, "LOADING_GRACE_S", loading_grace_s)
     (tmp_path / "loading").touch()
     solver = "tests.area.worker.slow_to_load:SlowToLoad"
-    slow = solving.Solver(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    slow = solving.Solver(Template(solver), Priority.FOREGROUND, lambda _: GetInputsResponse())
     call = slow.start(Job(id="unwanted"), [])
     eventually((tmp_path / "begun").exists)
     slow.abandon()
@@ -47,7 +48,7 @@ def test_a_solver_that_is_loading_is_not_interrupted(
 @pytest.mark.usefixtures("named_engines")
 def test_a_solver_that_dies_is_replaced_though_its_child_lives_on(tmp_path: Path) -> None:
     solver = "tests.area.worker.scripted:Scripted"
-    dying = solving.Solver(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    dying = solving.Solver(Template(solver), Priority.FOREGROUND, lambda _: GetInputsResponse())
     call = dying.start(Job(id=f"orphan {tmp_path / 'pid'}", state=b"any"), [])
     assert call.solved.result(PATIENCE_S).result.answer.status == Answer.STATUS_SOLVED
     with suppress(psutil.NoSuchProcess):
@@ -62,7 +63,7 @@ def test_a_solver_that_hangs_while_loading_is_killed(
     monkeypatch.setenv("SLOW_TO_LOAD", str(tmp_path))
     (tmp_path / "loading").touch()
     solver = "tests.area.worker.slow_to_load:SlowToLoad"
-    hanging = solving.Solver(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    hanging = solving.Solver(Template(solver), Priority.FOREGROUND, lambda _: GetInputsResponse())
     call = hanging.start(Job(id="wanted"), [])
     try:
         eventually((tmp_path / "begun").exists)
@@ -76,7 +77,7 @@ def test_a_solver_that_hangs_while_loading_is_killed(
 @pytest.mark.usefixtures("named_engines")
 def test_an_engine_that_hangs_with_the_interpreters_lock_is_killed(tmp_path: Path) -> None:
     solver = "tests.area.worker.scripted:Scripted"
-    hanging = solving.Solver(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    hanging = solving.Solver(Template(solver), Priority.FOREGROUND, lambda _: GetInputsResponse())
     call = hanging.start(Job(id=f"locked {tmp_path / 'once'}", state=b"any"), [])
     eventually((tmp_path / "once").exists)
 
@@ -99,9 +100,9 @@ def test_an_unwanted_call_keeps_its_solver_if_it_only_waits_for_a_processor(
 ) -> None:
     """It needs less than its grace. A new solver would need far more, and be kept waiting too."""
     monkeypatch.setattr(solving, "LONGEST_GRACE_S", PATIENCE_S)
-    monkeypatch.setattr(solver_process, "shares_its_session", lambda: False)  # like the rival
+    monkeypatch.setattr(template, "shares_its_session", lambda: False)  # like the rival
     solver = "tests.area.worker.scripted:Scripted"
-    slowed = solving.Solver(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    slowed = solving.Solver(Template(solver), Priority.FOREGROUND, lambda _: GetInputsResponse())
     call = slowed.start(
         Job(id=f"compute {0.8 * solving.GRACE_S} {tmp_path / 'begun'}", state=b"any"), []
     )
@@ -118,7 +119,7 @@ def test_an_unwanted_call_that_never_gets_a_processor_is_stopped_in_the_end(
     monkeypatch.setattr(solving, "LONGEST_GRACE_S", 0.5)
     monkeypatch.setattr(SolverProcess, "used_s", lambda _: 0.0)
     solver = "tests.area.worker.scripted:Scripted"
-    starved = solving.Solver(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    starved = solving.Solver(Template(solver), Priority.FOREGROUND, lambda _: GetInputsResponse())
     call = starved.start(Job(id=f"compute 20 {tmp_path / 'begun'}", state=b"any"), [])
     eventually((tmp_path / "begun").exists)
     starved.abandon()
@@ -128,7 +129,7 @@ def test_an_unwanted_call_that_never_gets_a_processor_is_stopped_in_the_end(
 @pytest.mark.usefixtures("named_engines")
 def test_an_unwanted_call_keeps_its_solver_if_it_is_only_paused(tmp_path: Path) -> None:
     solver = "tests.area.worker.scripted:Scripted"
-    paused = solving.Solver(solver, Priority.GUEST, lambda _: GetInputsResponse())
+    paused = solving.Solver(Template(solver), Priority.GUEST, lambda _: GetInputsResponse())
     call = paused.start(Job(id=f"compute 0.5 {tmp_path / 'begun'}", state=b"any"), [])
     eventually((tmp_path / "begun").exists)
     paused.pause()
@@ -147,7 +148,7 @@ def test_our_own_solver_is_killed_too_if_it_hangs_while_loading(
     monkeypatch.setattr(solver_process, "threads_of", lambda pid: [Thread(pid, "S", 7)])
     (tmp_path / "loading").touch()
     solver = "tests.area.worker.slow_to_load:SlowToLoad"
-    hanging = solving.Solver(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    hanging = solving.Solver(Template(solver), Priority.FOREGROUND, lambda _: GetInputsResponse())
     call = hanging.start(Job(id="wanted"), [])
     try:
         eventually((tmp_path / "begun").exists)

@@ -107,7 +107,7 @@ class Rig:
     worker: psutil.Process
 
     def solver(self, priority: str = "foreground") -> psutil.Process:
-        (child,) = (child for child in self.worker.children() if priority in child.cmdline())
+        (child,) = (child for child in self.worker.children() if child.name() == priority)
         return child
 
 
@@ -190,10 +190,12 @@ def test_a_solver_that_crashes_in_mid_job_is_replaced(rig: Rig) -> None:
 
 
 def test_a_what_if_is_tried_anew_if_its_solver_died_while_loading(rig: Rig) -> None:
+    first = rig.solver("template")
+    first.kill()
+    eventually(lambda: not processes.is_alive(first))
+    before = rig.worker.children()
     rig.gateway.give_what_if("what-if")
-    (doomed,) = eventually(
-        lambda: [c for c in rig.worker.children() if "background" in c.cmdline()]
-    )
+    doomed, *_ = eventually(lambda: [c for c in rig.worker.children() if c not in before])
     doomed.kill()
     rig.gateway.give_what_if("what-if")
     assert rig.gateway.finished.get(timeout=PATIENCE_S).job == "what-if"
@@ -243,9 +245,18 @@ def test_a_solver_that_the_machine_holds_up_is_not_idle(threads: set[Thread], id
 
 
 def test_a_solver_that_dies_while_idle_is_replaced_before_it_is_needed(rig: Rig) -> None:
-    doomed = rig.solver()
+    doomed, before = rig.solver(), rig.worker.children()
     doomed.kill()
-    eventually(lambda: [child for child in rig.worker.children() if child != doomed])
+    eventually(lambda: [child for child in rig.worker.children() if child not in before])
+
+
+def test_the_templates_death_costs_no_solver_its_state(rig: Rig) -> None:
+    rig.gateway.do("first")
+    solver, template = rig.solver(), rig.solver("template")
+    template.kill()
+    eventually(lambda: not processes.is_alive(template))
+    rig.gateway.do("second")
+    assert (rig.solver(), rig.gateway.inputs_read) == (solver, ["run"])
 
 
 def test_the_solver_yields_to_its_worker_and_dies_with_it(rig: Rig) -> None:

@@ -7,8 +7,8 @@ descriptor of its own, since an operator's solver may print anything.
 import os
 import sys
 
-from tieline.area.worker.child import die_with_parent
 from tieline.area.worker.priority import yield_to_all
+from tieline.area.worker.template import die_with_parent
 
 
 def main(descriptor: int, solver: str) -> None:

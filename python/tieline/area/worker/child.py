@@ -1,46 +1,53 @@
 """The process in which a worker solves.
 
 A solver may overrun its time limit, ignore an interrupt or crash, so it gets a process of its own
-that the worker can kill. The protocol, after READY: the worker sends a job, its inputs unless
+that the worker can kill. This program begins as the worker's template, and goes on in each fork.
+
+The protocol, after the process's id and READY: the worker sends a job, its inputs unless
 the child is warm for them, and the inputs to stay warm for; the child sends the result, with the
 seconds that it spent solving. Before that, it sends a number as each call to an operator's engine
 begins and ends: the seconds for which it may then be silent.
 """
 
-import ctypes
 import gc
 import signal
 import sys
 import time
 from contextlib import suppress
-from multiprocessing.connection import Connection
 
 from tieline.area.worker.logs import log_as_json
 from tieline.area.worker.priority import Priority, yield_to_publishing, yield_to_replicas
+from tieline.area.worker.template import await_fork, die_with_parent
 from tieline.common import time_limit
 
 READY = "ready"
 
-_PR_SET_PDEATHSIG = 1
 # Reading a file or writing a plan makes tens of thousands of objects, and none of them is garbage.
 _OBJECTS_BETWEEN_COLLECTIONS = 100_000
 
 
-def main(descriptor: int, solver: str, priority: Priority) -> None:
+def main(descriptor: int, solver: str) -> None:
     die_with_parent()
     yield_to_replicas()
-    worker = Connection(descriptor)
     gc.disable()  # Loading makes next to no garbage.
     # Imported here because they are slow, and because the worker imports this module too.
-    from tieline.area.engines.solver_choice import load_solver
+    import numpy as np
+
+    from tieline.area.engines.solver_choice import BUILT_IN, load_solver
     from tieline.area.model.overhead import overhead
     from tieline.area.tasks.recent_models import RecentModels
     from tieline.area.tasks.responder import Responder
 
     log_as_json()
     # A worker whose solver cannot be loaded must never say that it is ready.
-    load_solver(solver)
-    # Or each full collection would spend a tenth of a second on what has been imported.
+    if solver in BUILT_IN:
+        load_solver(solver)
+    worker, priority = await_fork(descriptor)
+    if solver not in BUILT_IN:
+        np.random.seed()  # An operator's forks must not all draw the same numbers.
+        load_solver(solver)
+    # Or each full collection would spend a tenth of a second on what has been imported, and copy
+    # the template's pages.
     gc.freeze()
     gc.set_threshold(_OBJECTS_BETWEEN_COLLECTIONS)
     gc.enable()
@@ -62,10 +69,6 @@ def main(descriptor: int, solver: str, priority: Priority) -> None:
             models.keep(inputs, warm[job.inputs])
 
 
-def die_with_parent() -> None:
-    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-
-
 if __name__ == "__main__":
     # An interrupt ends the process, since nothing is known of a solver's state after one, but by
     # an exception, so that the solver can give back its licence.
@@ -73,4 +76,4 @@ if __name__ == "__main__":
     signal.signal(signal.SIGTTOU, signal.SIG_IGN)  # The log may go to the worker's terminal.
     # If the worker died before we could ask to die with it, the pipe is closed or reset.
     with suppress(EOFError, ConnectionError, KeyboardInterrupt):
-        main(int(sys.argv[1]), sys.argv[2], Priority(sys.argv[3]))
+        main(int(sys.argv[1]), sys.argv[2])

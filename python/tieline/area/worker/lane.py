@@ -13,6 +13,7 @@ from tieline.area.worker.lease import Lease
 from tieline.area.worker.priority import Priority
 from tieline.area.worker.solver import Solver
 from tieline.area.worker.solver_process import CrashedError
+from tieline.area.worker.template import Template
 from tieline.area.worker.turns import Turns
 from tieline.client import BadRequestError, MismatchError, UnavailableError
 from tieline.client.replicas import Replicas
@@ -37,8 +38,10 @@ _SHORTEST_WAIT_S = 0.01
 class Lane(ABC):
     """Takes the jobs of one kind of run."""
 
-    def __init__(self, config: WorkerConfig, gateway: Replicas[WorkerServiceStub]) -> None:
-        self._config, self._gateway = config, gateway
+    def __init__(
+        self, config: WorkerConfig, gateway: Replicas[WorkerServiceStub], template: Template
+    ) -> None:
+        self._config, self._gateway, self._template = config, gateway, template
         # It goes with the next request for a job.
         self._finished: pb.FinishJobRequest | None = None
 
@@ -64,7 +67,7 @@ class Lane(ABC):
         """Waits a second for a job, and does it."""
 
     def _solver(self, priority: Priority) -> Solver:
-        return Solver(self._config.solver, priority, self._read_inputs)
+        return Solver(self._template, priority, self._read_inputs)
 
     def _take(self, request: pb.TakeJobRequest) -> pb.TakeJobResponse:
         request.seats = self._config.warm_runs
@@ -117,8 +120,10 @@ class Lane(ABC):
 class WhatIfLane(Lane):
     """Costs neither a process nor a call until the other lane hears of a what-if."""
 
-    def __init__(self, config: WorkerConfig, gateway: Replicas[WorkerServiceStub]) -> None:
-        super().__init__(config, gateway)
+    def __init__(
+        self, config: WorkerConfig, gateway: Replicas[WorkerServiceStub], template: Template
+    ) -> None:
+        super().__init__(config, gateway, template)
         self.solver = self._solver(Priority.BACKGROUND)
         self.wanted = threading.Event()
 
@@ -136,9 +141,13 @@ class PublishingLane(Lane):
     """Solves for the run that has reserved the worker and, in its pauses, for guests."""
 
     def __init__(
-        self, config: WorkerConfig, gateway: Replicas[WorkerServiceStub], what_ifs: WhatIfLane
+        self,
+        config: WorkerConfig,
+        gateway: Replicas[WorkerServiceStub],
+        template: Template,
+        what_ifs: WhatIfLane,
     ) -> None:
-        super().__init__(config, gateway)
+        super().__init__(config, gateway, template)
         self.owner, self.guest = self._solver(Priority.FOREGROUND), self._solver(Priority.GUEST)
         # Clear while the solver has never started, or cannot, so that runs may hold the area.
         self.has_solver = threading.Event()

@@ -10,6 +10,7 @@ from tieline.area.worker import monitor, probes, renewal
 from tieline.area.worker.config import WorkerConfig
 from tieline.area.worker.lane import PublishingLane, WhatIfLane
 from tieline.area.worker.questions import Questions
+from tieline.area.worker.template import Template
 from tieline.area.worker.watchdog import LOOK_S
 from tieline.external.program import ExternalProgram
 
@@ -23,8 +24,9 @@ class Worker:
     def __init__(self, config: WorkerConfig) -> None:
         self._config = config
         self._gateway = renewal.connect(config)
-        self._what_ifs = WhatIfLane(config, self._gateway)
-        self._publishing = PublishingLane(config, self._gateway, self._what_ifs)
+        template = Template(config.solver)
+        self._what_ifs = WhatIfLane(config, self._gateway, template)
+        self._publishing = PublishingLane(config, self._gateway, template, self._what_ifs)
         self._questions = Questions(config.solver, self._publishing.owner.busy)
 
     def serve(self) -> NoReturn:

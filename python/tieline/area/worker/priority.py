@@ -76,11 +76,16 @@ def _lower(steps: int) -> None:
     for thread in Path("/proc/self/task").iterdir():  # On Linux each has its own.
         with suppress(OSError):  # It has just ended, or is lower already.
             os.setpriority(os.PRIO_PROCESS, int(thread.name), niceness)
+    lower_session()
+
+
+def lower_session() -> None:
+    """Gives this process's session its niceness, if the session is its own."""
     if os.getsid(0) == os.getpid():
-        threading.Thread(target=_lower_session, daemon=True).start()
+        threading.Thread(target=_write_autogroup, daemon=True).start()
 
 
-def _lower_session() -> None:
+def _write_autogroup() -> None:
     """Where Linux shares the processor among sessions first, only the session's niceness counts.
 
     See "The autogroup feature" in sched(7). From unprivileged processes the kernel takes ten such

@@ -15,7 +15,7 @@ import grpc
 
 from tieline.area.worker import answering
 from tieline.area.worker.priority import LOWEST
-from tieline.area.worker.solver_process import ONE_THREAD
+from tieline.area.worker.template import ONE_THREAD
 from tieline.v1 import explanation_pb2 as pb
 from tieline.v1.explanation_pb2_grpc import ExplanationServiceStub
 

@@ -12,6 +12,7 @@ from itertools import chain, repeat
 from tieline.area.worker import monitor
 from tieline.area.worker.priority import Priority
 from tieline.area.worker.solver_process import CrashedError, ReadInputs, Solved, SolverProcess
+from tieline.area.worker.template import Template
 from tieline.v1 import worker_pb2 as pb
 from tieline.v1.border_pb2 import Answer
 
@@ -45,8 +46,8 @@ class Solver:
     The worker's own thread must never block on a solver that is stuck, starved or paused.
     """
 
-    def __init__(self, solver: str, priority: Priority, read_inputs: ReadInputs) -> None:
-        self._solver, self.priority = solver, priority
+    def __init__(self, template: Template, priority: Priority, read_inputs: ReadInputs) -> None:
+        self._template, self.priority = template, priority
         self._pausing = threading.Lock()
         self._paused_at: float | None = None
         self._paused_for_s = 0.0
@@ -174,7 +175,7 @@ class Solver:
 
     def _ready_process(self) -> SolverProcess:
         if self._process is None or self._process.has_ended():
-            self._process = SolverProcess(self._solver, self.priority)
+            self._process = SolverProcess(self._template, self.priority)
             try:
                 self._process.wait_until_ready()
             except CrashedError:

@@ -4,39 +4,33 @@ import logging
 import math
 import os
 import socket
-import subprocess
-import sys
 import threading
 from collections.abc import Callable, Collection
+from concurrent.futures import Future, wait
 from contextlib import suppress
 from multiprocessing import Pipe
 from signal import SIGCONT, SIGKILL, SIGSTOP
+from subprocess import TimeoutExpired
 from typing import Any, NamedTuple
 
 import psutil
 
-from tieline.area.worker import child, monitor
-from tieline.area.worker.priority import Priority, shares_its_session
-from tieline.area.worker.watchdog import LOOK_S, Watchdog, processor_seconds, threads_of
+from tieline.area.worker import monitor
+from tieline.area.worker.priority import Priority
+from tieline.area.worker.template import Template
+from tieline.area.worker.watchdog import LOOK_S, Thread, Watchdog, processor_seconds, threads_of
 from tieline.common.time_limit import HUNG_STATUS
 from tieline.v1 import worker_pb2 as pb
 
 log = logging.getLogger(__name__)
 
-# A worker stands for one core.
-ONE_THREAD = dict.fromkeys(
-    ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS"), "1"
-)
-# Otherwise glibc returns a large array's pages at once, and the next solve faults them in again.
-_KEEP_FREED_MEMORY = {
-    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
-    "MALLOC_TRIM_THRESHOLD_": str(32 << 20),
-}
 _EXIT_S = 1.0
 # While it loads, an operator's engine may be idle for so long unless `idle_limit_s` is set, and
 # may take so much more in all. Our own solvers have only the first limit. They may be waiting for
 # another worker to compile, but then lose little by starting again.
 LOADING_IDLE_S, LOADING_S = 60.0, 600.0
+# A template that has loaded waits for nothing, and costs only a load to replace.
+_FORKING_IDLE_S = 2.0
 
 ReadInputs = Callable[[pb.Job], pb.GetInputsResponse]
 
@@ -53,23 +47,15 @@ class Solved(NamedTuple):
 
 
 class SolverProcess:
-    """One child process. It dies with the thread that made it."""
+    """One child process. Until that has been forked, it stands for the template."""
 
-    def __init__(self, solver: str, priority: Priority) -> None:
-        self._pipe, theirs = Pipe()
-        stays = shares_its_session()
-        with theirs:
-            self._process = subprocess.Popen(
-                [sys.executable, "-Pm", child.__name__, str(theirs.fileno()), solver, priority],
-                pass_fds=[theirs.fileno()],
-                env=_KEEP_FREED_MEMORY | dict(os.environ) | ONE_THREAD,
-                stdin=subprocess.DEVNULL,  # To read our terminal would stop it.
-                start_new_session=not stays,
-                process_group=0 if stays else None,
-            )
-        self._socket = socket.socket(fileno=os.dup(self._pipe.fileno()))
-        threading.Thread(target=self._clear_up_when_ended, daemon=True).start()
-        self._is_operators, self._loading_s = ":" in solver, 0.0
+    def __init__(self, template: Template, priority: Priority) -> None:
+        self._template, self._priority = template, priority
+        self._pipe, self._theirs = Pipe()
+        self._pid: int | None = None
+        self._is_forked = False
+        self._status: Future[int] = Future()
+        self._is_operators, self._loading_s = ":" in template.solver, 0.0
         # For each run that the process is warm for, the name of its inputs.
         self.warm: dict[str, str] = {}
         self.ready = self.paused = self._overran = False
@@ -78,9 +64,10 @@ class SolverProcess:
         monitor.SOLVER_STARTS.inc()
 
     def wait_until_ready(self) -> None:
+        self._fork()
         self._receive()
         self._watchdog, self.ready = None, True
-        log.info("the solver is ready", extra={"pid": self._process.pid})
+        log.info("the solver is ready", extra={"pid": self._pid})
 
     def answer(self, job: pb.Job, keep_warm: Collection[str], read_inputs: ReadInputs) -> Solved:
         """Makes one solver call, and forgets every other run but those named."""
@@ -102,19 +89,20 @@ class SolverProcess:
             self._watchdog = None
 
     def has_ended(self) -> bool:
-        return self._process.poll() is not None
+        return self._status.done()
 
     def used_s(self) -> float:
-        return processor_seconds(self._process.pid)
+        return processor_seconds(self._pid) if self._pid else 0.0
 
     def is_runnable(self) -> bool:
         """Whether it has or wants a processor."""
-        return any(thread.state == "R" for thread in threads_of(self._process.pid))
+        return any(thread.state == "R" for thread in self._threads())
 
     def signal(self, number: int) -> None:
         """Signals the process, and any program that its solver has started."""
-        with suppress(ProcessLookupError):
-            os.killpg(self._process.pid, number)
+        if self._pid and not self.has_ended():
+            with suppress(ProcessLookupError):
+                os.killpg(self._pid, number)
 
     def pause(self) -> None:
         """No solver can ignore this, and it loses no work."""
@@ -132,12 +120,12 @@ class SolverProcess:
 
         Call it every LOOK_S.
         """
-        watchdog, pid = self._watchdog, self._process.pid
+        watchdog, pid = self._watchdog, self._pid
         if watchdog is None:
             return
         paused = self.paused
         self._loading_s += 0 if self.ready or paused else LOOK_S
-        watchdog.look(set() if paused else set(threads_of(pid)))
+        watchdog.look(set() if paused else self._threads())
         if watchdog.stopped:
             log.warning("waking the solver, which something has stopped", extra={"pid": pid})
             for thread in watchdog.stopped:
@@ -153,25 +141,44 @@ class SolverProcess:
 
     def resident_bytes(self) -> float:
         try:
-            return psutil.Process(self._process.pid).memory_info().rss
+            return psutil.Process(self._pid).memory_info().rss if self._pid else 0
         except psutil.Error:
             return 0
+
+    def _threads(self) -> set[Thread]:
+        return set(threads_of(self._pid)) if self._pid else set()
+
+    def _fork(self) -> None:
+        with self._template.forking(self._theirs, self._priority) as template:
+            self._pid = template.pid
+            try:
+                self._pid, self._is_forked = self._pipe.recv(), True
+            except (EOFError, OSError):
+                with suppress(TimeoutExpired):
+                    template.wait(_EXIT_S)
+                template.kill()
+                self._status.set_result(template.wait())
+                raise self._crashed() from None
+        ours = socket.socket(fileno=os.dup(self._pipe.fileno()))
+        threading.Thread(target=self._clear_up, args=(self._pid, ours), daemon=True).start()
 
     def _is_wedged(self, idle_s: float, idle_limit_s: float) -> bool:
         if self.ready:
             return idle_s >= idle_limit_s
+        if not self._is_forked and self._template.is_loaded:
+            return idle_s >= _FORKING_IDLE_S
         if not self._is_operators:
             return idle_s >= LOADING_IDLE_S
         limit_s = idle_limit_s if idle_limit_s < math.inf else LOADING_IDLE_S
         return idle_s >= limit_s or self._loading_s >= LOADING_S + limit_s
 
-    def _clear_up_when_ended(self) -> None:
-        """An engine's children may hold the other end of the pipe, which then never closes."""
-        with self._socket:
-            with suppress(ChildProcessError):  # It has been reaped already.
-                os.waitid(os.P_PID, self._process.pid, os.WEXITED | os.WNOWAIT)
+    def _clear_up(self, pid: int, pipe: socket.socket) -> None:
+        """Waits for the end. An engine's children may hold the pipe, which then never closes."""
+        with pipe:
+            os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
             self.signal(SIGKILL)
-            self._socket.shutdown(socket.SHUT_RDWR)
+            self._status.set_result(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]))
+            pipe.shutdown(socket.SHUT_RDWR)
 
     def _receive(self) -> Any:
         try:
@@ -180,10 +187,9 @@ class SolverProcess:
             raise self._crashed() from None
 
     def _reap(self) -> int:
-        with suppress(subprocess.TimeoutExpired):
-            self._process.wait(_EXIT_S)
+        wait([self._status], _EXIT_S)
         self.signal(SIGKILL)
-        return self._process.wait()
+        return self._status.result()
 
     def _crashed(self) -> CrashedError:
         self._pipe.close()
