@@ -97,9 +97,7 @@ func (s *Service) Handler() http.Handler {
 	mux, options := http.NewServeMux(), s.gate.Options(maxRequestBytes)
 	mux.Handle(api.NewCoordinatorServiceHandler(s, options))
 	mux.Handle(api.NewFolderServiceHandler(s, options))
-	// Most of an order repeats itself. On a lossy line TCP's window shrinks to a few packets, and an
-	// order that overflows it costs another round trip: see journal/many-machines.md.
-	mux.Handle(api.NewBorderServiceHandler(s.border, options, connect.WithCodec(rpc.BoundedCodec{}), connect.WithCompressMinBytes(1<<10)))
+	mux.Handle(api.NewBorderServiceHandler(s.border, options, connect.WithCodec(rpc.BoundedCodec{}), rpc.CompressedOrders()))
 	_, inquiries := api.NewBorderServiceHandler(s.border, s.gate.Options(maxInquiryBytes))
 	mux.Handle(api.BorderServiceInquireProcedure, inquiries)
 	mux.Handle(api.BorderServiceLocateProcedure, inquiries)

@@ -45,6 +45,7 @@ def test_a_template_that_hangs_is_replaced_within_a_few_looks(monkeypatch):
     template = Template("tests.area.worker.scripted:Scripted")
     solver_of(template).make_ready()
     hung = template._process
+    assert hung
     # Like a debugger's hold, this one does not look like a stop, and SIGCONT does not end it.
     hung.send_signal(signal.SIGSTOP)
     monkeypatch.setattr(hung, "send_signal", lambda _: None)
