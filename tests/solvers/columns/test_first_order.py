@@ -119,6 +119,29 @@ def test_it_comes_near_the_plain_model_and_its_bound_is_never_too_high(seed: int
     assert lowest - 2e-3 * abs(lowest) <= bound <= highest + 1e-7 * abs(highest)
 
 
+def test_resting_units_wake_when_the_prices_move_their_way() -> None:
+    problem, terms = congested_area(1)
+    rough, free = FirstOrderRelaxation(problem), nothing_fixed(problem)
+    for _ in range(3):
+        rough.solve(replace(terms, multipliers=0.1 * terms.multipliers), free)
+    rested, dear = rough._master._rests, replace(terms, multipliers=4 * terms.multipliers)
+    found = [rough.solve(dear, free) for _ in range(3)][-1]
+    assert (rested & ~rough._master._rests).any()
+    assert found.objective == pytest.approx(with_true_squares(problem, dear)[0], rel=5e-3)
+
+
+def test_a_solve_after_one_that_was_short_is_as_good_as_before() -> None:
+    problem, terms = congested_area(0)
+    problem = replace(problem, reliefs=())
+    rough, free = FirstOrderRelaxation(problem), nothing_fixed(problem)
+    rough.solve(terms, free)
+    assert rough.solve(terms, 0 * free).shortfall_mw.max() > 1
+    later = replace(terms, targets_mw=terms.targets_mw + 1)
+    assert rough.solve(later, free).objective == pytest.approx(
+        with_true_squares(problem, later)[0], rel=2e-3
+    )
+
+
 def test_an_integral_answer_is_an_exact_plan(monkeypatch: pytest.MonkeyPatch) -> None:
 
     problem, terms = congested_area(0)

@@ -14,7 +14,7 @@ from tieline.area.engines.appraisal import REACH_MW
 from tieline.area.engines.redispatch import with_room
 from tieline.area.engines.terms import least_shortfall_price
 from tieline.common.arrays import Bools, Floats
-from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
+from tieline.solvers.columns.hybrid import dispatcher_for, is_large_mesh
 from tieline.solvers.line_limits import LineLimits, LineRows
 from tieline.solvers.losses import directions_of
 from tieline.solvers.money import typical_price
@@ -23,6 +23,9 @@ from tieline.solvers.relaxation import Solution, prices_only
 
 _SHORTFALL_IN_PRICES = 1000
 _NOISE_IN_PRICES = 1e-5
+# In typical prices a MW. Without it, the ties of a large network pass thousands of overloads on the
+# way to their optimum, which takes five times as long. It moves prices by about 0.03%.
+_TIE_WEIGHT = 5e-5
 
 
 @dataclass(frozen=True)
@@ -84,7 +87,9 @@ def _duals_at(
     dearest = max([highest, *(slopes(unit).max(initial=0) for unit in problem.units)])
     shortfall = max(_SHORTFALL_IN_PRICES * typical, 10 * dearest, least_shortfall_price(problem))
     terms = replace(prices_only(-paid, shortfall), targets_mw=exports_mw, exact_prices=True)
-    solver = Dispatcher(problem)
+    if is_large_mesh(problem):
+        terms.tie_weights[: len(problem.ties)] = _TIE_WEIGHT * typical
+    solver = dispatcher_for(problem)
     solution = solver.solve(replace(terms, directions=directions), on.astype(np.int8))
 
     noise = _NOISE_IN_PRICES * typical

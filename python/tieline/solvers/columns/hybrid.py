@@ -22,14 +22,14 @@ _BUSES_A_UNIT = 4  # with more, nearly every unit may be held at the margin by a
 _FEW_UNITS = 12  # with no more, the simplex is fast in any network
 
 
-def _is_large_mesh(problem: AreaProblem) -> bool:
+def is_large_mesh(problem: AreaProblem) -> bool:
     """Each market flow is a dense row in every period, as a full line is."""
     return bool(problem.market_flows) and len(problem.load_share) >= _LARGE_NETWORK_BUSES
 
 
 def dispatcher_for(problem: AreaProblem, origin: Coupling | None = None) -> Dispatcher:
     """Return the best solver for commitments that are wholly fixed."""
-    return (NewtonDispatcher if _is_large_mesh(problem) else Dispatcher)(problem, origin)
+    return (NewtonDispatcher if is_large_mesh(problem) else Dispatcher)(problem, origin)
 
 
 class HybridRelaxation:
@@ -39,7 +39,7 @@ class HybridRelaxation:
         self._problem = problem
         self._rough: FirstOrderRelaxation | None = None
         self._dispatcher: Dispatcher | None = None  # of its integral commitments
-        if _is_large_mesh(problem) and len(problem.units) > _FEW_UNITS:
+        if is_large_mesh(problem) and len(problem.units) > _FEW_UNITS:
             self._rough = FirstOrderRelaxation(problem)
         self._has_chosen = self._rough is not None
         is_large = problem.size >= _LARGE_UNIT_PERIODS and not self._rough
