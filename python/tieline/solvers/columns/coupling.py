@@ -13,7 +13,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from tieline.common.arrays import Floats, Ints
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.fleet import Prices
 from tieline.solvers.columns.groups import sum_by_index
@@ -233,10 +233,7 @@ class Coupling:
             self.vertex = Vertex(
                 vertex.values[variables], vertex.basic[variables], vertex.duals[rows]
             )
-            self.feed = self.feed.only(rows, np.ones(self.feed.width, np.bool_))
-            self._matrix, self.metric = self._matrix.only(rows, variables), self.metric[rows]
-            self._lines = self._lines.only(kept)
-            self._assemble_curves()
+            self._watch_fewer(self._lines.only(kept), rows, variables)
 
     def cost(self) -> float:
         """Return what the terms, the sources and the shortfall add."""
@@ -315,6 +312,13 @@ class Coupling:
         )
         self.feed, self._lines = self.feed.above(feed), lines
         self.metric = np.append(self.metric, new.mean_square_factors())
+        self._assemble_curves()
+
+    def _watch_fewer(self, lines: WatchedLines, rows: Bools, variables: Bools) -> None:
+        """The same, for some of the present lines, which keep these rows and variables."""
+        self.feed = self.feed.only(rows, np.ones(self.feed.width, np.bool_))
+        self._matrix, self.metric = self._matrix.only(rows, variables), self.metric[rows]
+        self._lines = lines
         self._assemble_curves()
 
     def _assemble_matrices(self) -> None:

@@ -19,6 +19,7 @@ from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.first_order.squares import Squares, without_weights
 from tieline.solvers.columns.fleet import Prices
+from tieline.solvers.columns.lines import WatchedLines
 from tieline.solvers.columns.separable import Vertex
 from tieline.solvers.columns.sparse import Block
 from tieline.solvers.losses import loss_shares
@@ -190,6 +191,12 @@ class DenseCoupling(Coupling):
         vertex = self.vertex
         value = self.cost() - self.variable_prices(vertex.duals) @ vertex.values
         return float(value - self.least_value(vertex.duals))
+
+    def _watch_more(self, lines: WatchedLines) -> None:
+        self._watch(lines)
+
+    def _watch_fewer(self, lines: WatchedLines, rows: Bools, variables: Bools) -> None:
+        self._watch(lines)
 
     def _assemble_matrices(self) -> None:
         periods, lines = self._periods, self._lines
