@@ -20,16 +20,17 @@ type bidding struct {
 	Bids []alternative
 	// Rounds counts those of bids, and Last is the stage's round that was the latest of them.
 	Rounds, Last int
-	// Rises counts, for each period, the rounds whose bids have left most of its conflict. Vain counts those in a row that have left most of all.
+	// Rises counts, for each period, the rounds whose bids have left much of its conflict. Vain counts those in a row that have left most of all.
 	Rises []int
 	Vain  int
 }
 
 // worthBidding waits until conflicts are a good part of what the areas miss. Before that, many walls are yet unknown.
 func (c *closing) worthBidding(b *branch, missedMW float64) bool {
-	const firstRound, least, most, share = 3, 2, 4, 0.3
-	waited := b.StageRounds - c.Bidding.Last
-	return len(c.Conflicts) > 0 && b.StageRounds >= firstRound && waited >= least && (waited >= most || lackMW(c.Conflicts, -1, nil) > share*missedMW)
+	const firstRound = 3
+	shares := []float64{0.5, 0.3, 0.15, 0} // by the rounds since the last bids
+	share := shares[min(max(b.StageRounds-c.Bidding.Last-1, 0), len(shares)-1)]
+	return b.StageRounds >= firstRound && lackMW(c.Conflicts, -1, nil) > share*missedMW
 }
 
 // lackMW adds up the conflicts that bear on a period, or with -1 all of them.
@@ -89,7 +90,7 @@ func (c *closing) bidTask(b *branch, a *area, walled []int) *pb.Task {
 		}
 		return s.LoosePremium * (m.TypicalPrice + spikes[t] + math.Abs(multipliers[0][t]))
 	})
-	for i, end := range a.Ends[:a.Ties] {
+	for i, end := range a.Ends {
 		for t, mw := range targetsMW[i] {
 			targetsMW[i][t] = end.Sign * table.Clamp(end.Sign*mw, m.coupling.Ties[end.Tie].LowMW[t], m.coupling.Ties[end.Tie].HighMW[t])
 		}
@@ -174,18 +175,18 @@ func (c *closing) award(b *branch) {
 }
 
 func (d *bidding) noteOutcome(before, after []conflict) {
-	const lastingShare = 0.7
+	const risingShare, vainShare = 0.4, 0.7
 	periods := func(k conflict) []bool { return k.periods(len(d.Rises)) }
 	inBefore, inAfter := table.Each(before, periods), table.Each(after, periods)
-	lasts := func(t int) bool {
-		return lackMW(before, t, inBefore) > 0 && lackMW(after, t, inAfter) > lastingShare*lackMW(before, t, inBefore)
+	lasts := func(t int, share float64) bool {
+		return lackMW(before, t, inBefore) > 0 && lackMW(after, t, inAfter) > share*lackMW(before, t, inBefore)
 	}
 	for t := range d.Rises {
-		if lasts(t) {
+		if lasts(t, risingShare) {
 			d.Rises[t]++
 		}
 	}
-	if d.Vain++; !lasts(-1) {
+	if d.Vain++; !lasts(-1, vainShare) {
 		d.Vain = 0
 	}
 }

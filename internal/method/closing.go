@@ -10,7 +10,7 @@ import (
 	"tieline/internal/method/table"
 )
 
-// closedMW is the mismatch that closing leaves on a tie at most. More would be free energy on hundreds of ties.
+// closedMW is the mismatch that closing leaves on a tie at most.
 const closedMW = 0.05
 
 // closing brings areas with fixed units to the same flows. Each meets its targets if it can, and otherwise shows a wall.
@@ -26,6 +26,7 @@ type closing struct {
 }
 
 // closes leaves small studies to the pump. Their few, large units often fit in only one way, which its jumps find.
+// So it does loops, round which each area has too many walls to show them one by one.
 func closes(b *branch) bool {
 	m := b.Market
 	rows := m.sum(func(a *area) float64 { return float64(len(a.Ends)) })
@@ -47,7 +48,7 @@ func (c *closing) step(b *branch) event {
 		c.award(b)
 	case m.every(confirmed) && m.mismatchMW() <= closedMW && b.run.consider(b, m):
 		return b.agreed(m)
-	case b.waiting() || b.Stage == nil: // The areas are checking their lines, or the run has started over.
+	case b.Stage == nil: // The run has started over.
 		return pending
 	case b.StageRounds >= s.MostRounds || c.Bidding.Vain >= s.MostVainBids || slices.Max(c.Mended) > s.MostMending:
 		return unclosed
@@ -79,11 +80,8 @@ func (c *closing) countMisses(m *market) (sumMW float64) {
 // units fixed, an area's costs do not show a spike. They would all look like walls if they were measured from one.
 func calmPrices(b *branch, a *area) (multipliers table.Table, spikes []float64) {
 	converged, most := b.run.Equilibrium.Market.Areas[a.Index].Curve.Multipliers, b.run.Settings.Close.CalmPrices*b.Market.TypicalPrice
-	if b.Market.steers(a) { // A full line sets its ties' prices far apart for good.
-		most = math.Inf(1)
-	}
 	spikes = table.Row(b.run.Coupling.Periods, func(t int) float64 {
-		return max(floats.Norm(converged.Column(t), math.Inf(1))-b.run.Settings.Close.CalmPrices*b.Market.TypicalPrice, 0)
+		return max(floats.Norm(converged.Column(t), math.Inf(1))-most, 0)
 	})
 	return converged.Map(func(i, t int) float64 { return table.Clamp(converged[i][t], -most, most) }), spikes
 }
@@ -96,16 +94,11 @@ func (c *closing) task(b *branch, a *area) *pb.Task {
 	s, typical := b.run.Settings.Close, b.Market.TypicalPrice
 	multipliers, spikes := calmPrices(b, a)
 	task := &pb.ConfirmTask{TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: multipliers.Flatten(), KeepUnits: true}
-	task.Premiums = multipliers.Map(func(i, t int) float64 {
-		premium, doublings := s.Premium*typical+2*spikes[t], max(c.Misses[t]-s.PatientMisses, 0) // A miss that lasts may be only a dear choice.
-		most := premium * math.Exp2(float64(min(doublings, s.MostDoublings)))
-		if i >= a.Ties { // A market flow need only be near its target, and the last MW can be dear.
-			return min(s.SteeringPremium*typical*math.Exp2(float64(doublings)), most)
-		}
-		return most
+	task.Premiums = multipliers.Map(func(_, t int) float64 { // A miss that lasts may be only a dear choice.
+		return (s.Premium*typical + 2*spikes[t]) * math.Exp2(float64(min(max(c.Misses[t]-s.PatientMisses, 0), s.MostDoublings)))
 	}).Flatten()
 	// Switches that cost next to nothing need no bid, and an area that is short has only itself to ask.
-	if a.short() || b.StageRounds == 0 && !b.Market.steers(a) && !b.run.slowToDecide(a) {
+	if a.short() || b.StageRounds == 0 && !b.run.slowToDecide(a) {
 		mended := c.Mended[a.Index]
 		task.MarginPeriods, task.Seed, task.Thorough = 2<<mended, uint32(mended), mended > 1
 		task.TrialPremiums = multipliers.Map(func(i, t int) float64 { return s.FreePremium*typical + math.Abs(multipliers[i][t]) + spikes[t]/2 }).Flatten()

@@ -13,7 +13,7 @@ import (
 func TestWallsAndBidsCloseWithoutThePump(t *testing.T) {
 	crowded := day{areas: 12, units: 4, periods: 3, largestMW: 1200, limitMW: 200, spread: 0.4, load: 0.8, call: brisk}
 	bids := 0
-	for name, d := range map[string]day{"crowded": crowded} {
+	for name, d := range map[string]day{"crowded": crowded, "scarce": scarceDay} {
 		for seed := range uint64(12) {
 			settings := DefaultSettings()
 			settings.Close.LeastCells, settings.Improve.MostFailures, settings.Improve.SideAttempts = 0, 0, 0

@@ -13,6 +13,15 @@
 //	search.go        the one rule for when a run that has an agreement may stop
 //	gap.go           the proof of how much dearer an agreement can be than the optimum
 //
+// The stages of an ordinary run, in order:
+//
+//	price.go, stopping.go            ADMM on the relaxations, and its stopping test
+//	fix.go, spikes.go                the dive by rungs, and roundings whose errors cancel
+//	settle.go                        ADMM with the units fixed
+//	closing.go, walls.go, bids.go    the last MW of a large study
+//	confirm.go, pump.go              those of any other
+//	appraisal.go                     the prices of the agreement
+//
 // Tiny studies are searched by branch and price: begin with proof.go.
 // For ties with a reactance, marketflows.go has what differs, and delivery.go the physical checks.
 //

@@ -87,26 +87,26 @@ type Settings struct {
 
 	// Close is for walls and bids. Prices are in typical ones. See journal/closing.md.
 	Close struct {
-		LeastCells      int       `is:"4000"` // rows of all areas times periods; a smaller study takes the pump
-		CalmPrices      float64   `is:"3"`    // beyond which a price is a spike's
-		Premium         float64   `is:"60"`   // for a MW off target, besides twice the spike
-		SteeringPremium float64   `is:"1"`    // on a market flow
-		PatientMisses   int       `is:"3"`    // after which it doubles in a period that stays open
-		MostDoublings   int       `is:"2"`
-		FreePremium     float64   `is:"1"`    // for which an area changes its units without a bid, at first
-		DetourMW        float64   `is:"1000"` // how far the flows go to keep a MW inside a wall
-		HintMW          float64   `is:"30"`
-		Offer           float64   `is:"40"`           // for a MW of room at first, besides twice the spike
-		OfferGrowth     float64   `is:"3"`            // where bids leave most of a conflict
-		Shares          []float64 `is:"[1,0.5,0.25]"` // of a conflict, for which areas bid in turn
-		SpareMW         float64   `is:"3"`            // that they are asked for besides
-		SparePrice      float64   `is:"10"`           // of room for as much again
-		TightPremium    float64   `is:"10"`           // on a bid's side effects, where many areas are walled in
-		LoosePremium    float64   `is:"0.5"`          // usual prices, elsewhere
-		ChangeShare     float64   `is:"1e-4"`         // that it costs if every area takes a bid, since walls must then be found again
-		MostRounds      int       `is:"50"`           // after which the pump takes over
-		MostVainBids    int       `is:"5"`            // or after so many rounds of bids in a row that close little
-		MostMending     int       `is:"5"`            // or so many that leave one area short
+		LeastCells    int       `is:"4000"` // rows of all areas times periods; a smaller study takes the pump
+		SettleRounds  int       `is:"2"`    // that come before it
+		CalmPrices    float64   `is:"3"`    // beyond which a price is a spike's
+		Premium       float64   `is:"60"`   // for a MW off target, besides twice the spike
+		PatientMisses int       `is:"3"`    // after which it doubles in a period that stays open
+		MostDoublings int       `is:"2"`
+		FreePremium   float64   `is:"1"`    // for which an area changes its units without a bid, at first
+		DetourMW      float64   `is:"1000"` // how far the flows go to keep a MW inside a wall
+		HintMW        float64   `is:"30"`
+		Offer         float64   `is:"40"`           // for a MW of room at first, besides twice the spike
+		OfferGrowth   float64   `is:"3"`            // where bids leave much of a conflict
+		Shares        []float64 `is:"[1,0.5,0.25]"` // of a conflict, for which areas bid in turn
+		SpareMW       float64   `is:"3"`            // that they are asked for besides
+		SparePrice    float64   `is:"10"`           // of room for as much again
+		TightPremium  float64   `is:"10"`           // on a bid's side effects, where many areas are walled in
+		LoosePremium  float64   `is:"0.5"`          // usual prices, elsewhere
+		ChangeShare   float64   `is:"1e-4"`         // that it costs if every area takes a bid, since walls must then be found again
+		MostRounds    int       `is:"50"`           // after which the pump takes over
+		MostVainBids  int       `is:"5"`            // or after so many rounds of bids in a row that close little
+		MostMending   int       `is:"5"`            // or so many that leave one area short
 	}
 
 	// Confirm is for the pump. See journal/pump.md.

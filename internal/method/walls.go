@@ -66,7 +66,7 @@ func wallsShown(a *area, task *pb.ConfirmTask, periods int) (walls []wall) {
 		return size(u)
 	}
 	add := func(first, end int, hint bool) {
-		normal, largest := a.normalOf(table.Each(pull, func(row []float64) []float64 { return row[first:end] }))
+		normal, largest := normalOf(table.Each(pull, func(row []float64) []float64 { return row[first:end] }))
 		w := wall{Area: a.Index, First: first, Normal: normal, Hint: hint}
 		if w.MostMW = w.along(a.Latest.ExportsMW); largest > 0 && (w.along(missMW) > exactMW/10 || !hint && largest > firmShare*premiums[first]) {
 			walls = append(walls, w)
@@ -95,16 +95,13 @@ func wallsShown(a *area, task *pb.ConfirmTask, periods int) (walls []wall) {
 }
 
 // normalOf scales a pull to a largest entry of 1. Small differences between ties are costs, and would only make flows go round in circles.
-func (a *area) normalOf(pull table.Table) (normal table.Table, largest float64) {
+func normalOf(pull table.Table) (normal table.Table, largest float64) {
 	const costShare = 0.06
 	normal, largest = table.Each(pull, slices.Clone), pull.Largest()
 	for t := range pull[0] {
 		column := pull.Column(t)
-		ties, marketFlows := column[:a.Ties], column[a.Ties:]
-		if a.meshed() { // Market flows sum to zero.
-			floats.AddConst(-floats.Sum(marketFlows)/float64(len(marketFlows)), marketFlows)
-		} else if floats.Max(ties)-floats.Min(ties) < costShare*largest {
-			column = slices.Repeat([]float64{floats.Sum(ties) / float64(a.Ties)}, a.Ties)
+		if floats.Max(column)-floats.Min(column) < costShare*largest {
+			column = slices.Repeat([]float64{floats.Sum(column) / float64(len(column))}, len(column))
 		}
 		for i, entry := range column {
 			normal[i][t] = entry / largest

@@ -27,22 +27,23 @@ func (cut *Cut) ExcessMW(flowsMW table.Table) float64 {
 
 // Inside returns the allowed flows that minimise half the squared distance from the wanted ones, plus what the cuts charge for
 // any excess. It also returns the cuts with their multipliers as their prices, and after them the limits and ramps that it met.
+// It ignores the loop law.
 //
 // Most cuts and limits are far from binding. So it takes in those that the flows come near, and goes on until they pass no other.
 // journal/closing.md has the measurements.
 func (c *Coupling) Inside(wantedMW table.Table, cuts []Cut) (flowsMW table.Table, priced []Cut) {
 	const mostPasses, hardness, accuracy, noiseShare, nearShare = 12, 1e3, 1e-3, 0.02, 0.1
-	moves, hardPrice := c.lawfulMoves(), hardness
-	startMW := c.lawful(moves, wantedMW)
+	const roughPasses, roughMW = 2, 20
+	hardPrice := hardness
 	all, multipliers, taken := slices.Clone(cuts), make([]float64, len(cuts)), make([]bool, len(cuts))
 	for _, cut := range cuts {
 		hardPrice = max(hardPrice, hardness*cut.Price)
 	}
 	knownLimits := map[[3]int]bool{}
-	flowsMW = startMW
-	for range mostPasses {
+	flowsMW = wantedMW
+	for pass := range mostPasses {
 		// The largest excess in a period says how far its flows may yet move, and how accurately they need to be found.
-		passedMW, movedMW := make([]float64, c.Periods), flowsMW.Minus(startMW)
+		passedMW, movedMW := make([]float64, c.Periods), flowsMW.Minus(wantedMW)
 		notePassed := func(cut *Cut) {
 			mw := cut.ExcessMW(flowsMW)
 			for _, term := range cut.Terms {
@@ -61,11 +62,12 @@ func (c *Coupling) Inside(wantedMW table.Table, cuts []Cut) (flowsMW table.Table
 				notePassed(&cuts[n])
 			}
 		}
-		if floats.Max(passedMW) == 0 {
+		// Each pass is as dear as the first. After long moves the areas will show other walls anyway, and Project mends the limits.
+		if worstMW := floats.Max(passedMW); worstMW == 0 || pass >= roughPasses && movedMW.Largest() > max(roughMW, worstMW/nearShare/2) {
 			break
 		}
 		near := func(t int, excessMW float64) bool {
-			return excessMW > -nearShare*floats.Max(passedMW[max(t-1, 0):min(t+2, c.Periods)])
+			return excessMW > -nearShare*floats.Max(passedMW[max(t-2, 0):min(t+3, c.Periods)])
 		}
 		for n, cut := range cuts {
 			taken[n] = taken[n] || near(cut.Terms[0].Period, cut.ExcessMW(flowsMW))
@@ -79,18 +81,17 @@ func (c *Coupling) Inside(wantedMW table.Table, cuts []Cut) (flowsMW table.Table
 		parts := slices.DeleteFunc(c.apart(all, taken), func(p part) bool { return floats.Max(passedMW[p.first:p.end]) == 0 })
 		c.eachInTurn(len(parts), func(n int) {
 			own := table.Each(parts[n].cuts, func(n int) Cut { return all[n] })
-			excessesMW, prices := table.Each(own, func(cut Cut) float64 { return cut.ExcessMW(startMW) }), table.Each(own, func(cut Cut) float64 { return cut.Price })
-			for i, y := range boxqp.Minimise(products(own, moves), excessesMW, prices, max(negligibleMW, accuracy*floats.Max(excessesMW))) {
+			excessesMW, prices := table.Each(own, func(cut Cut) float64 { return cut.ExcessMW(wantedMW) }), table.Each(own, func(cut Cut) float64 { return cut.Price })
+			for i, y := range boxqp.Minimise(c.products(own), excessesMW, prices, max(negligibleMW, accuracy*floats.Max(excessesMW))) {
 				multipliers[parts[n].cuts[i]] = y
 			}
 		})
-		pulledMW := startMW.Map(func(k, t int) float64 { return startMW[k][t] })
+		flowsMW = table.Each(wantedMW, slices.Clone)
 		for n, cut := range all {
 			for _, term := range cut.Terms {
-				pulledMW[term.Tie][term.Period] -= multipliers[n] * term.Weight * moves[term.Period].movable[term.Tie]
+				flowsMW[term.Tie][term.Period] -= multipliers[n] * c.stepOf(term)
 			}
 		}
-		flowsMW = c.lawful(moves, pulledMW)
 	}
 	for n, y := range multipliers {
 		all[n].Price = y
@@ -160,94 +161,37 @@ func (c *Coupling) apart(cuts []Cut, taken []bool) (parts []part) {
 	return parts
 }
 
+// stepOf is how far a term's flow moves for a unit of its cut's multiplier. One that has no choice stays.
+func (c *Coupling) stepOf(term Term) float64 {
+	if tie := &c.Ties[term.Tie]; tie.LowMW[term.Period] == tie.HighMW[term.Period] {
+		return 0
+	}
+	return term.Weight
+}
+
 // products has, for each pair of cuts, how far one's multiplier takes the flows inside the other.
-func products(cuts []Cut, moves []*lawfulMoves) boxqp.Matrix {
-	ties := len(moves[0].movable)
-	byFlow := map[int][][]boxqp.Entry{} // by period and tie
+func (c *Coupling) products(cuts []Cut) boxqp.Matrix {
+	byFlow := map[[2]int][]boxqp.Entry{}
 	for n, cut := range cuts {
 		for _, term := range cut.Terms {
-			if byFlow[term.Period] == nil {
-				byFlow[term.Period] = make([][]boxqp.Entry, ties)
-			}
-			byFlow[term.Period][term.Tie] = append(byFlow[term.Period][term.Tie], boxqp.Entry{Column: n, Value: term.Weight})
+			flow := [2]int{term.Tie, term.Period}
+			byFlow[flow] = append(byFlow[flow], boxqp.Entry{Column: n, Value: term.Weight})
 		}
 	}
-	matrix, stepMW, places := make(boxqp.Matrix, len(cuts)), make([]float64, ties), make([]int, len(cuts))
+	matrix, places := make(boxqp.Matrix, len(cuts)), make([]int, len(cuts))
 	for n, cut := range cuts {
 		var row []boxqp.Entry
-		for i, term := range cut.Terms {
-			t := term.Period
-			if stepMW[term.Tie] += term.Weight * moves[t].movable[term.Tie]; i+1 < len(cut.Terms) && cut.Terms[i+1].Period == t {
-				continue
-			}
-			others := byFlow[t]
-			for k, mw := range moves[t].project(stepMW) {
-				for j := 0; mw != 0 && j < len(others[k]); j++ {
-					other := others[k][j]
-					if at := places[other.Column]; at >= len(row) || row[at].Column != other.Column {
-						places[other.Column], row = len(row), append(row, boxqp.Entry{Column: other.Column})
-					}
-					row[places[other.Column]].Value += mw * other.Value
+		for _, term := range cut.Terms {
+			for _, other := range byFlow[[2]int{term.Tie, term.Period}] {
+				if at := places[other.Column]; at >= len(row) || row[at].Column != other.Column {
+					places[other.Column], row = len(row), append(row, boxqp.Entry{Column: other.Column})
 				}
+				row[places[other.Column]].Value += c.stepOf(term) * other.Value
 			}
-			clear(stepMW)
 		}
 		matrix[n] = row
 	}
 	return matrix
-}
-
-// lawfulMoves are those of one period that keep the loop law, and leave alone the flows that have no choice.
-type lawfulMoves struct {
-	movable []float64 // 1 or 0
-	law     *loopLaw
-	lower   envelope
-}
-
-func (c *Coupling) lawfulMoves() []*lawfulMoves {
-	moves := make([]*lawfulMoves, c.Periods)
-	c.prepared().each(c.Periods, func(t int) {
-		m := &lawfulMoves{movable: make([]float64, len(c.Ties))}
-		for k, tie := range c.Ties {
-			if tie.LowMW[t] < tie.HighMW[t] && !(tie.Market && c.Meshes[tie.Sides[0].Area].OneBus) {
-				m.movable[k] = 1
-			}
-		}
-		if moves[t] = m; c.Meshed() && len(c.law(t).loops) > 0 {
-			m.law = c.law(t)
-			m.lower.reset(m.law.first)
-			for _, b := range m.law.blocks {
-				b.addProducts(&m.lower, m.movable, make([]float64, len(b.loops)))
-			}
-			m.lower.factor()
-		}
-	})
-	return moves
-}
-
-// lawful returns the nearest flows that obey the loop law.
-func (c *Coupling) lawful(moves []*lawfulMoves, flowsMW table.Table) table.Table {
-	columns := make(table.Table, c.Periods)
-	c.each(c.Periods, func(t int) { columns[t] = moves[t].project(flowsMW.Column(t)) })
-	return flowsMW.Map(func(k, t int) float64 { return columns[t][k] })
-}
-
-// project does that in place, for one period.
-func (m *lawfulMoves) project(flowsMW []float64) []float64 {
-	if m.law == nil {
-		return flowsMW
-	}
-	angles := make([]float64, len(m.law.loops))
-	m.law.addAngles(angles, flowsMW)
-	m.lower.forward(angles)
-	m.lower.backward(angles)
-	for _, b := range m.law.blocks {
-		prices := table.Each(b.loops, func(l int) float64 { return angles[l] })
-		for n, k := range b.ties {
-			flowsMW[k] -= m.movable[k] * floats.Dot(b.weights[n], prices)
-		}
-	}
-	return flowsMW
 }
 
 // eachInTurn is each for calls of very unequal length. A core takes the next whenever it is free.

@@ -1,7 +1,6 @@
 package coupling
 
 import (
-	"math"
 	"slices"
 	"testing"
 
@@ -30,16 +29,5 @@ func TestFlowsMoveTheLeastThatTakesThemInsideTheCuts(t *testing.T) {
 		if flowsMW, _ := c.Inside(table.Table{{50, 50, 50}}, each.cuts); !(flowsMW.Minus(table.Table{each.wantMW}).Largest() < 0.05) {
 			t.Errorf("%s: the flows are %.3f MW, want %g", name, flowsMW[0], each.wantMW)
 		}
-	}
-}
-
-func TestFlowsInsideACutObeyTheLoopLaw(t *testing.T) {
-	c := twoZones(t)
-	// The two parallel ties carry 3 MW and 1 MW of every 4, so both must fall.
-	wantedMW := table.Zeros(len(c.Ties), 2)
-	wantedMW[4], wantedMW[5] = []float64{30, 30}, []float64{-10, -10}
-	flowsMW, _ := c.Inside(wantedMW, []Cut{{[]Term{{4, 0, 1}}, 15, 1000}})
-	if math.Abs(flowsMW[4][0]-15) > 0.05 || math.Abs(flowsMW[5][0]+5) > 0.05 || math.Abs(flowsMW[4][1]-30) > 1e-6 {
-		t.Errorf("the flows are %.3f and %.3f MW, want 15 and -5 in the first period only", flowsMW[4], flowsMW[5])
 	}
 }

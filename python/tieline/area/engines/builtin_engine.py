@@ -60,7 +60,7 @@ from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask, Task
 # When costs are ignored, a MW of shortfall must count for more than any MW of export.
 _SHORTFALL_WITHOUT_COSTS = 100
 _MOST_BRANCHED_SIZE = 100_000
-_POCKET_SHARE = 0.02  # of the residual: what must be at stake in a pocket that is to be searched
+_POCKET_SHARE = 0.1  # of the residual: what must be at stake in a pocket that is to be searched
 
 
 class BuiltinEngine:
@@ -178,7 +178,7 @@ class BuiltinEngine:
         if not isinstance(self._searcher, BackedDispatcher):
             return root
         least_stake = root.share(self._settings.backtrack_share)
-        search_s = min(diver.left_s / 2, self._settings.pocket_search_s)
+        search_s = min(diver.left_s / 2, self._settings.exact_search_s)
         fixings = self._searcher.pocket_fixings(least_stake, search_s)
         if fixings is None or (fixings == FREE).all():
             return root
@@ -349,8 +349,6 @@ def _worth_a_search(diver: Diver, node: Node, task: ConfirmTask) -> Bools:
     is_short = node.solution.shortfall_mw > NOISE_MW
     if diver.problem.market_flows is None:
         return diver.misses(node)
-    if task.bid:
-        return np.asarray((off_mw > NOISE_MW).any(axis=0) | is_short)
     if task.seed >= settings.patient_tries:
         return np.asarray(diver.misses(node) | (off_mw > settings.market_flow_miss_mw).any(axis=0))
     far = off_mw[: len(diver.problem.ties)].sum(axis=0) > settings.network_miss_mw

@@ -94,8 +94,6 @@ class SearchSettings:
     # A large area first switches single units, in at most so many steps.
     switching_steps: int = 8
     brief_steps: int = 4  # for a first bid, which is only one of many
-    # All other areas wait while HiGHS decides an area's pockets. Most that it solves take less.
-    pocket_search_s: float = 1.5
     # HiGHS gets so long, and so many units. With 800 it has not begun to search when time is up.
     exact_search_s: float = 5
     exact_units: int = 150

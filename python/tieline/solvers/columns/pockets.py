@@ -25,6 +25,8 @@ _ROUNDING_FACTOR = 1e-9
 _MOST_UNITS = 16  # that a row may concern
 _LEAST_FRACTION = 0.01
 _PERIODS_A_START = 10
+# All other areas wait for a search, so its time follows what it may gain: this for the least stake.
+_SEARCH_S_A_STAKE = 0.4
 _GAP = 1e-5  # of an objective that is mostly rents
 
 
@@ -74,6 +76,8 @@ class Pockets:
         for pocket in sorted(found, key=lambda each: -each.stake):
             if (left_s := until_s - time.monotonic()) <= 0:
                 return
+            if least_stake:
+                left_s = min(left_s, _SEARCH_S_A_STAKE * pocket.stake / least_stake)
             problem, least = self._alone(pocket, len(found))
             terms = prices_only(np.zeros((0, problem.periods)), self._shortfall_price)
             free = np.full((len(problem.units), problem.periods), FREE, np.int8)
