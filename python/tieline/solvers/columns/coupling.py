@@ -103,10 +103,20 @@ class Coupling:
         held = held.with_lines(levels, sums - 1, sums + 1, -self.vertex.duals[rules])
         constant = held.constant + float(self.vertex.duals[rules] @ values[levels])
         self._cost_of_rules = float(self.vertex.duals[rules] @ (values[levels] - sums))
-        basic = self.vertex.basic.copy()
-        basic[own], basic[levels] = False, True
+        basic, values = self.vertex.basic.copy(), values.copy()
+        basic[own], basic[levels], values[levels] = False, True, sums
         self._curves, self.holds_components = replace(held, constant=constant), True
-        self.vertex = replace(self.vertex, basic=basic)
+        self.vertex = replace(self.vertex, values=values, basic=basic)
+
+    def unheld(self) -> tuple[Bools, Bools]:
+        """Mark the rows and the variables that are left to solve for."""
+        rows, variables = (
+            np.ones(len(each), np.bool_) for each in (self.metric, self.vertex.values)
+        )
+        if self.holds_components:
+            rows[self.rules] = variables[self._sources.quantity_places] = False
+            variables[len(self._sources) :][self.rules] = False
+        return rows, variables
 
     def rest_components(self) -> None:
         """Start them within their rules. An empty lake would drive the prices to a shortfall's."""

@@ -6,7 +6,7 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import ArrayLike
 
-from tieline.common.arrays import Floats, Ints
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.compiled import compiled
 from tieline.solvers.columns.groups import begins_group
 
@@ -77,6 +77,12 @@ class Curves:
         values = self.start[self.first]
         _fill_profitable(self.variable, self.end, self.slope, prices, values)
         return values
+
+    def only(self, variables: Bools) -> "Curves":
+        """Costs are then known only up to a constant."""
+        kept = np.flatnonzero(variables[self.variable])
+        tables = (each[kept] for each in (self.start, self.end, self.slope, self.zero))
+        return Curves(variables.cumsum()[self.variable[kept]] - 1, *tables)
 
     def with_lines(self, variables: slice, lower: Floats, upper: Floats, slope: Floats) -> "Curves":
         """Replace the curves of variables that have a single segment."""

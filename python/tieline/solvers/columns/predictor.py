@@ -13,7 +13,7 @@ import numpy as np
 from tieline.common.arrays import Floats
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.dual_simplex import minimise
-from tieline.solvers.columns.separable import Separable
+from tieline.solvers.columns.separable import Separable, Vertex
 from tieline.solvers.money import money_unit
 from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import Terms
@@ -66,19 +66,22 @@ def clear(
     """Move the coupling to its optimum, given the units' supply and a virtual supply curve in each
     row that they feed. Return the programme without those curves."""
     rows, start, programme = coupling.unit_rows(), coupling.vertex, coupling.programme(supply_mw)
+    open_rows, free = coupling.unheld()
+    rest = programme if free.all() else programme.only(open_rows, free, start.values)
     steps = typical_price * np.concatenate([-steps[::-1], [0], steps])
     width_mw = np.outer(mw_per_price[rows], np.diff(steps))
     # Were the curve to run out, the price would leap to that of shortfall, and crawl back.
     width_mw[:, [0, -1]] += ample_mw
     # Levels enter their rows negatively, so a level's slope is minus the row's dual.
-    curves = programme.curves.widened(
-        programme.slacks[rows],
+    curves = rest.curves.widened(
+        rest.slacks[open_rows.cumsum()[rows] - 1],
         width=width_mw,
         slope=(steps[1:] + steps[:-1]) / 2 - start.duals[rows, None],
         below=mw_per_price[rows] * steps[-1] + ample_mw,
     )
-    widened, prices = replace(programme, curves=curves), coupling.variable_prices(start.duals)
-    coupling.move_to(
-        minimise(widened, start.basic, start.values, prices, money_unit(typical_price))
-    )
+    values, basic, duals = start.values.copy(), start.basic.copy(), start.duals.copy()
+    prices, money = coupling.variable_prices(duals), money_unit(typical_price)
+    end = minimise(replace(rest, curves=curves), basic[free], values[free], prices[free], money)
+    values[free], basic[free], duals[open_rows] = end.values, end.basic, end.duals
+    coupling.move_to(Vertex(values, basic, duals, end.work))
     return programme

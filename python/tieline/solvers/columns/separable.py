@@ -19,6 +19,13 @@ class Separable:
     # steps in prices, not in duals, halves their number.
     metric: Floats
 
+    def only(self, rows: Bools, variables: Bools, values: Floats) -> "Separable":
+        """Leave out the other rows, and hold the other variables at these values."""
+        rhs = self.rhs - self.matrix.times(values * ~variables)
+        slacks = variables.cumsum()[self.slacks[rows]] - 1
+        matrix = self.matrix.only(rows, variables)
+        return Separable(self.curves.only(variables), matrix, rhs[rows], slacks, self.metric[rows])
+
 
 @dataclass(frozen=True)
 class Vertex:

@@ -262,13 +262,15 @@ def _complete(point: _Point, rises: Floats, to: _Direction) -> tuple[float, floa
     primal = dual = 1e-9
     for k in range(len(point.cost)):
         to.filled[k] += point.theta[k] * rises[point.variable[k]]
+    # One loop for both limits would have too many arrays for LLVM to run it on vectors.
     for k in range(len(point.cost)):
-        move, floor, ceiling = to.filled[k], point.floor_dual[k], point.ceiling_dual[k]
-        by_filled, by_room = 1 / point.filled[k], 1 / point.room[k]
-        to.floor_dual[k] = of_floor = (to.floor_goal[k] - floor * move) * by_filled - floor
-        to.ceiling_dual[k] = of_ceiling = (to.ceiling_goal[k] + ceiling * move) * by_room - ceiling
-        primal = np.fmax(primal, np.fmax(-move * by_filled, move * by_room))
-        dual = np.fmax(dual, np.fmax(-of_floor / floor, -of_ceiling / ceiling))
+        share, floor = to.filled[k] / point.filled[k], point.floor_dual[k]
+        to.floor_dual[k] = rise = to.floor_goal[k] / point.filled[k] - floor * (1 + share)
+        primal, dual = max(primal, -share), max(dual, -rise / floor)
+    for k in range(len(point.cost)):
+        share, ceiling = to.filled[k] / point.room[k], point.ceiling_dual[k]
+        to.ceiling_dual[k] = rise = to.ceiling_goal[k] / point.room[k] - ceiling * (1 - share)
+        primal, dual = max(primal, share), max(dual, -rise / ceiling)
     return 1 / primal, 1 / dual
 
 
