@@ -81,8 +81,8 @@ class Curves:
     def only(self, variables: Bools) -> "Curves":
         """Costs are then known only up to a constant."""
         kept = np.flatnonzero(variables[self.variable])
-        tables = (each[kept] for each in (self.start, self.end, self.slope, self.zero))
-        return Curves(variables.cumsum()[self.variable[kept]] - 1, *tables)
+        variable = variables.cumsum()[self.variable[kept]] - 1
+        return Curves(variable, self.start[kept], self.end[kept], self.slope[kept], self.zero[kept])
 
     def with_lines(self, variables: slice, lower: Floats, upper: Floats, slope: Floats) -> "Curves":
         """Replace the curves of variables that have a single segment."""
