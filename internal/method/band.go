@@ -14,6 +14,8 @@ type band struct {
 	Offered, Followed bool
 	// Misses counts the times that it has been short, or has missed firm targets, since its solver was last called.
 	Misses int
+	// Last is its latest answer in a round of pricing, if it has had one.
+	Last point
 }
 
 func banded(a *area) bool { return a.Band.Followed }
@@ -23,14 +25,42 @@ func (r *Run) mayFollow(a *area) bool {
 	return a.StandIn && a.Band.Offered && r.Budget.dearToCall(a.Index) && !r.BandFailed[a.Index]
 }
 
+// pricesInBand reports whether a lone slow area's band shapes its stand-in. One plan has then not been enough, as when a scarce hour
+// ends its supply where no borrowed slope would. Bands are too steep for two neighbours to find their trade by.
+func (b *branch) pricesInBand(a *area) bool {
+	r := b.run
+	return a.Plan != nil && r.mayFollow(a) && !a.IntegerOnly && !a.ByRounds && !a.meshed() &&
+		r.SlowCalls.Count >= r.Settings.SlowAreas.PlansBeforeBand && len(b.Market.chosen(standIn)) == 1
+}
+
+func (b *branch) hasPricedInBand(a *area) bool {
+	return a.Band.Last.ExportsMW != nil && b.pricesInBand(a)
+}
+
+// learnFromBand moves the stand-in as an answer would move a quick area's curve. The stopping test still goes by the solver's own last answer.
+func (p *pricing) learnFromBand(m *market, a *area, terms *pb.Terms, answer *pb.Answer) {
+	own, shortfall, earlier, asked := a.Latest, a.Shortfall, a.Band.Last, m.asked(a, terms)
+	m.record(a, answer)
+	m.temper(a, asked)
+	if a.Curve = asked.toward(a.Latest, admmStep); earlier.ExportsMW != nil {
+		m.followSecants(a, earlier, uint32(p.Rounds))
+		m.stiffenWhereStuck(a, earlier, asked, m.settings.Price.Softening)
+	}
+	m.setPenalty(a, func(t int) (net, split float64) {
+		steepest := m.steepest(a, a.Curve.Multipliers, t)
+		return min(a.Penalty.Net[t], steepest), min(a.Penalty.Split[t], steepest)
+	})
+	a.Band.Last, a.Latest, a.Shortfall, a.Residual, a.State = a.Latest, own, shortfall, a.Plan.Residual, a.Plan.BoundState
+}
+
 // followBands begins an attempt from the slow areas' plans. Their supply is steeper than it was with all units free.
 func followBands(b *branch) {
 	for _, a := range b.Market.chosen(b.run.mayFollow) {
-		a.StandIn, a.Band.Followed, a.Residual, a.State = false, true, a.Plan.Residual, a.Plan.BoundState
-		if !a.ByRounds {
+		if !a.ByRounds && !b.hasPricedInBand(a) {
 			a.Latest.ExportsMW, a.Curve.ExportsMW = a.Plan.ExportsMW, a.Plan.ExportsMW
 			b.Market.stiffenArea(a, b.run.Settings.Fix.RungStiffening)
 		}
+		a.StandIn, a.Band.Followed, a.Residual, a.State = false, true, a.Plan.Residual, a.Plan.BoundState
 	}
 }
 
@@ -38,7 +68,7 @@ func followBands(b *branch) {
 func (r *Run) addressBand(a *area, task *pb.Task) {
 	confirm := task.GetConfirm()
 	switches := confirm.GetAfresh() || confirm.GetFromBase() || confirm.GetExact() && a.Band.Misses > 0 || a.Band.Misses >= r.Settings.SlowAreas.BandMisses
-	task.InBand = banded(a) && (task.GetFix() != nil || task.GetSettle() != nil || confirm != nil && !switches)
+	task.InBand = a.StandIn && task.GetPrice() != nil || banded(a) && (task.GetFix() != nil || task.GetSettle() != nil || confirm != nil && (!switches || confirm.KeepUnits && !a.short()))
 }
 
 // noteBand takes in an answer that the stage has seen. An area that has been called to confirm follows from that plan.

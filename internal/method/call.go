@@ -114,7 +114,7 @@ func (b *branch) receive(a *area, open *call, answer *pb.Answer) {
 	case task.GetCertify() != nil: // The area's plan stays as it is.
 		b.Certificate.learn(a, answer)
 	default:
-		if a.State = answer.GetState(); task.GetPrice() != nil || task.GetPlan() != nil {
+		if a.State = answer.GetState(); task.GetPrice() != nil && !task.InBand || task.GetPlan() != nil {
 			a.Alternatives = answer.GetAlternatives()
 		}
 		r.noteRise(a, task, answer)

@@ -342,7 +342,7 @@ func (f *fleet) do(task *pb.Task, s *fleetState, answer *pb.Answer) {
 	}
 	was, confirm := s.periods, task.GetConfirm()
 	if task.InBand {
-		terms := cmp.Or(task.GetFix().GetTerms(), task.GetSettle().GetTerms(), &pb.Terms{TargetsMw: confirm.GetTargetsMw(), Multipliers: confirm.GetMultipliers()})
+		terms := cmp.Or(task.GetPrice().GetTerms(), task.GetFix().GetTerms(), task.GetSettle().GetTerms(), &pb.Terms{TargetsMw: confirm.GetTargetsMw(), Multipliers: confirm.GetMultipliers()})
 		s.periods = f.each(terms, confirm.GetPremiums(), func(t int, terms periodTerms) dispatch { return f.solve(t, terms, was[t].fixings) })
 		return
 	}

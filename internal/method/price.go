@@ -117,6 +117,8 @@ func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 			bounded := *a.Plan
 			bounded.Residual, bounded.BoundState, a.Plan = a.Residual, a.State, &bounded
 		}
+	case task.InBand:
+		p.learnFromBand(m, a, task.GetPrice().GetTerms(), answer)
 	case task.GetPrice() != nil:
 		earlier, asked := a.Latest, m.asked(a, task.GetPrice().GetTerms())
 		m.record(a, answer)

@@ -41,7 +41,7 @@ func chooseStandIns(b *branch) {
 			m.guessCurve(a, others)
 		}
 		swings := a.ByRounds || b.run.SlowCalls.Setback
-		if a.ByRounds = a.IntegerOnly && !alone || a.StandIn && swings; a.StandIn && !(a.ByRounds && a.Known) {
+		if a.ByRounds = a.IntegerOnly && !alone || a.StandIn && swings; a.StandIn && !(a.ByRounds && a.Known) && !b.hasPricedInBand(a) {
 			m.borrowWeights(a, others)
 		}
 	}
@@ -108,7 +108,7 @@ func (p *pricing) readyForPlans(b *branch) bool {
 	}
 	// Bids describe the others better for each round, so they take those that are brief beside an engine's call.
 	free := m.some(integerOnly) && float64(p.Rounds)*float64(b.run.Budget.roundTime()) <= m.settings.IntegerOnly.RestShare*float64(b.run.Budget.dearCall())
-	rested := p.Rounds > 1 && !free && (p.looksConverged(b) || m.estimatedGap(called) <= s.RestShare*m.estimatedGap(standIn))
+	rested := (p.Rounds > 3 || p.Rounds > 1 && !m.some(b.pricesInBand)) && !free && (p.looksConverged(b) || m.estimatedGap(called) <= s.RestShare*m.estimatedGap(standIn))
 	return m.some(standIn) && (p.Rounds >= s.MostStaleness || rested && !plansAreNear(b))
 }
 
@@ -177,7 +177,7 @@ func (b *branch) keepsUp(a *area) bool {
 // pricingTask is an area's part in a round of pricing, or nil.
 func (b *branch) pricingTask(a *area) *pb.Task {
 	switch {
-	case called(a):
+	case called(a), b.pricesInBand(a):
 		return priceTask(a)
 	case b.keepsUp(a):
 		return b.Market.planTask(a)

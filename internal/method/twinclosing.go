@@ -123,7 +123,7 @@ func (c *twinClosing) hasStalled(m *market, nextMW table.Table) bool {
 		c.LeastMW, c.Stalls = openMW(m), 0
 	}
 	movedMW := nextMW.Minus(m.FlowsMW).Largest()
-	return c.Stalls >= mostStalls || c.EngineRounds > 1 && movedMW < leastMove*(mismatchesMW.Largest()-toleratedMW) || c.Walls.yielder(m, nextMW, nil) != nil
+	return c.Stalls >= mostStalls || c.EngineRounds > 1 && movedMW < leastMove*(mismatchesMW.Largest()-toleratedMW) || c.Stalls > 0 && c.Walls.yielder(m, nextMW, nil) != nil
 }
 
 // startAfresh has as few areas choose other unit commitments as leave room between the walls. If that has been tried, or the

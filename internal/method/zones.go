@@ -24,7 +24,9 @@ func (m *market) provingPrices(spread float64, byTangent func(*area) bool) table
 	m = m.copy()
 	weights := slices.Repeat([]float64{1}, len(m.coupling.Ties))
 	for _, a := range m.chosen(byTangent) {
-		m.stiffenArea(a, 0)
+		if m.stiffenArea(a, 0); a.Band.Last.ExportsMW != nil { // Its curve has left the tangent's point.
+			a.Curve = a.Latest
+		}
 	}
 	if m.some(byTangent) {
 		m.clear()

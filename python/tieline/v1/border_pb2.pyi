@@ -469,7 +469,7 @@ class Task(_message.Message):
     without_twin: _builtins.bool
     """An area that has a twin is to answer as if it had none."""
     in_band: _builtins.bool
-    """For a FixTask, SettleTask or ConfirmTask: the area's solver is slow, and is not to be called. The area keeps the unit
+    """For a PriceTask, FixTask, SettleTask or ConfirmTask: the area's solver is slow, and is not to be called. The area keeps the unit
     commitment of its latest plan, and only moves the outputs within their limits. Only an area that has said `has_band` is asked so.
     """
     expected_residual: _builtins.float

@@ -16,6 +16,7 @@ from tieline.v1.border_pb2 import (
     ConfirmTask,
     FixTask,
     PlanTask,
+    PriceTask,
     Task,
     Terms,
     Tie,
@@ -111,6 +112,12 @@ def test_a_band_keeps_its_units_when_they_are_released(solver):
     terms.multipliers[:] = [-500] * CELLS
     task = Task(fix=FixTask(terms=terms, release=True, share=1), in_band=True)
     assert sum(Area(solver).ask(task).answer.exports_mw) == pytest.approx(100 * PERIODS, abs=0.01)
+
+
+def test_a_band_quotes_its_own_marginal_cost(solver):
+    answer = Area(solver).ask(Task(price=PriceTask(terms=TERMS), in_band=True)).answer
+    assert answer.no_solver_call
+    assert answer.multipliers == pytest.approx([-10] * CELLS, abs=0.01)
 
 
 def test_a_band_ends_where_a_line_is_full(solver):

@@ -1282,7 +1282,7 @@ type Task struct {
 	ProposedPrices []float64 `protobuf:"fixed64,60,rep,packed,name=proposed_prices,json=proposedPrices,proto3" json:"proposed_prices,omitempty"`
 	// An area that has a twin is to answer as if it had none.
 	WithoutTwin bool `protobuf:"varint,80,opt,name=without_twin,json=withoutTwin,proto3" json:"without_twin,omitempty"`
-	// For a FixTask, SettleTask or ConfirmTask: the area's solver is slow, and is not to be called. The area keeps the unit
+	// For a PriceTask, FixTask, SettleTask or ConfirmTask: the area's solver is slow, and is not to be called. The area keeps the unit
 	// commitment of its latest plan, and only moves the outputs within their limits. Only an area that has said `has_band` is asked so.
 	InBand bool `protobuf:"varint,1120,opt,name=in_band,json=inBand,proto3" json:"in_band,omitempty"`
 	// If set, the task asks for an alternative: one of several plans among which the coordinator chooses. It is an

@@ -42,7 +42,7 @@ class BandTasks(Tasks):
 
     def do(self, job: Job) -> FinishJobRequest:
         task, kind = job.task, job.task.WhichOneof("kind")
-        if kind not in ("fix", "settle", "confirm") or not job.state:
+        if kind not in ("price", "fix", "settle", "confirm") or not job.state:
             raise EngineError("the coordinator sent a task that no plan's band can answer")
         state = self._kind.blank(self._engine.decisions, *self._terms.shape).or_from(job.state)
         self._terms = reader = self._engine.terms.for_task(task, state.bound_multipliers)
