@@ -47,3 +47,14 @@ A cold dispatch with N-1 took 26 s while it watched three more lines a period in
 
 A built-in search that runs out of time is repeated while it is 2% above the area's bound. In `case3022_goc` every plan is some 30% above it, so the searches doubled until the deadline.
 A plan within 2% of the area's last answer now passes too. That answer came from a search that had finished, or had passed this rule.
+
+## A sliver of a large unit
+
+With N-1, one area of 103 units took 53 of a run's 107 s. A line needed 2 MW from a large unit. The first-order method rounds a commitment to sixteenths, so that unit
+looked off and the dive never branched on it. The exact dispatch was then short, and a search for the cause began again in each of 23 rounds.
+If a rough commitment is whole and seems to serve, but its dispatch is short, the simplex now solves the same fixings. In a replay the shortfall ended after three calls.
+
+## Explaining a price
+
+`explain` took 27 s for the area of 2,445 buses with N-1. At prices alone its ties run far from the plan, and the simplex added 89 lines a period in 47 passes.
+Forty lines a pass took 29 s, and growing batches 34 s. A weight of 0.00005 typical prices a MW on the ties keeps them near, and Newton's method then takes 5.6 s. The prices move by 0.03%.

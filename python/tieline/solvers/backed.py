@@ -73,6 +73,10 @@ class BackedRelaxation:
         return twin
 
     @property
+    def last_coupling(self) -> Coupling | None:
+        return self._fast.last_coupling
+
+    @property
     def is_congested(self) -> bool:
         """If so, it dives better than its searcher."""
         return self._fast.is_congested

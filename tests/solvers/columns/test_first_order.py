@@ -154,6 +154,47 @@ def test_an_integral_answer_is_an_exact_plan(monkeypatch: pytest.MonkeyPatch) ->
     assert found.objective == pytest.approx(exact.objective, rel=1e-7)
 
 
+def test_a_sliver_of_a_large_unit_that_a_line_needs_is_not_rounded_away(monkeypatch) -> None:
+    problem, terms = congested_area(0)
+    monkeypatch.setattr("tieline.solvers.columns.hybrid._LARGE_NETWORK_BUSES", BUSES)
+    ones = np.ones(PERIODS)
+    large = replace(
+        problem.units[0],
+        minimum_mw=1,
+        curve_mw=np.array([0.0, 999]),
+        curve_cost=np.array([100.0, 20_000]),
+        must_be_off=ones < 0,
+        available_mw=None,
+        maximum_mw=1000,
+        ramp_up_mw=1000,
+        ramp_down_mw=1000,
+        startup_limit_mw=1000,
+        shutdown_limit_mw=1000,
+        cost_factor=None,
+    )
+    # Bus 1 has 62 MW of load behind two lines of 30, and nothing but the large unit.
+    problem = replace(
+        problem,
+        demand_mw=62 * BUSES * ones,
+        reliefs=(),
+        lines=tuple(
+            replace(line, limit_mw=(30 if 1 in (line.from_bus, line.to_bus) else 1e4) * ones)
+            for line in problem.lines
+        ),
+        units=(
+            replace(large, bus=1, curve_cost=10 * large.curve_cost),
+            *(replace(large, bus=bus) for bus in [0, 2] * 6),
+        ),
+    )
+    fixings = np.ones((13, PERIODS), np.int8)
+    fixings[0] = -1
+    rough = FirstOrderRelaxation(problem).solve(terms, fixings)
+    assert not rough.on[0].any()
+    found = HybridRelaxation(problem).solve(terms, fixings)
+    assert found.shortfall_mw.max() < 1e-3
+    assert (found.on[0] > 0).all()
+
+
 def test_a_whole_commitment_that_breaks_a_rule_is_replaced() -> None:
     problem, terms = congested_area(0)
     rough, free = FirstOrderRelaxation(problem), nothing_fixed(problem)

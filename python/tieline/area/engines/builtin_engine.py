@@ -35,6 +35,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.common.arrays import Bools, Floats
 from tieline.solvers.backed import BackedDispatcher, BackedRelaxation
+from tieline.solvers.columns.hybrid import is_large_mesh
 from tieline.solvers.columns.reach import least_exports
 from tieline.solvers.outlets import with_outlets
 from tieline.solvers.plain.whole_units import WholeUnitModel
@@ -249,6 +250,9 @@ class BuiltinEngine:
     @cached_property
     def _redispatcher(self) -> Redispatcher:
         """Without the outlets, which would take the rents of the lines that imply them."""
+        solver = self._solver
+        if isinstance(solver, BackedRelaxation) and is_large_mesh(self._problem):
+            return Redispatcher(self._build(), solver.last_coupling)
         return Redispatcher(self._build())
 
     @cached_property

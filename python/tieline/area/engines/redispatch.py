@@ -12,6 +12,7 @@ import numpy as np
 from tieline.area.engines.appraisal import REACH_MW
 from tieline.area.engines.engine import NOISE_MW, Redispatch
 from tieline.common.arrays import Bools, Floats
+from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.hybrid import dispatcher_for
 from tieline.solvers.losses import as_planned, loss_shares
 from tieline.solvers.problem import AreaProblem, TieEnd
@@ -46,9 +47,10 @@ def slope_of(terms: Terms, exports_mw: Floats, ties: int) -> Floats:
 class Redispatcher:
     """For any area that the built-in model can express, whichever solver has made its plan."""
 
-    def __init__(self, problem: AreaProblem) -> None:
+    def __init__(self, problem: AreaProblem, origin: Coupling | None = None) -> None:
+        """It begins at the prices and the watched lines of the `origin`, if there is one."""
         ties = tuple(replace(tie, ramp_mw=None) for tie in with_room(problem.ties))
-        self._solver = dispatcher_for(replace(problem, ties=ties))
+        self._solver = dispatcher_for(replace(problem, ties=ties), origin)
         self._ties = ties
 
     def redispatch(self, terms: Terms, on: Bools, plan_mw: Floats) -> Redispatch:

@@ -14,7 +14,7 @@ from tieline.solvers.columns.first_order.relaxation import FirstOrderRelaxation
 from tieline.solvers.columns.newton.dispatcher import NewtonDispatcher
 from tieline.solvers.columns.relaxation import ColumnRelaxation
 from tieline.solvers.money import typical_price
-from tieline.solvers.problem import AreaProblem
+from tieline.solvers.problem import NOISE_MW, AreaProblem
 from tieline.solvers.relaxation import FREE, Fixings, Solution, Tangent, Terms, prices_only
 
 _LARGE_UNIT_PERIODS, _LARGE_NETWORK_BUSES = 9600, 150
@@ -25,6 +25,10 @@ _FEW_UNITS = 12  # with no more, the simplex is fast in any network
 def is_large_mesh(problem: AreaProblem) -> bool:
     """Each market flow is a dense row in every period, as a full line is."""
     return bool(problem.market_flows) and len(problem.load_share) >= _LARGE_NETWORK_BUSES
+
+
+def _is_short(solution: Solution) -> bool:
+    return bool(solution.shortfall_mw.max() > NOISE_MW)
 
 
 def dispatcher_for(problem: AreaProblem, origin: Coupling | None = None) -> Dispatcher:
@@ -54,13 +58,18 @@ class HybridRelaxation:
         self._choose(terms)
         if not self._rough:
             return self._exact.solve(terms, fixings)
+        whole, seems_served = fixings, False
         if (fixings == FREE).any() or not self._dispatcher:
             solution = self._rough.solve(terms, fixings)
             if (solution.on % 1).any():
                 return solution
-            fixings = solution.on.astype(np.int8)
+            whole, seems_served = solution.on.astype(np.int8), not _is_short(solution)
         self._dispatcher = self._dispatcher or dispatcher_for(self._problem, self.last_coupling)
-        return self._dispatcher.solve(terms, fixings)
+        solution = self._dispatcher.solve(terms, whole)
+        if seems_served and _is_short(solution) and (fixings == FREE).any():
+            # A line may need a sliver of a large unit, which the rough solution takes for noise.
+            return self._dispatcher.twin().solve(terms, fixings)
+        return solution
 
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:
         self._choose(prices_only(multipliers, shortfall_price))

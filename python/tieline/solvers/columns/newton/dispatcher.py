@@ -9,7 +9,7 @@ from tieline.solvers.columns.newton.programme import Programme
 from tieline.solvers.columns.predictor import first_prices
 from tieline.solvers.columns.separable import Vertex
 from tieline.solvers.money import money_unit
-from tieline.solvers.relaxation import Terms
+from tieline.solvers.relaxation import FREE, Fixings, Solution, Terms
 
 _NEAR_STEPS, _LAST_STEPS = 70, 200  # of Newton's method, before and after an approach
 _STEPS_OF_AN_APPROACH = 150  # of Newton's, which take as long
@@ -18,13 +18,17 @@ _WORK_OF_A_ROW = 2  # in one step
 
 
 class NewtonDispatcher(Dispatcher):
-    """Every unit must be fixed. The simplex takes the terms without weights, and any solve in which
-    Newton's method does not arrive."""
+    """The simplex takes free units, terms without weights, and any solve in which Newton's method
+    does not arrive."""
 
     _is_near = False  # to an optimum, since the last programme was much like the next
 
+    def solve(self, terms: Terms, fixings: Fixings) -> Solution:
+        self._is_fixed = not (fixings == FREE).any()
+        return super().solve(terms, fixings)
+
     def _begin(self, terms: Terms) -> None:
-        kind = DenseCoupling if terms.tie_weights.any() else Coupling
+        kind = DenseCoupling if self._is_fixed and terms.tie_weights.any() else Coupling
         if self._has_begun and type(self._coupling) is kind:
             super()._begin(terms)
         else:
