@@ -35,6 +35,7 @@ If it fails, the simplex takes the programme. A move spans many periods and woul
 | A first product of 4e-3, not 2e-2, and of 4e-4 after a few new rows | 21 to 28 steps became 16 to 25, and 11 to 20. From the descent it gained nothing. |
 | Inertia: a cost that rises by 1e-4 typical prices over a segment | 27 to 39 steps became 20 to 38 |
 | Begin again with a product of 3 after four short steps | Four of seven programmes from updates had failed in 120 steps. They take 34 to 81. |
+| And again with a hundred times that, up to twice | One programme that began with empty lakes had still failed. It takes 88 steps. |
 | No rules for the reserve of a lake that cannot run dry | A quarter fewer rows. Not timed alone. |
 
 **A second programme** is still needed in about a third of the solves, for a line or a ramp that had no row. Watching lines from 75% of
@@ -95,6 +96,8 @@ three times the limit, and only fewer steps or fewer stores in the band would ga
 
 ## What is left
 
-- A call ends by counted work, except when the interior method fails. That did not happen after its restart was added.
-- An area with many stores and no thermal unit still goes to the simplex. So does a large meshed one, to its own methods.
+- A call ends by counted work, except when the interior method fails. None of the recorded programmes does so now.
+- On a solar day prices reach thousands of typical ones, and a dispatch takes 45 to 80 steps. A confirming call then takes 2 to 3.5 s.
+- An area with many stores and no thermal unit keeps the simplex. In one study its calls took 2.9 s at most, and 12 s in all, against 19 s with the interior method.
+- A large meshed area keeps its own methods, which were not tried with many stores.
 - The descent converges slowly where a few large units sit behind full lines. Seed 2 has such an area, whose dive takes up to 4 s a call.

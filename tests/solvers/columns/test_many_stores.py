@@ -96,6 +96,21 @@ def test_it_agrees_with_the_simplex_in_a_network(seed, monkeypatch):
     assert found.objective == pytest.approx(best.objective, rel=1e-6, abs=0.5)
 
 
+def test_it_begins_again_if_its_start_is_far_off(monkeypatch):
+    """The lakes begin empty, though each holds a thousand hours of its power."""
+    rng, zeros = np.random.default_rng(0), np.zeros(48)
+    level, out = Quantity(zeros, zeros + 1e6), Quantity(zeros, zeros + 500, 20, supply_mw=1)
+    carried = np.append(5e5, zeros[1:])
+    rule = Rule({"level": 1, "out": 1}, {"level": -1}, carried, carried)
+    lakes = [Component("lake", {"out": out, "level": level}, (rule,))] * MANY_STORES
+    problem, terms = facing_prices(prices := rng.uniform(10, 30, 48), lakes)
+    monkeypatch.setattr(Coupling, "rest_components", lambda _: None)
+    monkeypatch.setattr(programme, "minimise", None)
+    found = Dispatcher(problem).solve(terms, nothing_fixed(problem))
+    earned = MANY_STORES * 500 * (prices - 20).clip(min=0).sum()
+    assert found.objective == pytest.approx(-earned, rel=1e-6)
+
+
 def facing_prices(prices, stores):
     """An area that can sell or buy all it likes at these prices."""
     zeros = np.zeros(len(prices))

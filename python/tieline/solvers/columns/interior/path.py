@@ -17,7 +17,7 @@ from tieline.solvers.columns.interior.normal import NormalEquations
 from tieline.solvers.columns.separable import Separable, Vertex
 from tieline.solvers.columns.sparse import Indices
 
-_MOST_STEPS = 120
+_MOST_STEPS = 200
 _NO_WIDTH = 1e-9
 # Prices are in typical prices. A *product* is a segment's distance from a limit, times its dual.
 _MONEY_UNIT = 0.01
@@ -27,6 +27,7 @@ _SAFE_PRODUCT, _STUCK_STEPS, _STUCK_LENGTH = (
     4,
     0.2,
 )  # after so many steps that go so far in all
+_SAFER, _MOST_PRODUCT = 100, 1e4
 _LAST_PRODUCT, _LAST_LACK_MW, _LAST_PRICE_ERROR = 5e-8, 2e-5, 1e-4
 # A segment's cost rises by this much over its width, from where it began. Among equal optima that
 # picks a near one, and it saves a fifth of the steps.
@@ -96,13 +97,16 @@ def minimise(
     product = _FIRST_PRODUCT_AGAIN if is_again else _FIRST_PRODUCT
     path = _Path(programme, periods, start, money_unit / _MONEY_UNIT, product)
     lengths: list[float] = []
+    began = 0
     while len(lengths) < _MOST_STEPS and np.isfinite(sum(lengths)):
         if path.has_arrived():
             return path.end(len(lengths))
         lengths.append(path.step())
-        is_stuck = len(lengths) >= _STUCK_STEPS and sum(lengths[-_STUCK_STEPS:]) < _STUCK_LENGTH
-        if is_stuck and product < _SAFE_PRODUCT:  # Some prices have far to go.
-            path.begin(product := _SAFE_PRODUCT)
+        recent = lengths[max(began, len(lengths) - _STUCK_STEPS) :]
+        if len(recent) == _STUCK_STEPS and sum(recent) < _STUCK_LENGTH and product < _MOST_PRODUCT:
+            # Some prices or values have far to go.
+            product, began = max(_SAFE_PRODUCT, _SAFER * product), len(lengths)
+            path.begin(product)
     return None
 
 
