@@ -19,6 +19,9 @@ _OPTIONAL = {
     "proposed_prices",
     "confirm.bound_multipliers",
     "confirm.trial_premiums",
+    "fix.descent",
+    "fix.descent.response",
+    "fix.descent.strain",
     "keep.terms",
     "offer.bids",
     "offer.shifts",
@@ -44,11 +47,11 @@ def _faults(
             continue
         if field.message_type:
             yield from _faults(value, f"{path}.", rows, periods, optional)
-        elif field.type == field.TYPE_DOUBLE:
+        elif field.type in (field.TYPE_DOUBLE, field.TYPE_FLOAT):
             numbers = np.array(value, dtype=float, ndmin=1)
             bad = np.isnan(numbers) if name in _MAY_BE_INFINITE else ~np.isfinite(numbers)
             if (
-                name.endswith(("_weights", "premium", "premiums", "_seconds"))
+                name.endswith(("_weights", "premium", "premiums", "_seconds", "_gain", "caution"))
                 or name == "typical_price"
             ):
                 bad |= numbers < 0
@@ -57,6 +60,8 @@ def _faults(
             size = periods if name in _BY_PERIOD else rows * periods
             if name in _ROWS_OF_PERIODS:
                 size = max(len(numbers) // periods, 1) * periods
+            if name == "response":
+                size = periods * rows * (rows + 1) // 2
             if path == "offer.bids.shifts":
                 size = len(getattr(message, "edges_mw")) - periods  # noqa: B009
             if field.is_repeated and len(numbers) != size:

@@ -139,6 +139,8 @@ class Responder:
         has_answered = reply.answer.status in (Answer.STATUS_SOLVED, Answer.STATUS_NOT_CONFIRMED)
         if has_answered and job.task.WhichOneof("kind") in ("price", "plan"):
             reply.answer.alternatives = self._tasks.alternatives(job.task)
+        if has_answered and job.task.HasField("price") and self._builtin:
+            reply.answer.descends = self._builtin.descends
         if has_answered and job.task.WhichOneof("kind") in ("plan", "confirm"):
             reply.answer.has_band = self._has_band()
         return reply

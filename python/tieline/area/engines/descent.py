@@ -1,0 +1,125 @@
+"""An area's side of a descent, which decides the units of a congested network.
+
+Besides the commitment, all that it keeps is warm state. A worker that lacks it searches a little
+worse. See journal/search-by-periods.md.
+"""
+
+import logging
+from dataclasses import replace
+
+import numpy as np
+from numpy.random import Generator
+
+from tieline.area.engines.rounding import Commitments
+from tieline.area.engines.search_settings import SearchSettings
+from tieline.common.arrays import Bools
+from tieline.solvers.columns.fleet import Masks
+from tieline.solvers.money import typical_price
+from tieline.solvers.periods.dispatch import Charges, Dispatch, steps_mw
+from tieline.solvers.periods.grid import Grid, fits
+from tieline.solvers.periods.search import Search
+from tieline.solvers.problem import AreaProblem
+from tieline.solvers.program import SolverError
+from tieline.solvers.relaxation import FREE, Solution, Solver, Terms
+from tieline.v1.border_pb2 import Answer, Descent, FixTask
+
+log = logging.getLogger(__name__)
+
+# The rounds cannot close finer than a few first steps. A trial moves flows by whole units.
+_ROUND_STEPS_MW, _TRIAL_STEPS_MW = steps_mw(0.01, 2.2), steps_mw(4, 4)
+_LINE_MARGIN_MW = 0.2
+_LEAST_USED = 0.05  # of a unit in the relaxation, for which it is switched on
+_MOST_UNIT_PERIODS = 24_000
+
+
+def descends(problem: AreaProblem, settings: SearchSettings) -> Answer.Descends.ValueType:
+    if not fits(problem) or len(problem.units) * problem.periods > _MOST_UNIT_PERIODS:
+        return Answer.DESCENDS_UNSPECIFIED
+    if problem.market_flows and len(problem.load_share) >= settings.large_network_buses:
+        return Answer.DESCENDS_BY_CHOICE
+    return Answer.DESCENDS_IF_ASKED
+
+
+class Descender:
+    """For an area that has units. The solver that comes with each task is the exact one."""
+
+    def __init__(self, problem: AreaProblem) -> None:
+        self._grid = Grid(problem, typical_price(problem.units) or 1.0)
+        self._units = self._grid.units
+        self._may_be = self._units.may_be.copy()
+        masks = Masks(self._may_be[:, 1].copy(), self._may_be[:, 0].copy())
+        self._commitments = Commitments(problem.units, problem.periods, masks)
+        self._guide, self._has_outlets = np.full(masks.may_be_on.shape, 0.5), False
+        self._start_afresh()
+
+    def answer(self, solver: Solver, terms: Terms, on: Bools, task: FixTask) -> Solution:
+        units, asked, random = self._units, task.descent, np.random.default_rng(task.seed)
+        terms = replace(terms, line_margin_mw=min(terms.line_margin_mw, _LINE_MARGIN_MW))
+        if task.release or asked.kicks:
+            units.may_be[:] = self._may_be
+        if task.release:
+            relaxed = solver.solve(terms, np.full(on.shape, FREE, np.int8))
+            on = self._switched_on(relaxed, on, asked.kept_share, random)
+        if asked.ramps == asked.RAMPS_PRICED:
+            units.price_ramps(solver.solve(terms, on.astype(np.int8)))
+        elif asked.ramps == asked.RAMPS_KEPT:
+            exact = solver.solve(terms, on.astype(np.int8))
+            units.keep_ramps(exact, self._grid.problem.reserve_mw, 3 * terms.shortfall_price)
+        try:
+            if asked.least_gain:
+                on = self._searched(terms, on, asked, random)
+            charges = Charges.plain(terms, len(self._grid.ties), _ROUND_STEPS_MW)
+            self._rounds.solve(terms, charges, on)
+            return self._rounds.solution()
+        except (SolverError, np.linalg.LinAlgError):
+            log.exception("the dispatch by periods failed, and the exact one takes this call")
+            self._start_afresh()
+            return solver.solve(terms, on.astype(np.int8))
+
+    def _start_afresh(self) -> None:
+        self._rounds, self._trials = Dispatch(self._grid), Dispatch(self._grid)
+        self._search = Search(self._trials)
+
+    def _switched_on(self, relaxed: Solution, on: Bools, kept: float, random: Generator) -> Bools:
+        """Every unit that the relaxation uses at all, or some of those beside the ones kept."""
+        self._guide, wanted = relaxed.on, relaxed.on > _LEAST_USED
+        if kept:
+            wanted = on | (relaxed.on > random.uniform(_LEAST_USED, 0.5, (len(on), 1)))
+            noise = random.normal(0, 0.1, (len(on), 1))
+            self._guide = (relaxed.on + kept * (on - relaxed.on) + noise).clip(0, 1)
+        self._units.forget_ramps()
+        return self._lawful(wanted)
+
+    def _searched(self, terms: Terms, on: Bools, asked: Descent, random: Generator) -> Bools:
+        units, trials, (rows, periods) = self._units, self._trials, terms.targets_mw.shape
+        matrices, ties = np.zeros((periods, rows, rows)), len(self._grid.ties)
+        if asked.response:
+            matrices[:, *np.tril_indices(rows)] = np.reshape(asked.response, (periods, -1))
+        else:
+            matrices[:, :ties, :ties] = terms.net_weights[:, None, None]
+            matrices[:, np.arange(rows), np.arange(rows)] += terms.tie_weights.T
+        matrices, is_strained = asked.caution * matrices, np.ones(periods, bool)
+        if asked.strain:
+            strain = np.reshape(asked.strain, (rows, periods))
+            is_strained, size = strain.any(axis=0), np.linalg.norm(strain, axis=0)
+            ridge = strain / np.sqrt(np.where(is_strained, size, 1) * max(asked.strain_mw, 1))
+            matrices += np.einsum("it,jt->tij", ridge, ridge)
+            terms = replace(terms, multipliers=terms.multipliers + strain)
+        units.lean_toward(self._guide, asked.lean)
+        trials.solve(terms, Charges.full(terms, matrices, _TRIAL_STEPS_MW), on)
+        if not self._has_outlets:
+            self._grid.watch_outlets(trials.values_mw())
+            trials.commit(on)
+            self._has_outlets = True
+        cost = max(abs(trials.solution().cost), terms.price_without_costs())
+        self._search.improve(asked.least_gain * cost, asked.kicks, random)
+        found = self._lawful(trials.on)
+        if asked.strain:
+            is_mend = (found != on) & is_strained
+            found = np.where(is_mend.any(axis=1, keepdims=True), found, on)
+            units.may_be &= ~np.stack([is_mend & found, is_mend & ~found], axis=1)
+        return found
+
+    def _lawful(self, wanted: Bools) -> Bools:
+        """The nearest lawful commitment. To be off where it is wanted counts ten times."""
+        return self._commitments.nearest(np.arange(len(wanted)), np.where(wanted, 1, -0.1), wanted)

@@ -1,0 +1,184 @@
+"""The units as the search sees them, with no ramps between two running periods."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from tieline.common.arrays import Bools, Floats, Ints
+from tieline.solvers.periods.schedules import Room, Rules, cheapest
+from tieline.solvers.periods.simplex import Levels
+from tieline.solvers.problem import NOISE_MW, Unit
+from tieline.solvers.relaxation import Solution
+
+_MOST_STEPS = 8  # of a ramp after a start or before a stop
+_BEND_FACTOR, _BEND_FADING = 1.5, 0.8
+
+
+class Curve(NamedTuple):
+    """A convex cost. Both are [edge, period], and a slope is that of the piece after its edge."""
+
+    edges: Floats
+    slopes: Floats
+
+
+class Units:
+    """Their levels, rules and curves. Where a ramp has been seen to bind, a curve has a bend."""
+
+    def __init__(self, units: Sequence[Unit], periods: int, price: float) -> None:
+        self._room, self._noise_price = Room.of(periods), 1e-4 * price
+        caps_mw, rising, falling = zip(*map(_caps, units), strict=True)
+        count = np.array([len(each) for each in caps_mw])
+        self.rules = Rules(
+            count - 1,
+            np.array(rising),
+            np.array(falling),
+            np.array([unit.min_up_periods for unit in units]),
+            np.array([unit.min_down_periods for unit in units]),
+            np.array([unit.initially_on for unit in units], np.bool_),
+            np.array([unit.startups[-1].cost for unit in units], float),
+        )
+        low, high = np.zeros((2, len(units), periods, count.max()))
+        self.may_be = np.empty((len(units), 2, periods), np.bool_)  # off, and on
+        self._plain, self.fixed_cost = [], np.empty((len(units), periods))
+        # Equal slopes would let the simplex go in circles.
+        jitter = np.random.default_rng(0).uniform(0, 1e-6 * price, len(units))
+        for g, unit in enumerate(units):
+            least_mw, most_mw, may_be_off = _reach(unit, periods)
+            self.may_be[g] = may_be_off, ~unit.must_be_off
+            low[g, :, 1:] = least_mw[:, None]
+            high[g, :, : count[g]] = np.minimum(caps_mw[g], most_mw[:, None])
+            curve, self.fixed_cost[g] = _curve(unit, periods)
+            self._plain.append(curve._replace(slopes=curve.slopes + jitter[g]))
+        self._bounds = count, low, np.maximum(low, high)
+        self._bends_mw, self._bend_prices = np.zeros((2, 2, len(units), periods))  # floor and roof
+        self._ramps_mw = np.array([_ramps(unit) for unit in units]).T[..., None]
+        self._bend(self._bends_mw, self._bend_prices)
+        self._lean = np.zeros(self.fixed_cost.shape)
+
+    def levels(self, on: Bools) -> Levels:
+        now, costs = np.zeros(on.shape, np.int64), np.zeros(self._bounds[1].shape[1:])
+        for g, may_be in enumerate(np.stack([~on, on], axis=1)):
+            if self.cheapest(g, costs, may_be, now[g]) == np.inf:
+                now[g] = on[g] * self.rules.top[g]
+        return Levels(*self._bounds, self.fixed_cost + self._charges + self._lean, now)
+
+    def cheapest(self, unit: int, costs: Floats, may_be: Bools, schedule: Ints) -> float:
+        return cheapest(self.rules, unit, costs, may_be, self._room, schedule)
+
+    def start_costs(self, on: Bools) -> Floats:
+        before = np.column_stack([self.rules.initially_on, on[:, :-1]])
+        return np.asarray((on & ~before).sum(axis=1) * self.rules.start_cost)
+
+    def cost(self, on: Bools, output_mw: Floats) -> float:
+        """Without the bends and the lean."""
+        running = sum(
+            np.vdot(slopes[:-1], np.diff(np.minimum(edges, mw), axis=0))
+            for (edges, slopes), mw in zip(self._plain, output_mw, strict=True)
+        )
+        return float(running + self.fixed_cost[on].sum() + self.start_costs(on).sum())
+
+    def price_ramps(self, exact: Solution) -> None:
+        """Bend the curves where an exact dispatch holds a unit back from what its price asks."""
+        if not exact.unit_prices:
+            return
+        levels, mw, price = self.levels(exact.on > 0.5), exact.output_mw, exact.unit_prices[0]
+        for side, (sign, bounds_mw) in enumerate(((-1, levels.low), (1, levels.high))):
+            bound_mw = np.take_along_axis(bounds_mw, levels.now[..., None], 2)[..., 0]
+            slopes = map(_slopes_at, self._plain, mw + sign * NOISE_MW)
+            rent = sign * (price - np.array(list(slopes)))
+            is_held = (sign * (bound_mw - mw) > NOISE_MW) & (rent > self._noise_price)
+            self._bends_mw[side][is_held] = mw[is_held]
+            prices = _BEND_FADING * self._bend_prices[side]
+            self._bend_prices[side] = np.maximum(prices, is_held * _BEND_FACTOR * rent)
+        self._bend(self._bends_mw, self._bend_prices)
+
+    def keep_ramps(self, exact: Solution, reserve_mw: Floats, price: float) -> None:
+        """Bend the curves steeply, so that outputs between the bends keep the ramps and reserve.
+
+        Two periods share the slack of the ramp between them.
+        """
+        up_mw, down_mw, first_mw, last_mw, initial_mw = self._ramps_mw
+        on, mw, most_mw = exact.on > 0.5, exact.output_mw, self._bounds[2].max(axis=2)
+        share = reserve_mw / np.maximum(exact.reserve_mw.sum(axis=0), NOISE_MW)
+        held_mw, rise_mw = exact.reserve_mw * share.clip(max=1), np.diff(mw, prepend=initial_mw)
+        was_on = np.column_stack([self.rules.initially_on, on[:, :-1]])
+        most_mw = np.where(was_on, most_mw, np.minimum(most_mw, first_mw))
+        most_mw[:, :-1] = np.where(on[:, 1:], most_mw[:, :-1], np.minimum(most_mw[:, :-1], last_mw))
+        slack_mw = np.where(on & was_on, [up_mw - rise_mw - held_mw, down_mw + rise_mw], np.inf)
+        slack_mw = np.pad(
+            slack_mw.clip(min=0) / 2, ((0, 0), (0, 0), (0, 1)), constant_values=np.inf
+        )
+        above_mw, below_mw = np.minimum(slack_mw[..., :-1], slack_mw[::-1, :, 1:])
+        roof_mw = mw + np.minimum(above_mw, (most_mw - mw - held_mw).clip(min=0))
+        self._bend(np.array([(mw - below_mw).clip(min=0), roof_mw]), np.array([on, on]) * price)
+        self._is_kept = True
+
+    def lean_toward(self, guide: Floats, times: float) -> None:
+        """Get ready for a search. A unit pays so many times its fixed costs for leaving a guide."""
+        stakes = np.abs(self.fixed_cost) + self.rules.start_cost[:, None] / guide.shape[1]
+        self._lean = times * stakes * (1 - 2 * guide)
+        if self._is_kept:
+            self._bend(self._bends_mw, self._bend_prices)
+
+    def forget_ramps(self) -> None:
+        self._bend_prices[:] = 0
+        self._bend(self._bends_mw, self._bend_prices)
+
+    def _bend(self, bends_mw: Floats, prices: Floats) -> None:
+        """Both are [floor or roof, unit, period]."""
+        self.curves, self._charges, self._is_kept = [], bends_mw[0] * prices[0], False
+        for g, plain in enumerate(self._plain):
+            floor_mw, roof_mw = bends_mw[:, g].clip(0, plain.edges[-1])
+            edges = np.sort(np.vstack([plain.edges, floor_mw, roof_mw]), axis=0)
+            bends = prices[1, g] * (edges >= roof_mw) - prices[0, g] * (edges < floor_mw)
+            self.curves.append(Curve(edges, _slopes_at(plain, edges) + bends))
+
+
+def _ramps(unit: Unit) -> tuple[float, ...]:
+    first_mw = min(unit.startup_limit_mw, unit.minimum_mw + unit.ramp_up_mw)
+    return unit.ramp_up_mw, unit.ramp_down_mw, first_mw, unit.shutdown_limit_mw, unit.initial_mw
+
+
+def _slopes_at(curve: Curve, mw: Floats) -> Floats:
+    pieces = np.searchsorted(curve.edges[1:-1, 0], mw, side="right")
+    return np.asarray(curve.slopes[pieces, np.arange(curve.edges.shape[1])])
+
+
+def _caps(unit: Unit) -> tuple[Floats, Ints, Ints]:
+    """The cap at each level, and the levels of the periods after a start and before a stop."""
+    steps = np.arange(_MOST_STEPS)
+    ramps_mw = [
+        np.append(min(limit_mw, unit.minimum_mw + ramp_mw) + steps * ramp_mw, np.inf)
+        for limit_mw, ramp_mw in (
+            (unit.startup_limit_mw, unit.ramp_up_mw),
+            (unit.shutdown_limit_mw, unit.ramp_down_mw),
+        )
+    ]
+    caps_mw, levels = np.unique(np.minimum(ramps_mw, unit.maximum_mw), return_inverse=True)
+    rising, falling = levels.reshape(2, -1) + 1
+    return np.append(0.0, caps_mw), rising, falling
+
+
+def _reach(unit: Unit, periods: int) -> tuple[Floats, Floats, Bools]:
+    """The least and most output from its initial one, and the periods in which it may be off."""
+    most_mw = np.full(periods, unit.maximum_mw) if unit.available_mw is None else unit.available_mw
+    if not unit.initially_on:
+        return np.full(periods, unit.minimum_mw), most_mw, ~unit.must_be_on
+    steps, (low_mw, high_mw) = np.arange(1, periods + 1), unit.initial_above_mw
+    least_mw = unit.minimum_mw + (low_mw - steps * unit.ramp_down_mw).clip(min=0)
+    most_mw = np.minimum(most_mw, unit.minimum_mw + high_mw + steps * unit.ramp_up_mw)
+    last_mw = min(unit.shutdown_limit_mw, unit.minimum_mw + unit.ramp_down_mw)
+    can_stop = np.append(unit.initial_mw, least_mw[:-1]) <= last_mw + NOISE_MW
+    return np.minimum(least_mw, most_mw), most_mw, ~unit.must_be_on & can_stop | unit.must_be_off
+
+
+def _curve(unit: Unit, periods: int) -> tuple[Curve, Floats]:
+    """Its first piece goes on down to no output. What is left there is the cost of being on."""
+    factor = np.ones(periods) if unit.cost_factor is None else unit.cost_factor
+    edges = np.append(0, unit.minimum_mw + unit.curve_mw[min(len(unit.curve_mw) - 1, 1) :])
+    slopes = np.zeros(len(edges))
+    slopes[: len(unit.curve_mw) - 1] = np.diff(unit.curve_cost) / np.diff(unit.curve_mw)
+    slopes[:-1] = np.maximum.accumulate(slopes[:-1])
+    fixed = factor * (unit.curve_cost[0] - slopes[0] * unit.minimum_mw)
+    return Curve(np.repeat(edges[:, None], periods, 1), slopes[:, None] * factor), fixed
