@@ -142,10 +142,7 @@ func (d *descending) step(b *branch) event {
 	m := b.Market
 	switch {
 	case d.End.Confirming:
-		for i, a := range m.Areas {
-			a.Firmness = b.Attempt.Fixed[i].Firmness
-		}
-		return finished
+		return d.End.confirmed(b)
 	case d.End.Weighing:
 		if d.End.Weighing = false; m.gapAtTargets() > b.run.Best.Score {
 			return stuck

@@ -121,14 +121,26 @@ func firstPlanTask(b *branch, a *area) *pb.Task {
 	return b.confirmTask(a, &pb.ConfirmTask{TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: multipliers.Flatten(), Premiums: premiums.Flatten()})
 }
 
+// confirmed takes plans that meet for an agreement, while their residuals have the further digits. The pump does any rest.
+func (*descentEnd) confirmed(b *branch) event {
+	m := b.Market
+	for i, a := range m.Areas {
+		a.Firmness = b.Attempt.Fixed[i].Firmness
+	}
+	if m.every(confirmed) && m.mismatchMW() <= b.run.Settings.Descent.NearMW/2 {
+		b.run.consider(b, m)
+	}
+	if b.waiting() || b.Stage == nil { // The areas are checking their lines, or the run has started over.
+		return pending
+	}
+	return finished
+}
+
 // withMoreDigits asks for the residual's change as well. Under so weak a bound, its last digit is worth more than an attempt gains.
 func withMoreDigits(a *area, task *pb.Task) *pb.Task {
 	task.ExpectedResidual = new(a.Residual)
 	return task
 }
-
-// weighs reports whether a task asks for nothing but those digits.
-func weighs(task *pb.Task) bool { return task.GetFix() != nil && task.ExpectedResidual != nil }
 
 // learn takes an empty answer from an area that gives no more digits in this run.
 func (e *descentEnd) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
