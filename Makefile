@@ -24,6 +24,7 @@ install: go ## Leave tieline and tielined in .venv/bin
 	CGO_ENABLED=0 go build -buildvcs=false -o .venv/bin/tielined ./cmd/tielined
 	python -m compileall -q python
 	python -c 'from tieline.solvers.columns import fill_cache; fill_cache()'
+	python -c 'from tieline.solvers.periods.cache import fill_cache; fill_cache()'
 
 wheel: go ## Build dist/tieline-*.whl for this platform, with the daemon inside
 	rm -f dist/tieline-*.whl

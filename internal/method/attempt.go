@@ -58,7 +58,9 @@ func startAttempt(b *branch) stage {
 	idle := last != nil && !b.Attempt.Called && r.Best == nil
 	b.begin(attempt{Number: r.Attempts, Improving: r.Best != nil})
 	b.returnToEquilibrium()
-	if followBands(b); r.scouts() {
+	if followBands(b); b.descends() {
+		return startDescent(b)
+	} else if r.scouts() {
 		return startScouting(b)
 	}
 	r.Attempts, r.Search.ScoutsInARow = r.Attempts+1, 0
@@ -93,7 +95,7 @@ func (b *branch) departs() bool {
 // startDiving leads into the fix stage.
 func startDiving(b *branch) stage {
 	r := b.run
-	if b.Attempt.Traded = false; b.departs() {
+	if b.Attempt.Traded = false; b.departs() && !b.descends() {
 		startMove(b)
 	}
 	b.Market.stiffen(r.Settings.Fix.Stiffness)

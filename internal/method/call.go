@@ -115,7 +115,7 @@ func (b *branch) receive(a *area, open *call, answer *pb.Answer) {
 		b.Certificate.learn(a, answer)
 	default:
 		if a.State = answer.GetState(); task.GetPrice() != nil && !task.InBand || task.GetPlan() != nil {
-			a.Alternatives = answer.GetAlternatives()
+			a.Alternatives, a.Descends = answer.GetAlternatives(), answer.GetDescends()
 		}
 		r.noteRise(a, task, answer)
 		a.noteResidual(task, answer)

@@ -20,7 +20,7 @@ import (
 const checkpointFormat = "tieline method 11\n"
 
 func init() {
-	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &trading{}, &settling{}, &confirming{}, &probing{}, &closing{}, &twinClosing{}, &scouting{}, &anchoring{}, &proving{}, &appraising{}} {
+	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &descending{}, &trading{}, &settling{}, &confirming{}, &probing{}, &closing{}, &twinClosing{}, &scouting{}, &anchoring{}, &proving{}, &appraising{}} {
 		gob.Register(s)
 	}
 }
@@ -200,6 +200,8 @@ func withoutOpenRound(s stage) stage {
 			f.Rung = f.RungBelow // An area that has already taken a rung has nothing more to fix when it is asked again.
 		}
 		return &f
+	case *descending:
+		return s.withoutOpenRound()
 	case *closing: // Its walls are soon shown again.
 		return &closing{Misses: s.Misses, Mended: s.Mended, Bidding: bidding{Rounds: s.Bidding.Rounds, Last: s.Bidding.Last, Rises: s.Bidding.Rises}}
 	case *planning, *settling, *confirming, *twinClosing:

@@ -94,6 +94,8 @@ type area struct {
 	Band      band
 	// Alternatives says whether it can take part in a proof: see proof.go.
 	Alternatives pb.Answer_Alternatives
+	// Descends says whether it can take part in a descent: see descent.go.
+	Descends pb.Answer_Descends
 	// Sketched says that a sketch answers the rounds for it: see consult.go.
 	Sketched bool
 }

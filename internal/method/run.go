@@ -43,7 +43,9 @@ type Run struct {
 	// BandFailed marks those that could not answer from their bands.
 	BandFailed []bool
 	Surveyed   bool
-	Thinned    bool // only in a small checkpoint
+	// KeepsEquivalent lists the areas with a reactance that have not consented to share theirs.
+	KeepsEquivalent []int
+	Thinned         bool // only in a small checkpoint
 	// Repricing says that the run has gone back to pricing by its own choice, with what a later stage had shown.
 	Repricing bool
 	// Rises says, by area, how much its answers have raised the prices: see reasons.go.

@@ -24,6 +24,8 @@ type search struct {
 	Gained bool
 	// VainRounds counts the work of all branches since the last gain.
 	VainRounds float64
+	// Dived says that the main branch has tried a dive between its descents.
+	Dived bool
 	// Asked has a hash of each consultation's targets since then.
 	Asked []uint64
 	// Scouts counts the attempts of that kind: in all, since the last of another kind, and since the last gain.

@@ -78,6 +78,9 @@ type Settings struct {
 		ElsewhereShare float64   `is:"0.3"`  // of the other periods' penalty, which a rounding really loses
 	}
 
+	// Descent takes the place of fixing and settling in congested networks: see descent.go.
+	Descent descentSettings
+
 	// Settle ends that stage.
 	Settle struct {
 		Tolerance    float64 `is:"1e-5"` // of the estimated gap, times the square of the rounds so far

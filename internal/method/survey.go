@@ -34,7 +34,7 @@ func (s *surveying) step(b *branch) event {
 	// An area with a single tie is asked only for its consent. If it is held, it cannot be, but nothing of it is in any equivalent.
 	b.askOnly(func(a *area) bool {
 		_, heard := s.Heard[a.Index]
-		return !heard && (a.meshed() || !r.isHeld(a.Index) && len(s.securedBeside(r, a.Index)) > 0)
+		return !heard && (a.meshed() || !r.isHeld(a.Index) && (len(s.securedBeside(r, a.Index)) > 0 || s.sharedBeside(r, a.Index)))
 	}, func(*area) *pb.Task { return &pb.Task{Kind: &pb.Task_Survey{Survey: &pb.SurveyTask{}}} })
 	if len(b.Calls) > 0 {
 		return pending
@@ -42,6 +42,11 @@ func (s *surveying) step(b *branch) event {
 	if r.Failure = s.conclude(r); r.Failure != nil {
 		b.stop()
 		return pending
+	}
+	for _, a := range m.Areas {
+		if !s.Heard[a.Index].SharesEquivalent && len(r.Coupling.Joined(a.Index)) > 0 {
+			r.KeepsEquivalent = append(r.KeepsEquivalent, a.Index)
+		}
 	}
 	if r.Surveyed = true; r.Base.Warm {
 		m.clear()
@@ -65,6 +70,11 @@ func (s *surveying) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
 // securedBeside lists the other areas of an area's joined network that need an outside equivalent.
 func (s *surveying) securedBeside(r *Run, area int) []int {
 	return slices.DeleteFunc(r.Coupling.Joined(area), func(other int) bool { return !s.Heard[other].NeedsOutside })
+}
+
+// sharedBeside reports whether another area of its joined network has consented, so that a descent may use the consent of all.
+func (s *surveying) sharedBeside(r *Run, area int) bool {
+	return slices.ContainsFunc(r.Coupling.Joined(area), func(other int) bool { return s.Heard[other].SharesEquivalent })
 }
 
 // conclude works out the outside equivalents, unless the areas' files do not fit each other.

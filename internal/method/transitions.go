@@ -79,7 +79,10 @@ var transitions = []transition{
 
 	{is[*fixing], slowed, (*branch).isMain, interruptAttempt},
 	{is[*fixing], slowed, always, endBranch},
+	{is[*fixing], finished, (*branch).descends, descendFromDive},
 	{is[*fixing], finished, always, startSettling},
+
+	{is[*descending], finished, always, startPumping},
 
 	{is[*trading], declined, always, startDiving},
 	{is[*trading], finished, always, startConfirming}, // Offers respect the units' limits to the MW, which settling does not.
@@ -144,7 +147,7 @@ func next(b *branch, e event) stage {
 // public is a stage as a client is told it.
 func public(s stage) pb.Progress_Stage {
 	switch s.(type) {
-	case *fixing, *trading:
+	case *fixing, *descending, *trading:
 		return pb.Progress_STAGE_FIX
 	case *settling:
 		return pb.Progress_STAGE_SETTLE

@@ -475,7 +475,7 @@ class Task(_message.Message):
     expected_residual: _builtins.float
     """If set, the task asks for an alternative: one of several plans among which the coordinator chooses. It is an
     AlternativeTask or a ConfirmTask, and Answer.residual_change is counted from this residual. Or it is a FixTask, whose
-    answer then has only the exports, the shortfall and the usual residual.
+    answer then has only the exports, the shortfall and the usual residual. That to a Descent has its change too.
     """
     @_builtins.property
     def proposed_prices(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
@@ -739,6 +739,7 @@ class FixTask(_message.Message):
     ROUNDING_FIELD_NUMBER: _builtins.int
     SEED_FIELD_NUMBER: _builtins.int
     POLISH_FIELD_NUMBER: _builtins.int
+    DESCENT_FIELD_NUMBER: _builtins.int
     release: _builtins.bool
     """Release every earlier fixing first."""
     reverse: _builtins.bool
@@ -759,6 +760,10 @@ class FixTask(_message.Message):
     def kept_periods(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """Except in these periods, where the area fixes the unit commitment of its latest plan instead."""
 
+    @_builtins.property
+    def descent(self) -> Global___Descent:
+        """If given, every unit stays whole, and only `terms`, `release` and `seed` count besides. It is for an area that has said `descends`."""
+
     def __init__(
         self,
         *,
@@ -771,14 +776,99 @@ class FixTask(_message.Message):
         rounding: Global___FixTask.Rounding.ValueType = ...,
         seed: _builtins.int = ...,
         polish: _builtins.bool = ...,
+        descent: Global___Descent | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["descent", b"descent", "terms", b"terms"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["kept_periods", b"kept_periods", "least_unit_mw", b"least_unit_mw", "polish", b"polish", "release", b"release", "reverse", b"reverse", "rounding", b"rounding", "seed", b"seed", "share", b"share", "terms", b"terms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["descent", b"descent", "kept_periods", b"kept_periods", "least_unit_mw", b"least_unit_mw", "polish", b"polish", "release", b"release", "reverse", b"reverse", "rounding", b"rounding", "seed", b"seed", "share", b"share", "terms", b"terms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___FixTask: _TypeAlias = FixTask  # noqa: Y015
+
+@_typing.final
+class Descent(_message.Message):
+    """Descent has the area answer with its latest unit commitment, after changing each unit whose change gains enough, with its effect on the
+    area's own prices. With `release` it first switches on every unit that its relaxation uses at all, and that relaxation is its guide.
+    With Task.expected_residual the answer has residual_change, and no multipliers.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    class _Ramps:
+        ValueType = _typing.NewType("ValueType", _builtins.int)
+        V: _TypeAlias = ValueType  # noqa: Y015
+
+    class _RampsEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[Descent._Ramps.ValueType], _builtins.type):
+        DESCRIPTOR: _descriptor.EnumDescriptor
+        RAMPS_UNSPECIFIED: Descent._Ramps.ValueType  # 0
+        RAMPS_PRICED: Descent._Ramps.ValueType  # 1
+        """Where one binds, a unit's cost rises beyond its output."""
+        RAMPS_KEPT: Descent._Ramps.ValueType  # 2
+        """Until a unit may next change, each stays so near to its output that it keeps them."""
+
+    class Ramps(_Ramps, metaclass=_RampsEnumTypeWrapper):
+        """An answer may break the ramps between running periods. Ramps says what the area first learns of them from an exact dispatch."""
+
+    RAMPS_UNSPECIFIED: Descent.Ramps.ValueType  # 0
+    RAMPS_PRICED: Descent.Ramps.ValueType  # 1
+    """Where one binds, a unit's cost rises beyond its output."""
+    RAMPS_KEPT: Descent.Ramps.ValueType  # 2
+    """Until a unit may next change, each stays so near to its output that it keeps them."""
+
+    LEAST_GAIN_FIELD_NUMBER: _builtins.int
+    CAUTION_FIELD_NUMBER: _builtins.int
+    RESPONSE_FIELD_NUMBER: _builtins.int
+    LEAN_FIELD_NUMBER: _builtins.int
+    KEPT_SHARE_FIELD_NUMBER: _builtins.int
+    KICKS_FIELD_NUMBER: _builtins.int
+    RAMPS_FIELD_NUMBER: _builtins.int
+    STRAIN_FIELD_NUMBER: _builtins.int
+    STRAIN_MW_FIELD_NUMBER: _builtins.int
+    least_gain: _builtins.float
+    """The least gain, as a share of the area's cost. With 0 no unit changes."""
+    caution: _builtins.float
+    """The area judges a change under so many times the weights."""
+    lean: _builtins.float
+    """A unit pays so many times its fixed costs for going against the guide."""
+    kept_share: _builtins.float
+    """With `release`: the latest commitment's share in the guide. Unless that is 0, its units stay on too."""
+    kicks: _builtins.int
+    """So many times the area forces a unit to change, lets the others answer, and keeps the outcome if it gains."""
+    ramps: Global___Descent.Ramps.ValueType
+    strain_mw: _builtins.float
+    @_builtins.property
+    def response(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """If given, those weights are a full matrix between the rows of a table: its lower triangle, row by row, for one period after another.
+        They are the other areas' weights as the loop law passes them on, so all of those must have set `share_equivalent`.
+        """
+
+    @_builtins.property
+    def strain(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """A table, or empty: how far the multipliers have grown in the periods that do not close. The area adds it to them for only so
+        many MW in that direction. It then makes only changes that reach those periods, and keeps them until it is released or kicks.
+        """
+
+    def __init__(
+        self,
+        *,
+        least_gain: _builtins.float = ...,
+        caution: _builtins.float = ...,
+        response: _abc.Iterable[_builtins.float] | None = ...,
+        lean: _builtins.float = ...,
+        kept_share: _builtins.float = ...,
+        kicks: _builtins.int = ...,
+        ramps: Global___Descent.Ramps.ValueType = ...,
+        strain: _abc.Iterable[_builtins.float] | None = ...,
+        strain_mw: _builtins.float = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["caution", b"caution", "kept_share", b"kept_share", "kicks", b"kicks", "lean", b"lean", "least_gain", b"least_gain", "ramps", b"ramps", "response", b"response", "strain", b"strain", "strain_mw", b"strain_mw"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Descent: _TypeAlias = Descent  # noqa: Y015
 
 @_typing.final
 class OfferTask(_message.Message):
@@ -1301,6 +1391,25 @@ class Answer(_message.Message):
     ALTERNATIVES_BY_DRAW: Answer.Alternatives.ValueType  # 2
     """Its ties meet at one bus, so its cost depends on its draw alone."""
 
+    class _Descends:
+        ValueType = _typing.NewType("ValueType", _builtins.int)
+        V: _TypeAlias = ValueType  # noqa: Y015
+
+    class _DescendsEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[Answer._Descends.ValueType], _builtins.type):
+        DESCRIPTOR: _descriptor.EnumDescriptor
+        DESCENDS_UNSPECIFIED: Answer._Descends.ValueType  # 0
+        DESCENDS_IF_ASKED: Answer._Descends.ValueType  # 1
+        DESCENDS_BY_CHOICE: Answer._Descends.ValueType  # 2
+        """It has a large network."""
+
+    class Descends(_Descends, metaclass=_DescendsEnumTypeWrapper):
+        """Descends says whether the area takes a FixTask with a Descent. It follows from its files alone."""
+
+    DESCENDS_UNSPECIFIED: Answer.Descends.ValueType  # 0
+    DESCENDS_IF_ASKED: Answer.Descends.ValueType  # 1
+    DESCENDS_BY_CHOICE: Answer.Descends.ValueType  # 2
+    """It has a large network."""
+
     class _Source:
         ValueType = _typing.NewType("ValueType", _builtins.int)
         V: _TypeAlias = ValueType  # noqa: Y015
@@ -1370,6 +1479,8 @@ class Answer(_message.Message):
     RESIDUAL_CHANGE_FIELD_NUMBER: _builtins.int
     LEAST_CHANGE_FIELD_NUMBER: _builtins.int
     ALTERNATIVES_FIELD_NUMBER: _builtins.int
+    DESCENDS_FIELD_NUMBER: _builtins.int
+    MENDED_FIELD_NUMBER: _builtins.int
     END_PRICES_FIELD_NUMBER: _builtins.int
     PRICES_KEPT_BACK_FIELD_NUMBER: _builtins.int
     SOURCE_FIELD_NUMBER: _builtins.int
@@ -1420,6 +1531,10 @@ class Answer(_message.Message):
     """For an AlternativeTask, if the area can prove it: no plan within the ranges has a lower change. It is rounded down to two digits."""
     alternatives: Global___Answer.Alternatives.ValueType
     """For a PriceTask or a PlanTask."""
+    descends: Global___Answer.Descends.ValueType
+    """For a PriceTask."""
+    mended: _builtins.bool
+    """For a Descent with a strain: the area has changed some unit."""
     prices_kept_back: _builtins.bool
     """For a ConfirmTask with `afresh`: the gateway has rounded the end prices or left them out, and has the exact ones."""
     source: Global___Answer.Source.ValueType
@@ -1485,13 +1600,15 @@ class Answer(_message.Message):
         residual_change: _builtins.float | None = ...,
         least_change: _builtins.float | None = ...,
         alternatives: Global___Answer.Alternatives.ValueType = ...,
+        descends: Global___Answer.Descends.ValueType = ...,
+        mended: _builtins.bool = ...,
         end_prices: _abc.Iterable[_builtins.float] | None = ...,
         prices_kept_back: _builtins.bool = ...,
         source: Global___Answer.Source.ValueType = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_least_change", b"_least_change", "_residual_change", b"_residual_change", "base_mva", b"base_mva", "least_change", b"least_change", "residual_change", b"residual_change"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_least_change", b"_least_change", "_residual_change", b"_residual_change", "alternatives", b"alternatives", "base_mva", b"base_mva", "bounded", b"bounded", "end_prices", b"end_prices", "estimated", b"estimated", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "has_band", b"has_band", "has_levels", b"has_levels", "least_change", b"least_change", "multipliers", b"multipliers", "needs_outside", b"needs_outside", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "prices_kept_back", b"prices_kept_back", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shares_equivalent", b"shares_equivalent", "shortfall", b"shortfall", "source", b"source", "state", b"state", "status", b"status", "steps", b"steps", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_least_change", b"_least_change", "_residual_change", b"_residual_change", "alternatives", b"alternatives", "base_mva", b"base_mva", "bounded", b"bounded", "descends", b"descends", "end_prices", b"end_prices", "estimated", b"estimated", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "has_band", b"has_band", "has_levels", b"has_levels", "least_change", b"least_change", "mended", b"mended", "multipliers", b"multipliers", "needs_outside", b"needs_outside", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "prices_kept_back", b"prices_kept_back", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shares_equivalent", b"shares_equivalent", "shortfall", b"shortfall", "source", b"source", "state", b"state", "status", b"status", "steps", b"steps", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__base_mva: _TypeAlias = _typing.Literal["base_mva"]  # noqa: Y015
     _WhichOneofArgType__base_mva: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva"]  # noqa: Y015

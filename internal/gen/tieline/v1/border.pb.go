@@ -265,6 +265,58 @@ func (FixTask_Rounding) EnumDescriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{11, 0}
 }
 
+// An answer may break the ramps between running periods. Ramps says what the area first learns of them from an exact dispatch.
+type Descent_Ramps int32
+
+const (
+	Descent_RAMPS_UNSPECIFIED Descent_Ramps = 0
+	// Where one binds, a unit's cost rises beyond its output.
+	Descent_RAMPS_PRICED Descent_Ramps = 1
+	// Until a unit may next change, each stays so near to its output that it keeps them.
+	Descent_RAMPS_KEPT Descent_Ramps = 2
+)
+
+// Enum value maps for Descent_Ramps.
+var (
+	Descent_Ramps_name = map[int32]string{
+		0: "RAMPS_UNSPECIFIED",
+		1: "RAMPS_PRICED",
+		2: "RAMPS_KEPT",
+	}
+	Descent_Ramps_value = map[string]int32{
+		"RAMPS_UNSPECIFIED": 0,
+		"RAMPS_PRICED":      1,
+		"RAMPS_KEPT":        2,
+	}
+)
+
+func (x Descent_Ramps) Enum() *Descent_Ramps {
+	p := new(Descent_Ramps)
+	*p = x
+	return p
+}
+
+func (x Descent_Ramps) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Descent_Ramps) Descriptor() protoreflect.EnumDescriptor {
+	return file_tieline_v1_border_proto_enumTypes[4].Descriptor()
+}
+
+func (Descent_Ramps) Type() protoreflect.EnumType {
+	return &file_tieline_v1_border_proto_enumTypes[4]
+}
+
+func (x Descent_Ramps) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Descent_Ramps.Descriptor instead.
+func (Descent_Ramps) EnumDescriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{12, 0}
+}
+
 type Answer_Status int32
 
 const (
@@ -331,11 +383,11 @@ func (x Answer_Status) String() string {
 }
 
 func (Answer_Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[4].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[5].Descriptor()
 }
 
 func (Answer_Status) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[4]
+	return &file_tieline_v1_border_proto_enumTypes[5]
 }
 
 func (x Answer_Status) Number() protoreflect.EnumNumber {
@@ -344,7 +396,7 @@ func (x Answer_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Status.Descriptor instead.
 func (Answer_Status) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Alternatives says whether the area takes an AlternativeTask, as only a tiny one does.
@@ -382,11 +434,11 @@ func (x Answer_Alternatives) String() string {
 }
 
 func (Answer_Alternatives) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[5].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[6].Descriptor()
 }
 
 func (Answer_Alternatives) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[5]
+	return &file_tieline_v1_border_proto_enumTypes[6]
 }
 
 func (x Answer_Alternatives) Number() protoreflect.EnumNumber {
@@ -395,7 +447,58 @@ func (x Answer_Alternatives) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Alternatives.Descriptor instead.
 func (Answer_Alternatives) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 1}
+}
+
+// Descends says whether the area takes a FixTask with a Descent. It follows from its files alone.
+type Answer_Descends int32
+
+const (
+	Answer_DESCENDS_UNSPECIFIED Answer_Descends = 0
+	Answer_DESCENDS_IF_ASKED    Answer_Descends = 1
+	// It has a large network.
+	Answer_DESCENDS_BY_CHOICE Answer_Descends = 2
+)
+
+// Enum value maps for Answer_Descends.
+var (
+	Answer_Descends_name = map[int32]string{
+		0: "DESCENDS_UNSPECIFIED",
+		1: "DESCENDS_IF_ASKED",
+		2: "DESCENDS_BY_CHOICE",
+	}
+	Answer_Descends_value = map[string]int32{
+		"DESCENDS_UNSPECIFIED": 0,
+		"DESCENDS_IF_ASKED":    1,
+		"DESCENDS_BY_CHOICE":   2,
+	}
+)
+
+func (x Answer_Descends) Enum() *Answer_Descends {
+	p := new(Answer_Descends)
+	*p = x
+	return p
+}
+
+func (x Answer_Descends) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Answer_Descends) Descriptor() protoreflect.EnumDescriptor {
+	return file_tieline_v1_border_proto_enumTypes[7].Descriptor()
+}
+
+func (Answer_Descends) Type() protoreflect.EnumType {
+	return &file_tieline_v1_border_proto_enumTypes[7]
+}
+
+func (x Answer_Descends) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Answer_Descends.Descriptor instead.
+func (Answer_Descends) EnumDescriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 2}
 }
 
 // A twin is a quick convex model inside an area, which answers the rounds in the place of a slow engine.
@@ -437,11 +540,11 @@ func (x Answer_Source) String() string {
 }
 
 func (Answer_Source) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[6].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[8].Descriptor()
 }
 
 func (Answer_Source) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[6]
+	return &file_tieline_v1_border_proto_enumTypes[8]
 }
 
 func (x Answer_Source) Number() protoreflect.EnumNumber {
@@ -450,7 +553,7 @@ func (x Answer_Source) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Source.Descriptor instead.
 func (Answer_Source) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24, 2}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 3}
 }
 
 // Steps says when the area wants the run to take all of them. It follows from its files alone, and never from a plan.
@@ -489,11 +592,11 @@ func (x Answer_Steps) String() string {
 }
 
 func (Answer_Steps) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[7].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[9].Descriptor()
 }
 
 func (Answer_Steps) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[7]
+	return &file_tieline_v1_border_proto_enumTypes[9]
 }
 
 func (x Answer_Steps) Number() protoreflect.EnumNumber {
@@ -502,7 +605,7 @@ func (x Answer_Steps) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Steps.Descriptor instead.
 func (Answer_Steps) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24, 3}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 4}
 }
 
 type Decline_Cause int32
@@ -579,11 +682,11 @@ func (x Decline_Cause) String() string {
 }
 
 func (Decline_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[8].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[10].Descriptor()
 }
 
 func (Decline_Cause) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[8]
+	return &file_tieline_v1_border_proto_enumTypes[10]
 }
 
 func (x Decline_Cause) Number() protoreflect.EnumNumber {
@@ -592,7 +695,7 @@ func (x Decline_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decline_Cause.Descriptor instead.
 func (Decline_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // Upgrade names the older of two builds that cannot work together.
@@ -629,11 +732,11 @@ func (x Receipt_Upgrade) String() string {
 }
 
 func (Receipt_Upgrade) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[9].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[11].Descriptor()
 }
 
 func (Receipt_Upgrade) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[9]
+	return &file_tieline_v1_border_proto_enumTypes[11]
 }
 
 func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
@@ -642,7 +745,7 @@ func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Upgrade.Descriptor instead.
 func (Receipt_Upgrade) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // Archived says which of the versions in the coordinator's archive the area can do without.
@@ -679,11 +782,11 @@ func (x Inquiry_Archived) String() string {
 }
 
 func (Inquiry_Archived) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[10].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[12].Descriptor()
 }
 
 func (Inquiry_Archived) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[10]
+	return &file_tieline_v1_border_proto_enumTypes[12]
 }
 
 func (x Inquiry_Archived) Number() protoreflect.EnumNumber {
@@ -692,7 +795,7 @@ func (x Inquiry_Archived) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Inquiry_Archived.Descriptor instead.
 func (Inquiry_Archived) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 0}
 }
 
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
@@ -1287,7 +1390,7 @@ type Task struct {
 	InBand bool `protobuf:"varint,1120,opt,name=in_band,json=inBand,proto3" json:"in_band,omitempty"`
 	// If set, the task asks for an alternative: one of several plans among which the coordinator chooses. It is an
 	// AlternativeTask or a ConfirmTask, and Answer.residual_change is counted from this residual. Or it is a FixTask, whose
-	// answer then has only the exports, the shortfall and the usual residual.
+	// answer then has only the exports, the shortfall and the usual residual. That to a Descent has its change too.
 	ExpectedResidual *float64 `protobuf:"fixed64,920,opt,name=expected_residual,json=expectedResidual,proto3,oneof" json:"expected_residual,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
@@ -1942,7 +2045,9 @@ type FixTask struct {
 	// With 0 the area makes its usual choices. Any other seed varies them at random.
 	Seed uint32 `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`
 	// Spend a round of local search on reconsidering the fixings.
-	Polish        bool `protobuf:"varint,7,opt,name=polish,proto3" json:"polish,omitempty"`
+	Polish bool `protobuf:"varint,7,opt,name=polish,proto3" json:"polish,omitempty"`
+	// If given, every unit stays whole, and only `terms`, `release` and `seed` count besides. It is for an area that has said `descends`.
+	Descent       *Descent `protobuf:"bytes,1260,opt,name=descent,proto3" json:"descent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2040,6 +2145,133 @@ func (x *FixTask) GetPolish() bool {
 	return false
 }
 
+func (x *FixTask) GetDescent() *Descent {
+	if x != nil {
+		return x.Descent
+	}
+	return nil
+}
+
+// Descent has the area answer with its latest unit commitment, after changing each unit whose change gains enough, with its effect on the
+// area's own prices. With `release` it first switches on every unit that its relaxation uses at all, and that relaxation is its guide.
+// With Task.expected_residual the answer has residual_change, and no multipliers.
+type Descent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The least gain, as a share of the area's cost. With 0 no unit changes.
+	LeastGain float64 `protobuf:"fixed64,1,opt,name=least_gain,json=leastGain,proto3" json:"least_gain,omitempty"`
+	// The area judges a change under so many times the weights.
+	Caution float64 `protobuf:"fixed64,2,opt,name=caution,proto3" json:"caution,omitempty"`
+	// If given, those weights are a full matrix between the rows of a table: its lower triangle, row by row, for one period after another.
+	// They are the other areas' weights as the loop law passes them on, so all of those must have set `share_equivalent`.
+	Response []float32 `protobuf:"fixed32,3,rep,packed,name=response,proto3" json:"response,omitempty"`
+	// A unit pays so many times its fixed costs for going against the guide.
+	Lean float64 `protobuf:"fixed64,4,opt,name=lean,proto3" json:"lean,omitempty"`
+	// With `release`: the latest commitment's share in the guide. Unless that is 0, its units stay on too.
+	KeptShare float64 `protobuf:"fixed64,5,opt,name=kept_share,json=keptShare,proto3" json:"kept_share,omitempty"`
+	// So many times the area forces a unit to change, lets the others answer, and keeps the outcome if it gains.
+	Kicks uint32        `protobuf:"varint,6,opt,name=kicks,proto3" json:"kicks,omitempty"`
+	Ramps Descent_Ramps `protobuf:"varint,7,opt,name=ramps,proto3,enum=tieline.v1.Descent_Ramps" json:"ramps,omitempty"`
+	// A table, or empty: how far the multipliers have grown in the periods that do not close. The area adds it to them for only so
+	// many MW in that direction. It then makes only changes that reach those periods, and keeps them until it is released or kicks.
+	Strain        []float64 `protobuf:"fixed64,8,rep,packed,name=strain,proto3" json:"strain,omitempty"`
+	StrainMw      float64   `protobuf:"fixed64,9,opt,name=strain_mw,json=strainMw,proto3" json:"strain_mw,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Descent) Reset() {
+	*x = Descent{}
+	mi := &file_tieline_v1_border_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Descent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Descent) ProtoMessage() {}
+
+func (x *Descent) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Descent.ProtoReflect.Descriptor instead.
+func (*Descent) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Descent) GetLeastGain() float64 {
+	if x != nil {
+		return x.LeastGain
+	}
+	return 0
+}
+
+func (x *Descent) GetCaution() float64 {
+	if x != nil {
+		return x.Caution
+	}
+	return 0
+}
+
+func (x *Descent) GetResponse() []float32 {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *Descent) GetLean() float64 {
+	if x != nil {
+		return x.Lean
+	}
+	return 0
+}
+
+func (x *Descent) GetKeptShare() float64 {
+	if x != nil {
+		return x.KeptShare
+	}
+	return 0
+}
+
+func (x *Descent) GetKicks() uint32 {
+	if x != nil {
+		return x.Kicks
+	}
+	return 0
+}
+
+func (x *Descent) GetRamps() Descent_Ramps {
+	if x != nil {
+		return x.Ramps
+	}
+	return Descent_RAMPS_UNSPECIFIED
+}
+
+func (x *Descent) GetStrain() []float64 {
+	if x != nil {
+		return x.Strain
+	}
+	return nil
+}
+
+func (x *Descent) GetStrainMw() float64 {
+	if x != nil {
+		return x.StrainMw
+	}
+	return 0
+}
+
 // OfferTask asks for the area's offer: its net export at each of several prices, in Answer.offered_mw. The area
 // keeps the unit commitment of its latest plan, except in the free periods, where a unit may be on by any fraction.
 type OfferTask struct {
@@ -2059,7 +2291,7 @@ type OfferTask struct {
 
 func (x *OfferTask) Reset() {
 	*x = OfferTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[12]
+	mi := &file_tieline_v1_border_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2303,7 @@ func (x *OfferTask) String() string {
 func (*OfferTask) ProtoMessage() {}
 
 func (x *OfferTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[12]
+	mi := &file_tieline_v1_border_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2316,7 @@ func (x *OfferTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferTask.ProtoReflect.Descriptor instead.
 func (*OfferTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{12}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OfferTask) GetMultipliers() []float64 {
@@ -2128,7 +2360,7 @@ type NetBids struct {
 
 func (x *NetBids) Reset() {
 	*x = NetBids{}
-	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	mi := &file_tieline_v1_border_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2372,7 @@ func (x *NetBids) String() string {
 func (*NetBids) ProtoMessage() {}
 
 func (x *NetBids) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	mi := &file_tieline_v1_border_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2385,7 @@ func (x *NetBids) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetBids.ProtoReflect.Descriptor instead.
 func (*NetBids) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NetBids) GetEdgesMw() []float64 {
@@ -2180,7 +2412,7 @@ type SettleTask struct {
 
 func (x *SettleTask) Reset() {
 	*x = SettleTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	mi := &file_tieline_v1_border_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2424,7 @@ func (x *SettleTask) String() string {
 func (*SettleTask) ProtoMessage() {}
 
 func (x *SettleTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	mi := &file_tieline_v1_border_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2437,7 @@ func (x *SettleTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleTask.ProtoReflect.Descriptor instead.
 func (*SettleTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SettleTask) GetTerms() *Terms {
@@ -2254,7 +2486,7 @@ type ConfirmTask struct {
 
 func (x *ConfirmTask) Reset() {
 	*x = ConfirmTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2498,7 @@ func (x *ConfirmTask) String() string {
 func (*ConfirmTask) ProtoMessage() {}
 
 func (x *ConfirmTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2511,7 @@ func (x *ConfirmTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTask.ProtoReflect.Descriptor instead.
 func (*ConfirmTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{15}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConfirmTask) GetTargetsMw() []float64 {
@@ -2396,7 +2628,7 @@ type AlternativeTask struct {
 
 func (x *AlternativeTask) Reset() {
 	*x = AlternativeTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2640,7 @@ func (x *AlternativeTask) String() string {
 func (*AlternativeTask) ProtoMessage() {}
 
 func (x *AlternativeTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2653,7 @@ func (x *AlternativeTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlternativeTask.ProtoReflect.Descriptor instead.
 func (*AlternativeTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AlternativeTask) GetMultipliers() []float64 {
@@ -2498,7 +2730,7 @@ type KeepTask struct {
 
 func (x *KeepTask) Reset() {
 	*x = KeepTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2742,7 @@ func (x *KeepTask) String() string {
 func (*KeepTask) ProtoMessage() {}
 
 func (x *KeepTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2755,7 @@ func (x *KeepTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepTask.ProtoReflect.Descriptor instead.
 func (*KeepTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *KeepTask) GetTargetsMw() []float64 {
@@ -2564,7 +2796,7 @@ type PlanTask struct {
 
 func (x *PlanTask) Reset() {
 	*x = PlanTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2808,7 @@ func (x *PlanTask) String() string {
 func (*PlanTask) ProtoMessage() {}
 
 func (x *PlanTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2821,7 @@ func (x *PlanTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanTask.ProtoReflect.Descriptor instead.
 func (*PlanTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PlanTask) GetTerms() *Terms {
@@ -2632,7 +2864,7 @@ type AppraiseTask struct {
 
 func (x *AppraiseTask) Reset() {
 	*x = AppraiseTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2876,7 @@ func (x *AppraiseTask) String() string {
 func (*AppraiseTask) ProtoMessage() {}
 
 func (x *AppraiseTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2889,7 @@ func (x *AppraiseTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppraiseTask.ProtoReflect.Descriptor instead.
 func (*AppraiseTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AppraiseTask) GetRecall() bool {
@@ -2679,7 +2911,7 @@ type DispatchTask struct {
 
 func (x *DispatchTask) Reset() {
 	*x = DispatchTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2923,7 @@ func (x *DispatchTask) String() string {
 func (*DispatchTask) ProtoMessage() {}
 
 func (x *DispatchTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2936,7 @@ func (x *DispatchTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DispatchTask.ProtoReflect.Descriptor instead.
 func (*DispatchTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DispatchTask) GetTerms() *Terms {
@@ -2726,7 +2958,7 @@ type NoteTask struct {
 
 func (x *NoteTask) Reset() {
 	*x = NoteTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2970,7 @@ func (x *NoteTask) String() string {
 func (*NoteTask) ProtoMessage() {}
 
 func (x *NoteTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2983,7 @@ func (x *NoteTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteTask.ProtoReflect.Descriptor instead.
 func (*NoteTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NoteTask) GetMultipliers() []float64 {
@@ -2770,7 +3002,7 @@ type SurveyTask struct {
 
 func (x *SurveyTask) Reset() {
 	*x = SurveyTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +3014,7 @@ func (x *SurveyTask) String() string {
 func (*SurveyTask) ProtoMessage() {}
 
 func (x *SurveyTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +3027,7 @@ func (x *SurveyTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyTask.ProtoReflect.Descriptor instead.
 func (*SurveyTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
 }
 
 // CheckTask has a meshed area's validator check its lines and its contingencies at the flows that its confirmed plan would really
@@ -2812,7 +3044,7 @@ type CheckTask struct {
 
 func (x *CheckTask) Reset() {
 	*x = CheckTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3056,7 @@ func (x *CheckTask) String() string {
 func (*CheckTask) ProtoMessage() {}
 
 func (x *CheckTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3069,7 @@ func (x *CheckTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTask.ProtoReflect.Descriptor instead.
 func (*CheckTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CheckTask) GetExportsMw() []float64 {
@@ -2914,6 +3146,10 @@ type Answer struct {
 	LeastChange *float64 `protobuf:"fixed64,920,opt,name=least_change,json=leastChange,proto3,oneof" json:"least_change,omitempty"`
 	// For a PriceTask or a PlanTask.
 	Alternatives Answer_Alternatives `protobuf:"varint,921,opt,name=alternatives,proto3,enum=tieline.v1.Answer_Alternatives" json:"alternatives,omitempty"`
+	// For a PriceTask.
+	Descends Answer_Descends `protobuf:"varint,1260,opt,name=descends,proto3,enum=tieline.v1.Answer_Descends" json:"descends,omitempty"`
+	// For a Descent with a strain: the area has changed some unit.
+	Mended bool `protobuf:"varint,1261,opt,name=mended,proto3" json:"mended,omitempty"`
 	// With a validated plan, or for an AppraiseTask: the area's marginal costs at its ties, with that plan's unit
 	// commitment, at some exports within 1 MW of the plan's. A table, or empty. NaN stands for one that is not known.
 	// For a DispatchTask they are those of more demand, at the answer's exports.
@@ -2927,7 +3163,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2939,7 +3175,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2952,7 +3188,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Answer) GetSteps() Answer_Steps {
@@ -3130,6 +3366,20 @@ func (x *Answer) GetAlternatives() Answer_Alternatives {
 	return Answer_ALTERNATIVES_UNSPECIFIED
 }
 
+func (x *Answer) GetDescends() Answer_Descends {
+	if x != nil {
+		return x.Descends
+	}
+	return Answer_DESCENDS_UNSPECIFIED
+}
+
+func (x *Answer) GetMended() bool {
+	if x != nil {
+		return x.Mended
+	}
+	return false
+}
+
 func (x *Answer) GetEndPrices() []float64 {
 	if x != nil {
 		return x.EndPrices
@@ -3178,7 +3428,7 @@ type PlanKey struct {
 
 func (x *PlanKey) Reset() {
 	*x = PlanKey{}
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3440,7 @@ func (x *PlanKey) String() string {
 func (*PlanKey) ProtoMessage() {}
 
 func (x *PlanKey) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3453,7 @@ func (x *PlanKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanKey.ProtoReflect.Descriptor instead.
 func (*PlanKey) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PlanKey) GetRun() string {
@@ -3297,7 +3547,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3309,7 +3559,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3322,7 +3572,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -3444,7 +3694,7 @@ type GridQuestion struct {
 
 func (x *GridQuestion) Reset() {
 	*x = GridQuestion{}
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3456,7 +3706,7 @@ func (x *GridQuestion) String() string {
 func (*GridQuestion) ProtoMessage() {}
 
 func (x *GridQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3469,7 +3719,7 @@ func (x *GridQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridQuestion.ProtoReflect.Descriptor instead.
 func (*GridQuestion) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GridQuestion) GetPeriods() uint32 {
@@ -3518,7 +3768,7 @@ type GridVerdict struct {
 
 func (x *GridVerdict) Reset() {
 	*x = GridVerdict{}
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3530,7 +3780,7 @@ func (x *GridVerdict) String() string {
 func (*GridVerdict) ProtoMessage() {}
 
 func (x *GridVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3543,7 +3793,7 @@ func (x *GridVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridVerdict.ProtoReflect.Descriptor instead.
 func (*GridVerdict) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GridVerdict) GetDecline() *Decline {
@@ -3573,7 +3823,7 @@ type Agenda struct {
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3585,7 +3835,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3598,7 +3848,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Agenda) GetLatestVersion() uint64 {
@@ -3672,7 +3922,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3684,7 +3934,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3697,7 +3947,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Order) GetBrief() *Brief {
@@ -3808,7 +4058,7 @@ type HoldQuestion struct {
 
 func (x *HoldQuestion) Reset() {
 	*x = HoldQuestion{}
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3820,7 +4070,7 @@ func (x *HoldQuestion) String() string {
 func (*HoldQuestion) ProtoMessage() {}
 
 func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3833,7 +4083,7 @@ func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldQuestion.ProtoReflect.Descriptor instead.
 func (*HoldQuestion) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
 }
 
 // Prepare asks the area to store the plan that it confirmed, until the run is decided.
@@ -3855,7 +4105,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3867,7 +4117,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3880,7 +4130,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Prepare) GetKey() *PlanKey {
@@ -3936,7 +4186,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3948,7 +4198,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3961,7 +4211,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Token) GetHigh() uint64 {
@@ -4006,7 +4256,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4018,7 +4268,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4031,7 +4281,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -4183,7 +4433,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4195,7 +4445,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4208,7 +4458,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Decline) GetCause() Decline_Cause {
@@ -4255,7 +4505,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4267,7 +4517,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4280,7 +4530,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Receipt) GetOrdersInHand() []uint64 {
@@ -4370,7 +4620,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4382,7 +4632,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4395,7 +4645,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LocateRequest) GetCertificateExpiring() bool {
@@ -4449,7 +4699,7 @@ type LeaderDistance struct {
 
 func (x *LeaderDistance) Reset() {
 	*x = LeaderDistance{}
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4461,7 +4711,7 @@ func (x *LeaderDistance) String() string {
 func (*LeaderDistance) ProtoMessage() {}
 
 func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4474,7 +4724,7 @@ func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderDistance.ProtoReflect.Descriptor instead.
 func (*LeaderDistance) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LeaderDistance) GetLeads() bool {
@@ -4554,7 +4804,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4566,7 +4816,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4579,7 +4829,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Inquiry) GetInstalledVersion() uint64 {
@@ -4663,7 +4913,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4675,7 +4925,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4688,7 +4938,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Decisions) GetLatestVersion() uint64 {
@@ -4764,7 +5014,7 @@ type VersionQuery struct {
 
 func (x *VersionQuery) Reset() {
 	*x = VersionQuery{}
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4776,7 +5026,7 @@ func (x *VersionQuery) String() string {
 func (*VersionQuery) ProtoMessage() {}
 
 func (x *VersionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4789,7 +5039,7 @@ func (x *VersionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionQuery.ProtoReflect.Descriptor instead.
 func (*VersionQuery) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *VersionQuery) GetVersion() uint64 {
@@ -4823,7 +5073,7 @@ type Bulletin struct {
 
 func (x *Bulletin) Reset() {
 	*x = Bulletin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4835,7 +5085,7 @@ func (x *Bulletin) String() string {
 func (*Bulletin) ProtoMessage() {}
 
 func (x *Bulletin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4848,7 +5098,7 @@ func (x *Bulletin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
 func (*Bulletin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Bulletin) GetSuperseded() bool {
@@ -4917,7 +5167,7 @@ type ReachedLimits struct {
 
 func (x *ReachedLimits) Reset() {
 	*x = ReachedLimits{}
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4929,7 +5179,7 @@ func (x *ReachedLimits) String() string {
 func (*ReachedLimits) ProtoMessage() {}
 
 func (x *ReachedLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4942,7 +5192,7 @@ func (x *ReachedLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachedLimits.ProtoReflect.Descriptor instead.
 func (*ReachedLimits) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReachedLimits) GetPeriods() []*ReachedLimits_Period {
@@ -4985,7 +5235,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[44]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4997,7 +5247,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[44]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5010,7 +5260,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -5131,7 +5381,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_tieline_v1_border_proto_msgTypes[45]
+	mi := &file_tieline_v1_border_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5143,7 +5393,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[45]
+	mi := &file_tieline_v1_border_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5156,7 +5406,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{45}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Certificate) GetService() *Token {
@@ -5243,7 +5493,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[46]
+	mi := &file_tieline_v1_border_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5255,7 +5505,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[46]
+	mi := &file_tieline_v1_border_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5268,7 +5518,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{46}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Origin) GetKeyDigestHigh() uint64 {
@@ -5349,7 +5599,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[47]
+	mi := &file_tieline_v1_border_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5361,7 +5611,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[47]
+	mi := &file_tieline_v1_border_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5374,7 +5624,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{47}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -5432,7 +5682,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[48]
+	mi := &file_tieline_v1_border_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5444,7 +5694,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[48]
+	mi := &file_tieline_v1_border_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5457,7 +5707,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{48}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -5562,7 +5812,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[49]
+	mi := &file_tieline_v1_border_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5574,7 +5824,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[49]
+	mi := &file_tieline_v1_border_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5587,7 +5837,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{49}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -5616,7 +5866,7 @@ type Charge struct {
 
 func (x *Charge) Reset() {
 	*x = Charge{}
-	mi := &file_tieline_v1_border_proto_msgTypes[50]
+	mi := &file_tieline_v1_border_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5628,7 +5878,7 @@ func (x *Charge) String() string {
 func (*Charge) ProtoMessage() {}
 
 func (x *Charge) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[50]
+	mi := &file_tieline_v1_border_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5641,7 +5891,7 @@ func (x *Charge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charge.ProtoReflect.Descriptor instead.
 func (*Charge) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{50}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Charge) GetUnixMs() int64 {
@@ -5676,7 +5926,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[51]
+	mi := &file_tieline_v1_border_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5688,7 +5938,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[51]
+	mi := &file_tieline_v1_border_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5701,7 +5951,7 @@ func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda_OpenOrder.ProtoReflect.Descriptor instead.
 func (*Agenda_OpenOrder) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *Agenda_OpenOrder) GetRun() string {
@@ -5730,7 +5980,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[52]
+	mi := &file_tieline_v1_border_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5742,7 +5992,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[52]
+	mi := &file_tieline_v1_border_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5755,7 +6005,7 @@ func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
 func (*Decisions_Ending) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *Decisions_Ending) GetRun() string {
@@ -5785,7 +6035,7 @@ type Decisions_WhatIf struct {
 
 func (x *Decisions_WhatIf) Reset() {
 	*x = Decisions_WhatIf{}
-	mi := &file_tieline_v1_border_proto_msgTypes[53]
+	mi := &file_tieline_v1_border_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5797,7 +6047,7 @@ func (x *Decisions_WhatIf) String() string {
 func (*Decisions_WhatIf) ProtoMessage() {}
 
 func (x *Decisions_WhatIf) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[53]
+	mi := &file_tieline_v1_border_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5810,7 +6060,7 @@ func (x *Decisions_WhatIf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_WhatIf.ProtoReflect.Descriptor instead.
 func (*Decisions_WhatIf) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41, 1}
 }
 
 func (x *Decisions_WhatIf) GetRun() string {
@@ -5849,7 +6099,7 @@ type Bulletin_RefusedRun struct {
 
 func (x *Bulletin_RefusedRun) Reset() {
 	*x = Bulletin_RefusedRun{}
-	mi := &file_tieline_v1_border_proto_msgTypes[54]
+	mi := &file_tieline_v1_border_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5861,7 +6111,7 @@ func (x *Bulletin_RefusedRun) String() string {
 func (*Bulletin_RefusedRun) ProtoMessage() {}
 
 func (x *Bulletin_RefusedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[54]
+	mi := &file_tieline_v1_border_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5874,7 +6124,7 @@ func (x *Bulletin_RefusedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin_RefusedRun.ProtoReflect.Descriptor instead.
 func (*Bulletin_RefusedRun) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43, 0}
 }
 
 func (x *Bulletin_RefusedRun) GetRun() string {
@@ -5919,7 +6169,7 @@ type Bulletin_ChangedLimit struct {
 
 func (x *Bulletin_ChangedLimit) Reset() {
 	*x = Bulletin_ChangedLimit{}
-	mi := &file_tieline_v1_border_proto_msgTypes[55]
+	mi := &file_tieline_v1_border_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5931,7 +6181,7 @@ func (x *Bulletin_ChangedLimit) String() string {
 func (*Bulletin_ChangedLimit) ProtoMessage() {}
 
 func (x *Bulletin_ChangedLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[55]
+	mi := &file_tieline_v1_border_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5944,7 +6194,7 @@ func (x *Bulletin_ChangedLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin_ChangedLimit.ProtoReflect.Descriptor instead.
 func (*Bulletin_ChangedLimit) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43, 1}
 }
 
 func (x *Bulletin_ChangedLimit) GetLimit() string {
@@ -5980,7 +6230,7 @@ type ReachedLimits_Reached struct {
 
 func (x *ReachedLimits_Reached) Reset() {
 	*x = ReachedLimits_Reached{}
-	mi := &file_tieline_v1_border_proto_msgTypes[56]
+	mi := &file_tieline_v1_border_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5992,7 +6242,7 @@ func (x *ReachedLimits_Reached) String() string {
 func (*ReachedLimits_Reached) ProtoMessage() {}
 
 func (x *ReachedLimits_Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[56]
+	mi := &file_tieline_v1_border_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6005,7 +6255,7 @@ func (x *ReachedLimits_Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachedLimits_Reached.ProtoReflect.Descriptor instead.
 func (*ReachedLimits_Reached) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44, 0}
 }
 
 func (x *ReachedLimits_Reached) GetLimit() string {
@@ -6041,7 +6291,7 @@ type ReachedLimits_Period struct {
 
 func (x *ReachedLimits_Period) Reset() {
 	*x = ReachedLimits_Period{}
-	mi := &file_tieline_v1_border_proto_msgTypes[57]
+	mi := &file_tieline_v1_border_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6053,7 +6303,7 @@ func (x *ReachedLimits_Period) String() string {
 func (*ReachedLimits_Period) ProtoMessage() {}
 
 func (x *ReachedLimits_Period) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[57]
+	mi := &file_tieline_v1_border_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6066,7 +6316,7 @@ func (x *ReachedLimits_Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachedLimits_Period.ProtoReflect.Descriptor instead.
 func (*ReachedLimits_Period) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44, 1}
 }
 
 func (x *ReachedLimits_Period) GetReached() []*ReachedLimits_Reached {
@@ -6202,7 +6452,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\vCertifyTask\x12\x1c\n" +
 	"\tdirection\x18\x01 \x03(\x01R\tdirection\x12\x1d\n" +
 	"\n" +
-	"targets_mw\x18\x02 \x03(\x01R\ttargetsMw\"\xff\x02\n" +
+	"targets_mw\x18\x02 \x03(\x01R\ttargetsMw\"\xaf\x03\n" +
 	"\aFixTask\x12'\n" +
 	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\bR\arelease\x12!\n" +
@@ -6213,11 +6463,29 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\rleast_unit_mw\x18\b \x01(\x01R\vleastUnitMw\x128\n" +
 	"\brounding\x18\t \x01(\x0e2\x1c.tieline.v1.FixTask.RoundingR\brounding\x12\x12\n" +
 	"\x04seed\x18\x04 \x01(\rR\x04seed\x12\x16\n" +
-	"\x06polish\x18\a \x01(\bR\x06polish\"H\n" +
+	"\x06polish\x18\a \x01(\bR\x06polish\x12.\n" +
+	"\adescent\x18\xec\t \x01(\v2\x13.tieline.v1.DescentR\adescent\"H\n" +
 	"\bRounding\x12\x18\n" +
 	"\x14ROUNDING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rROUNDING_DOWN\x10\x01\x12\x0f\n" +
-	"\vROUNDING_UP\x10\x02J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x91\x01\n" +
+	"\vROUNDING_UP\x10\x02J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xcf\x02\n" +
+	"\aDescent\x12\x1d\n" +
+	"\n" +
+	"least_gain\x18\x01 \x01(\x01R\tleastGain\x12\x18\n" +
+	"\acaution\x18\x02 \x01(\x01R\acaution\x12\x1a\n" +
+	"\bresponse\x18\x03 \x03(\x02R\bresponse\x12\x12\n" +
+	"\x04lean\x18\x04 \x01(\x01R\x04lean\x12\x1d\n" +
+	"\n" +
+	"kept_share\x18\x05 \x01(\x01R\tkeptShare\x12\x14\n" +
+	"\x05kicks\x18\x06 \x01(\rR\x05kicks\x12/\n" +
+	"\x05ramps\x18\a \x01(\x0e2\x19.tieline.v1.Descent.RampsR\x05ramps\x12\x16\n" +
+	"\x06strain\x18\b \x03(\x01R\x06strain\x12\x1b\n" +
+	"\tstrain_mw\x18\t \x01(\x01R\bstrainMw\"@\n" +
+	"\x05Ramps\x12\x15\n" +
+	"\x11RAMPS_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fRAMPS_PRICED\x10\x01\x12\x0e\n" +
+	"\n" +
+	"RAMPS_KEPT\x10\x02\"\x91\x01\n" +
 	"\tOfferTask\x12 \n" +
 	"\vmultipliers\x18\x01 \x03(\x01R\vmultipliers\x12\x16\n" +
 	"\x06shifts\x18\x02 \x03(\x01R\x06shifts\x12!\n" +
@@ -6277,7 +6545,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"exports_mw\x18\x01 \x03(\x01R\texportsMw\x12\x1d\n" +
 	"\n" +
-	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xe4\f\n" +
+	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\x8c\x0e\n" +
 	"\x06Answer\x12/\n" +
 	"\x05steps\x18\xb0\t \x01(\x0e2\x18.tieline.v1.Answer.StepsR\x05steps\x12\x1e\n" +
 	"\n" +
@@ -6308,7 +6576,9 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"offered_mw\x182 \x03(\x01R\tofferedMw\x12,\n" +
 	"\x0fresidual_change\x184 \x01(\x01H\x01R\x0eresidualChange\x88\x01\x01\x12'\n" +
 	"\fleast_change\x18\x98\a \x01(\x01H\x02R\vleastChange\x88\x01\x01\x12D\n" +
-	"\falternatives\x18\x99\a \x01(\x0e2\x1f.tieline.v1.Answer.AlternativesR\falternatives\x12\x1d\n" +
+	"\falternatives\x18\x99\a \x01(\x0e2\x1f.tieline.v1.Answer.AlternativesR\falternatives\x128\n" +
+	"\bdescends\x18\xec\t \x01(\x0e2\x1b.tieline.v1.Answer.DescendsR\bdescends\x12\x17\n" +
+	"\x06mended\x18\xed\t \x01(\bR\x06mended\x12\x1d\n" +
 	"\n" +
 	"end_prices\x18< \x03(\x01R\tendPrices\x12(\n" +
 	"\x10prices_kept_back\x18= \x01(\bR\x0epricesKeptBack\x121\n" +
@@ -6329,7 +6599,11 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\fAlternatives\x12\x1c\n" +
 	"\x18ALTERNATIVES_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13ALTERNATIVES_BY_TIE\x10\x01\x12\x18\n" +
-	"\x14ALTERNATIVES_BY_DRAW\x10\x02\"[\n" +
+	"\x14ALTERNATIVES_BY_DRAW\x10\x02\"S\n" +
+	"\bDescends\x12\x18\n" +
+	"\x14DESCENDS_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11DESCENDS_IF_ASKED\x10\x01\x12\x16\n" +
+	"\x12DESCENDS_BY_CHOICE\x10\x02\"[\n" +
 	"\x06Source\x12\x16\n" +
 	"\x12SOURCE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vSOURCE_TWIN\x10\x01\x12\x15\n" +
@@ -6636,186 +6910,192 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_border_proto_rawDescData
 }
 
-var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 13)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                     // 0: tieline.v1.Vote
 	(Tie_Kind)(0),                 // 1: tieline.v1.Tie.Kind
 	(Task_Step)(0),                // 2: tieline.v1.Task.Step
 	(FixTask_Rounding)(0),         // 3: tieline.v1.FixTask.Rounding
-	(Answer_Status)(0),            // 4: tieline.v1.Answer.Status
-	(Answer_Alternatives)(0),      // 5: tieline.v1.Answer.Alternatives
-	(Answer_Source)(0),            // 6: tieline.v1.Answer.Source
-	(Answer_Steps)(0),             // 7: tieline.v1.Answer.Steps
-	(Decline_Cause)(0),            // 8: tieline.v1.Decline.Cause
-	(Receipt_Upgrade)(0),          // 9: tieline.v1.Receipt.Upgrade
-	(Inquiry_Archived)(0),         // 10: tieline.v1.Inquiry.Archived
-	(*Tie)(nil),                   // 11: tieline.v1.Tie
-	(*OutsideEquivalent)(nil),     // 12: tieline.v1.OutsideEquivalent
-	(*Flow)(nil),                  // 13: tieline.v1.Flow
-	(*EndPrices)(nil),             // 14: tieline.v1.EndPrices
-	(*Brief)(nil),                 // 15: tieline.v1.Brief
-	(*Task)(nil),                  // 16: tieline.v1.Task
-	(*Terms)(nil),                 // 17: tieline.v1.Terms
-	(*QuoteTask)(nil),             // 18: tieline.v1.QuoteTask
-	(*PriceTask)(nil),             // 19: tieline.v1.PriceTask
-	(*BoundTask)(nil),             // 20: tieline.v1.BoundTask
-	(*CertifyTask)(nil),           // 21: tieline.v1.CertifyTask
-	(*FixTask)(nil),               // 22: tieline.v1.FixTask
-	(*OfferTask)(nil),             // 23: tieline.v1.OfferTask
-	(*NetBids)(nil),               // 24: tieline.v1.NetBids
-	(*SettleTask)(nil),            // 25: tieline.v1.SettleTask
-	(*ConfirmTask)(nil),           // 26: tieline.v1.ConfirmTask
-	(*AlternativeTask)(nil),       // 27: tieline.v1.AlternativeTask
-	(*KeepTask)(nil),              // 28: tieline.v1.KeepTask
-	(*PlanTask)(nil),              // 29: tieline.v1.PlanTask
-	(*AppraiseTask)(nil),          // 30: tieline.v1.AppraiseTask
-	(*DispatchTask)(nil),          // 31: tieline.v1.DispatchTask
-	(*NoteTask)(nil),              // 32: tieline.v1.NoteTask
-	(*SurveyTask)(nil),            // 33: tieline.v1.SurveyTask
-	(*CheckTask)(nil),             // 34: tieline.v1.CheckTask
-	(*Answer)(nil),                // 35: tieline.v1.Answer
-	(*PlanKey)(nil),               // 36: tieline.v1.PlanKey
-	(*Instruction)(nil),           // 37: tieline.v1.Instruction
-	(*GridQuestion)(nil),          // 38: tieline.v1.GridQuestion
-	(*GridVerdict)(nil),           // 39: tieline.v1.GridVerdict
-	(*Agenda)(nil),                // 40: tieline.v1.Agenda
-	(*Order)(nil),                 // 41: tieline.v1.Order
-	(*HoldQuestion)(nil),          // 42: tieline.v1.HoldQuestion
-	(*Prepare)(nil),               // 43: tieline.v1.Prepare
-	(*Token)(nil),                 // 44: tieline.v1.Token
-	(*Report)(nil),                // 45: tieline.v1.Report
-	(*Decline)(nil),               // 46: tieline.v1.Decline
-	(*Receipt)(nil),               // 47: tieline.v1.Receipt
-	(*LocateRequest)(nil),         // 48: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),        // 49: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),               // 50: tieline.v1.Inquiry
-	(*Decisions)(nil),             // 51: tieline.v1.Decisions
-	(*VersionQuery)(nil),          // 52: tieline.v1.VersionQuery
-	(*Bulletin)(nil),              // 53: tieline.v1.Bulletin
-	(*ReachedLimits)(nil),         // 54: tieline.v1.ReachedLimits
-	(*Version)(nil),               // 55: tieline.v1.Version
-	(*Certificate)(nil),           // 56: tieline.v1.Certificate
-	(*Origin)(nil),                // 57: tieline.v1.Origin
-	(*Recall)(nil),                // 58: tieline.v1.Recall
-	(*Recollection)(nil),          // 59: tieline.v1.Recollection
-	(*Holding)(nil),               // 60: tieline.v1.Holding
-	(*Charge)(nil),                // 61: tieline.v1.Charge
-	(*Agenda_OpenOrder)(nil),      // 62: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil),      // 63: tieline.v1.Decisions.Ending
-	(*Decisions_WhatIf)(nil),      // 64: tieline.v1.Decisions.WhatIf
-	(*Bulletin_RefusedRun)(nil),   // 65: tieline.v1.Bulletin.RefusedRun
-	(*Bulletin_ChangedLimit)(nil), // 66: tieline.v1.Bulletin.ChangedLimit
-	(*ReachedLimits_Reached)(nil), // 67: tieline.v1.ReachedLimits.Reached
-	(*ReachedLimits_Period)(nil),  // 68: tieline.v1.ReachedLimits.Period
+	(Descent_Ramps)(0),            // 4: tieline.v1.Descent.Ramps
+	(Answer_Status)(0),            // 5: tieline.v1.Answer.Status
+	(Answer_Alternatives)(0),      // 6: tieline.v1.Answer.Alternatives
+	(Answer_Descends)(0),          // 7: tieline.v1.Answer.Descends
+	(Answer_Source)(0),            // 8: tieline.v1.Answer.Source
+	(Answer_Steps)(0),             // 9: tieline.v1.Answer.Steps
+	(Decline_Cause)(0),            // 10: tieline.v1.Decline.Cause
+	(Receipt_Upgrade)(0),          // 11: tieline.v1.Receipt.Upgrade
+	(Inquiry_Archived)(0),         // 12: tieline.v1.Inquiry.Archived
+	(*Tie)(nil),                   // 13: tieline.v1.Tie
+	(*OutsideEquivalent)(nil),     // 14: tieline.v1.OutsideEquivalent
+	(*Flow)(nil),                  // 15: tieline.v1.Flow
+	(*EndPrices)(nil),             // 16: tieline.v1.EndPrices
+	(*Brief)(nil),                 // 17: tieline.v1.Brief
+	(*Task)(nil),                  // 18: tieline.v1.Task
+	(*Terms)(nil),                 // 19: tieline.v1.Terms
+	(*QuoteTask)(nil),             // 20: tieline.v1.QuoteTask
+	(*PriceTask)(nil),             // 21: tieline.v1.PriceTask
+	(*BoundTask)(nil),             // 22: tieline.v1.BoundTask
+	(*CertifyTask)(nil),           // 23: tieline.v1.CertifyTask
+	(*FixTask)(nil),               // 24: tieline.v1.FixTask
+	(*Descent)(nil),               // 25: tieline.v1.Descent
+	(*OfferTask)(nil),             // 26: tieline.v1.OfferTask
+	(*NetBids)(nil),               // 27: tieline.v1.NetBids
+	(*SettleTask)(nil),            // 28: tieline.v1.SettleTask
+	(*ConfirmTask)(nil),           // 29: tieline.v1.ConfirmTask
+	(*AlternativeTask)(nil),       // 30: tieline.v1.AlternativeTask
+	(*KeepTask)(nil),              // 31: tieline.v1.KeepTask
+	(*PlanTask)(nil),              // 32: tieline.v1.PlanTask
+	(*AppraiseTask)(nil),          // 33: tieline.v1.AppraiseTask
+	(*DispatchTask)(nil),          // 34: tieline.v1.DispatchTask
+	(*NoteTask)(nil),              // 35: tieline.v1.NoteTask
+	(*SurveyTask)(nil),            // 36: tieline.v1.SurveyTask
+	(*CheckTask)(nil),             // 37: tieline.v1.CheckTask
+	(*Answer)(nil),                // 38: tieline.v1.Answer
+	(*PlanKey)(nil),               // 39: tieline.v1.PlanKey
+	(*Instruction)(nil),           // 40: tieline.v1.Instruction
+	(*GridQuestion)(nil),          // 41: tieline.v1.GridQuestion
+	(*GridVerdict)(nil),           // 42: tieline.v1.GridVerdict
+	(*Agenda)(nil),                // 43: tieline.v1.Agenda
+	(*Order)(nil),                 // 44: tieline.v1.Order
+	(*HoldQuestion)(nil),          // 45: tieline.v1.HoldQuestion
+	(*Prepare)(nil),               // 46: tieline.v1.Prepare
+	(*Token)(nil),                 // 47: tieline.v1.Token
+	(*Report)(nil),                // 48: tieline.v1.Report
+	(*Decline)(nil),               // 49: tieline.v1.Decline
+	(*Receipt)(nil),               // 50: tieline.v1.Receipt
+	(*LocateRequest)(nil),         // 51: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),        // 52: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),               // 53: tieline.v1.Inquiry
+	(*Decisions)(nil),             // 54: tieline.v1.Decisions
+	(*VersionQuery)(nil),          // 55: tieline.v1.VersionQuery
+	(*Bulletin)(nil),              // 56: tieline.v1.Bulletin
+	(*ReachedLimits)(nil),         // 57: tieline.v1.ReachedLimits
+	(*Version)(nil),               // 58: tieline.v1.Version
+	(*Certificate)(nil),           // 59: tieline.v1.Certificate
+	(*Origin)(nil),                // 60: tieline.v1.Origin
+	(*Recall)(nil),                // 61: tieline.v1.Recall
+	(*Recollection)(nil),          // 62: tieline.v1.Recollection
+	(*Holding)(nil),               // 63: tieline.v1.Holding
+	(*Charge)(nil),                // 64: tieline.v1.Charge
+	(*Agenda_OpenOrder)(nil),      // 65: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil),      // 66: tieline.v1.Decisions.Ending
+	(*Decisions_WhatIf)(nil),      // 67: tieline.v1.Decisions.WhatIf
+	(*Bulletin_RefusedRun)(nil),   // 68: tieline.v1.Bulletin.RefusedRun
+	(*Bulletin_ChangedLimit)(nil), // 69: tieline.v1.Bulletin.ChangedLimit
+	(*ReachedLimits_Reached)(nil), // 70: tieline.v1.ReachedLimits.Reached
+	(*ReachedLimits_Period)(nil),  // 71: tieline.v1.ReachedLimits.Period
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
-	14, // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
-	11, // 2: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
-	13, // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
-	61, // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
-	12, // 5: tieline.v1.Brief.outside:type_name -> tieline.v1.OutsideEquivalent
+	16, // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
+	13, // 2: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
+	15, // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
+	64, // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
+	14, // 5: tieline.v1.Brief.outside:type_name -> tieline.v1.OutsideEquivalent
 	2,  // 6: tieline.v1.Task.step:type_name -> tieline.v1.Task.Step
-	18, // 7: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
-	19, // 8: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
-	20, // 9: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
-	21, // 10: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
-	22, // 11: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
-	25, // 12: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
-	26, // 13: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
-	28, // 14: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
-	29, // 15: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
-	33, // 16: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
-	34, // 17: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
-	23, // 18: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
-	30, // 19: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
-	31, // 20: tieline.v1.Task.dispatch:type_name -> tieline.v1.DispatchTask
-	32, // 21: tieline.v1.Task.note:type_name -> tieline.v1.NoteTask
-	27, // 22: tieline.v1.Task.alternative:type_name -> tieline.v1.AlternativeTask
-	17, // 23: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	17, // 24: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	20, // 7: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
+	21, // 8: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
+	22, // 9: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
+	23, // 10: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
+	24, // 11: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
+	28, // 12: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
+	29, // 13: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
+	31, // 14: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
+	32, // 15: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
+	36, // 16: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
+	37, // 17: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
+	26, // 18: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
+	33, // 19: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
+	34, // 20: tieline.v1.Task.dispatch:type_name -> tieline.v1.DispatchTask
+	35, // 21: tieline.v1.Task.note:type_name -> tieline.v1.NoteTask
+	30, // 22: tieline.v1.Task.alternative:type_name -> tieline.v1.AlternativeTask
+	19, // 23: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	19, // 24: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
 	3,  // 25: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	24, // 26: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
-	17, // 27: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	17, // 28: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
-	17, // 29: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
-	17, // 30: tieline.v1.DispatchTask.terms:type_name -> tieline.v1.Terms
-	7,  // 31: tieline.v1.Answer.steps:type_name -> tieline.v1.Answer.Steps
-	4,  // 32: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	5,  // 33: tieline.v1.Answer.alternatives:type_name -> tieline.v1.Answer.Alternatives
-	6,  // 34: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
-	40, // 35: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	41, // 36: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	51, // 37: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	58, // 38: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	38, // 39: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
-	11, // 40: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
-	46, // 41: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
-	62, // 42: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	44, // 43: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
-	15, // 44: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	16, // 45: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	43, // 46: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	42, // 47: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	36, // 48: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	13, // 49: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	44, // 50: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
-	47, // 51: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	35, // 52: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 53: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	59, // 54: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	46, // 55: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	39, // 56: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
-	8,  // 57: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	9,  // 58: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	10, // 59: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	55, // 60: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	63, // 61: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	44, // 62: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
-	64, // 63: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
-	11, // 64: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
-	65, // 65: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
-	38, // 66: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
-	66, // 67: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
-	68, // 68: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
-	36, // 69: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	13, // 70: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	57, // 71: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	11, // 72: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
-	44, // 73: tieline.v1.Version.salts:type_name -> tieline.v1.Token
-	56, // 74: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
-	44, // 75: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
-	44, // 76: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
-	44, // 77: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
-	44, // 78: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
-	60, // 79: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	60, // 80: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	55, // 81: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	44, // 82: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
-	55, // 83: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
-	61, // 84: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
-	55, // 85: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	11, // 86: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	36, // 87: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	67, // 88: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
-	45, // 89: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	45, // 90: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	48, // 91: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	50, // 92: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	52, // 93: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
-	52, // 94: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
-	37, // 95: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	37, // 96: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	49, // 97: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	51, // 98: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	53, // 99: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
-	54, // 100: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
-	95, // [95:101] is the sub-list for method output_type
-	89, // [89:95] is the sub-list for method input_type
-	89, // [89:89] is the sub-list for extension type_name
-	89, // [89:89] is the sub-list for extension extendee
-	0,  // [0:89] is the sub-list for field type_name
+	25, // 26: tieline.v1.FixTask.descent:type_name -> tieline.v1.Descent
+	4,  // 27: tieline.v1.Descent.ramps:type_name -> tieline.v1.Descent.Ramps
+	27, // 28: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
+	19, // 29: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	19, // 30: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	19, // 31: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	19, // 32: tieline.v1.DispatchTask.terms:type_name -> tieline.v1.Terms
+	9,  // 33: tieline.v1.Answer.steps:type_name -> tieline.v1.Answer.Steps
+	5,  // 34: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	6,  // 35: tieline.v1.Answer.alternatives:type_name -> tieline.v1.Answer.Alternatives
+	7,  // 36: tieline.v1.Answer.descends:type_name -> tieline.v1.Answer.Descends
+	8,  // 37: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
+	43, // 38: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	44, // 39: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	54, // 40: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	61, // 41: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	41, // 42: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
+	13, // 43: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
+	49, // 44: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
+	65, // 45: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	47, // 46: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
+	17, // 47: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	18, // 48: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	46, // 49: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	45, // 50: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	39, // 51: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	15, // 52: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	47, // 53: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
+	50, // 54: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	38, // 55: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 56: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	62, // 57: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	49, // 58: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	42, // 59: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
+	10, // 60: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	11, // 61: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	12, // 62: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	58, // 63: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	66, // 64: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	47, // 65: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
+	67, // 66: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
+	13, // 67: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
+	68, // 68: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
+	41, // 69: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
+	69, // 70: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
+	71, // 71: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
+	39, // 72: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	15, // 73: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	60, // 74: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	13, // 75: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
+	47, // 76: tieline.v1.Version.salts:type_name -> tieline.v1.Token
+	59, // 77: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
+	47, // 78: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
+	47, // 79: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
+	47, // 80: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
+	47, // 81: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
+	63, // 82: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	63, // 83: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	58, // 84: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	47, // 85: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
+	58, // 86: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
+	64, // 87: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
+	58, // 88: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	13, // 89: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	39, // 90: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	70, // 91: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
+	48, // 92: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	48, // 93: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	51, // 94: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	53, // 95: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	55, // 96: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
+	55, // 97: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
+	40, // 98: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	40, // 99: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	52, // 100: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	54, // 101: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	56, // 102: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
+	57, // 103: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
+	98, // [98:104] is the sub-list for method output_type
+	92, // [92:98] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -6842,20 +7122,20 @@ func file_tieline_v1_border_proto_init() {
 		(*Task_Note)(nil),
 		(*Task_Alternative)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[24].OneofWrappers = []any{}
-	file_tieline_v1_border_proto_msgTypes[26].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[25].OneofWrappers = []any{}
+	file_tieline_v1_border_proto_msgTypes[27].OneofWrappers = []any{
 		(*Instruction_Agenda)(nil),
 		(*Instruction_Order)(nil),
 		(*Instruction_Decisions)(nil),
 		(*Instruction_Recall)(nil),
 		(*Instruction_GridQuestion)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[30].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[31].OneofWrappers = []any{
 		(*Order_Task)(nil),
 		(*Order_Prepare)(nil),
 		(*Order_Hold)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[34].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[35].OneofWrappers = []any{
 		(*Report_Receipt)(nil),
 		(*Report_Answer)(nil),
 		(*Report_Vote)(nil),
@@ -6868,8 +7148,8 @@ func file_tieline_v1_border_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
-			NumEnums:      11,
-			NumMessages:   58,
+			NumEnums:      13,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -10,6 +10,7 @@ import numpy as np
 from tieline.area.engines.alternatives import alternatives_of, ranges_of, value_of
 from tieline.area.engines.appraisal import REACH_MW, Appraiser
 from tieline.area.engines.branching import whole_unit_bound
+from tieline.area.engines.descent import Descender, descends
 from tieline.area.engines.dive import Diver, Node
 from tieline.area.engines.engine import NOISE_MW, Alternative, Bounds, Offer, Optimum, Redispatch
 from tieline.area.engines.offers import commit_against_bids, makes_offers, net_exports_mw
@@ -79,6 +80,9 @@ class BuiltinEngine:
         self._is_large = self._problem.size >= settings.dispatched_unit_periods
         self.can_ignore_costs = True
         self.alternatives = alternatives_of(self._problem, settings)
+        self.descends = Answer.DESCENDS_UNSPECIFIED
+        if solver == "default":
+            self.descends = descends(self._problem, settings)
         consents = not inputs.own and inputs.file.share_offers
         self.makes_offers = consents and makes_offers(self._problem, settings)
 
@@ -88,6 +92,7 @@ class BuiltinEngine:
         vars(twin).pop("_appraiser", None)
         vars(twin).pop("_redispatcher", None)
         vars(twin).pop("_whole_units", None)
+        vars(twin).pop("_descender", None)
         for name in ("_solver", "_searcher"):
             if isinstance(solver := vars(twin).pop(name, None), HasTwins):
                 vars(twin)[name] = solver.twin()
@@ -174,6 +179,11 @@ class BuiltinEngine:
         optimum = self._optimum(terms, node.solution)
         return node.fixings, replace(optimum, timed_out=not diver.left_s)
 
+    def descend(self, terms: Terms, on: Bools, task: FixTask) -> Optimum:
+        if not (self.descends and self.decisions):
+            return self.solve(terms, on.astype(np.int8))
+        return self._optimum(terms, self._descender.answer(self._searcher, terms, on, task))
+
     def _with_whole_pockets(self, diver: Diver, root: Node) -> Node:
         """Rounding is poor where nothing can make up for a dear unit, so HiGHS decides those."""
         if not isinstance(self._searcher, BackedDispatcher):
@@ -234,6 +244,10 @@ class BuiltinEngine:
     @cached_property
     def _solver(self) -> Relaxation:
         return choose_solver(self._solver_name)(self._problem)
+
+    @cached_property
+    def _descender(self) -> Descender:
+        return Descender(self._problem)
 
     @cached_property
     def _whole_units(self) -> WholeUnitModel:

@@ -101,7 +101,8 @@ class Descender:
         matrices, is_strained = asked.caution * matrices, np.ones(periods, bool)
         if asked.strain:
             strain = np.reshape(asked.strain, (rows, periods))
-            is_strained, size = strain.any(axis=0), np.linalg.norm(strain, axis=0)
+            size = np.linalg.norm(strain, axis=0)
+            is_strained[:] = size > 0
             ridge = strain / np.sqrt(np.where(is_strained, size, 1) * max(asked.strain_mw, 1))
             matrices += np.einsum("it,jt->tij", ridge, ridge)
             terms = replace(terms, multipliers=terms.multipliers + strain)

@@ -37,6 +37,8 @@ def load_solver(name: str) -> None:
         own.warm_up()
     elif name in ("default", "columns", BIDS_ONLY, BIDS_ONLY_MILP):
         resolve_name("tieline.solvers.columns:fill_cache")()
+    if name == "default":
+        resolve_name("tieline.solvers.periods.cache:fill_cache")()
 
 
 def _own(name: str) -> type[Engine] | None:

@@ -156,6 +156,9 @@ class Tasks:
 
     def _fix(self, task: Task, state: State) -> FinishJobRequest:
         terms = self._terms.quadratic(task, task.fix.terms)
+        if task.fix.HasField("descent") and isinstance(self._engine, BuiltinEngine):
+            optimum = self._engine.descend(terms, state.on, task.fix)
+            return _descended(task, state, optimum)
         fixings = _released(state, task.fix) if task.fix.release else state.fixings
         if task.fix.reverse:
             fixings = self._engine.reverse(terms, fixings, state.on, task.fix.seed)
@@ -349,6 +352,13 @@ def moved(state: State, optimum: Optimum, *, priced: bool = True) -> FinishJobRe
     if not priced:
         answer.ClearField("multipliers")
     return solved(state, answer)
+
+
+def _descended(task: Task, state: State, optimum: Optimum) -> FinishJobRequest:
+    after = _after(replace(state, fixings=optimum.on.astype(np.int8)), optimum)
+    reply = moved(after, optimum, priced=not task.HasField("expected_residual"))
+    reply.answer.mended = bool(task.fix.descent.strain) and not np.array_equal(after.on, state.on)
+    return with_change(reply, task, after)
 
 
 def confirmed(state: State, answer: Answer, plan: Plan, *, remember: bool) -> FinishJobRequest:
