@@ -23,6 +23,8 @@ type bidding struct {
 	// Rises counts, for each period, the rounds whose bids have left much of its conflict. Vain counts those in a row that have left most of all.
 	Rises []int
 	Vain  int
+	// LeastOffer makes the whole lack worth a negligible share of the trade, since its last MW do not merit a round each.
+	LeastOffer float64
 }
 
 // worthBidding waits until conflicts are a good part of what the areas miss. Before that, many walls are yet unknown.
@@ -45,7 +47,8 @@ func lackMW(conflicts []conflict, t int, periods [][]bool) (sum float64) {
 
 // offer is the most that is paid for a MW of room.
 func (d *bidding) offer(b *branch, spikes []float64, t int) float64 {
-	return (b.run.Settings.Close.Offer*b.Market.TypicalPrice + 2*spikes[t]) * math.Pow(b.run.Settings.Close.OfferGrowth, float64(d.Rises[t]))
+	s := b.run.Settings.Close
+	return max((s.Offer*b.Market.TypicalPrice+2*spikes[t])*math.Pow(s.OfferGrowth, float64(d.Rises[t])), d.LeastOffer)
 }
 
 // askForBids reports whether it has opened a round.
@@ -59,6 +62,7 @@ func (c *closing) askForBids(b *branch) bool {
 		}
 	}
 	d.Rounds++
+	d.LeastOffer = m.settings.Confirm.NegligibleShare * b.run.Equilibrium.ValueTraded / (lackMW(c.Conflicts, -1, nil) + m.settings.Close.SpareMW)
 	b.askOnly(func(a *area) bool { return b.run.givesAlternatives(a) && !a.short() }, func(a *area) *pb.Task { return c.bidTask(b, a, walled) })
 	if d.Open, d.Last = len(b.Calls) > 0, b.StageRounds; !d.Open {
 		d.Vain++
@@ -97,7 +101,7 @@ func (c *closing) bidTask(b *branch, a *area, walled []int) *pb.Task {
 	}
 	task := b.confirmTask(a, &pb.ConfirmTask{
 		TargetsMw: targetsMW.Flatten(), Multipliers: multipliers.Flatten(), Premiums: premiums.Flatten(),
-		Bid: true, MarginPeriods: 2 << d.Vain, Seed: uint32(d.Vain), Thorough: d.Vain > 1,
+		Bid: true, MarginPeriods: 2 << d.Vain, Seed: uint32(d.Vain), Thorough: d.Vain > 2,
 	})
 	task.ExpectedResidual = new(0.0)
 	return task

@@ -10,16 +10,21 @@ import (
 	"tieline/internal/method/table"
 )
 
+var crowdedDay = day{areas: 12, units: 4, periods: 3, largestMW: 1200, limitMW: 200, spread: 0.4, load: 0.8, call: brisk}
+
+func (d day) closingTrial(t *testing.T, seed uint64) *trial {
+	settings := DefaultSettings()
+	settings.Close.LeastCells, settings.Improve.MostFailures, settings.Improve.SideAttempts = 0, 0, 0
+	settings.Fix.MostRepricing, settings.Fix.PolishRounds, settings.Fix.ClashTolerance = 0, 0, math.Inf(1) // So the units do not fit.
+	grid, fleets := d.study(seed)
+	return d.trial(t, Problem{Grid: grid, Settings: settings}, fleets)
+}
+
 func TestWallsAndBidsCloseWithoutThePump(t *testing.T) {
-	crowded := day{areas: 12, units: 4, periods: 3, largestMW: 1200, limitMW: 200, spread: 0.4, load: 0.8, call: brisk}
 	bids := 0
-	for name, d := range map[string]day{"crowded": crowded, "scarce": scarceDay} {
+	for name, d := range map[string]day{"crowded": crowdedDay, "scarce": scarceDay} {
 		for seed := range uint64(12) {
-			settings := DefaultSettings()
-			settings.Close.LeastCells, settings.Improve.MostFailures, settings.Improve.SideAttempts = 0, 0, 0
-			settings.Fix.MostRepricing, settings.Fix.PolishRounds, settings.Fix.ClashTolerance = 0, 0, math.Inf(1) // So the units do not fit.
-			grid, fleets := d.study(seed)
-			m := d.trial(t, Problem{Grid: grid, Settings: settings}, fleets)
+			m := d.closingTrial(t, seed)
 			m.border = func(call Call, answer *pb.Answer) *pb.Answer {
 				if confirm := call.Task.GetConfirm(); confirm.GetBid() {
 					bids++
@@ -61,5 +66,35 @@ func TestTwoRoundingsAreTakenIfOnlyTogetherTheyCancel(t *testing.T) {
 
 	if chosen := cheapestChoice(offered, needs); !slices.Equal(chosen, []int{0, 1}) {
 		t.Errorf("it took %v, want the first two", chosen)
+	}
+}
+
+func TestAFailoverDuringBidsCostsOnlyRounds(t *testing.T) {
+	for name, checkpoint := range map[string]func(*Run) []byte{"whole": (*Run).Checkpoint, "small": (*Run).smallCheckpoint} {
+		failovers := 0
+		for seed := range uint64(12) {
+			m := crowdedDay.closingTrial(t, seed)
+			for m.now < trialDeadline && len(m.run.Branches) > 0 && !slices.ContainsFunc(m.run.Calls(), func(call Call) bool { return awaitsChoice(call.Task) }) {
+				m.now += brisk
+				m.run.Tick(trialDeadline - m.now)
+				for _, call := range m.run.Calls() {
+					m.serve(call)
+				}
+			}
+			if len(m.run.Branches) == 0 {
+				continue
+			}
+			restored, err := Restore(checkpoint(m.run))
+			if err != nil {
+				t.Fatal(err)
+			}
+			m.run, failovers = restored, failovers+1
+			if agreement, failure := m.playUntilDeadline(); agreement == nil || m.run.Best.MismatchMW > 0.05 {
+				t.Fatalf("%s %d: the ends are not within 0.05 MW: %v", name, seed, failure)
+			}
+		}
+		if failovers == 0 {
+			t.Error("no run came to bids")
+		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 // A lack is by how much the roundings in a zone of like prices fall short of the safe side of a spike.
 type lack struct {
-	need
+	Need   need
 	Period int
 	Areas  []int
 	// Side is 1 where power is scarce, and -1 in a surplus.
@@ -65,7 +65,7 @@ func (f *fixing) cancelsErrors(b *branch) bool {
 	return len(b.Calls) > 0
 }
 
-func needsOf(lacks []lack) []need { return table.Each(lacks, func(l lack) need { return l.need }) }
+func needsOf(lacks []lack) []need { return table.Each(lacks, func(l lack) need { return l.Need }) }
 
 // lacksIn clears the latest answers as if no area could move in a spike. Each error then spreads as far as the ties let it, and the
 // prices show the zones that must balance by themselves.
@@ -96,15 +96,15 @@ func lacksIn(b *branch, m *market) (lacks []lack) {
 		}
 		for _, zone := range m.likePrices(t, s.ZoneSpread*math.Abs(spike)) {
 			l := lack{Period: t, Areas: zone, Side: math.Copysign(1, spike)}
-			l.MW = s.MarginMW * float64(len(zone)) / math.Sqrt(float64(len(m.Areas)))
+			l.Need.MW = s.MarginMW * float64(len(zone)) / math.Sqrt(float64(len(m.Areas)))
 			for _, i := range zone {
-				l.MW -= l.Side * (m.Areas[i].Latest.ExportsMW[:m.Areas[i].Ties].Net(t) - m.Areas[i].Terms.ExportsMW[:m.Areas[i].Ties].Net(t))
+				l.Need.MW -= l.Side * (m.Areas[i].Latest.ExportsMW[:m.Areas[i].Ties].Net(t) - m.Areas[i].Terms.ExportsMW[:m.Areas[i].Ties].Net(t))
 			}
 			priceIn := func(m *market) float64 {
 				return max(median(table.Each(zone, func(i int) float64 { return l.Side * m.Areas[i].meanPrice(t) })), 0)
 			}
 			if usual := priceIn(converged); b.run.isSpike(max(usual, priceIn(m))) {
-				l.Price, l.SparePrice = max(s.LackingShare*usual, s.LeastLacking*m.TypicalPrice), s.SpareShare*usual
+				l.Need.Price, l.Need.SparePrice = max(s.LackingShare*usual, s.LeastLacking*m.TypicalPrice), s.SpareShare*usual
 				lacks = append(lacks, l)
 			}
 		}
@@ -131,7 +131,7 @@ func marginalAreas(b *branch, lacks []lack) []*area {
 	promise := table.Each(b.run.Equilibrium.Market.Areas, func(a *area) (most float64) {
 		for _, l := range lacks {
 			if slices.Contains(l.Areas, a.Index) {
-				most = max(most, lossOf([]need{l.need}, nil)/float64(len(l.Areas))/a.Penalty.Net[l.Period])
+				most = max(most, lossOf([]need{l.Need}, nil)/float64(len(l.Areas))/a.Penalty.Net[l.Period])
 			}
 		}
 		return most
@@ -148,8 +148,8 @@ func (m *market) makingUp(a *area, lacks []lack, rank int) *area {
 	asked.Penalty = penalty{slices.Clone(a.Penalty.Net), slices.Clone(a.Penalty.Split)}
 	for _, l := range lacks {
 		if t := l.Period; slices.Contains(l.Areas, a.Index) {
-			shiftMW := table.Clamp(l.MW*s.Shares[rank%len(s.Shares)], -s.MostShiftMW, s.MostShiftMW)
-			asked.Penalty.Net[t] = s.Pull * l.Price / max(math.Abs(shiftMW), s.FirmMW)
+			shiftMW := table.Clamp(l.Need.MW*s.Shares[rank%len(s.Shares)], -s.MostShiftMW, s.MostShiftMW)
+			asked.Penalty.Net[t] = s.Pull * l.Need.Price / max(math.Abs(shiftMW), s.FirmMW)
 			asked.Penalty.Split[t] = min(a.Penalty.Split[t], m.settings.Penalty.OpeningSplitShare*asked.Penalty.Net[t])
 			for i := range a.Ties {
 				asked.Terms.ExportsMW[i][t] = a.Latest.ExportsMW[i][t] + l.Side*shiftMW/float64(a.Ties)
@@ -209,14 +209,14 @@ func (c *cancelling) choose(b *branch) {
 
 // against counts a lack that some roundings leave from the usual ones, and says what each would do for it.
 func (c *cancelling) against(usual *market, l lack, chosen []int) need {
-	l.ReliefMW = table.Each(c.Roundings, func(other alternative) float64 {
+	l.Need.ReliefMW = table.Each(c.Roundings, func(other alternative) float64 {
 		if a := other.Area; slices.Contains(l.Areas, a.Index) {
 			return l.Side * (a.Latest.ExportsMW[:a.Ties].Net(l.Period) - usual.Areas[a.Index].Latest.ExportsMW[:a.Ties].Net(l.Period))
 		}
 		return 0
 	})
 	for _, n := range chosen {
-		l.MW += l.ReliefMW[n]
+		l.Need.MW += l.Need.ReliefMW[n]
 	}
-	return l.need
+	return l.Need
 }
