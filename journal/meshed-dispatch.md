@@ -58,3 +58,23 @@ If a rough commitment is whole and seems to serve, but its dispatch is short, th
 
 `explain` took 27 s for the area of 2,445 buses with N-1. At prices alone its ties run far from the plan, and the simplex added 89 lines a period in 47 passes.
 Forty lines a pass took 29 s, and growing batches 34 s. A weight of 0.00005 typical prices a MW on the ties keeps them near, and Newton's method then takes 5.6 s. The prices move by 0.03%.
+
+## Where it stands
+
+These rehearsals ran with all of the above, and with the coordinator's stiffer ties. Seconds are on the simulated clock, which leaves out the service, up to the first round of the joint dispatch.
+
+| Study | Seconds | Core-seconds | Gap | Largest worker |
+|---|---|---|---|---|
+| Europe with N-1 | 67 | 191 | 0.09% | 748 MB |
+| Many ties, a little earlier | 73 | 308 | 0.26% | 445 MB |
+| Many ties with N-1 | 71 | 361 | about 0.5% | 666 MB |
+
+The schedule for many ties cost 55,722,653. The central solver's first, after 206 s on one core, cost 55,795,956, and its bound was 55,608,565.
+
+What stands in the way of 90 s on a cluster:
+
+- **Dives take 20 to 45 s.** Each rung waits for one area that makes 50 to 200 solves in turn, of 30 to 100 ms each. A fifth of the patience saved about 4 s, and the gap was 0.02% wider, so it was not adopted.
+- **Settling under stiff ties, and the joint dispatch with N-1,** often change too much for Newton's method. A call then takes 0.35 s, over half of it in forming the interior-point matrix.
+- **Searches while settling.** One area of many ties spent 24 s on them, in eleven rounds, and its commitment swung.
+- **The first call** takes 4 to 6 s in the largest areas, of which half builds the units' rows in Python.
+- Several cores for one area were not tried. The longest waits are now for small areas that search, which more cores would not shorten.
