@@ -80,6 +80,9 @@ Rehearsals, with the search for a cheaper schedule switched off. Each pair is th
 They were made before held stores left the clearing. Afterwards a real cluster on four cores ran seed 15, unseen, with two hydro areas of six. It took 26 s cold and 25 s for the
 update, at gaps of 0.03%, and no call took over 3.3 s. The independent checker accepted both versions.
 
+With everything in, seeds 17 to 19 were rehearsed once, with three hydro areas of ten. They waited 45, 23 and 33 s cold, and 25, 16 and 20 s for an update, at gaps of 0.02 to 0.05%.
+Of the hydro areas' 555 calls, the median took 0.27 s, seven took over 3 s, and the longest 6.7 s. Those solved two to six programmes. The independent checker accepted all six schedules.
+
 On the scarce day, nearly all the residuals were in load pockets of two areas, one of them thermal.
 
 In an update, the first confirming call took up to 30 s, in a dozen programmes. Such an area now skips the trial under lenient premiums,

@@ -34,6 +34,7 @@ The rest is NumPy on curves and tables, with no line above 1%. The shares after 
 - We had expected packing to halve the sweeps. The visits themselves did speed up by a little more than that, but packing and unpacking take 0.8 ms a pass, and the ties' curves as much.
 - Eight or nine sweeps a pass, in place of six, saved 4 to 8% of the passes and no time. Nor did rarer surveys of all units, or another least gain for an offer.
   A least gain ten times higher for a move took 14% more passes.
+- A dense table of shift factors, in place of the sparse solve, took the line flows from 0.37 s to 0.17. That is 1.4% of the whole, for a special case, and was dropped.
 - Validating only the plan that is published would save 2%. But an area cannot know which of its two or three plans that will be, so it would take another round of calls.
 
 ## The roofline
