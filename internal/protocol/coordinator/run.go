@@ -39,6 +39,8 @@ type run struct {
 	busy bool
 	// lingers is set while a what-if's step is long: see passLongStep.
 	lingers bool
+	// takenUpIn is the round in which this leader took up a what-if: see wouldLackASeat.
+	takenUpIn uint32
 
 	// submittedGrid is the scenario's grid, and grid the one being negotiated: see GridAfter.
 	submittedGrid, grid *pb.Grid

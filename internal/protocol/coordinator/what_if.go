@@ -31,6 +31,8 @@ const (
 	// turnRounds is more than most runs need. A what-if that has had so many goes behind those that
 	// have not, so that a few that never converge cannot hold every worker.
 	turnRounds = 150
+	// leastUnseated what-ifs may always be taken up and wait for their seats. So many start at once on an idle service.
+	leastUnseated = 6
 	// unreadablePause is how long the what-ifs whose versions are in a failing archive stand aside after any of them
 	// has tried it. They share it, or reads that hang would take turns and leave no time for the rest of the queue.
 	unreadablePause = 2 * time.Second
@@ -76,6 +78,23 @@ func (l *Leader) toReread() (next *run) {
 	return next
 }
 
+// wouldLackASeat reports whether a queued what-if would only hold memory, here and in every gateway. No area says how
+// many workers it has. But a what-if that has got through a round has had a seat in all of them, so as many more are let in
+// as have done that. Like TCP's slow start, this doubles their number in each round until the seats are full.
+func (l *Leader) wouldLackASeat(next *run) bool {
+	seated, aheadOfIt := 0, 0
+	for _, r := range l.runs {
+		switch {
+		case !isWhatIf(r) || r.phase == queued:
+		case r.phase != negotiating || r.lingers || r.progress.GetRound() > r.takenUpIn:
+			seated++
+		case r.takenUpIn < turnRounds && !r.Deadline.AsTime().After(next.Deadline.AsTime()):
+			aheadOfIt++
+		}
+	}
+	return aheadOfIt >= max(leastUnseated, seated)
+}
+
 // admit takes up the next what-if in the queue, if there is room for it.
 func (l *Leader) admit() {
 	var next *run
@@ -87,7 +106,7 @@ func (l *Leader) admit() {
 			next = r
 		}
 	}
-	if next == nil || running >= l.Limits.OrDefaults().RunningWhatIfs {
+	if next == nil || running >= l.Limits.OrDefaults().RunningWhatIfs || l.wouldLackASeat(next) {
 		return
 	}
 	latest := l.latest
@@ -115,7 +134,7 @@ func (l *Leader) admit() {
 			case outdated(gridrules.Continued(past, l.latest)) && l.latest.Version != latest.Version:
 				l.admit()
 			default:
-				next.past = past
+				next.past, next.takenUpIn = past, max(1, next.progress.GetRound())
 				l.takeUp(next, works[0])
 				l.admit()
 			}
