@@ -61,7 +61,7 @@ The first column ran under `perf`, and both shared their cores with a fault test
 
 ## What was not done, and what stands in the way
 
-- **What-ifs' rounds are still replicated.** Keeping them in memory was built once, and [made what-ifs start over](bug-kb4-what-ifs-that-start-over.md) after a failover. The fault harness's *resumes* forbids that.
+- **What-ifs' rounds are still replicated.** Keeping them in memory was built once, and [made what-ifs start over](bugs/kb4-what-ifs-that-start-over.md) after a failover. The fault harness's *resumes* forbids that.
 - **The probes do not rest during a run.** Agendas show only that the coordinator reaches the gateway, and a fault in the other direction, or towards a worker, shows in no message that flows. At one probe a second instead of five, a link that
   loses a quarter of its packets would be noticed after 4 s on average instead of 0.8, by arithmetic, and a leader has 5 s to hand over. The whole difference between waiting and idling is a quarter of the gateways' time.
 - **Buffers are not pooled.** The collector is 4% of the gateways' samples in a run and 7% of the coordinator's, and no one caller dominates the allocations' time.
