@@ -61,6 +61,7 @@ This is no longer plain ADMM, and we have no proof that it converges. A directio
 | `case793_goc`, 24 periods | 94 | 32 | 0.5% cheaper |
 | `case2312_goc`, 8 periods | 77 | 38 | The earlier run had none within 100 processor seconds. |
 | `case20758_epigrids`, all 48 periods | Not run | 61 | |
+| `case13659_pegase` with N-1, 4 periods | Not run | 44 | |
 
 The last row's mismatch met its tolerance after about 30 rounds. It then waited for single rows that were still stuck, in one period or another.
 
@@ -93,14 +94,35 @@ Ridges throughout kept periods from settling, once the weights had become soft, 
 |---|---|---|---|---|---|
 | `case7336_epigrids` | 140 | 70 | 0 | 0.2% | Under 0.1% |
 | `case9241_pegase` | 240 | 100 | 12.6% | 1.3% | 0.9% |
-| `case20758_epigrids` | Over 480 | 140 | | Its first period's | 0.3% |
+| `case20758_epigrids` | Over 480 | 140 | | Three periods' | 0.3% |
 
-The whole of `case20758_epigrids` took 120 rounds. `case793_goc` still takes over 330. The central check passed all 1,696 prices of 72 small runs on fresh seeds, and none was unknown. It did not finish on the large grids in two minutes, so their prices were compared only with longer runs.
+That last run withheld the two periods beside the one that ran away, as is no longer done. The whole of `case20758_epigrids` took 120 rounds. `case793_goc` still takes over 330, and `case588_sdet` 700 where it took 880.
+
+The rule for a known price is looser than it was, so we checked it against a central dispatch with 1 MW more and less, on studies that it was not tuned on.
+
+| Studies | Prices | Unknown | Over 5% off |
+|---|---|---|---|
+| Twelve imports of eleven other public grids, with 500 to 5,658 buses, 19 to 167 ties and 4 to 24 periods. One has N-1. | 10,276 | 26 | 0 |
+| 72 runs of small drawn studies | 1,696 | 0 | 0 |
+
+A thirteenth import, of `case2736sp_k`, found no agreement in two minutes, for lack of reserve in its first period. The check did not finish on the tuning grids of over 7,000 buses in that time.
+
+An update prices in 6 to 11 rounds, but its joint dispatch takes as many as a cold run's, since no version stores those multipliers and weights.
 
 ## Tiny studies
 
 Branch and price stalled beside areas whose ties end at several buses. Their plans differ in a hundred numbers, and after 300 rounds no node's bound had risen, while the simplex took ever longer.
 Shrinking the trust region after a poor step gained nothing. A short list of candidates in the simplex showed no gain on a busy machine, and failed a test of its duals.
 
-So such a search now gives way to the ordinary attempts after 150 rounds. Seed 1001 of `tests.differential.meshed` then ends 0.14% dear in 38 processor seconds, and seed 1005 0.01% dear.
-Seed 1006 ends 3.4% dear, and neither kind of search betters it (W1180).
+So such a search now gives way to the ordinary attempts once its gap has not fallen by a tenth in 150 rounds. These are seeds of `tests.differential.meshed`, with the processor seconds of areas and coordinator together.
+
+| Seed | Above the central optimum | Seconds | With no such limit |
+|---|---|---|---|
+| 1001 | 0.14% | 61 | A gap of 18% when stopped after 30 s |
+| 1005 | 0.23% | 13 | Not run |
+| 1006 | 3.4% (W1180) | 36 | No better when stopped after 70 s |
+| 2009 | 0.60% | 41 | No better when stopped after 100 s |
+| 2022 | 0.54% | 24 | 0.11% in 16 s |
+
+So the limit can cost something. Twice the patience did not help seed 2022. Nor did a patience that grows as the master programme shrinks: with other rounding in the areas, that seed was then still in the simplex after two minutes.
+Each programme is solved from nothing, in about 400 pivots over all the columns. A warm start is the next thing to try.

@@ -23,6 +23,9 @@ type proof struct {
 	FirstMW     table.Table
 	FirstIsHeld bool
 	Rounds      int
+	// NarrowedAt is the last of those in which the gap fell by a tenth, to NarrowedTo.
+	NarrowedAt int
+	NarrowedTo float64
 	// SoughtAt is the number of columns that the slow areas had when an idle branch last sought an agreement.
 	SoughtAt int
 	// Over says that no branch works on it any more, and Incomplete that some part of the tree was given up.
@@ -47,7 +50,7 @@ func worthAProof(b *branch) bool {
 
 func newProof(r *Run, m *market) *proof {
 	s, bound := r.Settings.Proof, table.Each(m.Areas, func(a *area) table.Table { return a.BoundMultipliers })
-	p := &proof{Offset: m.coupling.Bound(bound, m.BoundLimitPrices), Cheapest: math.Inf(1)}
+	p := &proof{Offset: m.coupling.Bound(bound, m.BoundLimitPrices), Cheapest: math.Inf(1), NarrowedTo: math.Inf(1)}
 	root := branchprice.Node{Bound: r.Equilibrium.unavoidable() - p.Offset, Estimate: math.Inf(-1), Premium: p.firstPremium(r)}
 	var areas []branchprice.Area
 	for _, a := range m.Areas {
@@ -124,6 +127,10 @@ func (p *proof) prune(r *Run) {
 		if n.Estimate >= p.Cheapest-r.proofTolerance() {
 			p.Tree.Close(n)
 		}
+	}
+	const narrowerShare = 0.9
+	if _, estimate := p.Tree.Lowest(); p.Cheapest-estimate < narrowerShare*p.NarrowedTo {
+		p.NarrowedAt, p.NarrowedTo = p.Rounds, p.Cheapest-estimate
 	}
 	if r.Best != nil && !r.Best.EarlierBounds {
 		r.Best.Unavoidable = r.Equilibrium.unavoidable()

@@ -76,7 +76,7 @@ func (s *proving) step(b *branch) event {
 		s.Inquiry.step(b, s, n)
 	case s.Candidate != nil:
 		s.Candidate.step(b, s, n)
-	case len(p.Tree.Nodes) == 0 || p.Rounds >= b.Market.mostProofRounds():
+	case len(p.Tree.Nodes) == 0 || p.Rounds >= r.Settings.Proof.MostRounds || p.hasStalled(b.Market):
 		if r.Equilibrium.Converged = r.Equilibrium.Converged || r.searchedEverySchedule(); !b.isMain() || slices.ContainsFunc(r.Branches, confirmsACandidate) && !r.goodEnough() {
 			return idle
 		}
@@ -96,13 +96,10 @@ func (s *proving) step(b *branch) event {
 	return pending
 }
 
-// mostProofRounds is far lower beside an area that steers. Its plans differ in every tie and market flow, so it takes hundreds of columns
-// before a node's bound rises at all, and the ordinary attempts find cheaper schedules sooner.
-func (m *market) mostProofRounds() int {
-	if m.some(m.steers) {
-		return m.settings.Kirchhoff.ProofRounds
-	}
-	return m.settings.Proof.MostRounds
+// hasStalled holds only beside an area that steers. Its plans differ in every tie and market flow, so it may take thousands of columns
+// before a node's bound rises at all, and the ordinary attempts then find cheaper schedules sooner.
+func (p *proof) hasStalled(m *market) bool {
+	return p.Rounds-p.NarrowedAt >= m.settings.Kirchhoff.ProofRounds && m.some(m.steers)
 }
 
 func confirmsACandidate(b *branch) bool {
