@@ -107,6 +107,9 @@ The rule for a known price is looser than it was, so we checked it against a cen
 
 A thirteenth import, of `case2736sp_k`, found no agreement in two minutes, for lack of reserve in its first period. The check did not finish on the tuning grids of over 7,000 buses in that time.
 
+On a cluster with 32 cores, the whole of `case20758_epigrids` took 124 s against a target of 90: 17 s in 63 rounds of pricing, 59 s to fix, settle and confirm, and 41 s in 200 rounds of the joint dispatch.
+The coordinator took 85 ms of each of those, on eight cores. It may now use 24, which has not been timed. The weights stay the same within a window, so its factors could be kept, which was not built.
+
 An update prices in 6 to 11 rounds, but its joint dispatch takes as many as a cold run's, since no version stores those multipliers and weights.
 
 ## Tiny studies

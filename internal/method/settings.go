@@ -321,7 +321,7 @@ type Settings struct {
 		ProvingSplit      float64 `is:"1e-3"` // of the weights on the split, in the clearings that give a bound's prices
 		ProvingTies       float64 `is:"0.01"` // of that again, in an area that steers
 		ProvingClearings  int     `is:"3"`
-		ProofRounds       int     `is:"150"` // in place of Proof.MostRounds
+		ProofRounds       int     `is:"150"` // in which a proof's gap must narrow, or it gives way
 		FixStiffness      float64 `is:"5"`   // or an area that rounds counts on flows that the law does not allow
 		TemperedPrices    float64 `is:"30"`  // since a full line can have a very high true price
 		SettleRounds      int     `is:"30"`  // to come within StuckMW of all targets

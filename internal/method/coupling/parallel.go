@@ -12,6 +12,8 @@ const (
 	// A core is worth waking for so many ties times periods, and more than mostCores gain nothing.
 	cellsForACore = 3000
 	mostCores     = 8
+	// With the loop law a period takes milliseconds, and the areas' cores are idle meanwhile.
+	mostMeshedCores = 24
 )
 
 // each makes n independent calls, on several cores if the grid is large. So no result depends on their number.
@@ -19,7 +21,11 @@ const (
 func (c *Coupling) each(n int, call func(i int)) {
 	var failure atomic.Value
 	var others sync.WaitGroup
-	cores := max(min(runtime.GOMAXPROCS(0), mostCores, len(c.Ties)*c.Periods/cellsForACore), 1)
+	most := mostCores
+	if c.Meshed() {
+		most = mostMeshedCores
+	}
+	cores := max(min(runtime.GOMAXPROCS(0), most, len(c.Ties)*c.Periods/cellsForACore), 1)
 	work := func(core int) {
 		defer func() {
 			if cause := recover(); cause != nil {
