@@ -8,7 +8,7 @@ import (
 	"tieline/internal/method/table"
 )
 
-// This file has the one rule for when a run that has an agreement may stop. journal/when-to-stop.md has the measurements.
+// This file has the one rule for when a run that has an agreement may stop. journal/counted-search.md has the measurements.
 //
 // It stops at once if the gap is good enough. Otherwise it makes attempts until so many rounds have gained nothing as the gap is worth.
 // Rounds are counted and not timed, so a slower machine only takes longer. An agreement whose proven gap is grossly wide has not
