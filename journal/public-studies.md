@@ -11,4 +11,6 @@ areas, and several large cases have one label or useless ones. It had no conting
 | The initial state | The interior-point solve on all buses; the same lazy programme | The lazy one, so that there is one. An import of `case13659_pegase` fell from 12 to 5 s. With N-1 it takes 23 s, and `case20758_epigrids` 61 s and 1.3 GB. |
 | Where wind stands | At random buses; at each area's eight largest generators | The latter, since the network there can carry the output away. |
 
-The optimal power flow has no minimum outputs and no ramps, so it does not prove that a study is feasible.
+The optimal power flow has no minimum outputs and no ramps, so it does not prove that a study is feasible. One was not: `case2736sp_k` in eight areas, on an October
+night, began with nearly all units of three areas off. A unit that starts has little or nothing to spare, so they could not hold their reserve. The first period's
+reserve is now at most half of what the area's units can hold then, and that study agrees in 13 core-seconds.

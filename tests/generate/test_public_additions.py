@@ -78,6 +78,17 @@ def test_a_study_with_every_addition_is_feasible(tmp_path: Path):
     assert relax_central(load_study(tmp_path)).bound is not None
 
 
+def test_an_area_whose_units_are_off_is_asked_for_no_reserve_that_they_cannot_hold(tmp_path: Path):
+    """The unit at bus 3 is dear, and starts at its minimum with nothing to spare."""
+    text = TWO_LINES.replace("3 1   0 0", "3 1  20 0").replace("1  10 0;", "1 100 90;")
+    (case := tmp_path / "two.m").write_text(text.replace("0 60 0", "0 99 0"))
+    study, _ = imported(str(case), None, None)
+    first, second = study.areas["area-2"]["reserves"]
+    assert first == 0 < second
+    study.write(tmp_path)
+    assert relax_central(load_study(tmp_path)).bound is not None
+
+
 def test_each_area_has_its_own_weather():
     plain, _ = imported("case73_ieee_rts", None, None, periods=48)
     study, _ = imported("case73_ieee_rts", None, None, periods=48, regional_loads=True, wind=0.3)

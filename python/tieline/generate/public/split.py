@@ -13,6 +13,7 @@ from tieline.generate.public.partition import NO_AREA
 from tieline.study import InputError
 
 MOST_RESERVE = 0.15  # of the range of an area's units, which may be few
+MOST_FIRST_RESERVE = 0.5  # of what they can hold in the first period, when all may be off
 _MUST_CHOOSE = (
     "the case's AC ties form loops. Give --reactances for flows that obey Kirchhoff's laws, or "
     "--no-reactances for scheduled exchanges, whose physical flows may overload lines"
@@ -111,6 +112,11 @@ def _base(case: Case) -> Document:
     return {"base_mva": case.base_mva} if case.base_mva else {}
 
 
+def _first_reserve_mw(unit: Document) -> float:
+    top_mw = unit["power_output_maximum" if unit["unit_on_t0"] else "ramp_startup_limit"]
+    return float(min(unit["ramp_up_limit"], top_mw - unit["power_output_minimum"]))
+
+
 def _area(case: Case, area: Ints, number: int, ties: list[Branch], day: SystemDay) -> Document:
     is_own = area == number
 
@@ -125,6 +131,9 @@ def _area(case: Case, area: Ints, number: int, ties: list[Branch], day: SystemDa
     shares = load_mw / load_mw.sum() if load_mw.any() else np.full(len(buses), 1 / len(buses))
     demand_mw = load_mw.sum() * day.load_shapes[number]
     range_mw = sum(u["power_output_maximum"] - u["power_output_minimum"] for u in thermal.values())
+    reserves_mw = np.minimum(day.reserve_share * demand_mw, MOST_RESERVE * range_mw)
+    first_mw = sum(map(_first_reserve_mw, thermal.values()))
+    reserves_mw[0] = min(reserves_mw[0], MOST_FIRST_RESERVE * first_mw)
     lines = {
         b.name: {"from": label(b.start), "to": label(b.end)}
         | _electrical(b)
@@ -135,9 +144,7 @@ def _area(case: Case, area: Ints, number: int, ties: list[Branch], day: SystemDa
     return {
         "time_periods": len(demand_mw),
         "demand": demand_mw.round(3).tolist(),
-        "reserves": np.minimum(day.reserve_share * demand_mw, MOST_RESERVE * range_mw)
-        .round(3)
-        .tolist(),
+        "reserves": reserves_mw.round(3).tolist(),
         "thermal_generators": thermal,
         "renewable_generators": renewable,
         **({"storage": storage} if storage else {}),
