@@ -142,7 +142,7 @@ func (d *descending) step(b *branch) event {
 	m := b.Market
 	switch {
 	case d.End.Confirming:
-		return d.End.confirmed(b)
+		return d.judge(b)
 	case d.End.Weighing:
 		if d.End.Weighing = false; m.gapAtTargets() > b.run.Best.Score {
 			return stuck

@@ -21,6 +21,9 @@ type descentEnd struct {
 	Mended bool
 	// Weighing and Confirming say that such a round is open.
 	Weighing, Confirming bool
+	// Tries counts the times that the areas' plans have been judged.
+	Tries  int
+	Agreed bool
 }
 
 // close is called at each mark. It stiffens the periods that are open, opens a round of another kind, or adds a step.
@@ -121,20 +124,31 @@ func firstPlanTask(b *branch, a *area) *pb.Task {
 	return b.confirmTask(a, &pb.ConfirmTask{TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: multipliers.Flatten(), Premiums: premiums.Flatten()})
 }
 
-// confirmed takes plans that meet for an agreement, while their residuals have the further digits. The pump does any rest.
-func (*descentEnd) confirmed(b *branch) event {
-	m := b.Market
+// judge takes plans that meet for an agreement, while their residuals have the further digits. If they miss, closing goes on
+// a little, and at last the pump takes over.
+func (d *descending) judge(b *branch) event {
+	const mostTries = 3
+	m, e := b.Market, &d.End
+	met := m.every(confirmed) && m.mismatchMW() <= b.run.Settings.Descent.NearMW/2
+	if e.Tries++; !met && e.Tries < mostTries && slices.Max(e.Stalls) == 0 {
+		e.Confirming = false
+		d.ask(b)
+		return pending
+	}
 	for i, a := range m.Areas {
 		a.Firmness = b.Attempt.Fixed[i].Firmness
 	}
-	if m.every(confirmed) && m.mismatchMW() <= b.run.Settings.Descent.NearMW/2 {
-		b.run.consider(b, m)
-	}
-	if b.waiting() || b.Stage == nil { // The areas are checking their lines, or the run has started over.
+	if e.Agreed = e.Agreed || met && b.run.consider(b, m); e.Agreed {
+		return b.agreed(m)
+	} else if b.waiting() || b.Stage == nil { // The areas are checking their lines, or the run has started over.
 		return pending
 	}
 	return finished
 }
+
+func agreedByDescent(s stage) bool { return is[*descending](s) && s.(*descending).End.Agreed }
+
+func needsPump(s stage) bool { return is[*descending](s) && !agreedByDescent(s) }
 
 // withMoreDigits asks for the residual's change as well. Under so weak a bound, its last digit is worth more than an attempt gains.
 func withMoreDigits(a *area, task *pb.Task) *pb.Task {

@@ -25,7 +25,7 @@ func anyStage(stage) bool { return true }
 
 // confirms holds for the stages that end in an agreement.
 func confirms(s stage) bool {
-	return is[*confirming](s) || is[*closing](s) || is[*twinClosing](s) || is[*scouting](s)
+	return is[*confirming](s) || is[*closing](s) || is[*twinClosing](s) || is[*scouting](s) || agreedByDescent(s)
 }
 
 type event int
@@ -82,7 +82,7 @@ var transitions = []transition{
 	{is[*fixing], finished, (*branch).descends, descendFromDive},
 	{is[*fixing], finished, always, startSettling},
 
-	{is[*descending], finished, always, startPumping},
+	{needsPump, finished, always, startPumping},
 
 	{is[*trading], declined, always, startDiving},
 	{is[*trading], finished, always, startConfirming}, // Offers respect the units' limits to the MW, which settling does not.
