@@ -18,7 +18,7 @@ keys has to be bounded too.
 | An archive on each replica's own disk | Needs no shared storage. But it is a second replication protocol, with its own repair, rejoining and backup. |
 | **One shared folder, behind the store's interface** | Chosen. A read of a key that has gone falls through, so no protocol changed. |
 
-None of the others was built. The cost of the choice is that an old version is only as durable as the folder.
+None of the others was built then. [An archive on each replica](old-versions-as-files.md) has since become the default. The cost of the choice is that an old version is only as durable as the folder.
 
 The dangerous mistakes are an operator's: a mount that is missing, a path that is local to each replica, another
 cluster's folder. Requiring the previous version's file before moving the next catches the first two, and comparing version 1

@@ -33,7 +33,7 @@ func TestTheUpkeepAfterASmallWriteDoesNotReadTheWholeStore(t *testing.T) {
 		if read := readAfter(fmt.Sprint("round/", try), "1"); read >= storedBytes {
 			t.Logf("%d bytes were read after a write of one", read)
 			t.Skip("known issue B701: While anything is written, each replica reads its whole store every 10 s, and writes wait meanwhile: " +
-				"0.36 s at 1.5 GiB. Archive old versions to keep the store small.")
+				"0.36 s at 1.5 GiB. Old versions leave the store, but thousands of large what-ifs can make it so big.")
 		}
 	}
 	t.Error("known issue B701 is gone")

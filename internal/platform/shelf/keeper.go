@@ -24,6 +24,8 @@ const (
 	interval = 5 * time.Second
 	// reminderInterval is how often a lasting fault is logged.
 	reminderInterval = time.Minute
+	// briefMove is so short that the next may follow at once.
+	briefMove = 50 * time.Millisecond
 	// longestMove is far more than a folder takes that does not hang.
 	longestMove = 30 * time.Second
 	// keptWhenShort is a day's versions. At their largest they take a fifth of the default quota.
@@ -172,7 +174,7 @@ func (k *Keeper) Keep(ctx context.Context, term store.Store) {
 		hung.Stop()
 		k.note(ctx, &k.moving, message, err)
 		if pause = interval; moved {
-			pause = min(time.Since(began), interval) // A long backlog must not crowd out a run's writes.
+			pause = min(time.Since(began)-briefMove, interval) // A backlog of large versions must not crowd out a run's writes.
 		}
 	}
 }
