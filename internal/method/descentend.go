@@ -158,7 +158,7 @@ func withMoreDigits(a *area, task *pb.Task) *pb.Task {
 
 // learn takes an empty answer from an area that gives no more digits in this run.
 func (e *descentEnd) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
-	if answer.ResidualChange != nil {
+	if a = b.Market.Areas[a.Index]; answer.ResidualChange != nil { // A weighing's answer comes with a copy of the area.
 		a.Refinement = task.GetExpectedResidual() + answer.GetResidualChange() - a.Residual
 	}
 	if e.Confirming && len(answer.GetExportsMw()) > 0 {
