@@ -57,6 +57,16 @@ Pairs are the pump without [the new roundings](cancelling-errors.md), and then b
 
 The pump's figures for sixty areas are from an earlier rehearsal. On seed 9102, conflicts of under 3 MW took seven rounds of bids. The whole lack is now always worth 0.04% of the value traded.
 
+| Unseen seeds, with both changes | Gap, %: median; worst | Whole wait, s: median; worst |
+|---|---|---|
+| Nine solar and two scarce days, 9101 to 9112 without 9105 | 0.095; 0.193 | 31; 46 |
+| Four solar and two scarce days, 9001 to 9007 without 9004, with the first version | 0.153; 0.311 | 38; 57 |
+
+An independent checker accepted all of the first row, whose first three ran before that last change. The worst of the second is the pocket that [a fixed limit of time](cancelling-errors.md#load-pockets) cut short.
+On seed 9111 an area was short six times, and the pump finished in four rounds. So it stays as the fallback.
+
+**Ordinary days gain nothing.** On seed 9004 the gap was 0.056% against the pump's 0.050%, and the wait 17 s against 18. A solar day of eight areas with stores, N-1, losses and shared limits closed in nine rounds, at 0.083%.
+
 ## Where it is not used
 
 - **Small studies.** On modelled fleets of 5 to 12 units an area, first agreements were 0.5 to 1.1% dearer than the pump's. Its low first premiums let the areas keep what is cheap.
