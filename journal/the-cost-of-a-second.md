@@ -67,3 +67,17 @@ The first column ran under `perf`, and both shared their cores with a fault test
 - **Buffers are not pooled.** The collector is 4% of the gateways' samples in a run and 7% of the coordinator's, and no one caller dominates the allocations' time.
 - **The gateways' 2.4 cores remain.** A waiting area uses 35 to 38 ms a second, and its profile is flat: 34% system calls, 15% Go's scheduler and 12% its monitor, and none of our own functions has 5% but the writes to sockets.
   By count, an area sends or receives well over a hundred messages a second, of which raft's heartbeats and the probes are most. One core for sixty areas needs a raft that falls quiet, or a slower failover.
+
+## Failover and faults
+
+| `bench failover`, three areas: the pause, median and worst, in seconds | 01ec76e4 | Now |
+|---|---|---|
+| A gateway's leader is killed, two runs | 1.18, 1.28 | 1.25, 1.28 |
+| It is frozen, two runs | 1.07, 1.07 | 2.10, 2.17 |
+| It is frozen, five more | 1.46, 2.19 | 1.15, 2.11 |
+| A worker is killed, two runs | 0.44, 0.59 | 0.80, 0.90 |
+
+Both builds have frozen pauses of about 1.1 and 2.1 s. The worker's row is longer, although its whole runs are not (2.0 and 1.9 s). The method has changed between the two builds as well, and the cause was not traced.
+
+Four faults of the partitions' kind broke no promise. A run of stopped, wedged and crashed solvers, with their templates, broke only *prompt*: 60 reads took over 5 s. All began within the 8 s after a cluster of 51 nodes was started on the
+same three cores. It was not repeated alone.
