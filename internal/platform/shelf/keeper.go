@@ -102,8 +102,8 @@ type Keeper struct {
 	// These belong to Watch.
 	scrubbed, pacedAt uint64
 	bytesPerDay       float64
-	ownKeys           []string
-	listedOwn         bool
+	handedOver        bool
+	lastHandedOver    string
 
 	mu               sync.Mutex
 	checking, moving fault

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"time"
 
@@ -50,9 +49,11 @@ func (k *Keeper) tendOwn(ctx context.Context) error {
 		if k.scrubbed == 0 { // Restarts must not keep it from the later versions.
 			k.scrubbed = rand.Uint64N(found)
 		}
+		briefly, cancel := context.WithTimeout(ctx, readPatience) // It may ask a replica that is paused.
+		defer cancel()
 		for range min(scrubbedEachTime, found) {
 			k.scrubbed = k.scrubbed%found + 1
-			k.copies.Scrub(k.scrubbed)
+			k.copies.Scrub(briefly, k.scrubbed)
 		}
 	}
 	if err := k.copies.CatchUp(ctx, k.group); err != nil {
@@ -104,36 +105,4 @@ func (f Folder) bytesPerDay(newest uint64) float64 {
 		bytes += size
 	}
 	return float64(bytes) / sizedVersions * float64(newest-oldest) * float64(day) / float64(span)
-}
-
-// handOver gives a shared folder the files from before the group had one. The replica keeps its own.
-func (k *Keeper) handOver(shared Folder) error {
-	own, err := k.disk.folder()
-	if err != nil {
-		return nil
-	}
-	if !k.listedOwn {
-		k.ownKeys, _ = own.keys() // Most such groups have never had any.
-		k.listedOwn = true
-	}
-	if len(k.ownKeys) == 0 {
-		return nil
-	}
-	// The newest version sorts last, and so shows whether the others have been copied.
-	if _, err := shared.Get(k.ownKeys[len(k.ownKeys)-1]); !errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err := shared.markLost(own.ownMark()); err != nil {
-		return err
-	}
-	for _, key := range k.ownKeys {
-		file, err := own.getAdmitted(key)
-		if err == nil {
-			err = shared.Put(key, file.Owner, file.Value, file.With...)
-		}
-		if err != nil && !errors.Is(err, fs.ErrExist) {
-			return fmt.Errorf("copying %s there: %w", own, err)
-		}
-	}
-	return nil
 }

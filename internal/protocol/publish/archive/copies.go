@@ -273,14 +273,19 @@ func (c *Copies) mend(ctx context.Context, number uint64) error {
 }
 
 // Scrub reads a version's files through, so that damage is found while there are other copies.
-func (c *Copies) Scrub(number uint64) {
+func (c *Copies) Scrub(ctx context.Context, number uint64) {
 	if number > c.Found() {
 		return
 	}
 	for keys := []string{publish.VersionKey(number)}; len(keys) > 0; {
 		file, err := c.Get(keys[0])
-		if errors.Is(err, fs.ErrNotExist) && number > c.LostThrough() {
-			c.NoteLoss()
+		if errors.Is(err, fs.ErrNotExist) {
+			if number <= c.LostThrough() { // A mark gives up only those files that no replica has.
+				_, _, err = c.obtain(ctx, keys[0])
+			}
+			if !errors.Is(err, ErrNoCopy) {
+				c.NoteLoss()
+			}
 		}
 		keys = slices.Concat(keys[1:], file.With)
 	}
