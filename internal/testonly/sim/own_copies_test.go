@@ -127,7 +127,7 @@ func (k *keeper) start() {
 	own, pace := replica{k.world, k.group, k.group.life, nil}, pick(&k.scheduler, 50*ms, 50*ms, 3*time.Second)
 	k.spawn(life, func() {
 		for scrubbed := uint64(0); ; scrubbed++ {
-			copies.Scrub(ctx, scrubbed%max(copies.Found(), 1) + 1)
+			copies.Scrub(ctx, scrubbed%max(copies.Found(), 1)+1)
 			_ = copies.CatchUp(ctx, own)
 			k.sleep(k.upTo(pace))
 		}
