@@ -70,7 +70,7 @@ func (r *Run) withHeldFlows(a *area, exportsMW []float64) []float64 {
 // SettleForBest ends the run on the best agreement that it has, and reports whether it had one. An area
 // whose solver goes down after that need not be held, since its gateway has the plan that it confirmed.
 func (r *Run) SettleForBest() bool {
-	if r.Steps.Now == freeLevels || r.Steps.Now == cappedShedding && !r.hasAgreed() {
+	if r.isAmidSteps() {
 		r.returnToFirstStep()
 	}
 	if !r.hasAgreed() {
@@ -79,4 +79,11 @@ func (r *Run) SettleForBest() bool {
 	stopAll(r.Branches)
 	r.Branches, r.Failure = nil, nil
 	return true
+}
+
+// OwesSteps reports whether the agreement that SettleForBest would end on may shed load for a level.
+func (r *Run) OwesSteps() bool { return r.isAmidSteps() || r.hasAgreed() && r.needsSteps() }
+
+func (r *Run) isAmidSteps() bool {
+	return r.Steps.Now == freeLevels || r.Steps.Now == cappedShedding && !r.hasAgreed()
 }

@@ -3,6 +3,7 @@ package method
 import (
 	"strings"
 	"testing"
+	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
 )
@@ -172,4 +173,14 @@ func TestFlowsAreNotKeptOnALooseBound(t *testing.T) {
 	m := loose().follow(loose().version())
 	m.traders["east"].price = 30
 	m.agree(150, 100, 10)
+}
+
+// A tie with losses at a negative price leaves such a bound. Four failed tests would take nearly all of the run's 30 rounds.
+func TestALooseBoundDoesNotKeepSlowRoundsPricingUntilTheDeadline(t *testing.T) {
+	m := newTrial(t, 1)
+	for _, area := range m.traders {
+		area.takes = each(30 * time.Second)
+	}
+	m.traders["east"].boundSlack = 500
+	m.agree(200, 100, 20)
 }

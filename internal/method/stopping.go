@@ -63,7 +63,8 @@ func (p *pricing) onlyTheBoundIsLoose(b *branch) bool {
 		return math.Abs(a.offPrice(i, t)) * max(math.Abs(a.Terms.ExportsMW[i][t]), m.leastTradeMW(a)/float64(a.Ties))
 	})
 	tolerance := s.ResidualTolerance * leniency * m.pricingScale()
-	return p.FailedTests >= s.TestsForABound && offPrices+m.distance()/2+m.limitsResidual() <= tolerance
+	hasTried := p.FailedTests >= s.TestsForABound || p.FailedTests > 0 && b.run.Budget.hurried()
+	return hasTried && offPrices+m.distance()/2+m.limitsResidual() <= tolerance
 }
 
 // limitsResidual is the shared limits' part of the gap: the value of the room that the flows leave under those that have a price, and

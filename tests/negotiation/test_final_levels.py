@@ -182,3 +182,18 @@ def test_an_areas_own_store_relieves_a_line_before_load_is_shed_behind_it(run):
 def test_so_does_a_neighbours_store(run):
     a = area(0) | {"storage": {"s": PUMP | {"charge_mw": 0}}}
     assert run(a, with_pocket(170, "y"), run(a, with_pocket(100, "y"))[0], 4)[1].shed_mwh < 2
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue W1300: If an update's three negotiations do not fit its deadline, or an "
+    "area's solver goes down during them and stays down, the first agreement is published. That "
+    "can shed load for the sake of a store's final level. It has no `gap_bound`, and `gap_note` "
+    "says why. Run again with a later deadline or with `--allow-hold`, or lower the final level.",
+)
+def test_nor_is_load_shed_for_a_level_when_there_is_time_for_one_negotiation_only(run):
+    a = area([300] * 4 + [0] * 4)
+    b = area(100, large=(300, 30), peaker=(150, 250)) | {"shedding_price": 500}
+    hurried = {"floor": lambda *_: 1, "floors_only": True, "deadline_s": 50}
+    assert run(a, b | TRIP, run(a, b)[0], 4, **hurried)[1].shed_mwh < 2

@@ -51,7 +51,11 @@ type holding struct {
 type Settler interface {
 	// SettleForBest ends the negotiation on that agreement, and reports whether there was one.
 	SettleForBest() bool
+	// OwesSteps reports whether it has one, but has yet to make sure that no load is shed for the sake of a store's level.
+	OwesSteps() bool
 }
+
+var _ Settler = (*method.Run)(nil)
 
 // reviewHolding decides which areas a run freezes. It may start a new negotiation, or refuse the run.
 func (l *Leader) reviewHolding(r *run) {
@@ -131,8 +135,18 @@ func (l *Leader) areasToHold(r *run, down []downArea) (areas []downArea) {
 		left = gridrules.Without(left, []string{d.area})
 	}
 	settler, canSettle := r.negotiation.(Settler)
-	if len(down) == 0 || canSettle && !down[0].silent && settler.SettleForBest() {
+	if len(down) == 0 {
 		return nil
+	}
+	if d := down[0]; canSettle && !d.silent {
+		// Its worker may only be restarting. To hold it could shed more than either agreement, as when its store is to pump.
+		if !d.final && !IsLateness(d.cause) && settler.OwesSteps() {
+			r.stuck = d.cause + CannotHoldClause + ": the run has an agreement, and waits to check it"
+			return nil
+		}
+		if settler.SettleForBest() {
+			return nil
+		}
 	}
 	for _, d := range down {
 		obstacle := ledger.Refusal{Kind: pb.Run_REFUSAL_AREA_FAILED}
