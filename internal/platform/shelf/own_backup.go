@@ -22,7 +22,7 @@ import (
 
 // ForBackup puts a group's archive behind a copy of its store. The node's own replica need not be running.
 func ForBackup(ctx context.Context, copied store.Store, node *config.Node, members Peers) archive.Archive {
-	anywhere := &anyMember{ctx: ctx, nearest: ownFolder(node, members.Lineage()), members: &asker{Peers: members}}
+	anywhere := &anyMember{ctx: ctx, nearest: ownFolder(node, members.Lineage()), members: &asker{Peers: members}, answering: &asker{Peers: &answering{Peers: members}}}
 	if sharedFolder(node) == "" {
 		return archive.Archive{Store: copied, Shelf: anywhere, LostThrough: anywhere.lostThrough, Area: node.Area}
 	}
@@ -33,18 +33,34 @@ func ForBackup(ctx context.Context, copied store.Store, node *config.Node, membe
 type anyMember struct {
 	ctx     context.Context
 	nearest Folder
-	members *asker
-	lost    uint64
+	// Every member is asked for a version, and for the files that the last one read has listed. Any other file hardly ever
+	// exists, and a silent member would be waited for at each void version.
+	members, answering *asker
+	listed             []string
+	lost               uint64
 }
 
 func (a *anyMember) Get(key string) (archive.File, error) {
+	if strings.HasPrefix(key, "version/") {
+		version, err := a.get(key, a.members)
+		a.listed = version.With
+		return version, err
+	} else if slices.Contains(a.listed, key) {
+		return a.get(key, a.members)
+	}
+	return a.get(key, a.answering)
+}
+
+func (a *anyMember) get(key string, members *asker) (archive.File, error) {
 	if file, err := a.nearest.getAdmitted(key); err == nil {
 		return file, nil
+	} else if !archive.Archivable(key) { // A void version names no run.
+		return archive.File{}, fs.ErrNotExist
 	}
 	ctx, cancel := context.WithCancel(a.ctx)
 	defer cancel()
 	denials := 0
-	for reply := range a.members.ask(ctx, key, 0) {
+	for reply := range members.ask(ctx, key, 0) {
 		if a.lost = max(a.lost, reply.LostThrough); reply.File != nil {
 			return *reply.File, nil
 		}
