@@ -177,6 +177,10 @@ func (m *market) curve(a *area) coupling.Curve {
 	for i := a.Ties; i < len(a.Ends) && !m.steers(a); i++ {
 		c.Own[i] = vertical
 	}
+	if a.meshed() && !m.steers(a) && a.Terms.Multipliers != nil {
+		// Any multipliers fit market flows that cannot change. From the zeros that it quotes, each clearing would bend the curve as far as the last did.
+		c.Multipliers = slices.Concat(c.Multipliers[:a.Ties], a.Terms.Multipliers[a.Ties:])
+	}
 	if a.Pinned && a.meshed() {
 		c.ExportsMW, c.Net = a.withNetOf(a.Curve.ExportsMW, a.Latest.ExportsMW.Net), vertical
 	} else if a.Pinned {
