@@ -12,11 +12,13 @@ are in [docs/performance.md](../docs/performance.md).
 | **The service** | [Architecture](architecture.md) · [Publication](publication.md) · [Rejoining](rejoining.md) · [An orderly restart](orderly-restart.md) · [The race detector](race-detector.md) · [One flipped bit](damage.md) · [Failover](failover.md) · [Partial partitions](partial-partitions.md) · [Wrong clocks](clocks.md) · [Scheduling](scheduling.md) · [What-ifs that finish](what-ifs.md) · [Several calls to an area](branches.md) · [A run's trace](trace.md) · [The service's share](service-share.md) · [Processor time](processor-time.md) · [A cluster on one machine](local-cluster.md) · [Compiling on first start](first-start.md) · [The control room](control-room.md) · [Acting from the page](acting-from-the-page.md) |
 | **Daily operation** | [The timetable and the rolling horizon](timetable.md) · [Outages and the past](outages.md) · [The audit log](audit-log.md) · [The gate in a time zone](time-zones.md) · [Unknown fields](unknown-fields.md) · [Keeping versions](archive.md) · [A full store](full-store.md) · [Overtaken runs and revised files](overtaken-runs.md) · [Scenarios as patches](scenarios.md) · [What a restore must not do](after-a-restore.md) · [Holding an area](holding-an-area.md) · [Metrics](monitoring.md) · [Growing to 60 areas](growth.md) · [Many machines](many-machines.md) · [The client, exports and reports](client.md) |
 | **Deployment** | [Trust across organisations](trust.md) · [Accepted ties, and what answers reveal](acceptance.md) · [Adding an area](adding-an-area.md) · [An area that leaves](leaving.md) · [Replacing a replica](replacing-a-replica.md) · [One wheel](wheel.md) · [Following the runbook](runbook.md) · [Cards and expiry](cards-and-expiry.md) · [Overload](overload.md) · [Mixed versions](upgrades.md) |
-| **Bugs, and what found them** | [Simulation](bugs-found-by-simulation.md) · [Faults on real processes](fault-testing.md) · [Attacks on the border](border-testing.md) · [Review](review.md) · [Stalls](stalls.md) · [The time and failures of the tests](test-time.md) · [Tidying](tidying.md) · [Folders and names](layout.md) · [Plain documentation](documentation.md) |
+| **Bugs, and what found them** | [Simulation](bugs-found-by-simulation.md) · [Faults on real processes](fault-testing.md) · [Attacks on the border](border-testing.md) · [Review](review.md) · [Stalls](stalls.md) · [The time and failures of the tests](test-time.md) · [Tidying](tidying.md) · [Folders and names](layout.md) · [Splitting the protocol](splitting-the-protocol.md) · [Plain documentation](documentation.md) |
 | **Right by construction** | [Each area states its own prices](end-prices.md) · [A solver that gave up](a-solver-that-gave-up.md) · [Big Ms](big-m.md) · [No invented input](no-invented-input.md) · [What an importer may leave out](importing-cases.md) · [A page that does not mislead](a-page-that-does-not-mislead.md) |
-| **Nothing stored is lost** | [The commit certificate](commit-certificate.md) · [The runs that checked it](restore-runs.md) · [One identity](one-identity.md) · [One migration](migration.md) · [Loading a folder](loading-a-folder.md) · [Generations of backups](backup-generations.md) · [A log that is bounded by bytes](log-by-bytes.md) · [Small checkpoints](small-checkpoints.md) |
+| **Nothing stored is lost** | [The commit certificate](commit-certificate.md) · [The runs that checked it](restore-runs.md) · [One identity](one-identity.md) · [One migration](migration.md) · [Loading a folder](loading-a-folder.md) · [Generations of backups](backup-generations.md) · [A log that is bounded by bytes](log-by-bytes.md) · [Small checkpoints](small-checkpoints.md) · [Old versions as files](old-versions-as-files.md) · [Trying to break that](breaking-the-archive-and-the-workers.md) |
 | **A continent** | [The measurements](continental-figures.md) · [Pricing a large area](equilibrium.md) · [Its dispatch and dives](dispatch.md) · [Large networks](outlets.md) · [Who is slow](who-is-slow.md) · [Fewer rounds](fewer-rounds.md) · [Bounds for whole units](whole-unit-bounds.md) · [What-ifs in a lane of their own](what-ifs-in-a-lane-of-their-own.md) · [The daemons' cost](the-daemons-cost.md) · [The commands](commands-at-size.md) |
 | **Hard days and slow engines** | [Fitted prices](fitted-prices.md) · [Rounding by prices](rounding.md) · [Load pockets](pockets.md) · [Loops of lossy ties](lossy-loops.md) · [Twins](twins.md) · [One stand-in, and fewer heuristics](one-stand-in.md) |
+| **The slowest runs** | [Roundings whose errors cancel](cancelling-errors.md) · [Closing by walls and bids](closing.md) · [A slow area's band](slow-areas-in-a-band.md) · [Stopping by counted rounds](counted-search.md) · [An ordinary day](ordinary-day.md) · [The cost of a second](the-cost-of-a-second.md) · [Trying to break all that](method-trials.md) |
+| **Hydro areas and public grids** | [Many stores](hydro-areas.md) · [The public studies](public-studies.md) · [Thousands of buses](meshed-dispatch.md) · [Hundreds of ties](hundreds-of-ties.md) · [Congested networks](search-by-periods.md) |
 | **An absent area** | [Standing votes](standing-votes.md) · [The plans behind them](standing-plans.md) |
 | **Operating it** | [Explaining a plan](explaining-a-plan.md) · [Forecasts and delivery days](forecasts-and-days.md) · [Operators' what-ifs](operators-what-ifs.md) · [Setting up and renewal](one-command-setup.md) |
 | **The proof** | [The long runs](final-proof.md) · [The figures](final-figures.md) · [Slow areas among sixty](sixty-areas.md) · [A short manual](short-manual.md) · [A worker that waited for ever](bugs/h38-worker-that-waits-for-ever.md) · [Power cuts](power-cuts.md) · [A thousand nodes](thousand-nodes.md) |

@@ -15,7 +15,7 @@ A script on `go/types` moved declarations, qualified the references, and listed 
 ## Cuts that were changed or left
 
 - **No package `version`.** Nearly every function has a variable of that name. What both sides share stays in `publish`, with the sides below it.
-- **The coordinator in two** would have had its front end export about 40 helpers to the leader. Most were pure functions of a grid, so they are
+- **The coordinator in two** would have had its front end export about 40 functions to the leader. Most were pure functions of a grid, so they are
   a third package, `gridrules`. The front end then exports ten.
 - **Absence is not all in one package.** The deciding write asks `frozen.Covers`, so `frozen` must lie below `publish`, whereas an area's votes lie above `participant`.
   The write that installs a version also installs its vote, so that part stays in `participant`. The three files in which a gateway's leader gives
