@@ -29,6 +29,11 @@ On tiny scarce days of the Go tests it costs calls: 53 in twenty runs, against 4
 
 **A failed stopping test** called the slow area again whenever it was further off than the others, however near both were. A study behind ramps was refused after twenty calls. It now agrees at 646 s.
 
+**Relief goes to the solver.** We had taken an area in its band for a quick one, which bids a dear MW down by itself. But a band cannot start a unit. Relief
+passed such an area over, or asked only its band. With no time for improving, one tiny study was 68.5% dear and another 5.7%. With the solver's answer they are 2.7% and 0% dear, for one more slow call.
+On four kinds of tiny day of the Go tests, seeds 7000 to 7059, 22 of 240 runs became over 0.1% cheaper, by up to 2.2%, and six dearer, by up to 0.44%. The mean times rose by 9 to 26 s.
+The figures at full size on this page were measured before this change.
+
 ## Two slow neighbours
 
 A premium of 30 typical prices held the tie between them. Where that flow was out of one's reach, it quoted ±22 typical prices, and the stand-ins then threw the flow from limit to limit.

@@ -9,14 +9,15 @@ import (
 
 // The stopping test values a mismatch at the present prices, and only confirming shows what it costs to close. Where an area's
 // supply has a step, its last few MW can cost more than all the rest, as when it sheds load. Areas that are called in every round
-// bid such a cost down against each other. One with a stand-in is called too seldom for that, and may have had the power to
-// spare. So once the cost is known, it is asked to close the same mismatch for less. journal/one-stand-in.md has the measurements.
+// bid such a cost down against each other. One with a stand-in is called too seldom for that, and a band cannot switch a unit. Either
+// may have had the power to spare. So once the cost is known, its solver is asked to close the same mismatch for less.
+// journal/one-stand-in.md has the measurements.
 
 // needsRelief reports whether the flows that the areas have just confirmed are worth that.
 func needsRelief(b *branch) bool {
 	r, m := b.run, b.Market
 	first := !b.Attempt.Relieved && !holding(b) && b.Attempt.Consulting == nil && (r.Best == nil || r.Best.Held)
-	return first && m.some(standIn) && !r.Coupling.Meshed() &&
+	return first && (m.some(standIn) || m.some(banded)) && !r.Coupling.Meshed() &&
 		m.some(func(a *area) bool { return r.strain(a) > 0 })
 }
 
@@ -64,6 +65,9 @@ func startRelieving(b *branch) stage {
 	b.Attempt.Relieved = true
 	strains := table.Each(m.Areas, r.strain)
 	for i, a := range m.Areas {
+		if banded(a) { // Its band has had its say. What it has to spare lies in other units, which only its solver can choose.
+			a.StandIn, a.Band.Followed = true, false
+		}
 		if strains[i] > 0 {
 			a.Confirmed, a.Latest.Multipliers = false, r.Equilibrium.Market.Areas[i].Curve.Multipliers
 		}

@@ -139,7 +139,13 @@ def test_no_load_is_shed_for_want_of_asking_the_area_that_has_spare_units(
 @pytest.mark.parametrize("improve_for_s", [0, None])
 @pytest.mark.parametrize(
     ("hours", "engines"),
-    [((5, 5000), ""), ((50, 5000), ""), ((10, 5000), "a"), ((10, 300, "ac cb"), "")],
+    [
+        ((5, 5000), ""),
+        ((50, 5000), ""),
+        ((10, 5000), "a"),
+        ((10, 300, "ac cb"), ""),
+        ((5, 5000, "ac cb"), ""),
+    ],
 )
 def test_the_last_mw_of_a_slow_areas_plan_are_not_followed_at_any_price(
     hours: Any, engines: str, improve_for_s: float | None, negotiator: Path, tmp_path: Path
@@ -175,7 +181,7 @@ def test_these_runs_do_not_depend_on_the_speed_of_the_machine(
 def test_a_relief_that_drags_on_does_not_hold_back_the_agreement(
     negotiator: Path, tmp_path: Path
 ) -> None:
-    scarce, last_call_s = scarce_hours(tmp_path, 10, 300, "ac cb"), inf
+    scarce, last_call_s = scarce_hours(tmp_path, 5, 5000, "ac cb"), inf
 
     def floor(area: str, seconds: float) -> float:
         return 2 if area != "a" else 40 if seconds < last_call_s else 1000
