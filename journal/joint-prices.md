@@ -88,6 +88,17 @@ The check had the same hull, and passed that. A separate central model with a bi
 Now an answer that burns is solved again with the plan's directions, and the check and `explain` take those too. Fixing every direction from the start was not tried: at positive prices the losses
 are convex, and an idle tie must be free to go either way. A first version left the direction's rent out of the multiplier of a tie that it held at zero, and that period never settled.
 
+## A small price among large multipliers
+
+A price of -7.9 was published where a MW less and more cost -24.7 and -11.1, in a period with shedding (W1302). It had never been steady: at the ends of
+the last four windows it was -12.1, -10.8, -9.1 and -7.6. But answers that meet their terms exactly need not be steady, and round 434 counted as exact, because each multiplier
+was within 0.1% *of itself*. A price is a combination of its area's multipliers. Those reached 3,600, so one of them could be 3.6 off, which is nearly half of this price.
+Now every multiplier must be within 0.1% of the area's *smallest* price, or of a tenth of the typical one. The test of a window's means keeps the looser scale, since it also asks each price to be steady.
+
+That price is not known after 1,000 rounds either, and is null at the three ties of its bus. The other 69 are right. As 3 in 72 is over 3%, the study now takes all 1,000 rounds, in place of 434.
+On seeds 5000 to 5011 of the small studies, cold and intraday, the rounds went from 686 to 694 in all, and all 510 prices were known and right, before and after. No public grid was run again.
+Dropping the shortcut was not tried. It would make every run wait for two windows.
+
 ## What was nearly lost
 
 An area's own marginal costs also warn the search that load is being shed. A first version stopped taking them from areas with a reactance. They are now taken as before, and dropped when the appraisal begins.

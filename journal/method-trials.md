@@ -1,7 +1,7 @@
 # Trying to break the method
 
 An independent trial of the interior method, bands, walls and bids, the descent, the shedding steps and the joint prices. It found five faults.
-Three are mended, and H1301 and W1302 are open. W1300 was known, and now has a test.
+Four are mended, and H1301 is open. W1300 was known, and now has a test.
 
 ## How
 
@@ -47,8 +47,8 @@ The test for a loose bound needed four failed tests first, and the run had only 
   the rounds went from 3,247 to 3,310, and no cost moved by more than 0.05%. One was unfinished after 6 processor seconds, before and after.
 - The other has contingencies and 25 stores, and swings by 1 to 2 MW. Its cause is unknown (H1301).
 
-**One price was wrong (W1302):** -7.9, where a MW less and more cost -24.7 and -11.1, in a period with shedding and prices of up to 3,600. A real cluster publishes the same.
-We first blamed the wider test for areas with nine ties, but the figure is the same to the last digit without it.
+**One price was wrong (W1302):** -7.9, where a MW less and more cost -24.7 and -11.1, in a period with shedding and prices of up to 3,600. A real cluster published the same.
+We first blamed the wider test for areas with nine ties, but the figure is the same to the last digit without it. [The cause](joint-prices.md#a-small-price-among-large-multipliers) was in the test for an exact round.
 
 ## What is left
 

@@ -174,9 +174,7 @@ func (d *jointDispatch) absorb(b *branch) {
 	for _, own := range areas {
 		own.step(d.window(), d.Rounds < ridgedRounds)
 	}
-	agreed := d.periodsIn(exactlyMW, func(own *dispatchedArea, t int) bool {
-		return own.meets(own.Off, t, exactlyMW, exactShare, leastShare*typical)
-	})
+	agreed := d.periodsIn(exactlyMW, func(own *dispatchedArea, t int) bool { return own.isExact(t, leastShare*typical) })
 	isExact, endsWindow := !slices.Contains(agreed, false), d.Rounds%d.window() == 0
 	if !isExact && !endsWindow {
 		return
@@ -186,7 +184,7 @@ func (d *jointDispatch) absorb(b *branch) {
 		mw, factor = slidingMW, distantFactor
 	}
 	rests := func(own *dispatchedArea, t int, factor float64) bool {
-		return own.meets(own.Window.Off, t, mw, factor*steadyShare/2, typical)
+		return own.rests(t, mw, factor*steadyShare/2, typical)
 	}
 	if !isExact {
 		agreed = d.periodsIn(balancedMW/10, func(own *dispatchedArea, t int) bool { return rests(own, t, factor) })

@@ -135,15 +135,26 @@ func (p point) plus(share float64, other point) point {
 
 func (p point) minus(other point) point { return p.plus(-1, other) }
 
-// meets reports whether a distance from the area's terms is within some MW, and within a share of each multiplier or of a least price.
-func (own *dispatchedArea) meets(off point, t int, mw, share, leastPrice float64) bool {
-	leastPrice = max(leastPrice, slices.Min(table.Each(own.Prices.Column(t), math.Abs)))
+// isExact reports whether the latest answer is so near to its terms that its prices need not have been steady.
+// A small price can be the difference of large multipliers, so each of them must be exact to a share of the smallest price.
+func (own *dispatchedArea) isExact(t int, leastPrice float64) bool {
+	return floats.Norm(own.Off.Multipliers.Column(t), math.Inf(1)) <= exactShare*own.smallestPrice(t, leastPrice) &&
+		floats.Norm(own.Off.ExportsMW.Column(t), math.Inf(1)) <= exactlyMW
+}
+
+// rests reports whether the window's mean distance from the area's terms is within some MW, and within a share of each multiplier or of a least price.
+func (own *dispatchedArea) rests(t int, mw, share, leastPrice float64) bool {
+	off, smallest := own.Window.Off, own.smallestPrice(t, leastPrice)
 	for i, row := range off.Multipliers {
-		if !(math.Abs(row[t]) <= share*max(math.Abs(own.Terms.Multipliers[i][t]), leastPrice) && math.Abs(off.ExportsMW[i][t]) <= mw) {
+		if !(math.Abs(row[t]) <= share*max(math.Abs(own.Terms.Multipliers[i][t]), smallest) && math.Abs(off.ExportsMW[i][t]) <= mw) {
 			return false
 		}
 	}
 	return true
+}
+
+func (own *dispatchedArea) smallestPrice(t int, leastPrice float64) float64 {
+	return max(leastPrice, slices.Min(table.Each(own.Prices.Column(t), math.Abs)))
 }
 
 func (own *dispatchedArea) isServed(t int) bool { return len(own.Short) == 0 || !own.Short[t] }

@@ -36,11 +36,6 @@ def test_pricing_ends_in_secure_loops(negotiator):
     assert {line.stage for line in run.history} != {"price"}
 
 
-@known_issue(
-    "known issue W1302: In a period in which load is shed, a low price at a tie with a reactance"
-    " can be over 5% off. One was -7.9 in place of -11.1 or less, beside others of 3,600."
-    " `tieline check --prices` finds such a price."
-)
 def test_a_low_price_is_right_beside_shed_load(negotiator):
     study, run = negotiate("shedding-among-many-loops", negotiator, rounds=3000)
     assert audit(study, run.result, also=wrong_prices).violations == ()
