@@ -71,11 +71,15 @@ type descentSettings struct {
 // The weights adapt at every mark.
 const roundsAMark = 4
 
+// mostResponses keeps an area's full matrices to half of the 16 MB that an order may have.
+const mostResponses = 2_000_000
+
 // descends reports whether the run decides its units by descents. Every area must be able to, and one must want to.
 func (b *branch) descends() bool {
 	r, m := b.run, b.run.Equilibrium.Market
 	able := func(a *area) bool {
-		return called(a) && a.Descends != pb.Answer_DESCENDS_UNSPECIFIED && !r.isHeld(a.Index)
+		fits := len(a.Ends)*len(a.Ends)/2*r.Coupling.Periods <= mostResponses
+		return called(a) && a.Descends != pb.Answer_DESCENDS_UNSPECIFIED && !r.isHeld(a.Index) && fits
 	}
 	return r.Coupling.Meshed() && len(r.Coupling.RealTies()) <= r.Settings.Descent.MostTies && m.every(able) &&
 		m.some(func(a *area) bool { return a.Descends == pb.Answer_DESCENDS_BY_CHOICE })

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// mostValues is far more than an honest message holds, doubles and words aside: the largest is a Recollection
+// mostValues is far more than an honest message holds, floats and words aside: the largest is a Recollection
 // of 32 versions, with about ten values for each tie in each.
 const mostValues = 200_000
 
@@ -58,7 +58,7 @@ func countWithin(content []byte, field protoreflect.FieldDescriptor) int {
 	switch field.Kind() {
 	case protoreflect.MessageKind:
 		return countValues(content, field.Message())
-	case protoreflect.DoubleKind, protoreflect.Fixed64Kind, protoreflect.StringKind:
+	case protoreflect.DoubleKind, protoreflect.FloatKind, protoreflect.Fixed64Kind, protoreflect.StringKind:
 		return 0
 	}
 	return len(content) // A packed list of integers has at most one to a byte.

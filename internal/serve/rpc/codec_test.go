@@ -28,3 +28,12 @@ func TestAReportThatWouldSwellInMemoryIsNotDecoded(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOrderWithADescentsFullMatricesIsDecoded(t *testing.T) {
+	const rows, periods = 160, 48
+	descent := &pb.Descent{Response: make([]float32, rows*(rows+1)/2*periods)}
+	wire, _ := BoundedCodec{}.Marshal(&pb.Task{Kind: &pb.Task_Fix{Fix: &pb.FixTask{Descent: descent}}})
+	if err := (BoundedCodec{}).Unmarshal(wire, &pb.Task{}); err != nil {
+		t.Error(err)
+	}
+}
