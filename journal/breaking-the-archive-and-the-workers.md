@@ -40,3 +40,7 @@ Not tried: a second disk lost in the middle of a long refill, power cuts, full d
 Five of the clusters above were then on the same four cores. Their `nice` had no effect, since each node has a session of its own, and the kernel shared the cores by session.
 The coordinator's median for other calls was 8 to 31 ms before the last of them started, and 0.24 to 0.73 s in the half minute around that refusal.
 That points to the load, but the run was not repeated on quiet cores.
+
+## The long runs afterwards
+
+Each ran once, unchanged, on cores of its own. `faults-archive` and `faults-restores` kept every promise at ae23ac31, on four cores. So did `faults-day` and `faults-loops` at ce697f29, on eight and nine.

@@ -206,3 +206,350 @@ Committed after **557.6 s** and 388 rounds. The limit is **347.9 s** on 32 cores
 - Up to the 90%, an area's time: computing 23%; in a call, waiting for a core or its inputs 3%; waiting for other areas 70%; waiting for the service 5%.
 - A replica spent 1.7 s in fsync at the coordinator, and 1.2 s at a typical gateway. The nodes sent 2873 MB.
 - In the tail: area-1 219.0 s, with 10.5 times the median work; area-3 88.5 s, with 7.8 times the median work; area-12 9.0 s, with 1.2 times the median work.
+
+## After the changes, at 406ff2d6
+
+Single runs on a second machine of that kind. The public grids are from 5b8f1cbf, and shared that machine: 24 cores, and eight for the congested grid. Nothing was tuned on these seeds or dates.
+Seconds are for the cold run and then the update. The middle column is from a81ddad6, just after closing by walls had been added.
+
+| Study | At 8354c184 | At a81ddad6 | Now | Limit now | Target | Gap before and now, cold |
+|---|---|---|---|---|---|---|
+| Ordinary, 140000 | 40, 20 | | **38, 15** | 18, 7 | 20, 12 | 0.053, 0.059% |
+| Solar, 140002 | 122, 122 | 89, 42 | **72**, 26 | 34, 12 | 50 | 0.16, **0.22%** |
+| Solar, 140007 | | | **90**, 40 | 33, 14 | 50 | **0.14%** |
+| Scarce, 140001 | | | **85**, 54 | 38, 24 | 50 | **0.14%** |
+| Hydro, 140003 | 274, 436 | 85, 55 | **65, 59** | 41, 39 | 60, 30 | 0.053, 0.051% |
+| Three slow areas, 140004 | 428, 165 | 80, 62 | 77, 63 | 40, 40 | 150 | 0.090, 0.106% |
+| `case13659_pegase` with N-1 | 558 without N-1 | 194 in July | **124, 84** | 78, 68 | 90 | 0.075% |
+| `case20758_epigrids` | | 124 in July, with a gap of 0.30% | **136** | 63 | 90 | Not read |
+| `case3022_goc` | | | 324, with a first agreement at 67 | 249 | First agreement in 90 | Not read |
+
+The last two rows were fetched before their updates had ended, so only the areas' own validators had judged them. No second checker judged any row.
+
+- **Most runs are now within 1.3 to 2.8 times their limit.** So the next gains must lower the limit: fewer calls at sixty areas, and several cores for the largest area of a hydro system or a public grid.
+- **Closing by walls is erratic.** On the ordinary day it took 1,565 calls and 15 s, where the pump took 163 and 2.4 s. That used up all that pricing, fixing and the workers had gained.
+- **Solar 140002 got dearer.** It cost 1,780.6 million at first, 1,780.1 at a81ddad6 and 1,781.6 now, which is 0.09% over the best of them. The cause has not been traced.
+- **Prices with loop flows are still over a third** of the wait on `case13659_pegase`.
+- **Gateways are now most of the service's cost.** Workers use about half of what they did.
+- **A run that only real processes could fail.** The first run of `case3022_goc` stopped at its first descent. A gateway counted each float of the full matrices as four values, took the order for an attack,
+  and dropped its stream. Rehearsals have no such codec. 5b8f1cbf mends it.
+- The run beside slow areas predates 5e9cd5a0, by which a relief calls the slow solver again. That adds 40 s where it happens.
+
+### Ordinary now, cold
+
+Committed after **38.4 s** and 78 rounds. The limit is **18.2 s** on 32 cores. Core-seconds: solvers 509, workers 43, gateways 113, coordinators 26.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| quote | 60 | 1.64 | 2.23 | 1.49 | 1.92 | 2.07 | 2.16 |
+| price | 900 | 0.18 | 0.78 | 3.67 | 4.72 | 5.35 | 6.14 |
+| bound | 66 | 0.33 | 2.91 | 0.33 | 0.46 | 3.91 | 4.03 |
+| fix | 240 | 0.74 | 2.06 | 2.92 | 5.07 | 8.83 | 9.03 |
+| settle | 120 | 0.25 | 0.51 | 0.49 | 0.78 | 1.09 | 1.16 |
+| confirm | 1565 | 0.21 | 0.84 | 5.28 | 8.60 | 11.96 | 14.68 |
+| appraise | 180 | 0.12 | 0.26 | 0.38 | 0.53 | 0.63 | 0.70 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.44 |
+
+- Up to the 90%, an area's time: computing 30%; in a call, waiting for a core or its inputs 25%; waiting for other areas 28%; waiting for the service 17%.
+- A replica spent 0.1 s in fsync at the coordinator, and 0.1 s at a typical gateway. The nodes sent 2945 MB.
+- In the tail: eastholm-5 5.9 s, with 2.3 times the median work; brennick-fells-4 3.3 s, with 1.6 times the median work; northmarch-3 2.3 s, with 1.5 times the median work.
+
+### Ordinary now, update
+
+Committed after **14.9 s** and 32 rounds. The limit is **7.4 s** on 32 cores. Core-seconds: solvers 237, workers 15, gateways 48, coordinators 11.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| keep | 60 | 1.51 | 1.97 | 1.32 | 1.68 | 1.78 | 1.81 |
+| price | 720 | 0.09 | 0.27 | 1.25 | 1.74 | 2.19 | 2.71 |
+| bound | 60 | 0.18 | 0.70 | 0.18 | 0.26 | 0.71 | 0.75 |
+| fix | 180 | 0.47 | 1.18 | 1.59 | 2.56 | 3.67 | 3.79 |
+| settle | 120 | 0.18 | 0.35 | 0.36 | 0.54 | 0.75 | 0.80 |
+| confirm | 454 | 0.23 | 0.78 | 1.90 | 2.71 | 3.57 | 4.05 |
+| appraise | 178 | 0.09 | 0.17 | 0.28 | 0.37 | 0.47 | 0.53 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.44 |
+
+- Up to the 90%, an area's time: computing 33%; in a call, waiting for a core or its inputs 25%; waiting for other areas 27%; waiting for the service 15%.
+- A replica spent 0.1 s in fsync at the coordinator, and 0.1 s at a typical gateway. The nodes sent 1093 MB.
+- In the tail: eastholm-5 1.2 s, with 1.6 times the median work; northmarch-4 0.7 s, with 1.6 times the median work; eastholm-2 0.5 s, with 1.2 times the median work.
+
+### Solar 140002 now, cold
+
+Committed after **72.4 s** and 74 rounds. The limit is **33.5 s** on 32 cores. Core-seconds: solvers 1054, workers 57, gateways 180, coordinators 50.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| quote | 60 | 1.68 | 2.31 | 1.48 | 1.86 | 2.12 | 2.19 |
+| price | 1500 | 0.22 | 0.71 | 6.24 | 7.99 | 9.43 | 10.74 |
+| bound | 129 | 0.31 | 0.57 | 0.63 | 0.92 | 1.55 | 1.74 |
+| fix | 692 | 0.25 | 2.90 | 4.86 | 9.63 | 15.40 | 16.33 |
+| settle | 120 | 0.23 | 0.38 | 0.45 | 0.62 | 0.83 | 0.91 |
+| confirm | 1454 | 0.32 | 4.25 | 14.15 | 22.61 | 34.36 | 39.23 |
+| appraise | 180 | 0.15 | 0.27 | 0.47 | 0.61 | 0.78 | 0.84 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.39 |
+
+- Up to the 90%, an area's time: computing 32%; in a call, waiting for a core or its inputs 22%; waiting for other areas 30%; waiting for the service 15%.
+- A replica spent 0.2 s in fsync at the coordinator, and 0.2 s at a typical gateway. The nodes sent 2610 MB.
+- In the tail: brennick-fells-4 10.0 s, with 1.9 times the median work; glenmorrow-5 5.9 s, with 1.8 times the median work; corran-coast-2 2.8 s, with 1.2 times the median work.
+
+### Solar 140002 now, update
+
+Committed after **25.6 s** and 38 rounds. The limit is **11.9 s** on 32 cores. Core-seconds: solvers 380, workers 23, gateways 76, coordinators 17.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| keep | 60 | 1.62 | 2.62 | 1.41 | 1.80 | 2.41 | 2.44 |
+| price | 960 | 0.13 | 0.33 | 2.38 | 3.20 | 3.83 | 4.55 |
+| bound | 60 | 0.19 | 0.33 | 0.19 | 0.29 | 0.34 | 0.42 |
+| fix | 240 | 0.42 | 1.95 | 1.95 | 3.78 | 6.61 | 6.84 |
+| settle | 120 | 0.18 | 0.31 | 0.37 | 0.51 | 0.75 | 0.82 |
+| confirm | 620 | 0.32 | 1.33 | 4.04 | 6.09 | 8.23 | 9.34 |
+| appraise | 180 | 0.11 | 0.24 | 0.34 | 0.46 | 0.69 | 0.75 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.45 |
+
+- Up to the 90%, an area's time: computing 32%; in a call, waiting for a core or its inputs 24%; waiting for other areas 29%; waiting for the service 15%.
+- A replica spent 0.1 s in fsync at the coordinator, and 0.1 s at a typical gateway. The nodes sent 1279 MB.
+- In the tail: glenmorrow 2.1 s, with 1.5 times the median work; glenmorrow-5 1.9 s, with 1.6 times the median work; brennick-fells-4 1.8 s, with 1.7 times the median work.
+
+### Solar 140007 now, cold
+
+Committed after **90.1 s** and 69 rounds. The limit is **32.5 s** on 32 cores. Core-seconds: solvers 1040, workers 80, gateways 288, coordinators 78.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| quote | 60 | 2.00 | 3.29 | 1.69 | 2.26 | 3.00 | 3.08 |
+| price | 1560 | 0.34 | 1.01 | 9.78 | 13.39 | 16.64 | 18.66 |
+| bound | 127 | 0.65 | 1.32 | 1.44 | 2.04 | 3.00 | 3.27 |
+| fix | 572 | 0.47 | 4.56 | 7.36 | 14.17 | 23.40 | 24.32 |
+| settle | 120 | 0.41 | 0.68 | 0.83 | 1.20 | 1.37 | 1.49 |
+| confirm | 1178 | 0.52 | 2.74 | 14.25 | 21.86 | 28.03 | 37.23 |
+| appraise | 180 | 0.27 | 0.44 | 0.82 | 1.15 | 1.30 | 1.39 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.66 |
+
+- Up to the 90%, an area's time: computing 24%; in a call, waiting for a core or its inputs 29%; waiting for other areas 29%; waiting for the service 19%.
+- A replica spent 0.6 s in fsync at the coordinator, and 0.4 s at a typical gateway. The nodes sent 2340 MB.
+- In the tail: isenvale-3 5.4 s, with 1.6 times the median work; velden-basin-2 4.9 s, with 1.8 times the median work; glenmorrow-4 3.6 s, with 1.7 times the median work.
+
+### Solar 140007 now, update
+
+Committed after **39.7 s** and 42 rounds. The limit is **14.0 s** on 32 cores. Core-seconds: solvers 445, workers 36, gateways 130, coordinators 27.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| keep | 60 | 2.33 | 3.68 | 2.14 | 2.93 | 3.50 | 3.56 |
+| price | 900 | 0.24 | 0.77 | 4.36 | 6.24 | 7.55 | 8.43 |
+| bound | 61 | 0.25 | 0.51 | 0.25 | 0.40 | 0.58 | 0.76 |
+| fix | 392 | 0.36 | 2.58 | 3.26 | 6.01 | 14.49 | 15.03 |
+| settle | 120 | 0.26 | 0.44 | 0.54 | 0.71 | 0.94 | 1.02 |
+| confirm | 621 | 0.45 | 1.42 | 5.05 | 6.99 | 8.06 | 9.53 |
+| appraise | 180 | 0.16 | 0.26 | 0.47 | 0.66 | 0.73 | 0.81 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.58 |
+
+- Up to the 90%, an area's time: computing 25%; in a call, waiting for a core or its inputs 32%; waiting for other areas 29%; waiting for the service 14%.
+- A replica spent 0.3 s in fsync at the coordinator, and 0.2 s at a typical gateway. The nodes sent 1392 MB.
+- In the tail: isenvale-3 3.2 s, with 1.7 times the median work; velden-basin-2 3.0 s, with 2.0 times the median work; dunmere-3 2.5 s, with 1.4 times the median work.
+
+### Scarce now, cold
+
+Committed after **85.4 s** and 84 rounds. The limit is **38.0 s** on 32 cores. Core-seconds: solvers 1216, workers 66, gateways 236, coordinators 59.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| quote | 60 | 1.64 | 2.42 | 1.42 | 1.88 | 2.21 | 2.28 |
+| price | 2700 | 0.37 | 1.18 | 20.84 | 28.12 | 35.53 | 38.43 |
+| certify | 60 | 1.47 | 2.88 | 1.47 | 2.12 | 2.89 | 2.94 |
+| bound | 306 | 0.77 | 1.55 | 3.74 | 5.81 | 11.02 | 11.35 |
+| fix | 932 | 0.33 | 2.57 | 7.55 | 12.75 | 20.38 | 21.48 |
+| settle | 120 | 0.26 | 0.42 | 0.52 | 0.70 | 0.86 | 0.93 |
+| confirm | 485 | 0.34 | 1.29 | 3.30 | 4.28 | 5.53 | 6.36 |
+| appraise | 180 | 0.19 | 0.40 | 0.60 | 0.83 | 1.05 | 1.13 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.46 |
+
+- Up to the 90%, an area's time: computing 31%; in a call, waiting for a core or its inputs 31%; waiting for other areas 29%; waiting for the service 9%.
+- A replica spent 0.6 s in fsync at the coordinator, and 0.3 s at a typical gateway. The nodes sent 1832 MB.
+- In the tail: brennick-fells-2 9.5 s, with 1.6 times the median work; glenmorrow-4 4.6 s, with 1.6 times the median work; isenvale-3 4.3 s, with 1.8 times the median work.
+
+### Scarce now, update
+
+Committed after **54.4 s** and 53 rounds. The limit is **23.8 s** on 32 cores. Core-seconds: solvers 762, workers 43, gateways 152, coordinators 31.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| keep | 60 | 3.50 | 4.79 | 3.20 | 3.95 | 4.53 | 4.54 |
+| confirm | 546 | 0.37 | 8.70 | 8.39 | 12.90 | 15.69 | 16.65 |
+| price | 1080 | 0.21 | 0.50 | 3.94 | 5.57 | 6.49 | 7.34 |
+| certify | 60 | 0.82 | 1.65 | 0.82 | 1.22 | 1.65 | 1.70 |
+| bound | 64 | 0.51 | 2.98 | 0.50 | 0.73 | 4.47 | 4.59 |
+| fix | 812 | 0.22 | 3.39 | 5.43 | 9.45 | 16.63 | 17.43 |
+| settle | 120 | 0.24 | 0.39 | 0.49 | 0.67 | 0.80 | 0.86 |
+| appraise | 180 | 0.13 | 0.26 | 0.42 | 0.57 | 0.71 | 0.77 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.51 |
+
+- Up to the 90%, an area's time: computing 31%; in a call, waiting for a core or its inputs 29%; waiting for other areas 30%; waiting for the service 9%.
+- A replica spent 0.3 s in fsync at the coordinator, and 0.2 s at a typical gateway. The nodes sent 1613 MB.
+- In the tail: brennick-fells-2 8.8 s, with 2.1 times the median work; isenvale-2 5.0 s, with 1.9 times the median work; ashgrove-3 4.0 s, with 1.9 times the median work.
+
+### Hydro now, cold
+
+Committed after **65.2 s** and 36 rounds. The limit is **40.9 s** on 32 cores. Core-seconds: solvers 643, workers 47, gateways 181, coordinators 48.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| quote | 60 | 1.71 | 2.32 | 1.35 | 1.77 | 1.96 | 2.25 |
+| price | 900 | 0.25 | 0.85 | 4.50 | 5.86 | 6.79 | 7.81 |
+| bound | 63 | 0.94 | 2.38 | 0.95 | 1.38 | 3.74 | 3.95 |
+| fix | 480 | 0.60 | 5.43 | 6.44 | 12.98 | 27.76 | 28.42 |
+| settle | 120 | 0.41 | 1.26 | 0.83 | 1.95 | 3.66 | 3.79 |
+| confirm | 271 | 0.54 | 3.53 | 2.98 | 5.48 | 10.46 | 11.04 |
+| appraise | 178 | 0.27 | 2.46 | 0.89 | 2.21 | 6.79 | 6.92 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.98 |
+
+- Up to the 90%, an area's time: computing 26%; in a call, waiting for a core or its inputs 25%; waiting for other areas 37%; waiting for the service 11%.
+- A replica spent 0.3 s in fsync at the coordinator, and 0.2 s at a typical gateway. The nodes sent 1052 MB.
+- In the tail: kestrel-ridge-3 22.4 s, with 4.9 times the median work; isenvale-5 13.8 s, with 4.0 times the median work; eastholm-3 10.2 s, with 3.4 times the median work.
+
+### Hydro now, update
+
+Committed after **59.0 s** and 37 rounds. The limit is **39.3 s** on 32 cores. Core-seconds: solvers 478, workers 40, gateways 153, coordinators 34.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| keep | 60 | 2.38 | 3.24 | 2.22 | 2.69 | 3.07 | 3.11 |
+| price | 780 | 0.17 | 0.36 | 2.30 | 3.13 | 3.79 | 4.54 |
+| bound | 63 | 0.58 | 1.18 | 0.59 | 0.95 | 1.75 | 1.98 |
+| fix | 540 | 0.36 | 3.85 | 4.12 | 8.86 | 30.69 | 31.31 |
+| settle | 120 | 0.26 | 1.25 | 0.50 | 1.22 | 2.84 | 2.94 |
+| confirm | 343 | 0.40 | 2.39 | 2.58 | 5.00 | 9.79 | 10.50 |
+| appraise | 178 | 0.19 | 1.61 | 0.57 | 1.15 | 3.80 | 3.91 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.71 |
+
+- Up to the 90%, an area's time: computing 26%; in a call, waiting for a core or its inputs 25%; waiting for other areas 37%; waiting for the service 12%.
+- A replica spent 0.2 s in fsync at the coordinator, and 0.2 s at a typical gateway. The nodes sent 1142 MB.
+- In the tail: kestrel-ridge-3 24.9 s, with 6.8 times the median work; eastholm-3 14.7 s, with 4.8 times the median work; isenvale-5 7.8 s, with 3.6 times the median work.
+
+### Slow now, cold
+
+Committed after **76.5 s** and 56 rounds. The limit is **13.4 s** on 32 cores. Core-seconds: solvers 427, workers 49, gateways 176, coordinators 39.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| quote | 57 | 1.68 | 2.37 | 1.48 | 2.07 | 2.22 | 3.85 |
+| price | 741 | 0.24 | 0.90 | 3.62 | 4.86 | 5.93 | 6.88 |
+| plan | 3 | 40.00 | 40.00 | 0.00 | 0.00 | 40.00 | 40.13 |
+| bound | 61 | 0.42 | 1.12 | 0.41 | 0.60 | 2.23 | 2.34 |
+| fix | 240 | 0.84 | 2.64 | 3.37 | 6.17 | 8.66 | 8.94 |
+| settle | 120 | 0.37 | 0.73 | 0.72 | 1.16 | 1.46 | 1.54 |
+| confirm | 596 | 0.18 | 1.10 | 2.16 | 4.59 | 8.09 | 11.36 |
+| appraise | 171 | 0.15 | 0.30 | 0.44 | 0.63 | 0.90 | 0.98 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.47 |
+
+- Up to the 90%, an area's time: computing 18%; in a call, waiting for a core or its inputs 28%; waiting for other areas 28%; waiting for the service 26%.
+- A replica spent 0.2 s in fsync at the coordinator, and 0.1 s at a typical gateway. The nodes sent 1367 MB.
+- In the tail: dunmere-2 40.9 s, with 1.2 times the median work; northmarch 40.8 s, with 1.0 times the median work; isenvale-4 40.0 s, with 0.4 times the median work.
+
+### Slow now, update
+
+Committed after **63.4 s** and 29 rounds. The limit is **7.9 s** on 32 cores. Core-seconds: solvers 251, workers 37, gateways 138, coordinators 25.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| keep | 57 | 1.83 | 2.52 | 1.59 | 1.90 | 2.33 | 2.36 |
+| price | 513 | 0.12 | 0.36 | 1.23 | 1.67 | 1.94 | 8.17 |
+| plan | 3 | 40.00 | 40.00 | 0.00 | 0.00 | 40.00 | 40.06 |
+| bound | 57 | 0.24 | 0.84 | 0.23 | 0.35 | 0.85 | 0.91 |
+| fix | 240 | 0.47 | 1.52 | 2.03 | 3.30 | 5.47 | 5.67 |
+| settle | 120 | 0.21 | 0.40 | 0.43 | 0.66 | 0.85 | 0.91 |
+| confirm | 362 | 0.31 | 0.97 | 2.14 | 2.94 | 3.61 | 4.05 |
+| appraise | 171 | 0.12 | 0.23 | 0.37 | 0.53 | 0.68 | 0.74 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.50 |
+
+- Up to the 90%, an area's time: computing 11%; in a call, waiting for a core or its inputs 30%; waiting for other areas 19%; waiting for the service 40%.
+- A replica spent 0.1 s in fsync at the coordinator, and 0.1 s at a typical gateway. The nodes sent 1013 MB.
+- In the tail: dunmere-2 40.3 s, with 1.2 times the median work; northmarch 40.1 s, with 0.8 times the median work; isenvale-4 40.0 s, with 0.5 times the median work.
+
+### case13659_pegase now, cold
+
+Committed after **123.6 s** and 168 rounds. The limit is **78.0 s** on 24 cores. Core-seconds: solvers 327, workers 29, gateways 166, coordinators 54.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| survey | 16 | 0.14 | 0.39 | 0.08 | 0.38 | 0.40 | 0.51 |
+| quote | 16 | 1.20 | 7.75 | 1.18 | 6.48 | 7.77 | 7.85 |
+| price | 512 | 0.09 | 0.51 | 3.10 | 7.84 | 10.77 | 12.47 |
+| bound | 19 | 0.10 | 2.76 | 0.10 | 0.27 | 3.11 | 3.27 |
+| fix | 256 | 0.10 | 5.07 | 3.03 | 13.32 | 22.92 | 23.77 |
+| settle | 480 | 0.08 | 1.04 | 2.36 | 10.71 | 20.58 | 22.03 |
+| confirm | 33 | 0.33 | 3.51 | 0.58 | 4.73 | 6.27 | 6.42 |
+| check | 32 | 0.15 | 0.85 | 0.25 | 1.36 | 1.58 | 1.73 |
+| dispatch | 1280 | 0.06 | 1.08 | 5.47 | 23.24 | 40.23 | 44.80 |
+| note | 16 | 0.12 | 0.28 | 0.12 | 0.27 | 0.31 | 0.31 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.44 |
+
+- Up to the 90%, an area's time: computing 22%; in a call, waiting for a core or its inputs 8%; waiting for other areas 57%; waiting for the service 12%.
+- A replica spent 1.1 s in fsync at the coordinator, and 1.4 s at a typical gateway. The nodes sent 1746 MB.
+- In the tail: area-5 22.6 s, with 8.7 times the median work; area-1 10.3 s, with 5.2 times the median work; area-3 5.2 s, with 6.2 times the median work.
+
+### case13659_pegase now, update
+
+Committed after **83.7 s** and 150 rounds. The limit is **67.5 s** on 24 cores. Core-seconds: solvers 263, workers 20, gateways 98, coordinators 33.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| survey | 16 | 0.16 | 0.41 | 0.05 | 0.29 | 0.39 | 0.46 |
+| keep | 16 | 1.06 | 5.70 | 0.97 | 5.20 | 5.75 | 5.81 |
+| confirm | 53 | 0.40 | 5.58 | 1.99 | 8.71 | 11.64 | 11.86 |
+| price | 352 | 0.09 | 0.23 | 1.88 | 3.74 | 4.71 | 5.59 |
+| bound | 16 | 0.10 | 0.37 | 0.10 | 0.22 | 0.37 | 0.44 |
+| fix | 320 | 0.08 | 3.67 | 2.10 | 11.02 | 21.92 | 22.74 |
+| settle | 464 | 0.03 | 0.86 | 1.56 | 7.18 | 11.24 | 11.88 |
+| check | 16 | 0.16 | 0.71 | 0.17 | 0.46 | 0.74 | 0.79 |
+| dispatch | 1120 | 0.03 | 0.63 | 2.08 | 11.88 | 21.62 | 23.56 |
+| note | 16 | 0.04 | 0.22 | 0.04 | 0.14 | 0.22 | 0.22 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.30 |
+
+- Up to the 90%, an area's time: computing 27%; in a call, waiting for a core or its inputs 5%; waiting for other areas 58%; waiting for the service 9%.
+- A replica spent 0.4 s in fsync at the coordinator, and 0.7 s at a typical gateway. The nodes sent 1408 MB.
+- In the tail: area-5 24.2 s, with 8.5 times the median work; area-3 2.4 s, with 5.6 times the median work; area-1 1.7 s, with 3.7 times the median work.
+
+### case20758_epigrids now, cold
+
+Committed after **135.9 s** and 357 rounds. The limit is **62.7 s** on 24 cores. Core-seconds: solvers 478, workers 57, gateways 272, coordinators 204.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| survey | 24 | 0.11 | 0.17 | 0.00 | 0.00 | 0.00 | 0.05 |
+| quote | 24 | 0.53 | 1.14 | 0.52 | 0.89 | 1.15 | 1.97 |
+| price | 1104 | 0.07 | 0.38 | 3.47 | 5.96 | 7.96 | 12.86 |
+| bound | 27 | 0.08 | 0.50 | 0.08 | 0.29 | 0.98 | 1.23 |
+| fix | 528 | 0.07 | 3.34 | 3.14 | 13.81 | 22.73 | 25.68 |
+| settle | 720 | 0.04 | 3.16 | 1.12 | 4.57 | 40.90 | 43.43 |
+| confirm | 123 | 0.10 | 0.81 | 0.47 | 1.43 | 5.58 | 6.75 |
+| check | 24 | 0.05 | 0.09 | 0.05 | 0.07 | 0.10 | 0.14 |
+| dispatch | 5760 | 0.03 | 0.11 | 8.61 | 16.83 | 22.08 | 43.16 |
+| note | 24 | 0.08 | 0.15 | 0.08 | 0.13 | 0.16 | 0.16 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.50 |
+
+- Up to the 90%, an area's time: computing 22%; in a call, waiting for a core or its inputs 5%; waiting for other areas 29%; waiting for the service 44%.
+- A replica spent 0.3 s in fsync at the coordinator, and 1.4 s at a typical gateway. The nodes sent 7125 MB.
+- In the tail: area-10 39.0 s, with 3.8 times the median work; area-8 9.4 s, with 2.2 times the median work; area-17 6.1 s, with 1.9 times the median work.
+
+### case3022_goc now, cold
+
+Committed after **323.8 s** and 1398 rounds. The limit is **248.7 s** on 8 cores. Core-seconds: solvers 497, workers 23, gateways 107, coordinators 75.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| survey | 3 | 0.08 | 0.09 | 0.05 | 0.05 | 0.05 | 0.06 |
+| quote | 3 | 3.44 | 3.48 | 3.44 | 3.44 | 3.48 | 3.50 |
+| price | 171 | 0.08 | 0.71 | 7.22 | 7.22 | 9.26 | 10.61 |
+| bound | 7 | 1.53 | 1.79 | 3.16 | 3.16 | 3.60 | 3.90 |
+| fix | 3478 | 0.04 | 1.47 | 141.94 | 141.94 | 221.76 | 253.03 |
+| confirm | 30 | 0.63 | 4.52 | 10.14 | 10.14 | 15.85 | 16.13 |
+| check | 12 | 0.06 | 0.14 | 0.27 | 0.27 | 0.36 | 0.49 |
+| dispatch | 489 | 0.03 | 1.05 | 23.40 | 23.40 | 34.06 | 35.92 |
+| note | 3 | 0.04 | 0.04 | 0.04 | 0.04 | 0.04 | 0.04 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.13 |
+
+- Up to the 90%, an area's time: computing 59%; in a call, waiting for a core or its inputs 2%; waiting for other areas 23%; waiting for the service 16%.
+- A replica spent 2.5 s in fsync at the coordinator, and 4.1 s at a typical gateway. The nodes sent 3855 MB.
+- In the tail: area-14 73.8 s, with 1.2 times the median work; area-18 22.6 s, with 1.0 times the median work; area-9 2.4 s, with 0.2 times the median work.
