@@ -88,3 +88,16 @@ Somebody who had not written these changes read them against a60cfe41.
 | `TestASoundStoreOfManySmallRecordsPassesInspection` | It is unchanged. It showed [H488](bugs/h488-garbage-condemns-a-sound-store.md) only by chance, so it would not surely fail without that fix. A true cycle keeps its own test. |
 | The fuzzer of answers | Yes. The copy only keeps a trick from changing the coordinator's own task, which no area could do. |
 | *Absent*, *survives*, *past* and *carried* at 7f62ced2, and the simulator's `hadNoPlanFor` | Stricter, but for two new excuses. A what-if from before version 1 may be refused for want of a standing vote, which is right. And a plan may change on the same files if the gateway answered no read of what is in force meanwhile. That goes by the harness's reads of the flows, and not of the plan. The kept periods are still compared. |
+
+## The stories that went with the guesses
+
+Adoption replaced the inference of what a cut-off area had followed, and 25 of the simulator's stories were deleted with it. Somebody who had not made that change read each against 01ec76e4.
+
+| Stories | Verdict |
+|---|---|
+| All of `contact_stories_test.go`, and those of `in_force_` and `followed_` that ask whether a plan counts as followed | They assert the inference itself. `TestAPlanIsServedAndContinuedIfAndOnlyIfItWasAdopted` has their faults, with and without an adoption. The privacy story and the lone follower's are no longer expected to fail. |
+| Those in which a missed version awaits a plan, or is planned again for earlier periods | No version awaits a plan now. The story of a hold from a trip onwards has moved unchanged. |
+| An area's wrong clock, a run that a missed version overtakes, and a what-if that begins again after missed versions | **Lost without need, and restored** in `missed_versions_test.go`. They pass. In the first, both missed versions now have the adopted plan whatever the clock, as `docs/absence.md` says. |
+
+The same reader went through the lines that the method's, the workers' and the negotiations' tests lost between 752c855e and 0953fde8. They follow renamed code, or turn an expected failure into a plain test.
+The test of a failed transit has a successor in `band_test.go`. One is **wider**: `test_shedding_first.py` lets an integer-only engine leave one price null, which the manual allows. The archive's and the planted bugs' changes were not read.

@@ -553,3 +553,14 @@ Committed after **323.8 s** and 1398 rounds. The limit is **248.7 s** on 8 cores
 - Up to the 90%, an area's time: computing 59%; in a call, waiting for a core or its inputs 2%; waiting for other areas 23%; waiting for the service 16%.
 - A replica spent 2.5 s in fsync at the coordinator, and 4.1 s at a typical gateway. The nodes sent 3855 MB.
 - In the tail: area-14 73.8 s, with 1.2 times the median work; area-18 22.6 s, with 1.0 times the median work; area-9 2.4 s, with 0.2 times the median work.
+
+## The brief's size, at 0953fde8
+
+`python -m bench targets hours --seed 141100 --count 2`, on 32 idle cores, in turn with 01ec76e4 and three times each. A second checker accepted every schedule, and the gaps are smaller now.
+
+| Seconds | 01ec76e4 | 0953fde8 |
+|---|---|---|
+| Ordinary, cold | 3.01, 2.62, 2.47 | 2.98, 2.69, 2.41 |
+| Its update | 2.00, 1.85, 1.60 | **2.45, 1.95, 1.91** |
+| Scarce, cold | 4.53, 4.59, 4.19 | 4.26, 3.81, 4.01 |
+| Its update | 3.34, 3.23, 2.93 | 3.33, 2.70, 2.75 |
