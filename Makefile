@@ -38,10 +38,10 @@ docs: .venv/docs ## Build the documentation into build/site, and fail on a broke
 	NO_MKDOCS_2_WARNING=1 mkdocs build --config-file docs/site/mkdocs.yml
 	@echo 'To read and search it, run: python3 -m http.server --bind 127.0.0.1 --directory build/site'
 
-test: install .venv/pypsa .venv/egret ## Run every linter, type check and test; a failure leaves a report in build/test-reports
+test: install .venv/pypsa .venv/powsybl .venv/egret ## Run every linter, type check and test; a failure leaves a report in build/test-reports
 	tests/run
 
-quick: install .venv/pypsa .venv/egret ## Run the linters, the type checks and the tests that need no cluster, before each commit
+quick: install .venv/pypsa .venv/powsybl .venv/egret ## Run the linters, the type checks and the tests that need no cluster, before each commit
 	tests/run quick
 
 simulate: go ## Simulate a million schedules of faults
@@ -203,7 +203,7 @@ references: install ## Regenerate the pages of commands, the API and known issue
 requirements: ## Pin the dependencies in pyproject.toml (needs uv)
 	uv pip compile pyproject.toml --extra analysis --extra dev --extra pglib --python-version 3.11 \
 		--no-header --no-annotate --quiet --output-file requirements.txt
-	for extra in pypsa egret docs; do \
+	for extra in pypsa powsybl egret docs; do \
 		uv pip compile pyproject.toml --extra $$extra --constraint requirements.txt --python-version 3.11 \
 			--no-header --no-annotate --quiet | grep -vxFf requirements.txt > requirements-$$extra.txt; \
 	done
@@ -222,7 +222,7 @@ go: .venv/installed
 	pip install --quiet --requirement requirements.txt --editable .
 	touch $@
 
-.venv/pypsa .venv/egret .venv/docs: .venv/%: .venv/installed requirements-%.txt
+.venv/pypsa .venv/powsybl .venv/egret .venv/docs: .venv/%: .venv/installed requirements-%.txt
 	pip install --quiet --requirement requirements-$*.txt --constraint requirements.txt
 	touch $@
 

@@ -39,6 +39,7 @@ nav:
   - Start:
       - Overview: README.md
       - docs/tutorial.md
+      - docs/pilot.md
   - Use it:
       - docs/daily-use.md
       - docs/absence.md
@@ -47,6 +48,7 @@ nav:
       - docs/commands.md
   - Connect to it:
       - docs/formats.md
+      - docs/grid-models.md
       - docs/meshed-grids.md
       - docs/forecasts.md
       - docs/solvers.md

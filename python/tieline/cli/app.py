@@ -90,6 +90,7 @@ PANELS: dict[str, tuple[Callable[..., None], ...]] = {
     ),
     "Studies": (
         studies.generate,
+        imports.import_network,
         imports.import_matpower,
         imports.import_rts_gmlc,
         studies.validate,

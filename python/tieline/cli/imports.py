@@ -1,4 +1,4 @@
-"""`import-matpower` and `import-rts-gmlc`: studies from public grids."""
+"""`import-network`, `import-matpower` and `import-rts-gmlc`: studies from other formats."""
 
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
@@ -20,6 +20,83 @@ Reactances = Annotated[
         "scheduled exchanges. You must choose if they form a loop.",
     ),
 ]
+_NAMED = 5  # of the things under each remark
+
+
+def import_network(
+    file: Annotated[
+        Path,
+        Argument(metavar="FILE", help="CGMES as a .zip or a folder, UCTE-DEF or PSS/E RAW."),
+    ],
+    out: Annotated[Path, Argument(metavar="OUT", help="The study to write, join or refresh.")],
+    units: Annotated[
+        list[Path] | None,
+        Option(
+            metavar="CSV",
+            help="The units' costs and commitment data, in the template that an import writes. "
+            "Repeat it for several tables.",
+        ),
+    ] = None,
+    by: Annotated[
+        Literal["area", "country"] | None,
+        Option(help="Form areas from these. The default is whichever the file has more of."),
+    ] = None,
+    area: Annotated[
+        str | None, Option(metavar="NAME", help="Take the whole file for this one operator's.")
+    ] = None,
+    only: Annotated[
+        str | None, Option(metavar="NAME", help="Import only this one of the file's areas.")
+    ] = None,
+    reactances: Annotated[
+        bool | None,
+        Option(
+            "--reactances/--no-reactances",
+            help="Have the AC ties obey Kirchhoff's laws, and write the areas' consent to that, "
+            "or take them for scheduled exchanges. They have reactances by default, "
+            "and a refresh keeps the choice.",
+        ),
+    ] = None,
+    periods: Annotated[int | None, Option(help="Periods in a new study, by default 24.")] = None,
+    period_minutes: Annotated[int | None, Option(help="Their length, by default 60.")] = None,
+    start: Annotated[
+        str | None, Option(metavar="TIME", help="When a new study begins, with its zone.")
+    ] = None,
+    decimal: Annotated[
+        Literal["point", "comma"] | None,
+        Option(help="The table's decimal mark, if that is in doubt."),
+    ] = None,
+    as_json: options.Json = False,
+) -> None:
+    """Write a study from an operator's grid model, or refresh its network in one."""
+    from tieline.generate import grid_model
+
+    begins = options.time("--start", start) if start else None
+    choices = grid_model.Choices(
+        units or (), decimal, by, area, only, reactances, periods, period_minutes, begins
+    )
+    found = grid_model.import_network(file, out, choices)
+    areas = _some(
+        [f"{name} ({buses:,} bus{'es' * (buses > 1)})" for name, buses in found.buses.items()]
+    )
+    lines = [
+        f"{out}: imported {areas}. The study has {found.ties} ties and {found.periods} periods."
+    ]
+    lines += [f"{heading}: {_some(names)}." for heading, names in found.remarks.items()]
+    if any(len(names) > _NAMED for names in found.remarks.values()):
+        lines.append(f"{out / grid_model.REMARKS} names them all.")
+    if found.consents:
+        lines.append(
+            f"The files of {_some(found.consents)} consent to share_market_flows, which ties with "
+            "reactances need. To reveal less, import again with --no-reactances."
+        )
+    if found.template:
+        lines.append(f"Fill in {found.template}, and import again with --units {found.template}.")
+    facts = vars(found) | {"template": found.template and str(found.template)}
+    tell("\n".join(lines), facts, as_json=as_json)
+
+
+def _some(names: list[str]) -> str:
+    return ", ".join(names[:_NAMED]) + f" and {len(names) - _NAMED:,} more" * (len(names) > _NAMED)
 
 
 def import_matpower(

@@ -73,7 +73,7 @@ class Study:
     def brief(self, area: str, from_period: int = 0) -> border_pb2.Brief:
         """What the coordinator would tell an area about a run, less the run's own identifiers."""
         self.grid.check_period(from_period)
-        return _brief(self.grid, area, self.scenario, from_period)
+        return brief_of(self.grid, area, self.scenario, from_period)
 
     def add_outside(self, area: str, brief: border_pb2.Brief) -> None:
         """Give a brief the equivalent that a survey would, if the area has a use for it and the
@@ -98,7 +98,9 @@ class Study:
         return network and network.on_base(base_of_ties(brief))
 
 
-def _brief(grid: GridFile, area: str, scenario: str = "", from_period: int = 0) -> border_pb2.Brief:
+def brief_of(
+    grid: GridFile, area: str, scenario: str = "", from_period: int = 0
+) -> border_pb2.Brief:
     return border_pb2.Brief(
         scenario=scenario,
         periods=grid.periods,
@@ -138,7 +140,7 @@ def load_study(
             continue
         source = read_area_source(folder / file)
         read = base.areas[name] if base and base.area_json.get(name) == source.content else None
-        areas[name] = parse_area_sources(_brief(grid, name), source, patch, unpatched=read)
+        areas[name] = parse_area_sources(brief_of(grid, name), source, patch, unpatched=read)
         area_json[name] = source.content
         patch_json[name] = patch.content if patch else b""
     for stray in patches.values():

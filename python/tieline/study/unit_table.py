@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from datetime import datetime, timedelta
 from typing import Any
 
@@ -56,7 +56,7 @@ def unit_patch(
     if not measurements.takes_measurements(file):
         raise InputError(source.name, "", "is for an area in the built-in format, or in PyPSA's")
     try:
-        cells = _cells(read_table(source.content.decode(), _rank))
+        cells = named_cells(read_table(source.content.decode(), _rank), _COLUMNS, _field)
         values = _values(cells, notation, period, horizon_start)
         patch = _patch(cells, values, file)
     except UnicodeDecodeError as error:
@@ -66,17 +66,19 @@ def unit_patch(
     return Source(source.name, json.dumps(patch).encode())
 
 
-def _cells(table: Table) -> dict[Cell, str]:
-    """Those that are not empty."""
+def named_cells(
+    table: Table, columns: Collection[str], field: Callable[[str], str]
+) -> dict[Cell, str]:
+    """Those that are not empty. `field` says which of the columns a name in the header means."""
     for line, row in table.titles.items():
         if not row[0].startswith("sep="):  # A title could name another zone, or kW.
             raise FieldError("must be the header: remove whatever is above that", f"line {line}")
-    names = [name for name in table.header if name and not name.startswith(COMMENT_PREFIX)]
+    names = [n for n in table.header if n and not n.lower().startswith(COMMENT_PREFIX)]
     for name in names:
-        if _field(name) not in _COLUMNS:
-            reason = f"is none of {', '.join(_COLUMNS)}: to skip it, begin its name with x-"
+        if field(name) not in columns:
+            reason = f"is none of {', '.join(columns)}: to skip it, begin its name with x-"
             raise FieldError(reason, f"column {name}")
-        if [*map(_field, names)].count(_field(name)) > 1:
+        if [*map(field, names)].count(field(name)) > 1:
             raise FieldError("appears twice", f"column {name}")
     cells = {}
     for line, row in table.records():

@@ -1,0 +1,50 @@
+"""Importing again. What the operator has changed stays, and the rest follows the new model.
+
+This is a three-way merge of the file as it is, with what the last import and this one made.
+"""
+
+from typing import Any
+
+from tieline.generate.grid_model.borders import OUTSIDE
+from tieline.generate.grid_model.model import Document
+
+_ABSENT: Any = object()
+
+
+def merged(
+    last: Document, edited: Document, new: Document, kept: list[str], at: str = ""
+) -> Document:
+    """`kept` gains the fields where an edit has won over a change in the model."""
+    result = {}
+    for key in {**edited, **new}:
+        before, own, now = (each.get(key, _ABSENT) for each in (last, edited, new))
+        if own == before:
+            own = now
+        elif isinstance(own, dict) and isinstance(now, dict):
+            own = merged({} if before is _ABSENT else before, own, now, kept, f"{at}{key}.")
+        elif isinstance(before, dict) and now is _ABSENT:  # a line or a tie that is no more
+            own = now
+        elif now not in (before, own):
+            kept.append(at + key)
+        if own is not _ABSENT:
+            result[key] = own
+    return result
+
+
+def merged_grid(last: Document, edited: Document, new: Document, kept: list[str]) -> Document:
+    """A tie whose neighbour has joined or left is another tie, to which no edit applies."""
+
+    def comparable(grid: Document) -> Document:
+        ties = {
+            name: tie
+            for name, tie in grid.get("ties", {}).items()
+            if all(tie.get(end) == new["ties"].get(name, tie).get(end) for end in ("from", "to"))
+        }
+        return grid | {"areas": new["areas"], "ties": ties}
+
+    if not last:  # A grid of other origin gets the model's ties in place of those of their names.
+        own = {name: tie for name, tie in edited.get("ties", {}).items() if name in new["ties"]}
+        last = {"ties": {n: {f: t[f] for f in t if f in new["ties"][n]} for n, t in own.items()}}
+    imported = {*last.get("areas", ()), *new["areas"], OUTSIDE}
+    added = [area for area in edited.get("areas", ()) if area not in imported]
+    return merged(comparable(last), comparable(edited), new, kept) | {"areas": new["areas"] + added}

@@ -1,0 +1,274 @@
+"""Bringing a grid model into a study's folder, which may have other operators and earlier data."""
+
+import json
+from collections import defaultdict
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from datetime import datetime
+from itertools import count
+from pathlib import Path
+from typing import Literal
+
+from tieline.common.known_fields import suggestion
+from tieline.generate.grid_model import area_file
+from tieline.generate.grid_model.areas import Area, cut, operators
+from tieline.generate.grid_model.borders import OUTSIDE, Border, joined, outside_area
+from tieline.generate.grid_model.model import Document, GridModel, Remarks
+from tieline.generate.grid_model.powsybl import read_model
+from tieline.generate.grid_model.refresh import merged, merged_grid
+from tieline.generate.grid_model.units import UnitRow, read_units, template
+from tieline.study import InputError
+from tieline.study.area_file import parse_area_sources
+from tieline.study.documents import Source, parse, validated, write_whole
+from tieline.study.errors import FieldError
+from tieline.study.fields import check_file_name
+from tieline.study.folder import brief_of
+from tieline.study.forecast.numbers import Decimal
+from tieline.study.grid_file import Frame, parse_grid
+from tieline.study.times import time_text
+
+LAST = ".imported"  # has each file as the last import made it, before the operator's data
+REMARKS = "import-remarks.json"
+_CONSENT = "share_market_flows"
+_KEPT = "Your changes that were kept, although the model has changed there too"
+
+
+@dataclass(frozen=True)
+class Choices:
+    units: Sequence[Path] = ()
+    decimal: Decimal | None = None
+    by: Literal["area", "country"] | None = None
+    area: str | None = None  # the name of the operator whose network the whole file is
+    only: str | None = None  # the one operator to take from a file of several
+    reactances: bool | None = None  # by default as in the operator's last import, or else with
+    periods: int | None = None
+    period_minutes: float | None = None
+    start: datetime | None = None
+
+
+@dataclass(frozen=True)
+class Imported:
+    buses: dict[str, int]  # by area, of those in this file
+    ties: int  # in the study
+    periods: int
+    remarks: dict[str, list[str]]
+    template: Path | None  # if one was written
+    consents: list[str]  # the areas that were given `share_market_flows`
+
+
+def import_network(file: Path, out: Path, choices: Choices) -> Imported:
+    """Write or refresh the file's areas in the study, or raise InputError and change nothing."""
+    remarks: Remarks = defaultdict(list)
+    folder, rows = _Folder(out), read_units(choices.units, choices.decimal)
+    frame = _frame(folder, choices)
+    model = read_model(file, remarks, with_flows=choices.only is not None)
+    areas = cut(model, _operators(model, file, choices), remarks)
+    _check_names(rows, model, folder)
+
+    paths = sorted(out.glob("borders/[!.]*.json"))
+    borders = {str(path): parse(Border.from_document, Source.read(path)) for path in paths}
+    _check_operators(folder, areas, borders)
+    given = set[str]()
+    for operator in dict.fromkeys(area.operator for area in areas):
+        own, path = [a for a in areas if a.operator == operator], f"borders/{operator}.json"
+        earlier = borders.get(str(out / path), Border(areas=[], halves=[]))
+        if not (earlier.has_reactances if choices.reactances is None else choices.reactances):
+            for area in own:
+                area.halves = [half.without_reactance() for half in area.halves]
+        given |= _add_areas(folder, own, earlier.areas, rows, frame, remarks)
+        border = Border(areas=[a.name for a in own], halves=[h for a in own for h in a.halves])
+        borders[str(out / path)] = border
+        folder.put(path, border.model_dump(exclude_defaults=True))
+    grid = _add_grid(folder, borders, frame, remarks)
+
+    folder.check()
+    table = _add_template(folder, areas, given | rows.keys())
+    found = {heading: names for heading, names in remarks.items() if names}
+    folder.put(REMARKS, found)
+    folder.write()
+    consents = [area.name for area in areas if folder.gains(f"areas/{area.name}.json", _CONSENT)]
+    buses = {area.name: len(area.buses) for area in areas}
+    return Imported(buses, len(grid["ties"]), frame.periods, found, table, consents)
+
+
+class _Folder:
+    """A study's files, and those that will replace them once all are known to be valid."""
+
+    def __init__(self, path: Path) -> None:
+        self.path, self.new = path, dict[str, Document]()
+        self.contents: dict[str, bytes] = {}
+        self._read: dict[str, Document] = {}
+
+    def read(self, name: str) -> Document:
+        if name not in self._read:
+            path = self.path / name
+            self._read[name] = Source.read(path).decode() if path.exists() else {}
+        return self._read[name]
+
+    def last(self, name: str) -> Document:
+        return self.read(f"{LAST}/{name}") if self.read(name) else {}
+
+    def put(self, name: str, document: Document, made: Document | None = None) -> None:
+        self.new[name] = document
+        self.contents[name] = json.dumps(document, indent=1, ensure_ascii=False).encode()
+        if made is not None:
+            self.contents[f"{LAST}/{name}"] = json.dumps(made).encode()
+
+    def gains(self, name: str, field: str) -> bool:
+        return field in self.new[name] and field not in self.read(name)
+
+    def check(self) -> None:
+        def source(name: str) -> Source:
+            return Source(f"{self.path / name}, as it would be", self.contents[name])
+
+        grid = parse_grid(source("grid.json"), None)
+        for area in (area for area in grid.areas if f"areas/{area}.json" in self.new):
+            parse_area_sources(brief_of(grid, area), source(f"areas/{area}.json"), None)
+
+    def write(self) -> None:
+        """The records come last. Without them, a second try takes the new files for edits that
+        agree with the model, whereas the other order would take the old files for edits."""
+        try:
+            for name in sorted(self.contents, key=lambda name: name.startswith(LAST)):
+                write_whole(self.path / name, self.contents[name].removesuffix(b"\n"))
+        except OSError as error:
+            raise InputError(str(self.path), "", f"cannot be written: {error.strerror}") from None
+
+
+def _frame(folder: _Folder, choices: Choices) -> Frame:
+    """The units' data is per period, so the periods of a study that exists cannot change."""
+    start, grid = choices.start and time_text(choices.start), folder.read("grid.json")
+    given = {"periods": choices.periods, "period_minutes": choices.period_minutes, "start": start}
+    given = {field: value for field, value in given.items() if value is not None}
+    try:
+        frame = validated(Frame.model_validate, {"periods": 24, "areas": ["a"]} | given, "")
+    except InputError as error:
+        raise InputError("", f"--{error.field.replace('_', '-')}", error.reason) from None
+    if not grid:
+        return frame
+    own = validated(Frame.model_validate, grid, file := str(folder.path / "grid.json"))
+    for field in (field for field in given if getattr(own, field) != getattr(frame, field)):
+        option = f"--{field.replace('_', '-')}"
+        raise InputError(file, field, f"differs from {option}, which is only for a new study")
+    return own
+
+
+def _operators(model: GridModel, file: Path, choices: Choices) -> dict[str, str]:
+    if choices.area is None:
+        found = operators(model, choices.by, str(file))
+        names = sorted({*found.values()})
+        if choices.only not in (None, *names):
+            raise InputError("", "--only", f"must be one of {', '.join(names)}")
+        return {bus: name for bus, name in found.items() if choices.only in (None, name)}
+    if choices.by or choices.only:
+        raise InputError("", "--area", "takes the whole file, so it excludes --by and --only")
+    if choices.area == OUTSIDE:
+        raise InputError("", "--area", f"{OUTSIDE!r} is reserved for all that is not scheduled")
+    try:
+        return dict.fromkeys(model.buses, check_file_name(choices.area))
+    except FieldError as error:
+        raise InputError("", "--area", str(error)) from None
+
+
+def _check_names(rows: dict[str, UnitRow], model: GridModel, folder: _Folder) -> None:
+    """One table may serve several operators, and outlast a unit."""
+    known = {unit.name for unit in model.generators}
+    for path in folder.path.glob("areas/[!.]*.json") if rows.keys() - known else ():
+        file = folder.read(f"areas/{path.name}")
+        known |= {*area_file.own_units({}, file), *file.get("network", {}).get("generator_bus", ())}
+    for name, row in rows.items():
+        if row.is_filled and name not in known:
+            reason = f"{name!r} is no generator of the model or the study{suggestion(name, known)}"
+            raise row.fault("unit", reason)
+
+
+def _start(frame: Frame) -> Document:
+    return {"start": time_text(frame.start)} if frame.start else {}
+
+
+def _horizon(frame: Frame) -> Document:
+    return {"time_periods": frame.periods} | _start(frame)
+
+
+def _add_areas(
+    folder: _Folder,
+    areas: list[Area],
+    earlier: list[str],
+    rows: dict[str, UnitRow],
+    frame: Frame,
+    remarks: Remarks,
+) -> set[str]:
+    """One operator's. Returns the names of its units that have data."""
+    names, units = [area.name for area in areas], area_file.Units()
+    for path in (f"areas/{name}.json" for name in [*names, *earlier]):
+        units |= area_file.own_units(folder.last(path), folder.read(path))
+    remarks["Areas that the model no longer has, whose files are now unused"] += sorted(
+        {*earlier} - {*names}
+    )
+    units = area_file.with_rows(units, areas, rows, frame.period_minutes / 60)
+    made, files = {}, {}
+    for area in areas:
+        path, kept = f"areas/{area.name}.json", list[str]()
+        made[path] = area_file.from_model(area, units, remarks)
+        if any(half.reactance is not None for half in area.halves):
+            made[path][_CONSENT] = True
+        file = area_file.refreshed(folder.last(path), folder.read(path), made[path], kept)
+        files[path] = file if folder.read(path) else _horizon(frame) | file
+        remarks[_KEPT] += [f"{area.name}: {field}" for field in kept]
+    area_file.place_units(files, units, next(iter(files)), remarks)
+    for path, file in files.items():
+        folder.put(path, file, made[path])
+    return {*units}
+
+
+def _check_operators(folder: _Folder, areas: list[Area], borders: dict[str, Border]) -> None:
+    """Two operators of one country must not replace each other, nor one appear under two names."""
+    buses = {bus for area in areas for bus in area.buses}
+    own = {str(folder.path / f"borders/{area.operator}.json") for area in areas}
+    for name in (name for file in borders.keys() - own for name in borders[file].areas):
+        known = folder.last(path := f"areas/{name}.json").get("network", {}).get("load_share", {})
+        if len(buses & {*known}) > len(known) / 2:
+            reason = "has these buses already: repeat the --area or --by of its import"
+            raise InputError(str(folder.path / path), "network", reason)
+    lines = {line for area in areas for line in area.lines}
+    for path in (f"areas/{area.name}.json" for area in areas):
+        if "solver" in folder.read(path):
+            reason = "has its own format, whose network cannot be refreshed"
+            raise InputError(str(folder.path / path), "solver", reason)
+        network = folder.last(path).get("network")
+        if network and not (buses & {*network["load_share"]} or lines & {*network["lines"]}):
+            reason = "has no bus or line in common with this model: name the new one with --area"
+            raise InputError(str(folder.path / path), "network", reason)
+
+
+def _add_grid(
+    folder: _Folder, borders: dict[str, Border], frame: Frame, remarks: Remarks
+) -> Document:
+    made, edited = joined(borders, remarks), folder.read("grid.json")
+    if edited.get("base_mva", made["base_mva"]) != made["base_mva"]:
+        reason = f"must be {made['base_mva']}, on which imported reactances are per unit"
+        raise InputError(str(folder.path / "grid.json"), "base_mva", reason)
+    fresh = {"periods": frame.periods, "period_minutes": frame.period_minutes} | _start(frame)
+    grid = merged_grid(folder.last("grid.json"), edited or fresh, made, remarks[_KEPT])
+    folder.put("grid.json", grid, made)
+    if OUTSIDE in made["areas"]:
+        path, outside = f"areas/{OUTSIDE}.json", outside_area(borders, made["ties"])
+        file = merged(folder.last(path), folder.read(path), outside, [])
+        folder.put(path, file if folder.read(path) else _horizon(frame) | file, outside)
+    return grid
+
+
+def _add_template(folder: _Folder, areas: list[Area], listed: set[str]) -> Path | None:
+    """For the units that are in no table yet. A table may have been filled in, so it stays."""
+    for path in folder.path.glob("units*.csv"):
+        for decimal in ("point", "comma"):
+            with suppress(InputError):
+                listed |= read_units([path], decimal).keys()
+    units = [(a.name, unit) for a in areas for unit in a.generators if unit.name not in listed]
+    if not units:
+        return None
+    names = ("units.csv" if n == 1 else f"units-{n}.csv" for n in count(1))
+    name = next(name for name in names if not (folder.path / name).exists())
+    folder.contents[name] = template(units)
+    return folder.path / name

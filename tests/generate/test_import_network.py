@@ -1,0 +1,311 @@
+"""`import-network` as operators use it. test_imported_flows.py checks the physics."""
+
+import json
+import math
+import re
+import sys
+import zipfile
+from pathlib import Path
+
+import pytest
+from tieline.generate.grid_model import Choices, import_network
+from tieline.generate.grid_model.raw_ratings import emergency_factors
+from tieline.study import InputError, load_study
+
+powsybl = pytest.importorskip("pypowsybl")
+pytestmark = pytest.mark.filterwarnings("ignore:Column .* is deprecated")
+
+MODELS = Path(__file__).with_name("models")
+RAW, BE, FR, BOTH = (MODELS / name for name in ("two-areas.raw", "be.uct", "fr.uct", "both.uct"))
+UNITS = """unit,kind,cost_per_mwh,no_load_cost_per_hour,startup_cost,ramp_mw_per_hour,min_up_hours
+B1-G1,thermal,20,400,3000,120,1.6
+B3-G2,thermal,90.5,,,,
+"""
+
+
+@pytest.fixture
+def study(tmp_path):
+    return tmp_path / "study"
+
+
+def imported(file, study, units=None, **choices):
+    if units is not None:
+        (path := study.with_name("table.csv")).write_text(units)
+        choices["units"] = [path]
+    found = import_network(file, study, Choices(**choices))
+    load_study(study)
+    return found
+
+
+def named(found, words):
+    return [name for heading, names in found.remarks.items() if words in heading for name in names]
+
+
+def read(study, name):
+    return json.loads((study / f"{name}.json").read_text())
+
+
+def edit(study, name, change):
+    change(document := read(study, name))
+    (study / f"{name}.json").write_text(json.dumps(document))
+
+
+def changed(file, study, *replacements):
+    text = file.read_text()
+    for old, new in replacements:
+        text, count = re.subn(old, new, text, flags=re.M)
+        assert count, old
+    (path := study.with_name(f"changed{file.suffix}")).write_text(text)
+    return path
+
+
+def contents(study):
+    return {path: path.read_bytes() for path in study.rglob("*") if path.is_file()}
+
+
+def test_raw_keeps_its_areas_ratings_and_shifter(study):
+    found = imported(RAW, study)
+    shifter = read(study, "grid")["ties"]["T-4-2-1"]
+    assert (shifter["from"], shifter["to"], shifter["shift_degrees"]) == ("NORTH", "SOUTH", -3)
+    assert (shifter["limit_mw"], shifter["emergency_limit_mw"]) == (250, 300)
+    line = {"from": "B1", "to": "B2", "reactance": 0.02, "limit_mw": 600, "emergency_limit_mw": 700}
+    assert read(study, "areas/NORTH")["network"]["lines"] == {"L-1-2-1": line}
+    assert read(study, "areas/SOUTH")["demand"] == 400
+    assert named(found, "without data") == ["B1-G1", "B3-G1", "B3-G2"]
+    assert found.consents == ["NORTH", "SOUTH"]
+
+
+def test_second_ratings_of_version_35_and_of_three_windings():
+    text = """@!IC,SBASE,REV
+0, 100.0, 35, 0, 0, 50.0
+
+title
+GENERAL, THRSHZ=0.0001
+0 / system
+1,'A/B, C',400.0
+0 / buses
+0
+0
+0
+@! I, J
+1,-2,'A ',0.0,0.1,0.0,'a name',100.0,150.0,170.0
+1 3 '1' 0.0 0.1 0.0 '' 100.0 0.0
+0 / branches
+0 / switching devices
+1,2,3,'1',1,1,1
+0,0.1,100
+1.0,,0.0,200.0,220.0
+1.0,,0.0,200.0,200.0
+1.0,,0.0,50.0,100.0
+0
+Q"""
+    expected = {("L-1-2-A", ""): 1.5, ("T-1-2-3-1", "1"): 1.1, ("T-1-2-3-1", "3"): 2}
+    assert emergency_factors(text) == expected
+
+
+def test_the_emergency_rating_is_the_one_that_lasts_longest(study):
+    powsybl.network.create_micro_grid_be_network().save(file := study.with_name("be.xiidm"))
+    imported(file, study)
+    line = read(study, "areas/BE")["network"]["lines"]["b58bf21a-096a-4dae-9a01-3f03b60c24c7"]
+    expected = [math.sqrt(3) * 225 * amperes / 1000 for amperes in (1443, 1574)]
+    assert [line["limit_mw"], line["emergency_limit_mw"]] == pytest.approx(expected, abs=1e-3)
+
+
+def test_of_several_sets_of_limits_the_tightest_counts_unless_one_is_chosen(study):
+    network = powsybl.network.create_ieee14()
+    for line in ("L1-2-1", "L1-5-1"):
+        for season, mw in (("summer", 80.0), ("winter", 120.0)):
+            limit = {"name": "", "type": "ACTIVE_POWER", "value": mw, "acceptable_duration": -1}
+            network.create_loading_limits(element_id=line, side="ONE", group_name=season, **limit)
+    network.update_lines(id="L1-5-1", selected_limits_group_1="winter")
+    network.save(file := study.with_name("model.xiidm"))
+    found = imported(file, study)
+    lines = read(study, "areas/main")["network"]["lines"]
+    assert [lines[name]["limit_mw"] for name in ("L1-2-1", "L1-5-1")] == [80, 120]
+    assert {*named(found, "without a rating")} == lines.keys() - {"L1-2-1", "L1-5-1"}
+
+
+def test_a_links_capacity_is_not_the_librarys_guess(study):
+    network = powsybl.network.create_four_substations_node_breaker_network()
+    network.update_hvdc_lines(id="HVDC2", max_p=96)
+    network.save(file := study.with_name("model.xiidm"))
+    assert named(imported(file, study), "stated capacity") == ["HVDC2"]
+    ties = read(study, "grid")["ties"]
+    assert [(t["limit_mw"], t["loss_factor"]) for t in ties.values()] == [(300, 0.022), (80, 0.022)]
+
+
+def test_cgmes_may_be_a_folder_or_an_archive_of_archives(study, tmp_path):
+    (folder := tmp_path / "profiles").mkdir()
+    powsybl.network.create_ieee14().save(folder / "model", "CGMES")
+    with zipfile.ZipFile(nested := tmp_path / "nested.zip", "w") as outer:
+        for profile in folder.iterdir():
+            with zipfile.ZipFile(packed := tmp_path / "one.zip", "w") as inner:
+                inner.write(profile, profile.name)
+            outer.write(packed, f"day/{profile.stem}.zip")
+    assert imported(folder, study).buses == imported(nested, study).buses == {"main": 14}
+
+
+def test_a_row_becomes_a_unit_in_the_studys_periods(study):
+    found = imported(RAW, study, UNITS, period_minutes=15, periods=8)
+    unit = read(study, "areas/NORTH")["thermal_generators"]["B1-G1"]
+    assert unit["piecewise_production"] == [{"mw": 100, "cost": 600}, {"mw": 800, "cost": 4100}]
+    assert (unit["ramp_up_limit"], unit["time_up_minimum"], unit["power_output_t0"]) == (30, 7, 350)
+    assert unit["startup"] == [{"lag": 1, "cost": 3000}]
+    south = read(study, "areas/SOUTH")
+    assert south["thermal_generators"]["B3-G2"]["unit_on_t0"] == 0  # It is disconnected.
+    assert south["renewable_generators"] == {
+        "B3-G1": {"power_output_minimum": 250, "power_output_maximum": 250}
+    }
+    assert named(found, "without data") == ["B3-G1"]
+
+
+def test_stores_and_renewables(study):
+    table = """unit;kind;available_mw;charge_mw;capacity_mwh;initial_mwh;charge_efficiency
+B3-G1;renewable;310,5;;;;
+B3-G2;Store;;100;800;400;0,8"""
+    imported(RAW, study, table)
+    south = read(study, "areas/SOUTH")
+    assert south["renewable_generators"]["B3-G1"]["power_output_maximum"] == 310.5
+    store = {"discharge_mw": 120, "charge_mw": 100, "capacity_mwh": 800, "initial_mwh": 400}
+    assert south["storage"] == {"B3-G2": store | {"charge_efficiency": 0.8}}
+
+
+def test_the_template_can_be_filled_in_where_it_is_and_is_never_replaced(study):
+    table = imported(RAW, study).template
+    table.write_text(filled := table.read_text().replace("100,800,,", "100,800,,25"))
+    assert import_network(RAW, study, Choices(units=[table])).template is None
+    assert [*read(study, "areas/NORTH")["thermal_generators"]] == ["B1-G1"]
+    later = imported(changed(RAW, study, ("^3,'2'", "3,'7'")), study).template
+    assert [line.split(",")[0] for line in later.read_text().splitlines()[1:]] == ["B3-G7"]
+    assert table.read_text() == filled
+
+
+@pytest.mark.parametrize(
+    ("table", "message"),
+    [
+        ("unit,kind,cost_per_mwh\nB1-G9,thermal,20", "line 2, unit: 'B1-G9' is no generator"),
+        ("unit,kind,startup_cost\nB1-G1,thermal,20", "line 2, cost_per_mwh: is needed"),
+        ("unit,kind,cost_per_mwh\nB1-G1,coal,20", "line 2, kind: must be one of"),
+        ("unit,kind,cost_per_mwh\nB1-G1,renewable,20", "cost_per_mwh: must be empty"),
+        ("unit,kind,cost_per_mwh\nB1-G1,thermal,1.250", "could be thousands"),
+        ("unit,kind,cost_per_mwh,min_mw\nB1-G1,thermal,2,900", "min_mw: is above max_mw"),
+        ("unit,kind,cost_per_mwh,initial_mw\nB1-G1,thermal,2,50", "initial_mw: must be 0, or"),
+        ("unit,kind,cost\nB1-G1,thermal,20", "column cost: is none of"),
+        (UNITS + "B1-G1,thermal,20,,,,", "line 4, unit: 'B1-G1' has a row already"),
+    ],
+)
+def test_a_bad_table_is_named_and_changes_nothing(study, table, message):
+    imported(RAW, study)
+    before = contents(study)
+    with pytest.raises(InputError, match=f"table.csv: .*{message}"):
+        imported(RAW, study, table)
+    assert contents(study) == before
+
+
+def test_a_placeholder_is_no_capacity(study):
+    file = changed(RAW, study, ("800.0,100.0", "9999.0,-9999.0"))
+    with pytest.raises(InputError, match="max_mw: is needed, since the grid model"):
+        imported(file, study, UNITS)
+    assert not study.exists()
+
+
+def test_bad_files_and_a_missing_library(study, monkeypatch):
+    (file := study.with_name("notes.uct")).write_text("no model")
+    with pytest.raises(InputError, match=r"notes\.uct: cannot be read .* UCTE-DEF"):
+        imported(file, study)
+    monkeypatch.setitem(sys.modules, "pypowsybl", None)
+    with pytest.raises(InputError, match=r"pip install 'tieline\[powsybl\]'"):
+        imported(RAW, study)
+    assert not study.exists()
+
+
+def test_operators_who_swap_only_their_borders_get_the_merged_models_study(study, tmp_path):
+    imported(BOTH, study)
+    for file, name in ((BE, "BE"), (FR, "FR")):
+        imported(file, tmp_path / name)
+    alone = read(tmp_path / "BE", "grid")["ties"]["XBF_1 11"]
+    assert (alone["to"], alone["limit_mw"], alone["reverse_limit_mw"]) == ("outside", 150, -150)
+    for file, name, other in ((BE, "BE", "FR"), (FR, "FR", "BE")):
+        border = (tmp_path / other / f"borders/{other}.json").read_bytes()
+        (tmp_path / name / f"borders/{other}.json").write_bytes(border)
+        import_network(file, tmp_path / name, Choices())
+        load_study(tmp_path / name, only=[name, "outside"])
+        for part in ("grid", f"areas/{name}", "areas/outside"):
+            assert read(tmp_path / name, part) == read(study, part)
+    tie = read(study, "grid")["ties"]["XBF_1 11"]
+    assert tie["reactance"] == pytest.approx((10 + 6) * 100 / 380**2)
+    assert tie["limit_mw"] == pytest.approx(math.sqrt(3) * 380 * 0.8, abs=1e-3)
+
+
+def test_only_takes_one_operator_from_a_file_of_several(study, tmp_path):
+    imported(RAW, tmp_path / "whole")
+    assert imported(RAW, study, only="NORTH").buses == {"NORTH": 2}
+    assert b"B3-G1" not in b"".join(contents(study).values())
+    exports_mw = [tie["limit_mw"] for tie in read(study, "grid")["ties"].values()]
+    assert sum(exports_mw) == pytest.approx(350 - 200, abs=0.01)
+    imported(RAW, study, only="SOUTH")
+    assert read(study, "grid") == read(tmp_path / "whole", "grid")
+
+
+def test_a_refresh_follows_the_model_and_keeps_what_the_operator_gave(study):
+    imported(RAW, study, UNITS, periods=2)
+
+    def own(area):
+        area |= {"demand": [180, 220], "shedding_price": 4000}
+        area["thermal_generators"]["B1-G1"]["cost_factor"] = [1, 2]
+        area["network"]["overload_price"] = 900
+        area["network"]["lines"]["L-1-2-1"]["limit_mw"] = 555
+
+    edit(study, "areas/NORTH", own)
+    edit(study, "grid", lambda grid: grid["ties"]["T-4-2-1"].update(ramp_mw=70))
+    expected, units = read(study, "areas/NORTH"), read(study, "areas/SOUTH")["thermal_generators"]
+    changes = [
+        ("^(1,2,.*)0.02,0.0,600.0", r"\g<1>0.03,0.0,650.0"),
+        ("^(4,'1 ',1,2,1,)400", r"\g<1>420"),
+        ("^(3,'1 ',)250", r"\g<1>270"),
+        (",3.0,250.0", ",5.0,250.0"),
+    ]
+    found = imported(changed(RAW, study, *changes, ("^3,'2'.*\n", "")), study)
+    expected["network"]["lines"]["L-1-2-1"]["reactance"] = 0.03
+    assert read(study, "areas/NORTH") == expected
+    assert named(found, "were kept") == ["NORTH: network.lines.L-1-2-1.limit_mw"]
+    tie, south = read(study, "grid")["ties"]["T-4-2-1"], read(study, "areas/SOUTH")
+    assert (tie["shift_degrees"], tie["ramp_mw"], south["demand"]) == (-5, 70, 420)
+    assert south["renewable_generators"]["B3-G1"]["power_output_minimum"] == 270
+    assert (named(found, "no longer has"), south["thermal_generators"]) == (["B3-G2"], {})
+
+    imported(RAW, study)
+    assert read(study, "areas/SOUTH")["thermal_generators"] == units
+    imported(RAW, study, UNITS.replace(",20,", ",30,"))
+    unit = read(study, "areas/NORTH")["thermal_generators"]["B1-G1"]
+    assert (unit["piecewise_production"][0]["cost"], unit["cost_factor"]) == (3400, [1, 2])
+
+
+def test_a_file_without_its_record_gets_the_models_network_and_keeps_its_units(study):
+    imported(RAW, study, UNITS)
+    units = read(study, "areas/NORTH")["thermal_generators"]
+    for path in study.glob(".imported/**/*.json"):
+        path.unlink()
+    imported(changed(RAW, study, ("^1,2,'1 '", "1,2,'9 '"), (",3.0,250.0", ",5.0,250.0")), study)
+    north = read(study, "areas/NORTH")
+    assert ([*north["network"]["lines"]], north["thermal_generators"]) == (["L-1-2-9"], units)
+    assert read(study, "grid")["ties"]["T-4-2-1"]["shift_degrees"] == -5
+
+
+def test_a_refusal_to_share_lasts(study):
+    imported(RAW, study, reactances=False)
+    assert named(imported(RAW, study), "without a reactance") == ["L-1-3-1", "T-4-2-1"]
+    assert "share_market_flows" not in read(study, "areas/NORTH")
+    assert "reactance" not in (study / "borders/NORTH.json").read_text()
+
+
+def test_operators_cannot_be_confused(study):
+    imported(BE, study, area="flanders")
+    before = contents(study)
+    with pytest.raises(InputError, match=r"flanders\.json: network: has these buses already"):
+        imported(BE, study)
+    with pytest.raises(InputError, match="has no bus or line in common"):
+        imported(FR, study, area="flanders")
+    with pytest.raises(InputError, match="differs from --period-minutes"):
+        imported(BE, study, area="flanders", period_minutes=15)
+    assert contents(study) == before
