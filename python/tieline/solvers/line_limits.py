@@ -20,7 +20,6 @@ from tieline.solvers.problem import AreaProblem, Line
 from tieline.solvers.topology import OutageFactors, Topology
 
 ROUNDING_MW = 1e-6
-_PAIRS_AT_ONCE = 100_000  # of a branch and a loss; this bounds the memory that a search takes
 
 
 class LineRows(NamedTuple):
@@ -132,17 +131,10 @@ class LineLimits:
             range_mw - np.broadcast_to(margins_mw - ROUNDING_MW, self.limits_mw.shape)[:, now]
         )
         off_mw, losses = flows_mw - centre_mw, outages.losses[case]
-        # Pairs are screened by the most that they move in any period, and a little for rounding.
-        most_mw = (np.abs(flows_mw[outages.listed]).max(axis=1) * 1.00001).astype(np.float32)
         spare_mw = (allowed_mw - np.abs(off_mw)).min(axis=1)
-        at_once = _PAIRS_AT_ONCE // max(len(most_mw), 1) + 1
-        for first in range(0, len(flows_mw) if len(losses) else 0, at_once):
-            block = slice(first, first + at_once)
-            is_suspect = (outages.sizes[block] * most_mw).max(axis=1) > spare_mw[block]
-            if not len(lines := first + np.flatnonzero(is_suspect)):
-                continue
-            factors, is_own = outages.of(case, lines), lines[:, None] == losses
-            cause = _worst(factors, is_own, flows_mw[losses], off_mw[lines], allowed_mw[lines])
+        for lines, reach in outages.suspects(case, flows_mw, spare_mw):
+            factors = outages.of(case, lines)
+            cause = _worst(factors, reach, flows_mw[losses], off_mw[lines], allowed_mw[lines])
             row, t = np.nonzero(cause >= 0)
             line, lost, share = lines[row], losses[cause[row, t]], factors[row, cause[row, t]]
             sign = np.where(off_mw[line, t] + share * flows_mw[lost, t] < 0, -1, 1)
@@ -172,19 +164,20 @@ def _as_lines(border: Border) -> Iterator[Line]:
 
 
 def _worst(
-    factors: Floats, is_own: Bools, lost_mw: Floats, before_mw: Floats, allowed_mw: Floats
+    factors: Floats, reach: Floats, lost_mw: Floats, before_mw: Floats, allowed_mw: Floats
 ) -> Ints:
-    """Return [line, period]: the loss that takes it furthest beyond what is allowed, or -1."""
-    worst_mw, cause = allowed_mw.copy(), np.full(allowed_mw.shape, -1)
-
-    def consider(line: Ints, loss: Ints) -> None:
-        after_mw = np.abs(before_mw[line] + factors[line, loss, None] * lost_mw[loss])
-        pair, now = np.nonzero((after_mw > worst_mw[line]) & ~is_own[line, loss, None])
-        np.maximum.at(worst_mw, (line[pair], now), after_mw[pair, now])
-        is_worst = after_mw[pair, now] == worst_mw[line[pair], now]
-        cause[line[pair[is_worst]], now[is_worst]] = loss[pair[is_worst]]
-
-    reach_mw = np.abs(factors) * np.abs(lost_mw).max(axis=1) * ~is_own
-    consider(np.arange(len(factors)), reach_mw.argmax(axis=1))  # That rules out most of the others.
-    consider(*np.nonzero(reach_mw > (worst_mw - np.abs(before_mw)).min(axis=1, keepdims=True)))
+    """Return [line, period]: the loss that takes it furthest beyond what is allowed, or -1.
+    `reach` is as `OutageFactors.suspects` gives it."""
+    rows, first = np.arange(len(factors)), reach.argmax(axis=1)  # It rules out most of the others.
+    worst_mw = np.abs(before_mw + factors[rows, first, None] * lost_mw[first])
+    cause = np.where(worst_mw > allowed_mw, first[:, None], -1)
+    worst_mw = np.maximum(worst_mw, allowed_mw, order="C")
+    needed = (worst_mw - np.abs(before_mw)).min(axis=1, keepdims=True).clip(0, None) ** 4
+    line, loss = np.divmod(np.flatnonzero(reach > needed.astype(np.float32)), reach.shape[1])
+    after_mw = np.abs(before_mw[line] + factors[line, loss, None] * lost_mw[loss])
+    pair, now = np.divmod(np.flatnonzero(after_mw > worst_mw[line]), after_mw.shape[1])
+    cell, after_mw = line[pair] * worst_mw.shape[1] + now, after_mw[pair, now]
+    np.maximum.at(worst_mw.ravel(), cell, after_mw)
+    is_worst = after_mw == worst_mw.ravel()[cell]
+    np.put(cause, cell[is_worst], loss[pair[is_worst]])
     return cause

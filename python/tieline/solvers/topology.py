@@ -1,6 +1,6 @@
 """A network with some set of lines in service: its flows, and where a lost line's flow goes."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 from scipy.sparse import diags_array
@@ -12,6 +12,9 @@ from tieline.solvers.network import cycles
 from tieline.solvers.problem import Line
 
 _LOSSES_AT_ONCE = 256
+_PAIRS_AT_ONCE = 100_000  # of a branch and a loss; this bounds the memory that a search takes
+# Their fourth powers, and products of those, fit in single precision.
+_LEAST_SIZE, _LEAST_MW, _MOST_MW, _ROUNDED_UP = 1e-5, 1e-3, 1e30, 1.001
 _FACTORS_KEPT = 10_000_000  # for all of an area's topologies together
 
 
@@ -73,7 +76,8 @@ class OutageFactors:
     def __init__(self, topologies: Sequence[Topology], branches: int) -> None:
         self.topologies, on_loops = topologies, [t.contingencies_on_loops() for t in topologies]
         self.listed = np.unique(np.concatenate(on_loops))
-        self.sizes = np.zeros((branches, len(self.listed)), np.float32)  # [branch, listed]
+        # [branch, listed], to the fourth power. It is zero only for a branch's own loss.
+        self._sizes = np.zeros((branches, len(self.listed)), np.float32)
         self.losses: list[Ints] = []  # by topology: those that leave the network whole
         self._detours: list[Floats] = []
         for topology, lost in zip(topologies, on_loops, strict=True):
@@ -82,6 +86,27 @@ class OutageFactors:
             self.losses.append(lost[np.abs(detours) > SPLITTING_SHARE])
             self._detours.append(detours[np.abs(detours) > SPLITTING_SHARE])
         self._known: dict[tuple[int, int], Floats] = {}  # by topology and branch
+
+    def suspects(
+        self, case: int, flows_mw: Floats, spare_mw: Floats
+    ) -> Iterator[tuple[Ints, Floats]]:
+        """Yield some branches at a time that a loss may move by more than they have to spare, and
+        [branch, loss]: no less than the most that it does, to the fourth power.
+
+        The fourth root of a sum of fourth powers is seldom much more than their largest root. So
+        one product of a matrix and a vector rules out nearly all branches.
+        """
+        columns, most = np.searchsorted(self.listed, self.losses[case]), np.zeros(len(self.listed))
+        most[columns] = np.abs(flows_mw[self.losses[case]]).max(axis=1, initial=_LEAST_MW) ** 4
+        most, spare = (_ROUNDED_UP * most).astype(np.float32), spare_mw.clip(0, _MOST_MW) ** 4
+        branches = np.flatnonzero(self._sizes @ most > spare)
+        for some in np.array_split(branches, len(branches) * len(most) // _PAIRS_AT_ONCE + 1):
+            reach = self._sizes[some] * most
+            if len(kept := np.flatnonzero(reach.max(axis=1, initial=0) > spare[some])):
+                yield (
+                    some[kept],
+                    reach[kept if len(columns) == len(most) else np.ix_(kept, columns)],
+                )
 
     def of(self, case: int, branches: Ints) -> Floats:
         """Return [branch, loss] in one of the topologies."""
@@ -97,9 +122,8 @@ class OutageFactors:
         """Return the share of a transfer between each one's ends that takes other ways."""
         shares, own = topology.transfers_to_all(lost), (lost, np.arange(len(lost)))
         detours, columns = 1 - shares[own], np.searchsorted(self.listed, lost)
-        shares[own] = 0
-        sizes = np.abs(shares) / np.where(
-            np.abs(detours) > SPLITTING_SHARE, np.abs(detours), np.inf
-        )
-        self.sizes[:, columns] = np.maximum(self.sizes[:, columns], sizes)
+        divisors = np.where(np.abs(detours) > SPLITTING_SHARE, detours, np.inf)
+        sizes = np.square(np.square(shares / divisors).clip(min=_LEAST_SIZE**2), dtype=np.float32)
+        sizes[own] = 0
+        self._sizes[:, columns] = np.maximum(self._sizes[:, columns], sizes)
         return np.asarray(detours)

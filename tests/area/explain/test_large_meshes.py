@@ -1,11 +1,11 @@
-"""A large meshed area is explained by Newton's method, and gets the simplex's prices."""
+"""A large meshed area is explained by the interior method, and gets the simplex's prices."""
 
 import pytest
 from tieline.area.explain.duals import joint_duals_of
 from tieline.solvers.columns import hybrid
 from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
 
-from tests.solvers.columns.test_newton import committed
+from tests.solvers.columns.test_meshed_dispatch import committed
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -160,9 +160,9 @@ def test_a_skyline_solves_its_equations(size):
 def test_a_ready_worker_has_nothing_left_to_compile_for_stores():
     check = """
 from tieline.solvers.columns import fill_cache, water_values
-from tieline.solvers.columns.interior import normal, path, skyline
+from tieline.solvers.columns.interior import dense_normal, normal, segments, skyline
 fill_cache()
-for module in (normal, path, skyline, water_values):
+for module in (dense_normal, normal, segments, skyline, water_values):
     for name, each in vars(module).items():
         assert getattr(each, "signatures", True), name
 """

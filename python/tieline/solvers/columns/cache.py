@@ -5,9 +5,9 @@ from dataclasses import replace
 import numpy as np
 
 from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
+from tieline.solvers.columns.dispatch.meshed import MeshedDispatcher
 from tieline.solvers.columns.equilibrium import Equilibrium
 from tieline.solvers.columns.first_order.relaxation import FirstOrderRelaxation
-from tieline.solvers.columns.newton.dispatcher import NewtonDispatcher
 from tieline.solvers.columns.relaxation import ColumnRelaxation
 from tieline.solvers.columns.sparse import Block, Sparse
 from tieline.solvers.columns.take_turns import compile_in_turn
@@ -18,10 +18,9 @@ from tieline.solvers.problem import (
     Quantity,
     Rule,
     Startup,
-    TieEnd,
     Unit,
 )
-from tieline.solvers.relaxation import FREE, OFF, Terms, prices_only
+from tieline.solvers.relaxation import FREE, OFF, prices_only
 
 
 def fill_cache() -> None:
@@ -56,10 +55,7 @@ def _solve_smallest_area() -> None:
     terms, dispatcher = prices_only(np.zeros((0, 1)), shortfall_price=100), Dispatcher(area)
     for state in (OFF, FREE):
         dispatcher.solve(terms, np.full((1, 1), state, np.int8))
-    # A tie with a weight takes Newton's method.
-    tied = replace(area, ties=(TieEnd("tie", 0, -one, one, None, None),))
-    weighted = Terms(0 * one[None], 0 * one[None], one[None], one, 0, 100)
-    NewtonDispatcher(tied).solve(weighted, np.full((1, 1), OFF, np.int8))
+    MeshedDispatcher(area).solve(terms, np.full((1, 1), OFF, np.int8))
     FirstOrderRelaxation(area).bound(np.zeros((0, 1)), shortfall_price=100)
     equilibrium = Equilibrium(area, typical_price=1.0)
     for _ in range(2):  # the second is a twin's

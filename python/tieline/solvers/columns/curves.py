@@ -72,6 +72,9 @@ class Curves:
             self.variable, self.start, self.end, self.slope, self.zero, values
         )
 
+    def within_limits(self, values: Floats) -> Floats:
+        return values.clip(self.start[self.first], self.end[self.last])
+
     def best_response(self, prices: Floats) -> Floats:
         """Return the values that minimise cost less price times value."""
         values = self.start[self.first]

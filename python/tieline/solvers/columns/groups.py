@@ -6,7 +6,7 @@ from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.compiled import compiled
 
 
-def begins_group(index: Ints) -> Bools:
+def begins_group(index: Ints | Floats) -> Bools:
     """Mark the places at which a sorted index takes a new value."""
     begins = np.ones(len(index), np.bool_)
     np.not_equal(index[1:], index[:-1], out=begins[1:])

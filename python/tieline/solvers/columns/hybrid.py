@@ -9,9 +9,9 @@ import numpy as np
 from tieline.common.arrays import Floats
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
+from tieline.solvers.columns.dispatch.meshed import MeshedDispatcher
 from tieline.solvers.columns.equilibrium import Equilibrium
 from tieline.solvers.columns.first_order.relaxation import FirstOrderRelaxation
-from tieline.solvers.columns.newton.dispatcher import NewtonDispatcher
 from tieline.solvers.columns.relaxation import ColumnRelaxation
 from tieline.solvers.money import typical_price
 from tieline.solvers.problem import NOISE_MW, AreaProblem
@@ -33,7 +33,7 @@ def _is_short(solution: Solution) -> bool:
 
 def dispatcher_for(problem: AreaProblem, origin: Coupling | None = None) -> Dispatcher:
     """Return the best solver for commitments that are wholly fixed."""
-    return (NewtonDispatcher if is_large_mesh(problem) else Dispatcher)(problem, origin)
+    return (MeshedDispatcher if is_large_mesh(problem) else Dispatcher)(problem, origin)
 
 
 class HybridRelaxation:

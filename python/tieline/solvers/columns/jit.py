@@ -10,7 +10,13 @@ import_without_settings("numba").config._config_fname = ""
 from numba import njit, types  # noqa: E402
 from numba.core import event  # noqa: E402
 from numba.cpython.unsafe import numbers  # noqa: E402
-from numba.extending import intrinsic, models, register_jitable, register_model  # noqa: E402
+from numba.extending import (  # noqa: E402
+    intrinsic,
+    models,
+    overload,
+    register_jitable,
+    register_model,
+)
 
 leading_zeros: Any = numbers.leading_zeros
 trailing_zeros: Any = numbers.trailing_zeros
@@ -21,6 +27,7 @@ __all__ = [
     "leading_zeros",
     "models",
     "njit",
+    "overload",
     "register_jitable",
     "register_model",
     "trailing_zeros",

@@ -11,6 +11,7 @@ from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.dual_simplex import minimise
 from tieline.solvers.columns.groups import sum_by_index
 from tieline.solvers.columns.interior import path
+from tieline.solvers.columns.interior.normal import NormalEquations
 from tieline.solvers.columns.separable import Separable, Vertex
 from tieline.solvers.columns.sparse import Block, Sparse
 
@@ -54,8 +55,7 @@ def optimise(
     if coupling.problem.has_many_stores and len(periods) == len(sections):
         duals = np.concatenate([start.duals for start in starts])
         every = np.concatenate([coupling.row_periods(), *periods])
-        start = Vertex(values, basic, duals)
-        end = path.minimise(programme, every, start, money, is_again=is_again)
+        end = _by_interior(programme, every, Vertex(values, basic, duals), money, is_again=is_again)
     if end is None:
         shared_prices = coupling.variable_prices(coupling.vertex.duals)
         prices = np.concatenate([shared_prices, *(each.prices for each in sections)])
@@ -67,6 +67,19 @@ def optimise(
     shared, *own = map(Vertex, *parts)
     coupling.move_to(shared)
     return Step(own, len(programme.matrix.value) + end.work, int((end.basic > basic).sum()))
+
+
+def _by_interior(
+    programme: Separable, periods: Ints, start: Vertex, money: float, *, is_again: bool
+) -> Vertex | None:
+    curves, matrix = programme.curves, programme.matrix
+    in_rows, free = np.diff(matrix.start) > 0, path.can_move(curves)
+    values = curves.within_limits(start.values)
+    values = np.where(in_rows, values, curves.best_response(np.zeros(len(values))))
+    lack = programme.rhs - matrix.times(values)
+    begin = path.Start(values, start.duals, lack, is_again, path.LOOSE)
+    equations = NormalEquations(matrix, free[in_rows[free]], periods)
+    return path.minimise(curves, np.zeros((2, len(values))), equations, begin, money)
 
 
 def _joined(base: Separable, feed: Sparse, sections: list[Section]) -> Separable:

@@ -38,13 +38,12 @@ class DenseRows(NamedTuple):
     period: Ints
     offset: Floats
 
-    def matrix(self, rows: int, kinds: int, periods: int) -> csr_array:
+    def entries(self, kinds: int, periods: int) -> Block:
         """Return the rows in terms of a flat [kind, period]."""
         moved = np.flatnonzero(self.offset)
         cells = self.kind * periods + self.period, (kinds - 1) * periods + self.period[moved]
-        places = np.append(self.row, self.row[moved]), np.concatenate(cells)
         values = np.append(np.ones(len(self.row)), self.offset[moved])
-        return csr_array((values, places), (rows, kinds * periods))
+        return Block(np.append(self.row, self.row[moved]), np.concatenate(cells), values)
 
 
 class DenseCoupling(Coupling):
@@ -105,8 +104,8 @@ class DenseCoupling(Coupling):
 
     def _worth(self, duals: Floats) -> tuple[Floats, Floats]:
         """Return that of [kind, period], and that of the variables outside the kinds."""
-        by_kind, rest = np.split(self.rows.T @ duals, [len(self.factors) * self._periods])
-        return by_kind.reshape(-1, self._periods), rest
+        worth, cells = np.asarray(duals @ self.rows), len(self.factors) * self._periods
+        return worth[:cells].reshape(-1, self._periods), worth[cells:]
 
     def excess_mw(self, supply_mw: Floats) -> Floats:
         """Return by how much this supply and the sources give each row more than its level."""
@@ -114,12 +113,10 @@ class DenseCoupling(Coupling):
         nodes_mw = np.append(supply_mw, values[: self.sources]).reshape(-1, self._periods)
         return np.asarray(self.rows @ np.append(self.factors @ nodes_mw, values))
 
-    def matrices(self) -> tuple[Block, Block]:
-        """Return the two parts of `rows`."""
-        entries, cells = self.rows.tocoo(), len(self.factors) * self._periods
-        both = np.int64(1) * entries.row, np.int64(1) * entries.col, entries.data
-        by_kind, rest = (Block(*(f[(entries.col < cells) == k] for f in both)) for k in (1, 0))
-        return by_kind, rest.moved(right=-cells)
+    def direct_entries(self) -> Block:
+        """Return the part of `rows` that is in terms of the variables."""
+        entries = self.rows[:, len(self.factors) * self._periods :].tocoo()
+        return Block(np.int64(1) * entries.row, np.int64(1) * entries.col, entries.data)
 
     def overload_weights(self, level_weights: Floats) -> tuple[Floats, Floats]:
         """Return weights for the priced overloads, and the most that they add to each row's."""
@@ -215,10 +212,9 @@ class DenseCoupling(Coupling):
         by_source = csr_array(
             (own.data, (self._own_rows.start + own.row, own.col)), (rows, self.sources)
         )
-        by_kind, by_level = (
-            self.dense_rows.matrix(rows, len(self.factors), periods),
-            -eye_array(rows),
-        )
+        row, cell, value = self.dense_rows.entries(len(self.factors), periods)
+        by_kind = csr_array((value, (row, cell)), (rows, len(self.factors) * periods))
+        by_level = -eye_array(rows)
         self.rows = csr_array(hstack([by_kind, by_source, by_level, self._overloads]))
 
     def _assemble_constants(self) -> None:

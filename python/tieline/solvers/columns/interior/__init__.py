@@ -1,1 +1,1 @@
-"""An interior-point method for the dispatch of many stores. See journal/hydro-areas.md."""
+"""An interior-point method, for many stores and for large meshes. See journal/bold-steps.md."""

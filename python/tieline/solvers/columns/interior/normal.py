@@ -34,10 +34,12 @@ class _Groups(NamedTuple):
 
 
 class NormalEquations:
-    """It puts the matrix's `rows` and `columns` in an order of its own, which all vectors have."""
+    """They have the methods of `path.Equations`."""
 
-    def __init__(self, matrix: csc_array, periods: Ints) -> None:
-        """Every column needs an entry."""
+    def __init__(self, whole: Sparse, columns: Ints, periods: Ints) -> None:
+        """Each of the `columns` needs an entry, and none may span more than two periods."""
+        places = whole.row.view(np.int32), whole.start.view(np.int32)
+        matrix = csc_array((whole.value, *places), (whole.height, whole.width))[:, columns]
         height, width = matrix.shape
         begins = np.minimum.reduceat(periods[matrix.indices], matrix.indptr[:-1])
         entries = np.bincount(matrix.indices, minlength=height)
@@ -62,7 +64,7 @@ class NormalEquations:
             np.empty(self._locals),
             np.empty((_MOST_ROWS, most)),
         )
-        first_columns = np.arange(band.height)
+        self.columns, first_columns = columns[self.columns], np.arange(band.height)
         _find_skyline(band, first, first_columns)
         self._factor = Skyline.sized(first_columns)
         self._theta: Floats
@@ -83,17 +85,15 @@ class NormalEquations:
         _form(self._local, self._band, self._groups, theta, self._factor)
         skyline.factorise(self._factor)
 
-    def solve(self, lack: Floats, moves: Floats) -> tuple[Floats, Floats]:
-        """Find the duals y at which moves + theta * A' y make up what the rows lack.
-        Return them and A' y. `moves` is used up."""
+    def solve(self, lack: Floats, moves: Floats, prices: Floats) -> Floats:
         duals = np.zeros(self._locals + len(self._factor.scale))
-        local, band, prices = duals[: self._locals], duals[self._locals :], np.empty(len(moves))
+        local, band = duals[: self._locals], duals[self._locals :]
         duals[: len(lack)] = lack
         _eliminate(self._local, self._band, self._groups, self._theta, moves, local, band)
         skyline.solve(self._factor, band)
         change = np.empty(self._locals)
         _substitute(self._local, self._band, self._groups, self._theta, band, change, local, prices)
-        return duals[: len(lack)], prices
+        return duals[: len(lack)]
 
 
 def _sparse(matrix: csc_array) -> Sparse:

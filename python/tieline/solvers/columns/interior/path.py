@@ -5,77 +5,85 @@ thousands. This takes a few dozen steps, whose work is known beforehand. Its opt
 See Mehrotra, SIAM Journal on Optimization 2(4), 1992, doi:10.1137/0802028.
 """
 
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import numpy as np
-from scipy.sparse import csc_array
 
 from tieline.common.arrays import Floats, Ints
-from tieline.solvers.columns.compiled import vectorised
-from tieline.solvers.columns.groups import sum_by_index
-from tieline.solvers.columns.interior.normal import NormalEquations
-from tieline.solvers.columns.separable import Separable, Vertex
-from tieline.solvers.columns.sparse import Indices
+from tieline.solvers.columns.curves import Curves
+from tieline.solvers.columns.groups import begins_group
+from tieline.solvers.columns.interior import segments
+from tieline.solvers.columns.interior.segments import Direction, Point
+from tieline.solvers.columns.lanes import aligned, padded
+from tieline.solvers.columns.separable import Vertex
 
-_MOST_STEPS = 200
+_MOST_STEPS, _BOLD_STEPS = 100, 50
 _NO_WIDTH = 1e-9
 # Prices are in typical prices. A *product* is a segment's distance from a limit, times its dual.
 _MONEY_UNIT = 0.01
 _FIRST_PRODUCT, _FIRST_PRODUCT_AGAIN = 4e-3, 4e-4
-_SAFE_PRODUCT, _STUCK_STEPS, _STUCK_LENGTH = (
-    3.0,
-    4,
-    0.2,
-)  # after so many steps that go so far in all
-_SAFER, _MOST_PRODUCT = 100, 1e4
-_LAST_PRODUCT, _LAST_LACK_MW, _LAST_PRICE_ERROR = 5e-8, 2e-5, 1e-4
-# A segment's cost rises by this much over its width, from where it began. Among equal optima that
-# picks a near one, and it saves a fifth of the steps.
-_INERTIA = 1e-4
-_MOST_THETA = 1e12
+_STUCK_STEPS, _STUCK_LENGTH = 4, 0.2  # so many steps that go so far in all
+_SAFE_PRODUCTS = 3.0, 300.0, 3e4
+_LAST_LACK_MW = 2e-5
 # A segment starts this far inside its limits, unless its product would leave these multiples.
 _MARGIN_MW, _MARGIN_SHARE, _MOST_PRODUCTS = 300.0, 0.45, 100
-_MOST_MOVE_MW = 300.0
+_MOST_MOVE_MW, _MOST_FAR_PRODUCTS = 300.0, 3
 _STEP_SHARE, _GOOD_STEP, _POOR_STEP = 0.98, 0.7, 0.1  # of the way to the nearest limit; of a whole
+# A few segments block most steps. A *bold* step goes further, and holds those back at this share of
+# their way. That halves the steps, but the rows then lack a little, so the last steps are not bold.
+_BOLD_SHARE, _WHOLE_STEP, _BOLD_PRODUCT = 0.8, 0.9, 5e-7
 _FLOPS_A_WORK, _WORK_A_SEGMENT = 2000, 1
 
 
-class _Segments(NamedTuple):
-    variable: Ints
-    width: Floats
-    cost: Floats
-    began: Floats  # how far the start fills it
+class Equations(Protocol):
+    """The normal equations of a programme's matrix A. Their vectors have only the `columns` that
+    can move, and an order of their own."""
+
+    rows: Ints
+    columns: Ints
+
+    def flops(self) -> float: ...
+
+    def times(self, values: Floats) -> Floats: ...
+
+    def transposed_times(self, duals: Floats) -> Floats: ...
+
+    def factorise(self, theta: Floats) -> None: ...
+
+    def solve(self, lack: Floats, moves: Floats, prices: Floats) -> Floats:
+        """Return the duals y at which moves + theta * A' y make up what the rows lack, and put
+        A' y in `prices`. `moves` is used up."""
 
 
-class _Point(NamedTuple):
-    """By segment."""
+class Accuracy(NamedTuple):
+    """Each is in typical prices."""
 
-    variable: Indices
-    cost: Floats  # of its first MW
-    inertia: Floats  # by how much that rises with each
-    filled: Floats
-    room: Floats
-    floor_dual: Floats
-    ceiling_dual: Floats
-    theta: Floats  # how far it follows its price
-    reduced_cost: Floats
+    product: float  # at the end, on average
+    # A segment's cost rises by this much over its width, from where it began. Among equal optima
+    # that picks a near one. The prices may be as far off.
+    inertia: float
 
 
-class _Direction(NamedTuple):
-    """By segment."""
+# With many stores, the looser one saves a fifth of the steps. Elsewhere it saves next to none.
+TIGHT, LOOSE = Accuracy(3e-9, 1e-7), Accuracy(5e-8, 1e-4)
 
-    filled: Floats
-    floor_dual: Floats
-    ceiling_dual: Floats
-    floor_goal: Floats  # what the product of `filled` and its dual is to become
-    ceiling_goal: Floats
+
+class Start(NamedTuple):
+    """Values within their limits, and what the rows lack there."""
+
+    values: Floats
+    duals: Floats
+    lack: Floats
+    is_near: bool  # The duals are right for all but a few rows.
+    accuracy: Accuracy
 
 
 class _Step(NamedTuple):
+    direction: Direction
     duals: Floats
-    prices: Floats
     primal: float  # the share of it that takes a segment to a limit
     dual: float
+    gap: float  # after those shares, or a whole step
 
     @property
     def shorter(self) -> float:
@@ -86,240 +94,151 @@ class _Step(NamedTuple):
         return min(self.primal, 1) + min(self.dual, 1)
 
 
+def can_move(curves: Curves) -> Ints:
+    return np.flatnonzero(np.maximum.reduceat(curves.end - curves.start, curves.first) > _NO_WIDTH)
+
+
 def minimise(
-    programme: Separable, periods: Ints, start: Vertex, money_unit: float, *, is_again: bool = False
+    curves: Curves, squares: Floats, equations: Equations, start: Start, money_unit: float
 ) -> Vertex | None:
     """Return an optimum, or None if it finds none. Its `basic` need be no basis.
 
-    `periods` has each row's, and no variable may span more than two. `is_again` says that the
-    start's duals are right for all but a few rows.
+    Each variable also costs weight * (value - target)**2 / 2, by [(weight, target), variable].
     """
-    product = _FIRST_PRODUCT_AGAIN if is_again else _FIRST_PRODUCT
-    path = _Path(programme, periods, start, money_unit / _MONEY_UNIT, product)
-    lengths: list[float] = []
-    began = 0
-    while len(lengths) < _MOST_STEPS and np.isfinite(sum(lengths)):
-        if path.has_arrived():
-            return path.end(len(lengths))
-        lengths.append(path.step())
-        recent = lengths[max(began, len(lengths) - _STUCK_STEPS) :]
-        if len(recent) == _STUCK_STEPS and sum(recent) < _STUCK_LENGTH and product < _MOST_PRODUCT:
-            # Some prices or values have far to go.
-            product, began = max(_SAFE_PRODUCT, _SAFER * product), len(lengths)
-            path.begin(product)
+    path = _Path(curves, squares, equations, start, money_unit / _MONEY_UNIT)
+    first, steps = _FIRST_PRODUCT_AGAIN if start.is_near else _FIRST_PRODUCT, 0
+    for product in (first, *_SAFE_PRODUCTS):
+        path.begin(product)
+        lengths = [1.0] * _STUCK_STEPS
+        for own in range(_MOST_STEPS):
+            if path.has_arrived():
+                return path.end(steps)
+            lengths, steps = [*lengths[1:], path.step(is_bold=own < _BOLD_STEPS)], steps + 1
+            if not sum(lengths) > _STUCK_LENGTH * (product < _SAFE_PRODUCTS[-1]):
+                break  # Some prices or values have far to go, or the numbers have failed.
     return None
 
 
+def _bolder(share: float) -> float:
+    return min(1.5 * share + 0.35, 20 * share)
+
+
+def _without_false_kinks(curves: Curves) -> Curves:
+    """A variable would stick at one, as at any limit."""
+    kept = np.flatnonzero(begins_group(curves.variable) | begins_group(curves.slope))
+    end = curves.end[np.append(kept[1:], len(curves.end)) - 1]
+    return Curves(curves.variable[kept], curves.start[kept], end, curves.slope[kept], end)
+
+
 class _Path:
-    """Its variables are those that can move, in the order of the normal equations."""
-
     def __init__(
-        self, programme: Separable, periods: Ints, start: Vertex, price: float, product: float
+        self, curves: Curves, squares: Floats, equations: Equations, start: Start, price: float
     ) -> None:
-        curves, (height, first, row, value) = programme.curves, programme.matrix
-        self._price, self._limits = price, (curves.start[curves.first], curves.end[curves.last])
-        in_rows = np.diff(first) > 0
-        alone = curves.best_response(np.zeros(len(in_rows)))
-        self._values = np.where(in_rows, start.values.clip(*self._limits), alone)
+        self._curves, self._equations, self._start, self._price = curves, equations, start, price
+        self._free = free = len(equations.columns)
+        place = np.full(len(curves), -1)
+        place[equations.columns] = np.arange(free)
+        curves = _without_false_kinks(curves)
         wide = np.flatnonzero(curves.end - curves.start > _NO_WIDTH)
-        counts = np.bincount(curves.variable[wide], minlength=len(in_rows))
-        free = np.flatnonzero((counts > 0) & in_rows)
-        matrix = csc_array((value, row.view(np.int32), first.view(np.int32)), (height, len(counts)))
-        self._normal = normal = NormalEquations(matrix[:, free], periods)
-        self._free = free = free[normal.columns]
-        variable = np.arange(len(free)).repeat(counts[free])
-        shifts = np.cumsum(counts)[free] - np.cumsum(counts[free])
-        segments = wide[shifts[variable] + np.arange(len(variable))]
+        wide = wide[place[curves.variable[wide]] >= 0]
+        is_first, chosen = begins_group(curves.variable[wide]), np.empty_like(wide)
+        chosen[place[curves.variable[wide[is_first]]]] = wide[is_first]
+        chosen[free:] = wide[~is_first]
+        variable, low = curves.variable[chosen], curves.start[chosen]
+        self._owner, size = place[variable], padded(len(chosen))
 
-        self._first_lack = (programme.rhs - programme.matrix.times(self._values))[normal.rows]
-        self._first_duals = start.duals[normal.rows] / price
-        width, cost = (curves.end - curves.start)[segments], curves.slope[segments] / price
-        began = (self._values[free][variable] - curves.start[segments]).clip(0, width)
-        self._segments = _Segments(variable, width, cost, began)
-        self._best, self._other = (_Direction(*np.empty((5, len(cost)))) for _ in range(2))
-        self._theta, self._moves = np.empty((2, len(free)))
-        self._products = 2 * len(cost)
+        # The segments that fill the last lanes belong to no variable.
+        self._width, self._began, self._slope, curvature = np.zeros((4, size))
+        real, (weight, target) = slice(len(chosen)), squares[:, variable]
+        self._width[:], self._width[real] = 1, curves.end[chosen] - low
+        self._began[real] = (start.values[variable] - low).clip(0, self._width[real])
+        self._slope[real] = curves.slope[chosen] + weight * (low + self._began[real] - target)
+        self._slope /= price
+        curvature[real] = weight / price
+        self._has_square = curvature > 0
+        tables = aligned(22, size)
+        self._point = Point(self._owner[free:].astype(np.uint32), free, *tables[:7])
+        self._point.curvature[:] = curvature + start.accuracy.inertia / self._width.clip(min=1)
+        self._directions = [Direction(*each) for each in tables[7:19].reshape(3, 4, size)]
+        self._theta, self._moves, self._filled = tables[19:]
+        tables[7:19] = 0  # The predictor's goals stay so.
+        self._products = 2 * size
+        self._first_lack = start.lack[equations.rows] + equations.times(self._total(self._began))
         self._lack: Floats
         self._gap: float
-        self.begin(product)
 
     def begin(self, product: float) -> None:
-        self._duals, segments = self._first_duals.copy(), self._segments
-        self._prices = self._normal.transposed_times(self._duals)
-        self._point = _first_point(segments, self._prices, product)
-        moved = self._point.filled - segments.began
-        self._moved = sum_by_index(segments.variable, moved, len(self._free))
+        """Keep the prices, and move the segments until their products are alike. Those whose price
+        is near their cost go to the middle. To stay near where they began takes twice the steps."""
+        self._duals = self._start.duals[self._equations.rows] / self._price
+        point, width, began, cost = self._point, self._width, self._began, self._slope.copy()
+        cost[: len(self._owner)] -= self._equations.transposed_times(self._duals)[self._owner]
+        point.cost[:] = cost - point.curvature * began
+        began = np.where(self._has_square, (-point.cost / point.curvature).clip(0, width), began)
+        cost = point.cost + point.curvature * began
+        is_dear, cost = cost > 0, np.abs(cost)
+        size = cost + product / _MARGIN_MW
+        least = np.minimum(_MARGIN_SHARE * width, product / size)
+        most = width - np.minimum(_MARGIN_SHARE * width, _MARGIN_MW)
+        away = np.where(is_dear, began, width - began)  # from its better limit
+        furthest = np.maximum(_MOST_PRODUCTS * product / size, away - _MOST_MOVE_MW)
+        away = away.clip(least, np.minimum(most, furthest))
+        far = width - away
+        of_near = (product / far + cost).clip(product / away, _MOST_PRODUCTS * product / away)
+        of_far = (of_near - cost).clip(product / far, _MOST_FAR_PRODUCTS * product / far)
+        point.filled[:], point.room[:] = np.where(is_dear, away, far), np.where(is_dear, far, away)
+        point.floor_dual[:] = np.where(is_dear, of_near, of_far)
+        point.ceiling_dual[:] = np.where(is_dear, of_far, of_near)
+        self._filled[: self._free] = self._total(point.filled)
 
     def has_arrived(self) -> bool:
-        self._gap, error = _weigh(self._point, self._prices, self._theta)
-        self._lack = self._first_lack - self._normal.times(self._moved)
-        is_feasible = np.abs(self._lack).max() < _LAST_LACK_MW and error < _LAST_PRICE_ERROR
-        return bool(is_feasible and self._gap < _LAST_PRODUCT * self._products)
+        self._gap, error = segments.weigh(self._point, self._theta, self._moves)
+        self._lack = self._first_lack - self._equations.times(self._filled[: self._free])
+        product, inertia = self._start.accuracy
+        is_feasible = np.abs(self._lack).max() < _LAST_LACK_MW and error < inertia
+        return bool(is_feasible and self._gap < product * self._products)
 
-    def step(self) -> float:
+    def step(self, *, is_bold: bool) -> float:
         """Return the share of a whole step that it took, or NaN if the numbers have failed."""
-        point, best = self._point, self._best
-        self._normal.factorise(self._theta)
-        best.floor_goal[:] = best.ceiling_goal[:] = 0
-        step = self._towards(best)
-        share = _gap_after(point, best, min(step.primal, 1), min(step.dual, 1)) / self._gap
-        goal = max(np.clip(share, 0.1, 1) ** 3 * self._gap / self._products, _LAST_PRODUCT / 10)
-        _aim(best, goal, min(4 * step.primal * step.dual, 1) if step.shorter < _POOR_STEP else 1.0)
-        step = self._towards(best)
+        point, (predictor, corrector, other) = self._point, self._directions
+        self._equations.factorise(self._theta[: self._free])
+        step = self._towards(predictor)
+        share = min(max(step.gap / self._gap, 0.1), 1)
+        goal = max(share**3 * self._gap / self._products, self._start.accuracy.product / 10)
+        trust = min(4 * step.primal * step.dual, 1.0) if step.shorter < _POOR_STEP else 1.0
+        segments.aim(point, predictor, goal, trust, corrector, self._moves)
+        step = self._towards(corrector)
         if step.shorter < _GOOD_STEP:
-            primal, dual = (min(1.3 * each + 0.2, 1) for each in (step.primal, step.dual))
-            _centre(point, best, primal, dual, goal, self._other)
-            if (centred := self._towards(self._other)).length > step.length:
-                step, best = centred, self._other
-        primal, dual = (min(_STEP_SHARE * each, 1.0) for each in (step.primal, step.dual))
-        _take(point, best, primal, dual, self._moved)
+            primal, dual = (min(1.3 * each + 0.2, 1.0) for each in (step.primal, step.dual))
+            segments.centre(point, corrector, primal, dual, goal, other, self._moves)
+            if (centred := self._towards(other)).length > step.length:
+                step = centred
+        steps, most = (_STEP_SHARE * step.primal, _STEP_SHARE * step.dual), _STEP_SHARE
+        is_far = self._gap > _BOLD_PRODUCT * self._products
+        if is_bold and is_far and step.shorter < _WHOLE_STEP:
+            steps, most = (_bolder(step.primal), _bolder(step.dual)), _BOLD_SHARE
+        primal, dual = min(steps[0], 1.0), min(steps[1], 1.0)
+        segments.take(point, step.direction, primal, dual, most, self._filled)
         self._duals += dual * step.duals
-        self._prices += dual * step.prices
         return min(primal, dual) if np.isfinite(self._duals.sum()) else np.nan
 
     def end(self, steps: int) -> Vertex:
-        values, duals = self._values.copy(), np.empty(len(self._duals))
-        values[self._free] += self._moved
-        duals[self._normal.rows] = self._duals * self._price
+        curves, columns = self._curves, self._equations.columns
+        values, duals = self._start.values.copy(), np.empty(len(self._duals))
+        values[columns] += self._filled[: self._free] - self._total(self._began)
+        values = curves.within_limits(values)
+        duals[self._equations.rows] = self._duals * self._price
         basic = np.zeros(len(values), np.bool_)
-        basic[self._free] = self._theta > 1
-        work = _WORK_A_SEGMENT * len(self._point.cost) + self._normal.flops() / _FLOPS_A_WORK
-        return Vertex(values.clip(*self._limits), basic, duals, int(steps * work))
+        basic[columns] = self._theta[: self._free] > 1
+        work = _WORK_A_SEGMENT * len(self._owner) + self._equations.flops() / _FLOPS_A_WORK
+        return Vertex(values, basic, duals, int(steps * work))
 
-    def _towards(self, goals: _Direction) -> _Step:
-        _push(self._point, goals, self._moves)
-        duals, prices = self._normal.solve(self._lack, self._moves)
-        return _Step(duals, prices, *_complete(self._point, prices, goals))
+    def _total(self, by_segment: Floats) -> Floats:
+        return np.bincount(self._owner, by_segment[: len(self._owner)]).astype(float)
 
-
-def _first_point(segments: _Segments, prices: Floats, product: float) -> _Point:
-    """Keep the prices, and move the segments until their products are alike. Those whose price is
-    near their cost go to the middle. To stay near where they began takes twice the steps."""
-    variable, width, cost, began = segments
-    reduced_cost = cost - prices[variable]
-    is_dear, size = reduced_cost > 0, np.abs(reduced_cost) + product / _MARGIN_MW
-    least = np.minimum(_MARGIN_SHARE * width, product / size)
-    most = width - np.minimum(_MARGIN_SHARE * width, _MARGIN_MW)
-    away = np.where(is_dear, began, width - began)  # from its better limit
-    away = away.clip(
-        least, np.minimum(most, np.maximum(_MOST_PRODUCTS * product / size, away - _MOST_MOVE_MW))
-    )
-    far = width - away
-    of_near = (product / far + np.abs(reduced_cost)).clip(
-        product / away, _MOST_PRODUCTS * product / away
-    )
-    of_far = np.maximum(of_near - np.abs(reduced_cost), product / far)
-    inertia = _INERTIA / width.clip(min=1)
-    return _Point(
-        variable.astype(np.uint32),
-        cost - inertia * began,
-        inertia,
-        np.where(is_dear, away, far),
-        np.where(is_dear, far, away),
-        np.where(is_dear, of_near, of_far),
-        np.where(is_dear, of_far, of_near),
-        np.empty(len(cost)),
-        reduced_cost,
-    )
-
-
-@vectorised
-def _weigh(point: _Point, prices: Floats, theta: Floats) -> tuple[float, float]:
-    """Find the reduced costs, and each variable's theta. Return the gap and the duals' error."""
-    gap = error = 0.0
-    for k in range(len(point.cost)):
-        point.reduced_cost[k] = (
-            point.cost[k] + point.inertia[k] * point.filled[k] - prices[point.variable[k]]
-        )
-    for k in range(len(point.cost)):
-        filled, room, floor, ceiling = (
-            point.filled[k],
-            point.room[k],
-            point.floor_dual[k],
-            point.ceiling_dual[k],
-        )
-        point.theta[k] = 1 / (floor / filled + ceiling / room + point.inertia[k] + 1 / _MOST_THETA)
-        gap += floor * filled + ceiling * room
-        error = max(error, abs(point.reduced_cost[k] - floor + ceiling))
-    for j in range(len(theta)):
-        theta[j] = 0.0
-    for k, j in enumerate(point.variable):
-        theta[j] += point.theta[k]
-    return gap, error
-
-
-@vectorised
-def _push(point: _Point, to: _Direction, moves: Floats) -> None:
-    """Find how far each segment and variable would go towards the goals, at the present prices."""
-    for k in range(len(point.cost)):
-        pull = to.floor_goal[k] / point.filled[k] - to.ceiling_goal[k] / point.room[k]
-        to.filled[k] = point.theta[k] * (pull - point.reduced_cost[k])
-    for j in range(len(moves)):
-        moves[j] = 0.0
-    for k, j in enumerate(point.variable):
-        moves[j] += to.filled[k]
-
-
-@vectorised
-def _complete(point: _Point, rises: Floats, to: _Direction) -> tuple[float, float]:
-    """Add what the prices' rises do. Return the longest steps for the values and for the duals."""
-    primal = dual = 1e-9
-    for k in range(len(point.cost)):
-        to.filled[k] += point.theta[k] * rises[point.variable[k]]
-    # One loop for both limits would have too many arrays for LLVM to run it on vectors.
-    for k in range(len(point.cost)):
-        share, floor = to.filled[k] / point.filled[k], point.floor_dual[k]
-        to.floor_dual[k] = rise = to.floor_goal[k] / point.filled[k] - floor * (1 + share)
-        primal, dual = max(primal, -share), max(dual, -rise / floor)
-    for k in range(len(point.cost)):
-        share, ceiling = to.filled[k] / point.room[k], point.ceiling_dual[k]
-        to.ceiling_dual[k] = rise = to.ceiling_goal[k] / point.room[k] - ceiling * (1 - share)
-        primal, dual = max(primal, share), max(dual, -rise / ceiling)
-    return 1 / primal, 1 / dual
-
-
-@vectorised
-def _gap_after(point: _Point, to: _Direction, primal: float, dual: float) -> float:
-    gap = 0.0
-    for k in range(len(point.cost)):
-        move = primal * to.filled[k]
-        gap += (point.filled[k] + move) * (point.floor_dual[k] + dual * to.floor_dual[k])
-        gap += (point.room[k] - move) * (point.ceiling_dual[k] + dual * to.ceiling_dual[k])
-    return gap
-
-
-@vectorised
-def _aim(to: _Direction, goal: float, trust: float) -> None:
-    """Set the goals, less the products that the predictor's step would add."""
-    for k in range(len(to.filled)):
-        to.floor_goal[k] = goal - trust * to.filled[k] * to.floor_dual[k]
-        to.ceiling_goal[k] = goal + trust * to.filled[k] * to.ceiling_dual[k]
-
-
-@vectorised
-def _centre(
-    point: _Point, to: _Direction, primal: float, dual: float, goal: float, better: _Direction
-) -> None:
-    """Set goals that mend the products which would block a longer step (Gondzio, 1996)."""
-    for k in range(len(point.cost)):
-        move = primal * to.filled[k]
-        one = (point.filled[k] + move) * (point.floor_dual[k] + dual * to.floor_dual[k])
-        two = (point.room[k] - move) * (point.ceiling_dual[k] + dual * to.ceiling_dual[k])
-        better.floor_goal[k] = to.floor_goal[k] + max(
-            min(max(one, goal / 10), 10 * goal) - one, -10 * goal
-        )
-        better.ceiling_goal[k] = to.ceiling_goal[k] + max(
-            min(max(two, goal / 10), 10 * goal) - two, -10 * goal
-        )
-
-
-@vectorised
-def _take(point: _Point, to: _Direction, primal: float, dual: float, moved: Floats) -> None:
-    for k in range(len(point.cost)):
-        point.filled[k] += primal * to.filled[k]
-        point.room[k] -= primal * to.filled[k]
-    for k in range(len(point.cost)):
-        point.floor_dual[k] += dual * to.floor_dual[k]
-        point.ceiling_dual[k] += dual * to.ceiling_dual[k]
-    for k, j in enumerate(point.variable):
-        moved[j] += primal * to.filled[k]
+    def _towards(self, to: Direction) -> _Step:
+        duals = self._equations.solve(self._lack, self._moves[: self._free], to.rise[: self._free])
+        primal, dual, by_primal, by_dual, by_both = segments.complete(self._point, to)
+        one, other = min(primal, 1), min(dual, 1)
+        gap = self._gap + one * by_primal + other * by_dual + one * other * by_both
+        return _Step(to, duals, primal, dual, gap)

@@ -10,7 +10,7 @@ import numpy as np
 
 from tieline.common.arrays import Floats, Ints
 from tieline.solvers.columns.compiled import compiled, helper
-from tieline.solvers.columns.lanes import WIDTH, dot, less, load, scaled, store
+from tieline.solvers.columns.lanes import WIDTH, aligned, load, padded, store, total
 
 _LEAST_PIVOT = 1e-10
 _ROUNDING = 1e-15  # of a diagonal entry: a pivot below that share of it is noise
@@ -27,14 +27,12 @@ class Skyline(NamedTuple):
     @classmethod
     def sized(cls, first_columns: Ints) -> Self:
         """Rows are added to fill the last strip."""
-        rows = np.arange(-(-len(first_columns) // WIDTH) * WIDTH)
+        rows = np.arange(padded(len(first_columns)))
         first = np.append(first_columns, rows[len(first_columns) :])
         first = first.reshape(-1, WIDTH).min(axis=1) // WIDTH * WIDTH
         sizes = WIDTH * (rows[::WIDTH] + WIDTH - first)
         origin = (np.cumsum(sizes) - sizes - WIDTH * first).repeat(WIDTH) + rows % WIDTH
-        room = np.empty(sizes.sum() + WIDTH)
-        aligned = room[-room.ctypes.data // room.itemsize % WIDTH :][: sizes.sum()]
-        return cls(first, origin, aligned, np.empty(len(rows)))
+        return cls(first, origin, aligned(1, sizes.sum())[0], np.empty(len(rows)))
 
     def flops(self) -> float:
         widths = WIDTH * np.arange(1.0, len(self.first) + 1) - self.first
@@ -77,10 +75,10 @@ def _update(value: Floats, own: int, other: int, first: int, left: int) -> None:
     )
     for j in range(first, left):
         column, factors = load(value, own + WIDTH * j), value[np.uint64(other + WIDTH * j) :]
-        a, b = less(a, column, factors[0]), less(b, column, factors[1])
-        c, d = less(c, column, factors[2]), less(d, column, factors[3])
-        e, f = less(e, column, factors[4]), less(f, column, factors[5])
-        g, h = less(g, column, factors[6]), less(h, column, factors[7])
+        a, b = a - column * factors[0], b - column * factors[1]
+        c, d = c - column * factors[2], d - column * factors[3]
+        e, f = e - column * factors[4], f - column * factors[5]
+        g, h = g - column * factors[6], h - column * factors[7]
     for k, column in enumerate((a, b, c, d, e, f, g, h)):
         store(value, tile + WIDTH * k, column)
 
@@ -91,8 +89,8 @@ def _divide(value: Floats, tile: int, diagonal: int, scale: Floats) -> None:
         column = load(value, tile + WIDTH * k)
         for j in range(k):
             factor = value[np.uint64(diagonal + WIDTH * j + k)]
-            column = less(column, load(value, tile + WIDTH * j), factor)
-        store(value, tile + WIDTH * k, scaled(column, scale[k]))
+            column = column - load(value, tile + WIDTH * j) * factor
+        store(value, tile + WIDTH * k, column * scale[k])
 
 
 @helper
@@ -102,12 +100,10 @@ def _factorise_tile(value: Floats, tile: int, scale: Floats) -> None:
         at = tile + WIDTH * k
         column = load(value, at)
         for j in range(k):
-            column = less(
-                column, load(value, tile + WIDTH * j), value[np.uint64(tile + WIDTH * j + k)]
-            )
+            column = column - load(value, tile + WIDTH * j) * value[np.uint64(tile + WIDTH * j + k)]
         store(value, at, column)
         scale[k] = 1 / np.sqrt(abs(value[np.uint64(at + k)]) + scale[k])
-        store(value, at, scaled(column, scale[k]))
+        store(value, at, column * scale[k])
         for i in range(k + 1):
             value[np.uint64(at + i)] = 0.0
 
@@ -120,10 +116,10 @@ def solve(factor: Skyline, vector: Floats) -> None:
         top = WIDTH * strip
         own, part = factor.origin[top], load(vector, top)
         for j in range(first, top):
-            part = less(part, load(value, own + WIDTH * j), vector[np.uint64(j)])
+            part = part - load(value, own + WIDTH * j) * vector[np.uint64(j)]
         for j in range(top, top + WIDTH):
             store(vector, top, part)
-            part = less(part, load(value, own + WIDTH * j), vector[j] * scale[j])
+            part = part - load(value, own + WIDTH * j) * (vector[j] * scale[j])
         for j in range(top, top + WIDTH):
             vector[j] *= scale[j]
     for strip in range(len(factor.first) - 1, -1, -1):
@@ -136,4 +132,4 @@ def solve(factor: Skyline, vector: Floats) -> None:
             vector[j] = rest * scale[j]
         part = load(vector, top)
         for j in range(top - 1, factor.first[strip] - 1, -1):
-            vector[np.uint64(j)] -= dot(load(value, own + WIDTH * j), part)
+            vector[np.uint64(j)] -= total(load(value, own + WIDTH * j) * part)

@@ -5,8 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from tieline.solvers.columns.dispatch import dispatcher as simplex
-from tieline.solvers.columns.newton import dispatcher
-from tieline.solvers.columns.newton.dispatcher import NewtonDispatcher
+from tieline.solvers.columns.dispatch import meshed
+from tieline.solvers.columns.dispatch.meshed import MeshedDispatcher
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.relaxation import prices_only
 
@@ -54,7 +54,7 @@ def assert_optimal(problem, terms, on, found):
 def test_each_round_is_optimal_under_weights_of_any_size(seed, money, monkeypatch):
     problem, terms, on = committed(seed, money)
     monkeypatch.setattr(simplex, "optimise", None)
-    solver, rng = NewtonDispatcher(problem), np.random.default_rng(seed)
+    solver, rng = MeshedDispatcher(problem), np.random.default_rng(seed)
     for _ in range(4):
         assert_optimal(problem, terms, on, solver.solve(terms, on))
         weights = 30 * money * 10 ** rng.uniform(-6, 1, terms.tie_weights.shape)
@@ -68,17 +68,17 @@ def test_a_commitment_that_is_short_has_the_least_shortfall():
     problem = replace(
         problem, lines=tuple(replace(line, limit_mw=1e3 * line.limit_mw) for line in problem.lines)
     )
-    found, plain = (kind(problem).solve(terms, on) for kind in (NewtonDispatcher, PlainRelaxation))
+    found, plain = (kind(problem).solve(terms, on) for kind in (MeshedDispatcher, PlainRelaxation))
     assert plain.shortfall_mw.min() > 1000
     assert found.shortfall_mw == pytest.approx(plain.shortfall_mw, abs=1e-2)
 
 
-def test_the_simplex_takes_pins_and_whatever_newtons_method_does_not_finish(monkeypatch):
+def test_the_simplex_takes_whatever_the_interior_method_does_not_finish(monkeypatch):
     problem, terms, on = committed(1)
     pinned = replace(prices_only(terms.multipliers, 1e4), targets_mw=terms.targets_mw, pin_price=5)
-    solver, plain = NewtonDispatcher(problem), PlainRelaxation(problem)
+    solver, plain = MeshedDispatcher(problem), PlainRelaxation(problem)
     solver.solve(terms, on)
     assert solver.solve(pinned, on).objective == pytest.approx(plain.solve(pinned, on).objective)
     assert_optimal(problem, terms, on, solver.solve(terms, on))
-    monkeypatch.setattr(dispatcher, "minimise", lambda *_: None)
+    monkeypatch.setattr(meshed, "minimise", lambda *_, **__: None)
     assert solver.solve(terms, on).objective == pytest.approx(plain.solve(terms, on).objective)

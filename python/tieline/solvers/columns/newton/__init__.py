@@ -1,1 +1,0 @@
-"""The dispatch of a fixed commitment under true squares. See journal/meshed-dispatch.md."""
