@@ -104,7 +104,7 @@ func (r *Run) appraise(main *branch) {
 	}
 	s := &appraising{Final: make([]bool, len(r.Names))}
 	for i, a := range main.Market.Areas {
-		a.State, a.Sketched = r.Best.States[i], false
+		a.State = r.Best.States[i]
 		if main.Market.isJoined(a) { // Its own marginal costs have only served the search, which they warn of shed load.
 			r.Best.EndPrices[i] = main.Market.unknownPrices(a)
 			r.Best.KeptBack = slices.DeleteFunc(r.Best.KeptBack, func(area int) bool { return area == i })

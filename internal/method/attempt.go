@@ -8,8 +8,6 @@ type attempt struct {
 	Called bool
 	// Improving says that it began with an agreement to better, and has not ended. Gained says that it has clearly done so.
 	Improving, Gained bool
-	// Consulting is set if the slow areas and engines decide their units again: see consult.go.
-	Consulting *consultation
 	// Holding says that this one only confirms the base version's flows: see keep.go.
 	Holding bool
 	// FromBase has the areas that are yet to confirm from the base version's unit commitments.
@@ -35,14 +33,6 @@ func (b *branch) begin(next attempt) {
 	b.Attempt.Undeliverable = make([]bool, b.run.Coupling.Periods)
 }
 
-// seed varies the attempt's random choices.
-func (t *attempt) seed() int {
-	if t.Consulting != nil {
-		return t.Consulting.Seed
-	}
-	return t.Number
-}
-
 // failedAttempts counts a few of the earlier ones, if none has agreed.
 func (b *branch) failedAttempts() int {
 	if b.run.Best != nil {
@@ -53,9 +43,7 @@ func (b *branch) failedAttempts() int {
 
 // startAttempt begins from the converged prices, with nothing fixed but the slow areas' plans.
 func startAttempt(b *branch) stage {
-	r, last := b.run, b.Attempt.Consulting
-	// Sketches alone may end one attempt after another. A run without an agreement cannot stop, so it turns to the areas themselves.
-	idle := last != nil && !b.Attempt.Called && r.Best == nil
+	r := b.run
 	b.begin(attempt{Number: r.Attempts, Improving: r.Best != nil})
 	b.returnToEquilibrium()
 	if followBands(b); b.descends() {
@@ -64,9 +52,6 @@ func startAttempt(b *branch) stage {
 		return startScouting(b)
 	}
 	r.Attempts, r.Search.ScoutsInARow = r.Attempts+1, 0
-	if b.consults() && !idle {
-		return startConsulting(b, last)
-	}
 	if pinPlans(b); nobodyFixes(b) {
 		b.Attempt.SettledAgain = true // There is nobody to fix or to settle.
 		return startConfirming(b)

@@ -68,7 +68,6 @@ func (b *branch) advance() {
 			b.follow(e)
 		}
 		b.answerForHeldAreas()
-		b.answerForSketches()
 	}
 	b.Attempt.Called = true
 }

@@ -31,7 +31,7 @@ func closes(b *branch) bool {
 	m := b.Market
 	rows := m.sum(func(a *area) float64 { return float64(len(a.Ends)) })
 	return int(rows)*m.coupling.Periods >= m.settings.Close.LeastCells && m.every(called) && !b.run.usesTwins() && !m.coupling.Meshed() &&
-		b.Attempt.Consulting == nil && b.Attempt.FromBase == nil
+		b.Attempt.FromBase == nil
 }
 
 func startClosing(b *branch) stage {
@@ -115,9 +115,7 @@ func (c *closing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 		c.Bidding.learn(b, a, task.GetConfirm(), answer)
 		return
 	}
-	if b.Market.recordPlan(a, task, answer); b.run.consulted(a) {
-		b.run.noteStops(a, a.Latest.ExportsMW, true)
-	}
+	b.Market.recordPlan(a, task, answer)
 	c.moveWalls(a)
 	for _, w := range wallsShown(a, task.GetConfirm(), b.run.Coupling.Periods) {
 		w.Round, c.Walls = b.StageRounds, slices.DeleteFunc(c.Walls, w.replaces)

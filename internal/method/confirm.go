@@ -55,14 +55,9 @@ func startPumping(b *branch) stage {
 
 func (c *confirming) step(b *branch) event {
 	m := b.Market
-	if b.StageRounds == 0 && m.some(sketched) && b.Attempt.Consulting.breach(b) {
-		return stuck
-	}
 	if c.MismatchMW = m.totalMismatchMW(); b.StageRounds > 0 {
 		closed := m.every(confirmed) && m.mismatchMW() <= toleratedMW
 		switch {
-		case closed && m.some(sketched):
-			return c.consult(b)
 		case closed && needsRelief(b) && b.run.consider(b, m):
 			return strained
 		case closed && b.Stage != nil && b.run.consider(b, m) && closeEnough(b):
@@ -88,14 +83,11 @@ func (c *confirming) step(b *branch) event {
 		b.askMeanwhile(taskFor)
 	}
 	if !b.waiting() && !b.awaitLateCalls() {
-		if b.Attempt.Consulting != nil && !m.every(atTargets) {
-			return stuck
-		}
 		b.ask(taskFor)
 		c.PinnedRound = b.StageRounds
 	}
 	if len(b.Calls) == 0 { // Every plan is at its targets.
-		if !m.some(sketched) && b.run.consider(b, m) {
+		if b.run.consider(b, m) {
 			return b.agreed(m)
 		}
 		b.StageRounds++
@@ -206,11 +198,7 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 }
 
 func (c *confirming) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
-	if b.Market.recordPlan(a, task, answer); b.run.consulted(a) && !a.Sketched {
-		if b.run.noteStops(a, a.Latest.ExportsMW, true); b.Attempt.Consulting != nil {
-			b.Attempt.Consulting.learn(b.run, a)
-		}
-	}
+	b.Market.recordPlan(a, task, answer)
 	// A miss under a soft premium shows no wall.
 	if c.Pump.Walls != nil && (c.PinnedCalls[a.Index] > 1 || !a.Pinned && b.StageRounds+1 >= c.Pump.HeldUntil) {
 		c.Pump.Walls = c.Pump.Walls.with(a, task.GetConfirm(), true)

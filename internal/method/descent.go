@@ -209,7 +209,7 @@ func (s descentStep) task(b *branch, a *area, response []float32) *pb.Task {
 		descent.Strain, descent.StrainMw = s.Strains[a.Index].Flatten(), s.StrainMW
 		floats.Scale(s.Offer, descent.Strain)
 	}
-	seed := uint32(b.Attempt.seed()<<10 + b.StageRounds)
+	seed := uint32(b.Attempt.Number<<10 + b.StageRounds)
 	return &pb.Task{Kind: &pb.Task_Fix{Fix: &pb.FixTask{Terms: a.terms(), Release: s.Release, Seed: seed, Descent: descent}}}
 }
 

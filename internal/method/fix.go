@@ -44,9 +44,6 @@ func (f *fixing) step(b *branch) event {
 	case b.StageRounds == 0:
 		f.climb(b)
 	case (!again || f.Repriced > 1 && !b.Market.short()) && outdone(b):
-		if b.Attempt.Consulting != nil { // A wall may be what has made it dear.
-			b.Attempt.Consulting.breach(b)
-		}
 		return stuck
 	case again:
 		f.Repriced++
@@ -98,9 +95,7 @@ func (f *fixing) worthRepricing(b *branch, unrest float64) bool {
 		}
 		unrest = max(unrest, imbalanceShare*b.Market.imbalance()/r.Equilibrium.ValueTraded)
 	}
-	if b.Attempt.Consulting != nil {
-		most = r.Settings.Consult.MostRepricing
-	} else if b.Attempt.Move != nil {
+	if b.Attempt.Move != nil {
 		most = r.Settings.Improve.MostRepricing
 	}
 	calm := unrest <= tolerance && (f.Repriced > 0 && hasRoom(b) || !b.Market.short())
@@ -143,7 +138,7 @@ func (f *fixing) task(b *branch, a *area) *pb.Task {
 	} else if a.StandIn {
 		return nil
 	}
-	task := &pb.FixTask{Terms: a.terms(), Seed: uint32(b.Attempt.seed())}
+	task := &pb.FixTask{Terms: a.terms(), Seed: uint32(b.Attempt.Number)}
 	task.Release = move == nil && (f.Rung == 0 || deciding && f.RungBelow == 0 && f.Turns.Taken <= 1)
 	switch {
 	case deciding && f.Rung == 0:

@@ -96,8 +96,6 @@ type area struct {
 	Alternatives pb.Answer_Alternatives
 	// Descends says whether it can take part in a descent: see descent.go.
 	Descends pb.Answer_Descends
-	// Sketched says that a sketch answers the rounds for it: see consult.go.
-	Sketched bool
 }
 
 // A point pairs an area's exports with the multipliers that call for them.

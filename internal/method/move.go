@@ -30,13 +30,13 @@ func (r *Run) canMove() bool {
 // best agreement's outside.
 func startMove(b *branch) {
 	r, s := b.run, b.run.Settings.Improve
-	random := rand.New(rand.NewPCG(uint64(b.Attempt.seed()), 0))
+	random := rand.New(rand.NewPCG(uint64(b.Attempt.Number), 0))
 	b.Market = b.Market.with(r.Best.Areas)
 	from, until := r.drawWindow(random, max(1, s.ShortestWindow*float64(r.Coupling.Periods)))
 	if b.Attempt.Move = (&move{Reverser: -1}); random.Float64() < s.ReverseShare {
 		b.Attempt.Move.Reverser = random.IntN(len(r.Names))
 	}
-	if r.gapIsGross() && (b.Attempt.seed()-r.Search.LastGainAt)%4 == 0 { // One area's loss is then most of it.
+	if r.gapIsGross() && (b.Attempt.Number-r.Search.LastGainAt)%4 == 0 { // One area's loss is then most of it.
 		b.Attempt.Move.Reverser = slices.MaxFunc(r.Best.Areas, func(a, o *area) int { return cmp.Compare(a.Residual, o.Residual) }).Index
 	}
 	inside := func(t int) bool { return from <= t && t < until }
@@ -93,9 +93,6 @@ func splice(inside func(t int) bool, within, without table.Table) table.Table {
 // outdone reports whether the gap of a move, or of a first attempt that others have overtaken, is already wider
 // than the best agreement's. To fix more units and to close the mismatch will hardly make it narrower.
 func outdone(b *branch) bool {
-	if b.Market.some(func(a *area) bool { return a.Sketched && a.Unproven }) { // Nothing limits what that area may gain.
-		return false
-	}
 	return (b.Attempt.Move != nil || b.Attempt.Number == 0 && b.run.Best != nil && !b.run.Best.Held) && b.Market.gap() > b.run.cutoff()
 }
 

@@ -101,7 +101,6 @@ func (m *market) planTask(a *area) *pb.Task {
 func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	m, earlier := b.Market, a.Latest
 	m.record(a, answer)
-	b.run.noteStops(a, a.Latest.ExportsMW, false)
 	b.run.noteSteadiness(a, task, answer.GetExportsMw())
 	p := &plan{
 		ExportsMW: a.Latest.ExportsMW, Shortfall: a.Shortfall, Residual: a.Residual, State: a.State, BoundState: a.State,
@@ -291,7 +290,7 @@ func (m *market) creeps(a *area, earlier, asked point, t int) bool {
 // replans reports whether an engine plans in each round of an attempt's fix stage, because the same targets would only lead it
 // to the same plan. Dear calls are spent on that only if no area is quick.
 func (b *branch) replans(a *area) bool {
-	return b.Attempt.Number > 0 && a.IntegerOnly && !a.Sketched && !banded(a) && (!b.run.Budget.dearToCall(a.Index) || b.run.Budget.lastRound() == 0)
+	return b.Attempt.Number > 0 && a.IntegerOnly && !banded(a) && (!b.run.Budget.dearToCall(a.Index) || b.run.Budget.lastRound() == 0)
 }
 
 // noGapBound says why the best agreement's gap is only an estimate, or returns "" if it is proven.

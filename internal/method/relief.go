@@ -16,7 +16,7 @@ import (
 // needsRelief reports whether the flows that the areas have just confirmed are worth that.
 func needsRelief(b *branch) bool {
 	r, m := b.run, b.Market
-	first := !b.Attempt.Relieved && !holding(b) && b.Attempt.Consulting == nil && (r.Best == nil || r.Best.Held)
+	first := !b.Attempt.Relieved && !holding(b) && (r.Best == nil || r.Best.Held)
 	return first && (m.some(standIn) || m.some(banded)) && !r.Coupling.Meshed() &&
 		m.some(func(a *area) bool { return r.strain(a) > 0 })
 }

@@ -34,8 +34,6 @@ type Run struct {
 	// Attempts counts the times that the fix stage has been entered.
 	Attempts int
 	Search   search
-	// Stops are by area: see consult.go.
-	Stops []stops
 	// Chart has, by area and period, the reach that all scouting has shown.
 	Chart [][]reach
 	// NoOffer marks the areas that have declined to make an offer.
@@ -71,7 +69,7 @@ func New(problem Problem) *Run {
 		Settings: settings, Names: grid.GetAreas(), Coupling: coupling.New(grid, problem.FromPeriod, problem.Base...),
 		FromPeriod: problem.FromPeriod, PastMW: table.Zeros(len(grid.GetTies()), problem.FromPeriod),
 		Budget: &budget{Paces: make([]pace, len(grid.GetAreas()))}, Solves: make([]uint32, len(grid.GetAreas())),
-		NoOffer: make([]bool, len(grid.GetAreas())), Twins: make([]twin, len(grid.GetAreas())), Stops: make([]stops, len(grid.GetAreas())),
+		NoOffer: make([]bool, len(grid.GetAreas())), Twins: make([]twin, len(grid.GetAreas())),
 		Rises: make([]float64, len(grid.GetAreas())), BandFailed: make([]bool, len(grid.GetAreas())), Steps: newSteps(grid),
 	}
 	for k, tie := range r.Coupling.RealTies() {

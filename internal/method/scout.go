@@ -1,6 +1,7 @@
 package method
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -44,7 +45,12 @@ func (r *Run) scouts() bool {
 		most = min(most, 1)
 	}
 	hopeful := r.Search.VainScouts < len(r.Names)*r.Settings.Offers.FailuresAnArea
-	return r.canScout() && !r.scoutingWaits() && r.Search.ScoutsInARow < most && (r.Best == nil || hopeful && r.worthScouting())
+	return r.canScout() && !r.scoutingWaits() && (r.nobodyMoves() || r.Search.ScoutsInARow < most && (r.Best == nil || hopeful && r.worthScouting()))
+}
+
+// nobodyMoves reports whether no area would choose other units in a move. Only scouting can then better an agreement.
+func (r *Run) nobodyMoves() bool {
+	return r.Best != nil && r.Equilibrium.Market.every(func(a *area) bool { return r.twinned(a) || r.slowToDecide(a) || r.isHeld(a.Index) })
 }
 
 // worthScouting lets the moves have half of the run's patience first where a price spike is the only sign of holes. Their rounds are far cheaper.
@@ -105,6 +111,21 @@ func startScouting(b *branch) stage {
 		}
 	}
 	return next
+}
+
+func logUniform(random *rand.Rand, low, high float64) float64 {
+	return low * math.Pow(high/low, random.Float64())
+}
+
+// largestTradeMW is the largest net export in the relaxation or the best agreement. It stands for the size of a unit, which is private.
+func (r *Run) largestTradeMW() float64 {
+	largest := toleratedMW
+	for _, a := range slices.Concat(cmp.Or(r.Best, &agreement{}).Areas, r.Equilibrium.Market.Areas) {
+		for t := range r.Coupling.Periods {
+			largest = max(largest, math.Abs(a.Terms.ExportsMW[:a.Ties].Net(t)), r.Equilibrium.Market.leastTradeMW(a))
+		}
+	}
+	return largest
 }
 
 // scoutingWindow is the whole horizon at first.
@@ -274,5 +295,5 @@ func (s *scouting) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 // scoutedNearTheBest reports whether the areas can settle the flows of such an agreement, and it might then be the best.
 func scoutedNearTheBest(b *branch) bool {
 	r := b.run
-	return !b.Market.some(r.consulted) && b.Market.gap() < r.Settings.Scout.SettledGaps*r.cutoff() && r.Budget.affords(2*r.Settings.Settle.MostRounds)
+	return !b.Market.some(r.plansWhole) && b.Market.gap() < r.Settings.Scout.SettledGaps*r.cutoff() && r.Budget.affords(2*r.Settings.Settle.MostRounds)
 }

@@ -26,8 +26,6 @@ type search struct {
 	VainRounds float64
 	// Dived says that the main branch has tried a dive between its descents.
 	Dived bool
-	// Asked has a hash of each consultation's targets since then.
-	Asked []uint64
 	// Scouts counts the attempts of that kind: in all, since the last of another kind, and since the last gain.
 	Scouts, ScoutsInARow, VainScouts int
 	// ScoutingDrags says that they have proved slow while the run had not converged.
@@ -148,14 +146,13 @@ func (r *Run) exhausted() bool {
 	if len(r.traders()) < areas {
 		most *= areas
 	}
-	needsConsulting := r.Equilibrium.Market.every(func(a *area) bool { return r.slowToDecide(a) || r.isHeld(a.Index) })
-	return r.searchedEverySchedule() || r.Search.VainRounds+r.slowRounds()/2 >= r.patience() || needsConsulting && !r.affordsConsulting() ||
+	return r.searchedEverySchedule() || r.Search.VainRounds+r.slowRounds()/2 >= r.patience() || r.nobodyMoves() && !(r.canScout() && r.affordsSlowCalls()) ||
 		r.Attempts-r.Search.LastGainAt >= min(most, r.Settings.Improve.MostFailures)
 }
 
-// affordsConsulting reports whether the patience that is left covers a call to the slow solvers, and as much work again to follow them.
-func (r *Run) affordsConsulting() bool {
-	return r.Best == nil || r.slowRounds() == 0 || r.Search.VainRounds+2*r.slowRounds() <= r.patience()
+// affordsSlowCalls reports whether the patience that is left covers a call to the slow solvers, and as much work again to follow them.
+func (r *Run) affordsSlowCalls() bool {
+	return r.slowRounds() == 0 || r.Search.VainRounds+2*r.slowRounds() <= r.patience()
 }
 
 // slowRounds is what a call to the slow solvers counts for. The more of them decide afresh at once, the less often all are lucky.
@@ -194,7 +191,7 @@ func (r *Run) noteScore(b *branch, score float64) {
 		}
 	}
 	r.Search.LastGainAt, r.Search.ScoreToBeat, b.Attempt.Gained = r.Attempts, score, true
-	r.Search.VainRounds, r.Search.VainScouts, r.Search.Asked = 0, 0, nil
+	r.Search.VainRounds, r.Search.VainScouts = 0, 0
 }
 
 // noteWork counts a round by its last answer, which is a slow solver's if it has called one.

@@ -179,26 +179,6 @@ type Settings struct {
 		HelpingRadii   []float64 `is:"[0.2,1,4,15,60]"` // and at which any that are idle are asked
 	}
 
-	// Consult is for the attempts in which slow areas and engines decide again. Sizes are multiples of the largest net export. See journal/when-to-stop.md.
-	Consult struct {
-		MostTries      int     `is:"3"`   // at one move
-		Premium        float64 `is:"5"`   // usual prices, for a MW off target
-		ForcingPremium float64 `is:"100"` // on the wrong side of it, of an area that is to reverse a decision
-		MostBreaching  float64 `is:"0.8"` // the chance that a wall is turned round, where the others press hard on it
-		PricedShare    float64 `is:"0.5"` // of the sketches, which pass through the answer to the converged prices
-		WalledShare    float64 `is:"0.8"` // of them, which begin with the walls that the run has met
-		Stiffness      float64 `is:"1"`   // typical prices over that export, which every weight is at least
-		MostRepricing  int     `is:"3"`   // rounds after a rung
-		LeastReach     float64 `is:"0.5"` // over which a sketch's price doubles
-		MostReach      float64 `is:"20"`
-		ReverseShare   float64 `is:"0.4"`  // of the moves, in which such an area is to reverse a decision
-		LeastJump      float64 `is:"0.15"` // away from its plan, for that
-		MostJump       float64 `is:"1.5"`
-		LeastBreach    float64 `is:"0.02"` // beyond a wall that is turned round
-		MostBreach     float64 `is:"0.5"`
-		RetryShare     float64 `is:"0.3"` // of the attempts, which may turn a wall that has withstood that before
-	}
-
 	// Scout is for the attempts that go round the holes in the areas' reach. See journal/scouting.md.
 	Scout struct {
 		InARow         int     `is:"3"`   // between two moves, while the best agreement is in doubt

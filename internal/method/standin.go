@@ -16,6 +16,16 @@ func standIn(a *area) bool { return a.StandIn }
 
 func called(a *area) bool { return !a.StandIn }
 
+// plansWhole reports whether an area decides its units in whole plans only.
+func (r *Run) plansWhole(a *area) bool {
+	return (a.StandIn || banded(a) || r.twinned(a)) && a.Ties > 0 && !r.isHeld(a.Index)
+}
+
+// slowToDecide reports whether each of those plans is a long wait.
+func (r *Run) slowToDecide(a *area) bool {
+	return r.plansWhole(a) && (r.Budget.dearToCall(a.Index) || r.Twins[a.Index].Call > r.Settings.SlowAreas.BriefCall)
+}
+
 // explores reports whether an area's plans are only rounds of ADMM, which nobody will follow.
 func explores(a *area) bool { return a.IntegerOnly && a.ByRounds }
 
@@ -161,7 +171,7 @@ func pinned(a *area) bool { return a.Pinned && (a.Confirmed || a.Plan == nil && 
 // turnedSlow reports whether an area that is called in every round has been slow twice running, and should rather be
 // asked for a plan. That throws an attempt away, so it is done once in a run.
 func turnedSlow(b *branch) bool {
-	return !b.run.SlowCalls.Interrupted && b.Market.some(func(a *area) bool { return called(a) && !a.Sketched && !banded(a) && b.run.Budget.slow(a.Index) })
+	return !b.run.SlowCalls.Interrupted && b.Market.some(func(a *area) bool { return called(a) && !banded(a) && b.run.Budget.slow(a.Index) })
 }
 
 func interruptAttempt(b *branch) stage {

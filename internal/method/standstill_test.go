@@ -18,8 +18,8 @@ func TestAnAreaMayBeHeldBesideEngines(t *testing.T) {
 		}
 	}
 	m.run = New(Problem{Grid: m.grid, Held: []string{"west"}})
-	if m.agree(200, 100, 3*nearMW); m.run.Attempts < 2 || m.run.Attempts > 100 {
-		t.Errorf("it made %d attempts", m.run.Attempts)
+	if m.agree(200, 100, 3*nearMW); m.run.Search.Scouts < 1 || m.run.Attempts+m.run.Search.Scouts > 100 {
+		t.Errorf("it made %d attempts, and scouted %d times", m.run.Attempts, m.run.Search.Scouts)
 	}
 }
 

@@ -44,7 +44,7 @@ type twinClosing struct {
 
 // closesByWalls leaves loops and stand-ins to the pump, which an engine follows by redispatching too.
 func closesByWalls(b *branch) bool {
-	return b.run.usesTwins() && b.Attempt.Consulting == nil && b.Market.every(called) && !b.run.Coupling.Meshed()
+	return b.run.usesTwins() && b.Market.every(called) && !b.run.Coupling.Meshed()
 }
 
 func startTwinClosing(b *branch) stage {
@@ -189,8 +189,5 @@ func (c *twinClosing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer
 		return
 	}
 	b.Market.recordPlan(a, task, answer)
-	if b.run.consulted(a) {
-		b.run.noteStops(a, a.Latest.ExportsMW, true)
-	}
 	c.Walls = c.Walls.with(a, task.GetConfirm(), answer.GetSource() != pb.Answer_SOURCE_REDISPATCH)
 }

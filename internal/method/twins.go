@@ -119,7 +119,7 @@ func (r *Run) forgetTwins() {
 }
 
 // firmTargetsWereDear reports whether the engines may find a much cheaper agreement without their approximate twins, as in small
-// areas. A relaxation's prices are right, so beside those the engines are only consulted: see consult.go.
+// areas. A relaxation's prices are right, so beside those the engines only scout: see scout.go.
 func firmTargetsWereDear(b *branch) bool {
 	r, most := b.run, mostRegret
 	if r.timeWithoutTwins() < r.Settings.SlowAreas.LongCall {
