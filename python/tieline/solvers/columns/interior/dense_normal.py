@@ -18,7 +18,7 @@ from tieline.solvers.columns.interior.skyline import Skyline
 from tieline.solvers.columns.lanes import WIDTH, aligned, load, store, zeros
 from tieline.solvers.columns.sparse import Block, Indices, Sparse
 
-_ROW_GIVE = 1e-6  # on the diagonal, which keeps it definite
+_ROW_GIVE = 1e-9  # on the diagonal, which keeps it definite
 
 
 class Matrix(NamedTuple):

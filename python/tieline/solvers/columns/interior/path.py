@@ -23,7 +23,7 @@ _NO_WIDTH = 1e-9
 _MONEY_UNIT = 0.01
 _FIRST_PRODUCT, _FIRST_PRODUCT_AGAIN = 4e-3, 4e-4
 _STUCK_STEPS, _STUCK_LENGTH = 4, 0.2  # so many steps that go so far in all
-_SAFE_PRODUCTS = 3.0, 300.0, 3e4
+_SAFE_PRODUCTS = 30.0, 3e3, 3e5
 _LAST_LACK_MW = 2e-5
 # A segment starts this far inside its limits, unless its product would leave these multiples.
 _MARGIN_MW, _MARGIN_SHARE, _MOST_PRODUCTS = 300.0, 0.45, 100
@@ -98,6 +98,7 @@ def can_move(curves: Curves) -> Ints:
     return np.flatnonzero(np.maximum.reduceat(curves.end - curves.start, curves.first) > _NO_WIDTH)
 
 
+@np.errstate(all="ignore")
 def minimise(
     curves: Curves, squares: Floats, equations: Equations, start: Start, money_unit: float
 ) -> Vertex | None:

@@ -11,7 +11,7 @@ from tieline.solvers.columns.compiled import compiled, helper
 from tieline.solvers.columns.lanes import WIDTH, larger, largest, load, smaller, store, total, zeros
 from tieline.solvers.columns.sparse import Indices
 
-_MOST_THETA = 1e12
+_MOST_THETA = 1e8  # With more, the factorisation's rounding keeps the rows from being met.
 
 
 class Point(NamedTuple):
