@@ -5,6 +5,7 @@ import math
 import re
 import sys
 import zipfile
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
@@ -235,6 +236,14 @@ def test_operators_who_swap_only_their_borders_get_the_merged_models_study(study
     tie = read(study, "grid")["ties"]["XBF_1 11"]
     assert tie["reactance"] == pytest.approx((10 + 6) * 100 / 380**2)
     assert tie["limit_mw"] == pytest.approx(math.sqrt(3) * 380 * 0.8, abs=1e-3)
+
+
+def test_the_outside_needs_no_forecast_for_a_later_day(study):
+    imported(BE, study, start=datetime(2030, 1, 31, tzinfo=UTC))
+    edit(study, "grid", lambda grid: grid.update(start="2030-02-03T05:00Z"))
+    load_study(study, only=["outside"]).check_horizon()
+    with pytest.raises(InputError, match="load a forecast"):
+        load_study(study).check_horizon()
 
 
 def test_only_takes_one_operator_from_a_file_of_several(study, tmp_path):

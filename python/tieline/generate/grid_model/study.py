@@ -187,10 +187,6 @@ def _start(frame: Frame) -> Document:
     return {"start": time_text(frame.start)} if frame.start else {}
 
 
-def _horizon(frame: Frame) -> Document:
-    return {"time_periods": frame.periods} | _start(frame)
-
-
 def _add_areas(
     folder: _Folder,
     areas: list[Area],
@@ -214,7 +210,8 @@ def _add_areas(
         if any(half.reactance is not None for half in area.halves):
             made[path][_CONSENT] = True
         file = area_file.refreshed(folder.last(path), folder.read(path), made[path], kept)
-        files[path] = file if folder.read(path) else _horizon(frame) | file
+        horizon = {"time_periods": frame.periods} | _start(frame)
+        files[path] = file if folder.read(path) else horizon | file
         remarks[_KEPT] += [f"{area.name}: {field}" for field in kept]
     area_file.place_units(files, units, next(iter(files)), remarks)
     for path, file in files.items():
@@ -255,7 +252,8 @@ def _add_grid(
     if OUTSIDE in made["areas"]:
         path, outside = f"areas/{OUTSIDE}.json", outside_area(borders, made["ties"])
         file = merged(folder.last(path), folder.read(path), outside, [])
-        folder.put(path, file if folder.read(path) else _horizon(frame) | file, outside)
+        # Without a start it serves for every day, and needs no forecasts.
+        folder.put(path, file | {"time_periods": frame.periods}, outside)
     return grid
 
 
