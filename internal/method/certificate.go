@@ -95,7 +95,7 @@ func (p *pricing) suspectsNoAgreement(b *branch, converged bool) bool {
 	if converged || m.some(standIn) {
 		return converged && m.short() || !converged && hopeless
 	}
-	stalled := p.Stalls >= 2 && (m.pricesExceed(stalledPrices) || p.Rounds >= stalledRounds)
+	stalled := p.Stalls >= 2 && p.Rounds >= stalledRounds
 	return (stalled || hopeless) && (m.short() || !p.flowsMeet(b) || m.pricesExceed(reachablePrices))
 }
 

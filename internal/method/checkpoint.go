@@ -192,7 +192,7 @@ func withoutOpenRound(s stage) stage {
 	switch s := s.(type) {
 	case *pricing:
 		p := *s
-		p.Heard, p.Test = nil, nil
+		p.Heard, p.Test, p.Highs = nil, nil, make(table.Table, len(p.Highs))
 		return &p
 	case *fixing:
 		f := *s

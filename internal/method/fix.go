@@ -26,7 +26,13 @@ type fixing struct {
 	Cancelling cancelling
 }
 
-func startFixing(*branch) stage { return &fixing{Stride: 1} }
+// startFixing takes half of the rungs at once where no price is a spike, since smaller units then make up for any rounding.
+func startFixing(b *branch) stage {
+	if fixesBriskly(b) && !b.run.isSpike(b.Market.largestPrice()) {
+		return &fixing{Stride: len(b.run.Settings.Fix.RungsMW)/2 - 1}
+	}
+	return &fixing{Stride: 1}
+}
 
 func (f *fixing) step(b *branch) event {
 	if turnedSlow(b) {
@@ -57,6 +63,8 @@ func (f *fixing) step(b *branch) event {
 	case unitsAreFree:
 		f.Turns.Failed = f.Turns.Failed || f.Turns.Taken > 0 && unrest > s.ClashTolerance
 		f.climb(b)
+	case fixesBriskly(b):
+		return finished
 	case b.Attempt.Move == nil && b.tightensBounds(b.Market):
 		return pending
 	case f.worthPolishing(b):
@@ -95,7 +103,9 @@ func (f *fixing) worthRepricing(b *branch, unrest float64) bool {
 		}
 		unrest = max(unrest, imbalanceShare*b.Market.imbalance()/r.Equilibrium.ValueTraded)
 	}
-	if b.Attempt.Move != nil {
+	if fixesBriskly(b) && unrest <= s.ClashTolerance {
+		most = s.BriskRepricing
+	} else if b.Attempt.Move != nil {
 		most = r.Settings.Improve.MostRepricing
 	}
 	calm := unrest <= tolerance && (f.Repriced > 0 && hasRoom(b) || !b.Market.short())
@@ -107,6 +117,10 @@ func hasRoom(b *branch) bool {
 	r := b.run
 	return b.Attempt.Number == 0 && b.Market.every(called) && !r.Coupling.Meshed() && r.within(b.Market.optimalityResidual(), r.Settings.Fix.ClashTolerance)
 }
+
+// fixesBriskly also asks for a large study. Only large fleets lose so little there. They do not polish, and closing mends what a few
+// rounds of repricing leave.
+func fixesBriskly(b *branch) bool { return b.Market.large() && hasRoom(b) }
 
 // climb goes on to a further rung. When time is short it goes as far as the remaining rounds demand.
 func (f *fixing) climb(b *branch) {

@@ -70,6 +70,7 @@ func isLargeShare(residual, sum float64, areas int) bool {
 
 // tightensBounds asks the areas that have a large share of a wide gap, once each. It reports whether it has opened a round.
 func (b *branch) tightensBounds(m *market) bool {
+	const fullShare = 0.15 // An area with less of the gap has less time, since all the others wait.
 	r, e, sum := b.run, b.run.Equilibrium, m.optimalityResidual()
 	if !b.isMain() || r.Budget.late() || r.Budget.roundsAreLong() || r.narrow(sum) || e.Market.canProve(r) || sum <= r.Settings.Improve.GoodEnoughMoney {
 		return false
@@ -81,7 +82,7 @@ func (b *branch) tightensBounds(m *market) bool {
 		}
 		r.noteUnavoidable(a.Index, 0)
 		return &pb.Task{
-			SearchSeconds: r.Settings.SlowAreas.BriefCall.Seconds(),
+			SearchSeconds: r.Settings.SlowAreas.BriefCall.Seconds() * min(residual/(fullShare*sum), 1),
 			Kind:          &pb.Task_Bound{Bound: &pb.BoundTask{Multipliers: a.BoundMultipliers.Flatten(), AttainedResidual: residual}},
 		}
 	})

@@ -221,6 +221,12 @@ func (m *market) readPoint(a *area, exportsMW, multipliers []float64) point {
 	return point{table.Unflatten(exportsMW, len(a.Ends), m.coupling.Periods), table.Unflatten(multipliers, len(a.Ends), m.coupling.Periods)}
 }
 
+// large reports whether the study has so many ties and periods that no single unit or hour decides its cost.
+func (m *market) large() bool {
+	const leastCells = 2000
+	return len(m.coupling.Ties)*m.coupling.Periods >= leastCells
+}
+
 func (m *market) isFree(k, t int) bool { return m.coupling.Ties[k].IsFree(m.FlowsMW[k], t) }
 
 func (m *market) some(holds func(*area) bool) bool { return slices.ContainsFunc(m.Areas, holds) }

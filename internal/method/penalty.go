@@ -22,6 +22,7 @@ func (m *market) openingWeight(a *area) float64 {
 // setPenalty gives the area new weights for each period, and keeps them within their range.
 func (m *market) setPenalty(a *area, weights func(t int) (net, split float64)) {
 	const farPrices, mostFactor = 1e3, 4 // Solvers fail under more.
+	const steep = 30                     // opening weights
 	s, opening := m.settings.Penalty, m.openingWeight(a)
 	p := penalty{make([]float64, m.coupling.Periods), make([]float64, m.coupling.Periods)}
 	for t := range p.Net {
@@ -34,7 +35,11 @@ func (m *market) setPenalty(a *area, weights func(t int) (net, split float64)) {
 		if a.Ties == 1 { // It has no split, so no secant would ever bring this weight down again.
 			split = s.OpeningSplitShare * p.Net[t]
 		}
-		p.Split[t] = table.Clamp(split, s.LeastSplitShare*p.Net[t], most)
+		least := s.LeastSplitShare * p.Net[t]
+		if called(a) && m.large() { // At its limit an area is vertical in its net export, but may still pass any power from tie to tie.
+			least *= table.Clamp(steep*opening/p.Net[t], s.LeastSplitShare, 1)
+		}
+		p.Split[t] = table.Clamp(split, least, most)
 	}
 	if a.Penalty = p; a.Steering == 0 {
 		a.Steering = m.settings.Kirchhoff.Steering
@@ -121,6 +126,20 @@ func (m *market) followSecants(a *area, earlier point, answers uint32) {
 		}
 		return moved(a.Penalty.Net[t], move.meanPrice, move.netMW), split
 	})
+}
+
+// followRise stiffens an area's weights by as much as its prices have passed their earlier highs, and returns the new highs. Supply
+// steepens with the price, and secants only trail that: a scarce hour's price would take half as many rounds again to climb.
+func (m *market) followRise(a *area, asked point, highs []float64) []float64 {
+	const calmPrices = 2 // typical ones, below which a rise counts for little
+	levels := table.Row(m.coupling.Periods, func(t int) float64 {
+		return math.Abs(asked.Multipliers[:a.Ties].Net(t))/float64(max(a.Ties, 1)) + calmPrices*m.TypicalPrice
+	})
+	if len(highs) > 0 {
+		levels = table.Row(len(levels), func(t int) float64 { return max(levels[t], highs[t]) })
+		m.rescale(a, func(t int) float64 { return levels[t] / highs[t] })
+	}
+	return levels
 }
 
 // A movement holds the squared changes between two answers in one period.

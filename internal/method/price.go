@@ -2,6 +2,7 @@ package method
 
 import (
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
 )
 
 // pricing is ADMM on the areas' convex relaxations. After a round it may apply the stopping test, try
@@ -18,11 +19,13 @@ type pricing struct {
 	// Setbacks counts all those that have taken the flows further apart.
 	Stalls, Setbacks int
 	Residual         float64
+	// Highs has, by area, the highest prices that it has been sent: see followRise.
+	Highs table.Table
 	// Test is set while the areas are answering for it.
 	Test *stoppingTest
 }
 
-func startPricing(*branch) stage { return &pricing{} }
+func startPricing(b *branch) stage { return &pricing{Highs: make(table.Table, len(b.Market.Areas))} }
 
 func (p *pricing) step(b *branch) event {
 	m, s, test := b.Market, b.run.Settings.Price, p.Test
@@ -128,6 +131,8 @@ func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 		m.stiffenWhereStuck(a, earlier, asked, m.settings.Price.Softening)
 		if a.noteQuote(); m.steers(a) {
 			p.holdTies(b, a)
+		} else if m.large() {
+			p.Highs[a.Index] = m.followRise(a, asked, p.Highs[a.Index])
 		}
 	}
 }

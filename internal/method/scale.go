@@ -38,7 +38,7 @@ func (p *pricing) correctScale(b *branch) {
 		m.TypicalPrice = m.quotedPrice()
 	case p.Rounds >= stalledRounds && m.pricesExceed(stalledPrices) && crossesTheBorder(m.largestPrice()/scarcePrices) && balanced():
 		r.rescale(m, m.largestPrice()/scarcePrices)
-		*p = pricing{}
+		*p = pricing{Highs: p.Highs}
 	}
 }
 

@@ -51,6 +51,7 @@ type Settings struct {
 	Fix struct {
 		RungsMW            []float64 `is:"[1000,600,400,250,150,100,50,25]"` // each fixes the units of at least its size, and a last one all
 		MostRepricing      int       `is:"6"`                                // rounds after a rung
+		BriskRepricing     int       `is:"2"`                                // in a large study that loses little by rounding
 		CalmTolerance      float64   `is:"1e-4"`                             // the estimated gap that ends them
 		ClashTolerance     float64   `is:"0.01"`                             // the gap that shows after them that roundings clash
 		RoundsPerRepricing int       `is:"20"`                               // for which there must be time before each

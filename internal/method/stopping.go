@@ -105,7 +105,7 @@ func (p *pricing) looksConverged(b *branch) bool {
 	return b.Market.estimatedGap(called) <= b.run.Settings.Price.EstimateTolerance*math.Pow(p.leniency(b), 2)*b.Market.pricingScale()
 }
 
-// leniency widens the tolerances when calls are dear, and more when time is short or ties are many. It also grows with the
+// leniency widens the tolerances when calls are dear or many, and more when time is short or ties are many. It also grows with the
 // rounds, since each gains less than the last. Beyond its largest value the prices have not converged, and the run
 // goes on. The gap bound holds whatever is accepted here.
 func (p *pricing) leniency(b *branch) float64 {
@@ -113,7 +113,11 @@ func (p *pricing) leniency(b *branch) float64 {
 	if b.run.Budget.hurried() || b.run.Budget.ManyTies {
 		return s.MostLeniency
 	}
-	return min(max(math.Sqrt(b.run.Budget.haste()), float64(2*p.Rounds)/float64(s.PatientRounds)), s.MostLeniency)
+	least := 1.0
+	if b.run.attemptsAreDear() {
+		least = math.Sqrt(s.MostLeniency)
+	}
+	return min(max(least, float64(2*p.Rounds)/float64(s.PatientRounds)), s.MostLeniency)
 }
 
 // askForBounds opens a test. A slow area whose last call proved a bound is not called.

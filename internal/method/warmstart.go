@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/gob"
+	"math"
 	"slices"
 	"time"
 
@@ -158,10 +159,12 @@ func (r *Run) inherit(problem Problem, m *market) {
 	}
 	r.Base.Warm, r.Base.Prices, r.Base.Narrowed, m.TypicalPrice = true, prices, warm.Narrowed, warm.TypicalPrice
 	r.Base.AttainedGap, r.Base.AttainedPeriods, r.Base.Searched = warm.AttainedGap, cmp.Or(warm.AttainedPeriods, warm.Periods), warm.Searched
+	const calmPrices, spikePower = 3, 1.5 // A spike keeps its steep curves, or it would have to learn them again.
 	for i, a := range m.Areas {
 		low, high := m.openingWeight(a)/r.Settings.Warm.WeightRange, m.openingWeight(a)*r.Settings.Warm.WeightRange
 		a.Curve, a.Latest, a.Known = curves[i], curves[i], true
 		m.setPenalty(a, func(t int) (net, split float64) {
+			high := high * math.Pow(max(m.usualPrice(a, curves[i].Multipliers, t)/(calmPrices*m.TypicalPrice), 1), spikePower)
 			return table.Clamp(penalties[i].Net[t], low, high), min(penalties[i].Split[t], high*float64(max(len(a.Ends)-a.Ties, 1)))
 		})
 	}

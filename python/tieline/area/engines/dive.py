@@ -28,6 +28,7 @@ from tieline.solvers.relaxation import (
 
 _MOST_DOUBLINGS = 7
 _WORK_OF_A_CELL = 3  # a unit or a bus in one period, for a solver that does not count its work
+_USUAL_COST = 0.7  # of the demand's value at the border's prices
 _MOST_HOPS = 3  # of a fraction among like units, before they are fixed together
 
 
@@ -38,6 +39,8 @@ class Node:
     objective: float
     fixings: Fixings = field(compare=False)
     solution: Solution = field(compare=False)
+    # An area of wind or water may cost next to nothing, and every loss would seem worth a search.
+    least_cost: float = field(default=0, compare=False)
 
     @property
     def integral(self) -> bool:
@@ -52,7 +55,7 @@ class Node:
         return bool(self.solution.shortfall_mw.max() > NOISE_MW)
 
     def share(self, of_cost: float) -> float:
-        return of_cost * abs(self.solution.cost)
+        return of_cost * max(abs(self.solution.cost), self.least_cost)
 
     def is_near(self, below: "Node | None", share: float) -> bool:
         return below is not None and below.objective - self.objective <= self.share(share)
@@ -79,6 +82,10 @@ class Diver:
         self.has_large_network = len(problem.load_share) >= settings.large_network_buses
         self.large = len(problem.units) >= settings.large_fleet_units or self.has_large_network
         self.large |= problem.has_many_stores
+        # All areas wait for the longest first dive. See journal/calls-before-closing.md.
+        self._is_brisk = not (seed or self.has_large_network)
+        price = np.median(np.abs(terms.multipliers)) if terms.multipliers.size else 0
+        self._usual_cost = float(_USUAL_COST * price * problem.demand_mw.sum())
         self.solves, self._work = 0, 0.0  # counted, not timed, so that results repeat
         self._patience = settings.patient_work * problem.periods**0.5
         self._patience *= settings.work_of_later_tries if seed else 1
@@ -114,7 +121,8 @@ class Diver:
         solution = self._solver.solve(self.terms, fixings)
         size = self.problem.periods * (len(self.problem.units) + len(self.problem.load_share))
         self._work += solution.work or self.large * _WORK_OF_A_CELL * size
-        return Node(solution.objective, fixings, solution)
+        least_cost = self._usual_cost if self._is_brisk and solution.is_rough else 0
+        return Node(solution.objective, fixings, solution, least_cost)
 
     def fix(self, fixings: Fixings, choices: Iterable[tuple[Stretch, int]]) -> Node | None:
         """Solve with more stretches fixed on or off, unless that leaves a unit no schedule."""
@@ -216,12 +224,19 @@ class Diver:
         is rough, short or off its targets ends no run, and later rounds can mend it."""
         if node.is_rough and rounding.integral and not rounding.is_rough:
             return True  # Any leap in cost was mostly hidden in the node.
+        if self._is_final(rounding) and root.is_near(rounding, WIDEST_GAP):
+            return True
         if self._impatience == 2**_MOST_DOUBLINGS and (rounding.is_rough or self._strays(rounding)):
             return True
         if rounding.has_shortfall and self._work > self.settings.shortfall_at * self._patience:
             return True
         haste = self._impatience if root.is_near(rounding, WIDEST_GAP) else 1
         return node.is_near(rounding, self.settings.class_share * haste)
+
+    def _is_final(self, rounding: Node) -> bool:
+        """A rough solve takes as long for one stretch as for a class, and single steps mostly lead
+        back to the same rounding. So do further tries, once one has done worse."""
+        return self._is_brisk and rounding.is_rough and not rounding.has_shortfall
 
     def _strays(self, node: Node) -> bool:
         return bool(self.terms.pin_prices.any() and self.misses(node).any())
@@ -252,6 +267,8 @@ class Diver:
             fixings = np.where(units[:, None], on > 0.5, node.fixings).astype(np.int8)
             fixings[doubtful] = states
             if found := self.fix(fixings, []):
+                if best and best < found and self._is_final(best):
+                    break
                 best = min(best or found, found)
                 if guided and found.solution.unit_prices:
                     rounder.learn(states, found.solution)

@@ -24,7 +24,8 @@ def advance_and_mend(diver: Diver, node: Node, least_mw: float, *, backtracks: b
     decides its large units again, by branch and bound.
     """
     settings, found = diver.settings, diver.advance(node, least_mw)
-    if node.is_rough and not least_mw and not node.is_near(found, settings.class_share):
+    share = settings.class_share if diver.has_large_network else settings.backtrack_share
+    if node.is_rough and not least_mw and not node.is_near(found, share):
         surprise = np.abs(found.solution.marginal_cost - node.solution.marginal_cost)
         surprise = surprise.max(axis=0, initial=0)
         is_tight = surprise > np.quantile(surprise, 1 - settings.mended_share)
