@@ -1,12 +1,13 @@
 """Scarce intraday runs with the real method, against central solves.
 
-    python -m bench.shedding_rehearsed FIRST_SEED COUNT [KIND ...]
+    python -m bench.shedding_rehearsed FIRST_SEED COUNT [KIND ...] [--rounds N]
 
+With `--rounds`, the deadline has room for only so many.
 journal/shedding-across-borders.md has the results.
 """
 
+import argparse
 import json
-import sys
 import tempfile
 from collections import Counter
 from itertools import combinations
@@ -22,7 +23,8 @@ from tieline.study import Study, load_study
 from bench.rehearsal import Setting, build_negotiator, rehearse
 from tests.catalogue.handmade import unit_document
 
-KINDS = "linear", "whole", "congested", "loops"  # Each also has what those before it add.
+# Each also has what those before it add. But pockets has no loops, and is short of lines alone.
+KINDS = "linear", "whole", "congested", "loops", "pockets"
 PERIODS, AREAS, FULL_MWH = 5, "abc", 400
 IMPROVE_FOR_S = 3
 NOISE_MWH = 2  # The two ends of each tie may be half a MW apart in each period.
@@ -49,7 +51,7 @@ def write_study(folder: Path, seed: int, kind: str, *, scarce: bool, final_mwh: 
         tie["reactance"] = 0.1
     for name in AREAS:
         sizes_mw, prices = (
-            draw.uniform([120, 40], [200, 90]),
+            draw.uniform([120, 40], [200, 90]) * (2.5 if kind == "pockets" else 1),
             (30, draw.choice([100, 250, 700]).item()),
         )
         units = {
@@ -65,6 +67,8 @@ def write_study(folder: Path, seed: int, kind: str, *, scarce: bool, final_mwh: 
             "shedding_price": draw.choice([500, 1000, 3000, 10000]).item(),
             "share_market_flows": True,
         }
+        if kind == "pockets":
+            area["shedding_price"] = max(area["shedding_price"], 1000)
         if name == "a":
             mw = [0] + [100] * (PERIODS - 1)
             store = {"discharge_mw": mw, "charge_mw": mw, "charge_efficiency": 0.8}
@@ -90,9 +94,10 @@ def write_study(folder: Path, seed: int, kind: str, *, scarce: bool, final_mwh: 
     return load_study(folder)
 
 
-def judge(negotiator: Path, folder: Path, seed: int, kind: str, **setting: Any) -> Verdict:
+def judge(negotiator: Path, folder: Path, seed: int, kind: str, **setting: Any) -> Verdict | None:
     """The yardstick for shedding is the cheapest schedule with no final level. The store is drained
-    if a central solve can end a little higher for less than that is worth, and sheds no more."""
+    if a central solve can end a little higher for less than that is worth, and sheds no more.
+    None means that the run was refused."""
 
     def central(final_mwh: float) -> tuple[float, float]:
         study = write_study(folder, seed, kind, scarce=True, final_mwh=final_mwh)
@@ -104,7 +109,8 @@ def judge(negotiator: Path, folder: Path, seed: int, kind: str, **setting: Any) 
     base = rehearse(calm, Setting(negotiator, improve_for_s=0))
     study = write_study(folder, seed, kind, scarce=True, final_mwh=FULL_MWH)
     done = rehearse(study, Setting(negotiator, base=base, from_period=1, **setting))
-    assert done.result, done.reason
+    if not done.result:
+        return None
     checked = audit(study, done.result, 1, base.result, also=wrong_prices)
     level_mwh = json.loads(done.result.plan_json["a"])["storage"]["s"]["level_mwh"][-1]
     least_mwh, is_drained = central(0)[1], False
@@ -115,14 +121,20 @@ def judge(negotiator: Path, folder: Path, seed: int, kind: str, **setting: Any) 
     return Verdict(needless_mwh, is_drained, len(checked.violations), has_bound, done.rounds)
 
 
-def main(first_seed: int, count: int, kinds: list[str]) -> None:
+def main(first_seed: int, count: int, kinds: list[str], rounds: int | None) -> None:
+    setting: dict[str, Any] = {"improve_for_s": IMPROVE_FOR_S}
+    if rounds:
+        setting = {"floor": lambda *_: 1, "floors_only": True, "deadline_s": rounds}
     with tempfile.TemporaryDirectory() as name:
         negotiator = build_negotiator(folder := Path(name))
         for kind in kinds:
             totals = Counter[str]()
             for seed in range(first_seed, first_seed + count):
-                found = judge(negotiator, folder / "study", seed, kind, improve_for_s=IMPROVE_FOR_S)
+                found = judge(negotiator, folder / "study", seed, kind, **setting)
                 print(kind, seed, found, flush=True)
+                totals["refused"] += found is None
+                if found is None:
+                    continue
                 sheds = found.needless_mwh > NOISE_MWH
                 totals["shed for a level"] += sheds
                 totals["MWh so shed"] += round(found.needless_mwh * sheds)
@@ -135,4 +147,9 @@ def main(first_seed: int, count: int, kinds: list[str]) -> None:
 
 
 if __name__ == "__main__":
-    main(int(sys.argv[1]), int(sys.argv[2]), sys.argv[3:] or [*KINDS])
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("first_seed", type=int)
+    parser.add_argument("count", type=int)
+    parser.add_argument("kinds", nargs="*", default=[*KINDS])
+    parser.add_argument("--rounds", type=int)
+    main(**vars(parser.parse_args()))

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
 )
@@ -26,7 +27,7 @@ func withSteps(t *testing.T, moneyScale float64, wanted pb.Answer_Steps, hasLeve
 		}
 		if call.Area == "hub" {
 			answer.HasLevels, m.stepOf[answer.State] = hasLevels, call.Task.Step
-			if call.Task.Step == cappedShedding && (call.Task.FromState == 0 || m.stepOf[call.Task.FromState] == firstStep) {
+			if call.Task.Step == cappedShedding && (call.Task.FromState == 0 || m.stepOf[call.Task.FromState] != freeLevels && m.stepOf[call.Task.FromState] != cappedShedding) {
 				t.Errorf("round %d leads back to no plan with free levels", call.Round)
 			}
 		}
@@ -41,7 +42,7 @@ func (m *steppedTrial) wantPublished(step pb.Task_Step, taken ...pb.Task_Step) *
 	if got := m.stepOf[agreement.States["hub"]]; got != step || !slices.Equal(m.taken, taken) {
 		m.t.Errorf("it published %v after %v, want %v after %v", got, m.taken, step, taken)
 	}
-	if warns := strings.Contains(agreement.NoGapBound, "final level"); warns != (step == firstStep && len(taken) > 1) {
+	if warns := strings.Contains(agreement.NoGapBound, "final level"); warns != (step != cappedShedding && len(taken) > 1) {
 		m.t.Errorf("its note is %q", agreement.NoGapBound)
 	}
 	return agreement
@@ -54,6 +55,8 @@ func TestOnlyAnAgreementThatMayShedForALevelIsFollowedByMoreSteps(t *testing.T) 
 	withSteps(t, 30, pb.Answer_STEPS_UNSPECIFIED, true).wantPublished(firstStep, firstStep)
 	withSteps(t, 30, pb.Answer_STEPS_ALWAYS, false).wantPublished(firstStep, firstStep)
 
+	withSteps(t, 1, pb.Answer_STEPS_AT_HIGH_PRICES, true).wantPublished(firstStep, firstStep)
+
 	ordinary, without := withSteps(t, 1, pb.Answer_STEPS_AT_SCARCITY, true), newTrial(t, 1)
 	ordinary.wantPublished(firstStep, firstStep)
 	if without.version(); ordinary.run.Round != without.run.Round {
@@ -61,10 +64,9 @@ func TestOnlyAnAgreementThatMayShedForALevelIsFollowedByMoreSteps(t *testing.T) 
 	}
 }
 
-func TestAStepThatCannotEndLeavesTheFirstAgreement(t *testing.T) {
+func TestAStepThatCannotEndGivesWayToTheSafeOne(t *testing.T) {
 	obstacles := map[string]func(*steppedTrial, Call) (isAnswered bool){
-		"silence":         func(*steppedTrial, Call) bool { return false },
-		"an area is down": func(m *steppedTrial, _ Call) bool { return !m.run.SettleForBest() },
+		"silence": func(*steppedTrial, Call) bool { return false },
 		"a failure": func(m *steppedTrial, call Call) bool {
 			return m.run.Receive(call.CallName, &pb.Answer{Status: pb.Answer_STATUS_INFEASIBLE}, trialDeadline-m.now) != nil
 		},
@@ -74,22 +76,49 @@ func TestAStepThatCannotEndLeavesTheFirstAgreement(t *testing.T) {
 			step := taken[len(taken)-1]
 			t.Run(name+" in "+step.String(), func(t *testing.T) {
 				m := withSteps(t, 1, pb.Answer_STEPS_ALWAYS, true)
-				var kept []uint64
 				m.answers = func(call Call) bool {
-					if call.Task.Step != step || !slices.Contains(m.taken, step) {
-						return true
-					}
-					kept = m.run.StatesInUse("hub")
-					return obstacle(m, call)
+					return call.Task.Step != step || !slices.Contains(m.taken, step) || obstacle(m, call)
 				}
-				agreement := m.wantPublished(firstStep, taken...)
-				if !slices.Contains(kept, agreement.States["hub"]) || m.now > trialDeadline*95/100 {
-					t.Errorf("it published state %d at %v, and had the area keep %v", agreement.States["hub"], m.now, kept)
+				if m.wantPublished(dearShedding, append(taken, dearShedding)...); m.now > trialDeadline*95/100 {
+					t.Errorf("it published at %v", m.now)
 				}
 				m.agree(200, 100, 5)
 			})
 		}
 	}
+}
+
+func TestAnAreaThatGoesDownAmidTheStepsLeavesNoUnsafeAgreement(t *testing.T) {
+	m := withSteps(t, 1, pb.Answer_STEPS_ALWAYS, true)
+	m.answers = func(call Call) bool {
+		if call.Task.Step != firstStep && m.run.OwesSteps() && m.run.SettleForBest() {
+			t.Fatalf("it settled in %v", call.Task.Step)
+		}
+		return true
+	}
+	m.wantPublished(cappedShedding, firstStep, freeLevels, cappedShedding)
+}
+
+func TestShortOfTimeTheSafeStepComesFirstAndIsFallenBackOn(t *testing.T) {
+	m := withSteps(t, 1, pb.Answer_STEPS_ALWAYS, true)
+	var kept []uint64
+	m.answers = func(call Call) bool {
+		if call.Task.Step == firstStep {
+			for i := range m.run.Budget.Paces {
+				m.run.Budget.Paces[i].Counted = [2]time.Duration{trialDeadline / 60, trialDeadline / 60}
+			}
+		}
+		if call.Task.Step != freeLevels || !slices.Contains(m.taken, freeLevels) {
+			return true
+		}
+		kept = m.run.StatesInUse("hub")
+		return !m.run.SettleForBest()
+	}
+	agreement := m.wantPublished(dearShedding, firstStep, dearShedding, freeLevels)
+	if !slices.Contains(kept, agreement.States["hub"]) {
+		t.Errorf("it published state %d, and had the area keep %v", agreement.States["hub"], kept)
+	}
+	m.agree(200, 100, 5)
 }
 
 func TestLostCapsAreFoundAgain(t *testing.T) {

@@ -2,8 +2,12 @@
 
 import json
 
+import highspy
+import numpy as np
 import pytest
+from tieline.adapter import Dispatch, Solution, Solver
 from tieline.cli.options import programs
+from tieline.common.named_code import allow_solver
 from tieline.reference.audit import audit
 from tieline.reference.prices import wrong_prices
 from tieline.study import load_study
@@ -11,7 +15,7 @@ from tieline.study import load_study
 from bench.rehearsal import Setting, rehearse
 from tests.catalogue.handmade import unit_document
 from tests.cluster.rig import write_json
-from tests.negotiation.merit_order import COMMAND
+from tests.negotiation.merit_order import COMMAND, sources
 
 PUMP = {"discharge_mw": 100, "charge_mw": 100, "capacity_mwh": 400, "initial_mwh": 400}
 TRIP = {"outages": {"large": {"from": 4}}}
@@ -128,26 +132,60 @@ def test_the_neighbour_sheds_only_what_the_store_cannot_serve(run, setting):
     assert (level_mwh, checked.shed_mwh) == pytest.approx((50, 30), abs=2)
 
 
-OWN_PROGRAM = pytest.param(
-    {"solver": "program", "typical_price": 50, "single_bus": True, "shedding": {"shed_mw": 1}},
-    marks=pytest.mark.xfail(
-        strict=True,
-        raises=AssertionError,
-        reason="known issue W1200: An area whose file is in a program's or a class's own format "
-        "can shed load for the sake of a neighbour's store. If it sheds, have the neighbour lower "
-        "the store's final level, and run again.",
-    ),
+OWN = {"typical_price": 50, "single_bus": True, "shedding": {"shed_mw": 1}}
+HURRIED = {"floor": lambda *_: 1, "floors_only": True, "deadline_s": 50}
+
+
+class MeritOrder(Solver):
+    """The same fields as a class that can be relaxed."""
+
+    typical_price, has_network = 50, False
+
+    def __init__(self, area):
+        self._area, self._sources = area, [*sources(area.file, 0)]
+
+    def solve(self, request):
+        model, periods = highspy.Highs(), self._area.periods
+        model.silent()
+        plan = {n: model.addVariables(periods, ub=mw, obj=price) for n, price, mw in self._sources}
+        exports = model.addVariables(periods, lb=-np.inf)
+        for t in range(periods):
+            model.addConstr(sum(mw[t] for mw in plan.values()) - exports[t] == 100)
+        for charge in request.charges:
+            blocks = sum(model.addVariable(*block) for block in charge.blocks)
+            total = sum(sign * exports[t] for _, t, sign in charge.exports)
+            model.addConstr(total - blocks == charge.target_mw)
+        model.run()
+        found = Dispatch({"t": model.vals(exports)}, {n: model.vals(mw) for n, mw in plan.items()})
+        return Solution(found.exports_mw, found.plan, self.cost(found), 0)
+
+    def violations(self, dispatch):
+        return [name for name, _, mw in self._sources if dispatch.plan[name].max() > mw + 1e-3]
+
+    def cost(self, dispatch):
+        return sum(price * dispatch.plan[name].sum() for name, price, _ in self._sources)
+
+
+@pytest.mark.parametrize(
+    ("solver", "setting"),
+    [
+        (None, {}),
+        ("program", {}),
+        ("program", HURRIED),
+        (f"{__name__}:MeritOrder", {}),
+        (f"{__name__}:MeritOrder", HURRIED),
+    ],
+    ids=["pglib-uc", "program", "hurried program", "class", "hurried class"],
 )
-
-
-@pytest.mark.parametrize("own_format", [{}, OWN_PROGRAM], ids=["pglib-uc", "own"])
-def test_nor_does_a_neighbour_with_a_program_shed_load_to_refill_it(run, own_format):
-    a = area([300] * 4 + [0] * 4)
-    b = area(100, peaker=(150, 250)) | {"shedding_price": 500} | own_format
-    before = b | area(100, large=(300, 30), peaker=(150, 250))
-    base = run(a, before, program=True, improve_for_s=0)[0]
-    after = before | area(100, large=(1e-3, 30), peaker=(150, 250))
-    _, checked, level_mwh = run(a, after, base, 4, program=True, improve_for_s=0)
+def test_nor_does_a_neighbour_with_an_engine_shed_load_to_refill_it(run, solver, setting):
+    a, engine = area([300] * 4 + [0] * 4), {"improve_for_s": 0}
+    engine["program"] = solver in (None, "program")
+    if not engine["program"]:
+        allow_solver(solver)
+    b = {"shedding_price": 500} | (OWN | {"solver": solver} if solver else {})
+    base = run(a, b | area(100, large=(300, 30), peaker=(150, 250)), **engine)[0]
+    after = b | area(100, large=(1e-3, 30), peaker=(150, 250))
+    _, checked, level_mwh = run(a, after, base, 4, **engine, **setting)
     assert (level_mwh, checked.shed_mwh) == pytest.approx((4 * 50, 0), abs=2)
 
 
@@ -172,28 +210,48 @@ def test_an_areas_own_store_relieves_a_line_before_load_is_shed_behind_it(run):
     assert max(done.result.end_prices["t"]["to"]) < 50
 
 
+@pytest.mark.parametrize("setting", [{}, HURRIED], ids=["in time", "hurried"])
+def test_so_does_a_neighbours_store(run, setting):
+    a = area(0) | {"storage": {"s": PUMP | {"charge_mw": 0}}}
+    base = run(a, with_pocket(100, "y"))[0]
+    _, checked, level_mwh = run(a, with_pocket(170, "y"), base, 4, **setting)
+    assert (level_mwh, checked.shed_mwh) == pytest.approx((400 - 40, 0), abs=2)
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
     reason="known issue W1201: An area can shed load behind a congested line although a "
-    "neighbour's store could relieve it, if all its end prices are under 855 a MWh. Have the "
-    "neighbour lower the store's final level, and run again.",
+    "neighbour's store could relieve it, if so little of an import gets there that its end prices "
+    "stay under three times the typical price. Have the neighbour lower the store's final level, "
+    "and run again.",
 )
-def test_so_does_a_neighbours_store(run):
+def test_even_if_only_a_twentieth_of_its_power_gets_there(run):
     a = area(0) | {"storage": {"s": PUMP | {"charge_mw": 0}}}
-    assert run(a, with_pocket(170, "y"), run(a, with_pocket(100, "y"))[0], 4)[1].shed_mwh < 2
+    calm, short = with_pocket(100, "y"), with_pocket(113, "y")
+    for b in calm, short:  # So its unit can serve 110 MW, and each 20 MW at y add 1 MW.
+        b["network"]["lines"]["xy"]["reactance"] = 0.05
+        b["network"]["lines"]["yz"]["reactance"] = 0.95
+    assert run(a, short, run(a, calm)[0], 4)[1].shed_mwh < 2
+
+
+def test_nor_is_load_shed_for_a_level_when_there_is_time_for_one_negotiation_only(run):
+    a = area([300] * 4 + [0] * 4)
+    b = area(100, large=(300, 30), peaker=(150, 250)) | {"shedding_price": 500}
+    done, checked, level_mwh = run(a, b | TRIP, run(a, b)[0], 4, **HURRIED)
+    assert (level_mwh, checked.shed_mwh) == pytest.approx((4 * 50, 0), abs=2)
+    assert done.gap_bound is None
 
 
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="known issue W1300: If an update's three negotiations do not fit its deadline, or an "
-    "area's solver goes down during them and stays down, the first agreement is published. That "
-    "can shed load for the sake of a store's final level. It has no `gap_bound`, and `gap_note` "
-    "says why. Run again with a later deadline or with `--allow-hold`, or lower the final level.",
+    reason="known issue W1300: If only an update's finished plans show that load may be shed for "
+    "a store's final level, and time runs out or a solver goes down before a second agreement, the "
+    "first is published. It has no `gap_bound`, and `gap_note` says why. Run again with a later "
+    "deadline, or lower the final level.",
 )
-def test_nor_is_load_shed_for_a_level_when_there_is_time_for_one_negotiation_only(run):
-    a = area([300] * 4 + [0] * 4)
-    b = area(100, large=(300, 30), peaker=(150, 250)) | {"shedding_price": 500}
-    hurried = {"floor": lambda *_: 1, "floors_only": True, "deadline_s": 50}
-    assert run(a, b | TRIP, run(a, b)[0], 4, **hurried)[1].shed_mwh < 2
+def test_nor_is_it_behind_a_line_when_there_is_time_for_one_negotiation_only(run):
+    a = area(0) | {"storage": {"s": PUMP | {"charge_mw": 0}}}
+    base = run(a, with_pocket(100, "y"))[0]
+    assert run(a, with_pocket(170, "y"), base, 4, **HURRIED | {"deadline_s": 22})[1].shed_mwh < 2

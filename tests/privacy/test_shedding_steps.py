@@ -40,6 +40,16 @@ def test_it_says_only_which_side_of_900_its_price_is_and_never_whether_it_sheds(
     assert calm.steps == short.steps == steps
 
 
+@pytest.mark.parametrize("demand_mw", [50, 150])
+def test_an_area_with_lines_says_the_same_whether_or_not_it_sheds_behind_them(demand_mw):
+    line = {"from": "x", "to": "y", "reactance": 0.1, "limit_mw": 80}
+    network = {"load_share": {"x": 0, "y": 1}, "lines": {"l": line}}
+    network |= {"generator_bus": {"g": "x"}, "tie_bus": {"t": "x"}}
+    answer, shed_mw = confirmed(demand_mw, shedding_price=1000, network=network)
+    assert shed_mw == pytest.approx(max(demand_mw - 80, 0), abs=0.01)
+    assert answer.steps == Answer.STEPS_AT_HIGH_PRICES
+
+
 def test_an_area_without_shedding_or_stores_says_nothing():
     answer, _ = confirmed(50)
     assert not (answer.steps or answer.has_levels)

@@ -134,6 +134,11 @@ class ModelFileSolver(Solver):
     def ignore_levels(self) -> None:
         self._ignores_levels = True
 
+    def raise_shedding_price(self, per_mwh: float) -> None:
+        shape, self._costs = self._shape, self._costs.copy()
+        for name, mw in self._shedding.items():
+            self._costs[[*shape.named.numbered[name].values()]] += per_mwh * mw * shape.period_hours
+
     def cap_series(self, most: Mapping[str, Floats]) -> None:
         self._most = {**most}
 

@@ -141,6 +141,14 @@ class PypsaSolver(Solver):
         aims = {series: aim._replace(price=0) for series, aim in self._allowances.aims.items()}
         self._allowances = replace(self._allowances, aims=aims)
 
+    def raise_shedding_price(self, per_mwh: float) -> None:
+        generators, shedding = dict(self._file.generators), self._file.shedding_mw()
+        for name, generator in generators.items():
+            if mw := shedding.get(f"generators/{name}/p"):
+                cost = generator.marginal_cost + per_mwh * mw
+                generators[name] = generator.model_copy(update={"marginal_cost": cost})
+        self._file = self._file.model_copy(update={"generators": generators})
+
     def cap_series(self, most: Mapping[str, Floats]) -> None:
         generators = dict(self._file.generators)
         for name, generator in generators.items():

@@ -15,11 +15,12 @@ import numpy as np
 
 from tieline.area.engines.shedding_first import caps_of, has_levels, with_least_shedding
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.level_price import Caps, PutsSheddingFirst
+from tieline.area.model.level_price import Caps, PutsSheddingFirst, level_price
 from tieline.area.model.plan import Plan
 from tieline.area.tasks.answers import round_up
 from tieline.area.validator import validate
 from tieline.common.engine_error import EngineError
+from tieline.study import OwnFile
 from tieline.study.times import hours
 from tieline.v1.border_pb2 import Answer, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
@@ -27,6 +28,8 @@ from tieline.v1.worker_pb2 import FinishJobRequest, Job
 Do = Callable[[Job], FinishJobRequest]
 
 _SCARCITY_PER_MWH = 900  # as border.proto has it
+# In the step with dear shedding, a MWh of it costs so much more than a level's usual price.
+_PREMIUM_IN_LEVEL_PRICES = 10
 # A tie's two ends agree only to a tolerance, so the caps themselves may leave no common flow.
 _ROOM_MW = 0.1
 # The published prices are marginal costs under the area's own files, which have no caps.
@@ -38,39 +41,38 @@ class SheddingSteps:
 
     def __init__(self, inputs: AreaInputs) -> None:
         self._inputs = inputs
-        self._later: tuple[bytes, Do] | None = None  # by its caps, which free levels have none of
+        self._later: tuple[tuple[int, bytes], Do] | None = None  # by its step and caps
 
     def do(self, job: Job, usual: Do, doer_for: Callable[[AreaInputs], Do]) -> FinishJobRequest:
         if not self._inputs.levels_give_way:
             return usual(job)
-        if job.task.step == Task.STEP_UNSPECIFIED:
-            return self._completed(job.task, usual(job))
-        step, caps, state = job.state.split(b"\n", 2) if job.state else (b"", b"", b"")
-        own_step = b"%d" % job.task.step
-        job = Job(task=job.task, state=state if step == own_step else b"")
-        if job.task.step == Task.STEP_FREE_LEVELS:
-            reply = (self._doer(b"", doer_for) if self._has_levels else usual)(job)
+        if (step := job.task.step) == Task.STEP_UNSPECIFIED:
+            reply = usual(job)
+            if reply.answer.status != Answer.STATUS_SOLVER_FAILED:
+                reply.answer.steps, reply.answer.has_levels = self._steps, self._has_levels
+            return self._completed(job.task, reply)
+        made_in, caps, state = job.state.split(b"\n", 2) if job.state else (b"", b"", b"")
+        own_step = b"%d" % step
+        job = Job(task=job.task, state=state if made_in == own_step else b"")
+        caps = caps if step == Task.STEP_CAPPED_SHEDDING else b""
+        if step == Task.STEP_FREE_LEVELS:
+            reply = (self._doer(step, b"", doer_for) if self._has_levels else usual)(job)
             caps = self._caps_in(reply.plan_json) if reply.plan_json else b""
         elif not self._steps or job.task.WhichOneof("kind") in _PRICING_KINDS:
             reply = usual(job)
-        elif caps:
+        elif caps or step == Task.STEP_DEAR_SHEDDING:
             job.task.ClearField("proposed_prices")
-            reply = self._doer(caps, doer_for)(job)
+            reply = self._doer(step, caps, doer_for)(job)
             reply.answer.ClearField("end_prices")
+            reply = reply if caps else self._completed(job.task, reply)
         else:
             raise EngineError("the coordinator sent a task that leads back to no plan to cap by")
         reply.state = b"\n".join((own_step, caps, reply.state))
         return reply
 
     def _completed(self, task: Task, reply: FinishJobRequest) -> FinishJobRequest:
-        """Shedding behind a congested line shows in no end price, so it may start no later step.
-        The area does what it can about that alone."""
-        if not reply.plan_json:
-            return reply
-        reply.answer.steps, reply.answer.has_levels = self._steps, self._has_levels
-        # An own format's later steps may be too slow to count on.
-        is_alone = self._inputs.own or not self._starts_steps(reply.answer)
-        if self._steps and self._has_levels and is_alone and not task.plan.exploring:
+        """No step may follow, so the area does what it can alone."""
+        if reply.plan_json and self._steps and self._has_levels and not task.plan.exploring:
             inputs, plan = self._inputs, self._plan(reply.plan_json)
             if (better := with_least_shedding(inputs, plan)) is not plan:
                 # It may have run a unit that is dearer than shedding, which the gap must count.
@@ -80,14 +82,14 @@ class SheddingSteps:
                 reply.plan_json = better.to_json()
         return reply
 
-    def _starts_steps(self, answer: Answer) -> bool:
-        least = _SCARCITY_PER_MWH * hours(self._inputs.brief)
-        return answer.steps == Answer.STEPS_ALWAYS or any(p >= least for p in answer.end_prices)
-
-    def _doer(self, caps: bytes, doer_for: Callable[[AreaInputs], Do]) -> Do:
-        if self._later is None or self._later[0] != caps:
-            inputs = replace(self._inputs, ignores_levels=not caps, caps=_read(caps))
-            self._later = caps, doer_for(inputs)
+    def _doer(self, step: int, caps: bytes, doer_for: Callable[[AreaInputs], Do]) -> Do:
+        if self._later is None or self._later[0] != (step, caps):
+            is_free = step == Task.STEP_FREE_LEVELS
+            inputs = replace(self._inputs, ignores_levels=is_free, caps=_read(caps))
+            if step == Task.STEP_DEAR_SHEDDING:
+                usual = level_price((), inputs.past.typical_per_mwh) or _SCARCITY_PER_MWH
+                inputs = inputs.with_dearer_shedding(_PREMIUM_IN_LEVEL_PRICES * usual)
+            self._later = (step, caps), doer_for(inputs)
         return self._later[1]
 
     def _caps_in(self, plan_json: bytes) -> bytes:
@@ -103,15 +105,22 @@ class SheddingSteps:
 
     @cached_property
     def _steps(self) -> Answer.Steps.ValueType:
-        inputs, price = self._inputs, math.inf
-        if inputs.own and isinstance(solver := inputs.own_solver(), PutsSheddingFirst):
-            price = solver.least_shedding_price()
-        elif not inputs.own and inputs.file.shedding_price is not None:
-            price = inputs.file.shedding_price / hours(inputs.brief)
-        if price == math.inf:
-            return Answer.STEPS_UNSPECIFIED
-        is_cheap = round(price) < _SCARCITY_PER_MWH
-        return Answer.STEPS_ALWAYS if is_cheap else Answer.STEPS_AT_SCARCITY
+        inputs, content = self._inputs, self._inputs.content
+        if not isinstance(content, OwnFile):
+            price = math.inf if content.shedding_price is None else content.shedding_price
+            return _steps_for(price / hours(inputs.brief), has_lines=bool(content.network))
+        if isinstance(solver := inputs.own_solver(), PutsSheddingFirst):
+            return _steps_for(solver.least_shedding_price(), has_lines=solver.has_network)
+        can_shed = content.document.get("shedding")
+        return Answer.STEPS_AT_HIGH_PRICES if can_shed else Answer.STEPS_UNSPECIFIED
+
+
+def _steps_for(per_mwh: float, *, has_lines: bool) -> Answer.Steps.ValueType:
+    if per_mwh == math.inf:
+        return Answer.STEPS_UNSPECIFIED
+    if round(per_mwh) < _SCARCITY_PER_MWH:
+        return Answer.STEPS_ALWAYS
+    return Answer.STEPS_AT_HIGH_PRICES if has_lines else Answer.STEPS_AT_SCARCITY
 
 
 def _read(caps: bytes) -> Caps | None:

@@ -55,6 +55,8 @@ def may_be_bettered(inputs: AreaInputs, plan: Plan, verdict: Verdict) -> bool:
     that has gone, or follows from an earlier release's wrong counters."""
     if inputs.caps and np.any(plan.shortage(SHED) > inputs.caps.mw + TOLERANCE_MW):
         return True
+    if inputs.shedding_premium and plan.total_shortage_mw(SHED, inputs.brief.from_period) > 0:
+        return True
     return verdict.misses_a_level or (
         verdict.valid and (_overstates_overloads(inputs, plan) or _is_miscounted(inputs, plan))
     )

@@ -1,13 +1,14 @@
 """An operator's solver, with arrays in and out and its answers checked for shape."""
 
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property, partial
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from tieline.area.engines.own.bid_curves import amount_due, bid_curves_for, breaches
+from tieline.area.engines.own.held_exports import HeldExports
 from tieline.area.engines.own.losses import Losses
 from tieline.area.engines.own.market_flows import market_flow_sums
 from tieline.area.engines.terms import TermsReader
@@ -17,7 +18,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.common.arrays import Floats
 from tieline.common.engine_error import EngineError
-from tieline.common.solver_interface import Charge, Request, Solver
+from tieline.common.solver_interface import Charge, Request, Solution, Solver
 from tieline.common.time_limit import interrupted_if_hung
 from tieline.solvers.relaxation import FREE, Fixings, Terms
 from tieline.study import OwnFile
@@ -63,7 +64,7 @@ class OwnModel:
         self.inputs = inputs
         solver = inputs.own_solver()
         assert isinstance(solver, Solver), "this engine cannot be relaxed"
-        self.solver = solver
+        self.solver, self._held = solver, HeldExports.of(inputs, solver)
         self.periods = inputs.brief.periods - inputs.brief.from_period
         self.ties = [tie_end(inputs, tie) for tie in inputs.brief.ties]
         self.losses = Losses(self.ties)
@@ -107,20 +108,14 @@ class OwnModel:
         request = Request(
             charges, fixed, whole, self.market_flows, ignore_costs, limit_s, warm_start
         )
-        with interrupted_if_hung(max(self.solver.time_limit_s, limit_s)):
-            solution = self.solver.solve(request)
-        if solution is None:
+        if (solution := self._within_caps(request)) is None:
             raise NoSolutionError("solve returned None")
         has_gap = solution.gap < np.inf or solution.timed_out
         if not (np.isfinite(solution.cost) and solution.gap >= 0 and has_gap):
             raise FaultySolutionError("cost and gap must be finite, and gap not negative")
         drawn_mw = table_of("exports_mw", solution.exports_mw, ties, self.periods)
-        series = table_of("plan", solution.plan, list(solution.plan), self.periods)
         on = table_of("plan", solution.plan, decisions, self.periods)
-        by_tie, plan = (
-            dict(zip(ties, drawn_mw, strict=True)),
-            dict(zip(solution.plan, series, strict=True)),
-        )
+        by_tie, plan = dict(zip(ties, drawn_mw, strict=True)), self._series(solution)
         for name, weights in self.market_flows.items():
             lines_mw = table_of("plan", plan, list(weights.series), self.periods)
             by_tie[name] = np.dot(list(weights.series.values()), lines_mw)
@@ -138,6 +133,30 @@ class OwnModel:
             gap=float(solution.gap),
             timed_out=stated_ending(self.inputs, timed_out=solution.timed_out),
         )
+
+    def _within_caps(self, request: Request) -> Solution | None:
+        held, ties = self._held, [tie.name for tie in self.ties]
+
+        def solved(more: list[Charge]) -> Solution | None:
+            with interrupted_if_hung(max(self.solver.time_limit_s, request.time_limit_s)):
+                return self.solver.solve(replace(request, charges=[*request.charges, *more]))
+
+        if held is None or not ties:
+            return solved([])
+        most_mw = held.unlimited_mw.copy()  # Every request of a run must have the same charges.
+        if (found := solved(held.charges(ties, most_mw))) is None or request.ignore_costs:
+            return found
+
+        def again(last: Solution, less_mw: Floats) -> Solution | None:
+            net_mw = table_of("exports_mw", last.exports_mw, ties, self.periods).sum(axis=0)
+            np.copyto(most_mw, net_mw - less_mw, where=less_mw > 0)
+            return solved(held.charges(ties, most_mw))
+
+        return held.least_shedding(found, self._series, again)
+
+    def _series(self, solution: Solution) -> dict[str, Floats]:
+        rows = table_of("plan", solution.plan, list(solution.plan), self.periods)
+        return dict(zip(solution.plan, rows, strict=True))
 
     def plan(self, answer: OwnAnswer) -> Plan:
         series = answer.plan | dict(zip(self.solver.decisions, answer.on.round(), strict=True))

@@ -1,12 +1,14 @@
 """An operator's engine that only takes bids, with its answers checked for shape and limits."""
 
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
 import numpy as np
 
 from tieline.area.engines.alternatives import alternatives_of, alternatives_of_own
+from tieline.area.engines.own.held_exports import HeldExports
 from tieline.area.engines.own.losses import Losses
 from tieline.area.engines.own.model import (
     DEAREST_IN_TYPICAL_PRICES,
@@ -26,7 +28,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Floats
-from tieline.common.solver_interface import Dispatch, Solver
+from tieline.common.solver_interface import Dispatch, OutOfTimeError, Solver
 from tieline.common.time_limit import interrupted_if_hung
 from tieline.external.engine import ProgramEngine
 from tieline.solvers.problem import TieEnd
@@ -56,6 +58,7 @@ class OwnPlanner:
             self._engine, self._to_plan = ProgramEngine(view.area(), inputs.program), view.plan
             self._overcharge = view.overcharge()
             self.alternatives = alternatives_of(build_problem(inputs), DEFAULT_SETTINGS)
+        self._held = HeldExports.of(inputs, self._engine)
         self._periods = inputs.brief.periods - inputs.brief.from_period
         self.ties: Sequence[TieEnd] = [tie_end(inputs, tie) for tie in inputs.brief.ties]
         price, self.has_network = self._engine.typical_price, self._engine.has_network
@@ -71,6 +74,24 @@ class OwnPlanner:
         return replace(found, bound=None) if found.redispatched else found
 
     def _call(
+        self, bids: Bids, time_limit_s: float, start: WholePlan | None, *, may_redispatch: bool
+    ) -> WholePlan:
+        found = self._ask(bids, time_limit_s, start, may_redispatch=may_redispatch)
+        if (held := self._held) is None:
+            return found
+
+        def again(last: WholePlan, less_mw: Floats) -> WholePlan | None:
+            nonlocal bids
+            if (fewer := held.bids(bids, last.exports_mw, less_mw)) is None:
+                return None
+            with suppress(NoSolutionError, OutOfTimeError):
+                plan = self._ask(bids := fewer, time_limit_s, None, may_redispatch=False)
+                return replace(plan, prices=None, bound=None, own_bound=None)  # of other bids
+            return None
+
+        return held.least_shedding(found, lambda p: p.dispatch.plan if p.dispatch else {}, again)
+
+    def _ask(
         self, bids: Bids, time_limit_s: float, start: WholePlan | None, *, may_redispatch: bool
     ) -> WholePlan:
         limit_s = time_limit_s if time_limit_s < np.inf else self.first_limit_s
