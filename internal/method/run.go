@@ -133,6 +133,8 @@ func (r *Run) advance() {
 	}
 	if r.Branches = slices.DeleteFunc(r.Branches, func(b *branch) bool { return b.Stage == nil }); len(r.Branches) == 0 {
 		r.conclude(main)
+	} else {
+		r.leaveVainStep()
 	}
 }
 

@@ -15,9 +15,14 @@ from tests.waiting import eventually
 B = area(100, large=(300, 30), peaker=(150, 250)) | {"shedding_price": 500}
 
 
-def steps_begun(history):
-    pricing = [line.stage == Progress.STAGE_PRICE for line in history]
-    return sum(now and not before for before, now in pairwise([False, *pricing]))
+def has_free_levels(history):
+    """The first step ends before it settles."""
+    return any(line.stage == Progress.STAGE_SETTLE for line in history)
+
+
+def has_caps(history):
+    stages = [line.stage for line in history]
+    return (Progress.STAGE_CONFIRM, Progress.STAGE_PRICE) in pairwise(stages)
 
 
 def pumping_rig(tmp_path, *up_options):
@@ -32,8 +37,8 @@ def pumping_rig(tmp_path, *up_options):
     return rig
 
 
-def update_through(rig, step, fault, *options):
-    """Update after the trip, with a fault once that step has begun."""
+def update_through(rig, has_begun, fault, *options):
+    """Update after the trip, with a fault once some step has begun."""
     with rig.running():
         rig.run("--out", base := rig.new_result()).json()
         rig("revise", rig.study.with_name("patch.json"), "--patch", "--area", "b", "--json").json()
@@ -42,7 +47,7 @@ def update_through(rig, step, fault, *options):
 
         run_id = rig.under_way("k").id
         with Coordinator(Cluster.open(rig.folder).endpoint()) as coordinator:
-            eventually(lambda: steps_begun(coordinator.trace(run_id).samples) >= step)
+            eventually(lambda: has_begun(coordinator.trace(run_id).samples))
             fault(lambda: next(each for each in coordinator.runs() if each.id == run_id))
         report = run.wait().json()
     plans = {name: json.loads((out / f"dispatch/{name}.json").read_text()) for name in "ab"}
@@ -55,7 +60,7 @@ def update_through(rig, step, fault, *options):
 
 def test_the_caps_outlast_the_leaders_of_the_coordinator_and_of_the_gateway(tmp_path):
     rig = pumping_rig(tmp_path)
-    update_through(rig, 3, lambda _: rig.kill(rig.leader(), rig.leader("b")))
+    update_through(rig, has_caps, lambda _: rig.kill(rig.leader(), rig.leader("b")))
 
 
 def test_a_run_that_may_hold_an_area_waits_for_its_worker_to_restart(tmp_path):
@@ -66,4 +71,4 @@ def test_a_run_that_may_hold_an_area_waits_for_its_worker_to_restart(tmp_path):
         eventually(lambda: (run := look()).outcome or run.progress.stuck)
         rig.up()
 
-    update_through(rig, 2, restart_once_it_is_missed, "--allow-hold")
+    update_through(rig, has_free_levels, restart_once_it_is_missed, "--allow-hold")

@@ -70,7 +70,8 @@ def test_the_area_sheds_only_what_both_turbines_and_its_neighbour_cannot_give(
     # In the other periods its gas, at 80, also serves the neighbour.
     least = 3 * 300 * 80 + gas_mw * 80 + 130 * 100 + shed_mwh * 1000
     assert checked.cost == pytest.approx(least, rel=0.005)
-    assert 0 <= done.gap_bound < 0.01 * checked.cost
+    # Pricing stops within some per cent of the poor water's price, which loosens an engine's bound.
+    assert 0 <= done.gap_bound < (0.05 if write is counted else 0.01) * checked.cost
     price = done.result.end_prices["t"]["from"][SCARCE]
     # An integer-only engine cannot be told to keep its poor turbine on while it finds a price.
     assert price == pytest.approx(1000, rel=0.02) or (write is counted and price is None)

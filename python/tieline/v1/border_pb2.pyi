@@ -422,9 +422,11 @@ class Task(_message.Message):
         """Such levels cost nothing to miss. The state of a plan remembers what it sheds."""
         STEP_CAPPED_SHEDDING: Task._Step.ValueType  # 2
         """They have their prices again, and the area sheds no more than in the plan of the step before that `from_state` leads back to."""
+        STEP_DEAR_SHEDDING: Task._Step.ValueType  # 3
+        """If those two may not end in time: levels have their prices, and shedding costs so much more that none serves a level."""
 
     class Step(_Step, metaclass=_StepEnumTypeWrapper):
-        """Step keeps load from being shed for the sake of a store's final level. A run negotiates once in each step, or only in the first."""
+        """Step keeps load from being shed for the sake of a store's final level. Each is a negotiation, and most runs need only the first."""
 
     STEP_UNSPECIFIED: Task.Step.ValueType  # 0
     """A level that may give way has its price."""
@@ -432,6 +434,8 @@ class Task(_message.Message):
     """Such levels cost nothing to miss. The state of a plan remembers what it sheds."""
     STEP_CAPPED_SHEDDING: Task.Step.ValueType  # 2
     """They have their prices again, and the area sheds no more than in the plan of the step before that `from_state` leads back to."""
+    STEP_DEAR_SHEDDING: Task.Step.ValueType  # 3
+    """If those two may not end in time: levels have their prices, and shedding costs so much more that none serves a level."""
 
     STEP_FIELD_NUMBER: _builtins.int
     FROM_STATE_FIELD_NUMBER: _builtins.int
@@ -1443,7 +1447,9 @@ class Answer(_message.Message):
         """It has no shedding that it could cap."""
         STEPS_AT_SCARCITY: Answer._Steps.ValueType  # 1
         """Its shedding costs 900 a MWh or more, and so shows in its end prices."""
-        STEPS_ALWAYS: Answer._Steps.ValueType  # 2
+        STEPS_AT_HIGH_PRICES: Answer._Steps.ValueType  # 2
+        """It has lines, or does not know its price of shedding. So shedding may raise its end prices by much less."""
+        STEPS_ALWAYS: Answer._Steps.ValueType  # 3
 
     class Steps(_Steps, metaclass=_StepsEnumTypeWrapper):
         """Steps says when the area wants the run to take all of them. It follows from its files alone, and never from a plan."""
@@ -1452,7 +1458,9 @@ class Answer(_message.Message):
     """It has no shedding that it could cap."""
     STEPS_AT_SCARCITY: Answer.Steps.ValueType  # 1
     """Its shedding costs 900 a MWh or more, and so shows in its end prices."""
-    STEPS_ALWAYS: Answer.Steps.ValueType  # 2
+    STEPS_AT_HIGH_PRICES: Answer.Steps.ValueType  # 2
+    """It has lines, or does not know its price of shedding. So shedding may raise its end prices by much less."""
+    STEPS_ALWAYS: Answer.Steps.ValueType  # 3
 
     STEPS_FIELD_NUMBER: _builtins.int
     HAS_LEVELS_FIELD_NUMBER: _builtins.int
@@ -1485,7 +1493,7 @@ class Answer(_message.Message):
     PRICES_KEPT_BACK_FIELD_NUMBER: _builtins.int
     SOURCE_FIELD_NUMBER: _builtins.int
     steps: Global___Answer.Steps.ValueType
-    """With a plan, in a run that continues a version. Unless some area has levels that may give way, no step follows the first."""
+    """In a run that continues a version. Unless some area has levels that may give way, no step follows the first."""
     has_levels: _builtins.bool
     status: Global___Answer.Status.ValueType
     state: _builtins.int

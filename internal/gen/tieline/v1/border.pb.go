@@ -161,7 +161,7 @@ func (Tie_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{0, 0}
 }
 
-// Step keeps load from being shed for the sake of a store's final level. A run negotiates once in each step, or only in the first.
+// Step keeps load from being shed for the sake of a store's final level. Each is a negotiation, and most runs need only the first.
 type Task_Step int32
 
 const (
@@ -171,6 +171,8 @@ const (
 	Task_STEP_FREE_LEVELS Task_Step = 1
 	// They have their prices again, and the area sheds no more than in the plan of the step before that `from_state` leads back to.
 	Task_STEP_CAPPED_SHEDDING Task_Step = 2
+	// If those two may not end in time: levels have their prices, and shedding costs so much more that none serves a level.
+	Task_STEP_DEAR_SHEDDING Task_Step = 3
 )
 
 // Enum value maps for Task_Step.
@@ -179,11 +181,13 @@ var (
 		0: "STEP_UNSPECIFIED",
 		1: "STEP_FREE_LEVELS",
 		2: "STEP_CAPPED_SHEDDING",
+		3: "STEP_DEAR_SHEDDING",
 	}
 	Task_Step_value = map[string]int32{
 		"STEP_UNSPECIFIED":     0,
 		"STEP_FREE_LEVELS":     1,
 		"STEP_CAPPED_SHEDDING": 2,
+		"STEP_DEAR_SHEDDING":   3,
 	}
 )
 
@@ -564,7 +568,9 @@ const (
 	Answer_STEPS_UNSPECIFIED Answer_Steps = 0
 	// Its shedding costs 900 a MWh or more, and so shows in its end prices.
 	Answer_STEPS_AT_SCARCITY Answer_Steps = 1
-	Answer_STEPS_ALWAYS      Answer_Steps = 2
+	// It has lines, or does not know its price of shedding. So shedding may raise its end prices by much less.
+	Answer_STEPS_AT_HIGH_PRICES Answer_Steps = 2
+	Answer_STEPS_ALWAYS         Answer_Steps = 3
 )
 
 // Enum value maps for Answer_Steps.
@@ -572,12 +578,14 @@ var (
 	Answer_Steps_name = map[int32]string{
 		0: "STEPS_UNSPECIFIED",
 		1: "STEPS_AT_SCARCITY",
-		2: "STEPS_ALWAYS",
+		2: "STEPS_AT_HIGH_PRICES",
+		3: "STEPS_ALWAYS",
 	}
 	Answer_Steps_value = map[string]int32{
-		"STEPS_UNSPECIFIED": 0,
-		"STEPS_AT_SCARCITY": 1,
-		"STEPS_ALWAYS":      2,
+		"STEPS_UNSPECIFIED":    0,
+		"STEPS_AT_SCARCITY":    1,
+		"STEPS_AT_HIGH_PRICES": 2,
+		"STEPS_ALWAYS":         3,
 	}
 )
 
@@ -3089,7 +3097,7 @@ func (x *CheckTask) GetMarginsMw() []float64 {
 // Answer is an area's reply to a Task.
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// With a plan, in a run that continues a version. Unless some area has levels that may give way, no step follows the first.
+	// In a run that continues a version. Unless some area has levels that may give way, no step follows the first.
 	Steps     Answer_Steps  `protobuf:"varint,1200,opt,name=steps,proto3,enum=tieline.v1.Answer_Steps" json:"steps,omitempty"`
 	HasLevels bool          `protobuf:"varint,1201,opt,name=has_levels,json=hasLevels,proto3" json:"has_levels,omitempty"`
 	Status    Answer_Status `protobuf:"varint,1,opt,name=status,proto3,enum=tieline.v1.Answer_Status" json:"status,omitempty"`
@@ -6400,7 +6408,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"needsPatch\x12!\n" +
 	"\vunscheduled\x18\x85\x01 \x03(\x05R\vunscheduled\x12+\n" +
 	"\x06charge\x18\xce\x04 \x01(\v2\x12.tieline.v1.ChargeR\x06charge\x128\n" +
-	"\aoutside\x18\x84\a \x01(\v2\x1d.tieline.v1.OutsideEquivalentR\aoutsideJ\x06\b\x84\x01\x10\x85\x01\"\xd4\t\n" +
+	"\aoutside\x18\x84\a \x01(\v2\x1d.tieline.v1.OutsideEquivalentR\aoutsideJ\x06\b\x84\x01\x10\x85\x01\"\xec\t\n" +
 	"\x04Task\x12*\n" +
 	"\x04step\x18\xb0\t \x01(\x0e2\x15.tieline.v1.Task.StepR\x04step\x12\x1d\n" +
 	"\n" +
@@ -6426,11 +6434,12 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\bappraise\x18= \x01(\v2\x18.tieline.v1.AppraiseTaskH\x00R\bappraise\x127\n" +
 	"\bdispatch\x18\xf0\x06 \x01(\v2\x18.tieline.v1.DispatchTaskH\x00R\bdispatch\x12+\n" +
 	"\x04note\x18\xf1\x06 \x01(\v2\x14.tieline.v1.NoteTaskH\x00R\x04note\x12@\n" +
-	"\valternative\x18\x99\a \x01(\v2\x1b.tieline.v1.AlternativeTaskH\x00R\valternative\"L\n" +
+	"\valternative\x18\x99\a \x01(\v2\x1b.tieline.v1.AlternativeTaskH\x00R\valternative\"d\n" +
 	"\x04Step\x12\x14\n" +
 	"\x10STEP_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STEP_FREE_LEVELS\x10\x01\x12\x18\n" +
-	"\x14STEP_CAPPED_SHEDDING\x10\x02B\x06\n" +
+	"\x14STEP_CAPPED_SHEDDING\x10\x02\x12\x16\n" +
+	"\x12STEP_DEAR_SHEDDING\x10\x03B\x06\n" +
 	"\x04kindB\x14\n" +
 	"\x12_expected_residualJ\x04\b\x01\x10\x02J\x04\b\x03\x10\aJ\x04\b\b\x10\x0fJ\x04\b\x19\x10\x1a\"\x8a\x01\n" +
 	"\x05Terms\x12\x1d\n" +
@@ -6545,7 +6554,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"exports_mw\x18\x01 \x03(\x01R\texportsMw\x12\x1d\n" +
 	"\n" +
-	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\x8c\x0e\n" +
+	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xa6\x0e\n" +
 	"\x06Answer\x12/\n" +
 	"\x05steps\x18\xb0\t \x01(\x0e2\x18.tieline.v1.Answer.StepsR\x05steps\x12\x1e\n" +
 	"\n" +
@@ -6608,11 +6617,12 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x12SOURCE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vSOURCE_TWIN\x10\x01\x12\x15\n" +
 	"\x11SOURCE_REDISPATCH\x10\x02\x12\x11\n" +
-	"\rSOURCE_ENGINE\x10\x03\"G\n" +
+	"\rSOURCE_ENGINE\x10\x03\"a\n" +
 	"\x05Steps\x12\x15\n" +
 	"\x11STEPS_UNSPECIFIED\x10\x00\x12\x15\n" +
-	"\x11STEPS_AT_SCARCITY\x10\x01\x12\x10\n" +
-	"\fSTEPS_ALWAYS\x10\x02B\v\n" +
+	"\x11STEPS_AT_SCARCITY\x10\x01\x12\x18\n" +
+	"\x14STEPS_AT_HIGH_PRICES\x10\x02\x12\x10\n" +
+	"\fSTEPS_ALWAYS\x10\x03B\v\n" +
 	"\t_base_mvaB\x12\n" +
 	"\x10_residual_changeB\x0f\n" +
 	"\r_least_changeJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
