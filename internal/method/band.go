@@ -68,7 +68,8 @@ func followBands(b *branch) {
 func (r *Run) addressBand(a *area, task *pb.Task) {
 	confirm := task.GetConfirm()
 	switches := confirm.GetAfresh() || confirm.GetFromBase() || confirm.GetExact() && a.Band.Misses > 0 || a.Band.Misses >= r.Settings.SlowAreas.BandMisses
-	task.InBand = a.StandIn && task.GetPrice() != nil || banded(a) && (task.GetFix() != nil || task.GetSettle() != nil || confirm != nil && (!switches || confirm.KeepUnits && !a.short()))
+	estimates := task.GetBound() != nil && r.mayFollow(a) && a.Plan != nil && a.Plan.Estimates
+	task.InBand = a.StandIn && task.GetPrice() != nil || estimates || banded(a) && (task.GetFix() != nil || task.GetSettle() != nil || confirm != nil && (!switches || confirm.KeepUnits && !a.short()))
 }
 
 // noteBand takes in an answer that the stage has seen. An area that has been called to confirm follows from that plan.

@@ -30,6 +30,8 @@ type plan struct {
 	State, BoundState uint64
 	// Bounded says that the call also proved a bound, at the area's own multipliers.
 	Bounded bool
+	// Estimates says that the engine proves none, and that the plan's band can estimate it.
+	Estimates bool
 }
 
 // slowCalls is the history of a run's calls to its slow areas.
@@ -105,6 +107,7 @@ func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	p := &plan{
 		ExportsMW: a.Latest.ExportsMW, Shortfall: a.Shortfall, Residual: a.Residual, State: a.State, BoundState: a.State,
 		Confirmed: answer.GetStatus() == pb.Answer_STATUS_SOLVED, Bounded: answer.GetBounded() && !a.meshed() && !a.IntegerOnly,
+		Estimates: answer.GetEstimated() && !a.ByRounds,
 	}
 	a.Latest = m.readPoint(a, answer.GetRelaxedExportsMw(), answer.GetMultipliers())
 	asked := m.asked(a, task.GetPlan().GetTerms())

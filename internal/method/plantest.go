@@ -122,7 +122,7 @@ func (m *market) followLack(first bool) {
 // slowGapIsWide reports whether the slow areas' plans and tangents leave a gap that is worth another call to them.
 func (r *Run) slowGapIsWide(e *equilibrium) bool {
 	return e.Market.some(hasTangent) && !r.Budget.late() && !r.Budget.userTimeEndsIn(0) &&
-		e.SlowGap > max(r.Settings.Improve.GoodEnoughMoney, (r.Settings.Improve.WideGap+r.Settings.Improve.NarrowGap)*e.ValueTraded)
+		e.SlowGap > max(r.Settings.Improve.GoodEnoughMoney, r.Settings.SlowAreas.ExcusedGap*e.ValueTraded)
 }
 
 // onlyTangentsAreLoose reports whether that call had better prove a bound at the market's prices. The plans would hardly change, and two

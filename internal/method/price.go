@@ -50,11 +50,6 @@ func (p *pricing) step(b *branch) event {
 	case test != nil && test.Earlier == nil && m.some(hasTangent):
 		p.Test = askForBounds(b, p.FailedTests, test)
 		return pending
-	case test != nil && m.distance() > max(m.estimatedGap(called), b.run.toleratedLoss(m)):
-		if b.run.SlowCalls.Count > m.settings.SlowAreas.StiffCalls { // A slow area's terms have the others' weights, so it may only be creeping.
-			m.stiffen(s.Softening)
-		}
-		return needsPlans
 	case test != nil:
 		m.stiffen(s.Softening)
 		p.NextTest, p.FailedTests = p.Rounds+s.TestPause+p.FailedTests, p.FailedTests+1

@@ -81,7 +81,7 @@ func (r *Run) stake() float64 {
 	if !r.Budget.anySlow() {
 		return r.openGap()
 	}
-	return r.openGap() - min(r.Equilibrium.SlowGap, r.goodEnoughGap())
+	return r.openGap() - min(r.Equilibrium.SlowGap, r.Settings.SlowAreas.ExcusedGap*r.Equilibrium.ValueTraded)
 }
 
 // doubtful reports whether the best agreement may be far too dear. A few MW of shed load need not make its gap gross, but they

@@ -248,6 +248,7 @@ type Settings struct {
 		RestShare          float64       `is:"0.2"`  // of the stand-ins' estimated gap, within which the others are at rest
 		MostStaleness      int           `is:"20"`   // rounds between two calls
 		MostDistance       float64       `is:"2e-3"` // the stopping test on that gap
+		ExcusedGap         float64       `is:"0.02"` // that their own bounds may leave, before it is worth another plan or a search
 		AstrayCalls        int           `is:"3"`    // after which a plan is followed however it divides its exports
 		NeighbourStiffness float64       `is:"3"`    // of the weight on a tie between two that have bands
 		PlansBeforeBand    int           `is:"2"`    // after which a lone one prices in its band
@@ -255,7 +256,6 @@ type Settings struct {
 		PeakShare          float64       `is:"0.25"` // of the largest trade that the areas have offered, which pricing's tests count at least
 		StrainShare        float64       `is:"0.01"` // that an area must lose by closing a mismatch, to be relieved
 		MildStrain         float64       `is:"0.1"`  // typical prices from its converged one at which it must have done so, until the run is late
-		StiffCalls         int           `is:"4"`    // after which every failed stopping test softens the weights
 		FirstSoftening     float64       `is:"0.5"`  // of the first terms, since the area may have far to go
 		SteepestShare      float64       `is:"0.02"` // of tie capacity, within which no stand-in's price doubles
 		SplitShare         float64       `is:"0.1"`  // of its weight on net export that each tie has

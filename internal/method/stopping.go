@@ -37,10 +37,10 @@ func (p *pricing) flowsMeet(b *branch) bool {
 }
 
 // converged is the second half, once the areas have proven their bounds. A slow area's residual is that
-// of its integral plan, which says nothing of the prices. It counts by its distance instead.
+// of its integral plan, which says nothing of the prices. It has passed its own test: see plansAreNear.
 func (p *pricing) converged(b *branch) bool {
 	m, leniency := b.Market, p.leniency(b)
-	residual := m.distance()/2 + m.limitsResidual()
+	residual := m.limitsResidual()
 	for _, a := range m.chosen(called) {
 		residual += max(a.Residual-a.forgoneRent(), 0)
 	}
@@ -105,12 +105,12 @@ func (p *pricing) looksConverged(b *branch) bool {
 	return b.Market.estimatedGap(called) <= b.run.Settings.Price.EstimateTolerance*math.Pow(p.leniency(b), 2)*b.Market.pricingScale()
 }
 
-// leniency widens the tolerances when calls are dear or many, and more when time is short or ties are many. It also grows with the
+// leniency widens the tolerances when calls are dear or many, and more when time is short, ties are many or the flows stall round a stand-in. It also grows with the
 // rounds, since each gains less than the last. Beyond its largest value the prices have not converged, and the run
 // goes on. The gap bound holds whatever is accepted here.
 func (p *pricing) leniency(b *branch) float64 {
 	s := b.run.Settings.Price
-	if b.run.Budget.hurried() || b.run.Budget.ManyTies {
+	if b.run.Budget.hurried() || b.run.Budget.ManyTies || p.Stalls > 1 && b.Market.some(b.run.mayFollow) {
 		return s.MostLeniency
 	}
 	least := 1.0

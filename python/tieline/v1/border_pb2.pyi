@@ -475,6 +475,7 @@ class Task(_message.Message):
     in_band: _builtins.bool
     """For a PriceTask, FixTask, SettleTask or ConfirmTask: the area's solver is slow, and is not to be called. The area keeps the unit
     commitment of its latest plan, and only moves the outputs within their limits. Only an area that has said `has_band` is asked so.
+    For a BoundTask: the best of those dispatches is to stand for the bound. Only an area whose plan was `estimated` is asked so.
     """
     expected_residual: _builtins.float
     """If set, the task asks for an alternative: one of several plans among which the coordinator chooses. It is an
@@ -1519,7 +1520,7 @@ class Answer(_message.Message):
     """
     estimated: _builtins.bool
     """With `unproven`, for a BoundTask: the engine has planned at the multipliers alone, and later residuals are measured against the better
-    of that plan and its latest.
+    of that plan and its latest. For a PlanTask: the engine proves no bound, and its band can give that estimate in its place.
     """
     no_solver_call: _builtins.bool
     """The answer took no call to the area's solver or engine, so it says nothing of the area's pace."""

@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 import pytest
 from tieline.area.engines.builtin_planner import DivingPlanner
+from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.engines.solver_choice import BIDS_ONLY
 from tieline.area.tasks.responder import Responder
 from tieline.solvers.backed import BackedRelaxation
@@ -39,7 +40,8 @@ TERMS = Terms(
 class Area:
     """Each call goes to a new Responder, as it would to another worker."""
 
-    def __init__(self, solver, line_mw=None):
+    def __init__(self, solver, line_mw=None, large_units=200):
+        self._settings = SearchSettings(large_fleet_units=large_units)
         limits: dict[str, Any] = dict.fromkeys(("limit_mw", "reverse_limit_mw"), [200] * PERIODS)
         ties = [
             Tie(name="east", from_area="a", to_area="b", **limits),
@@ -63,7 +65,7 @@ class Area:
 
     def ask(self, task):
         job = Job(task=task, state=self.latest.state)
-        self.latest = Responder(self._inputs, self._solver).answer(job)
+        self.latest = Responder(self._inputs, self._solver, self._settings).answer(job)
         return self.latest
 
     def confirm(self, east_mw, west_mw, *, in_band=True):
@@ -127,3 +129,15 @@ def test_a_band_ends_where_a_line_is_full(solver):
 def test_a_band_proves_no_bound(solver):
     task = Task(bound=BoundTask(multipliers=TERMS.multipliers), in_band=True)
     assert Area(solver).ask(task).answer.status == Answer.STATUS_SOLVER_FAILED
+
+
+def test_a_large_engines_band_estimates_the_bound_that_it_cannot_prove(monkeypatch):
+    assert not Area(BIDS_ONLY).planned.estimated
+    assert not Area("default", large_units=2).planned.estimated
+    area = Area(BIDS_ONLY, large_units=2)
+    assert area.planned.estimated
+    monkeypatch.setattr(DivingPlanner, "plan", pytest.fail)
+    answer = area.ask(Task(bound=BoundTask(multipliers=[-60] * CELLS), in_band=True)).answer
+    assert (answer.unproven, answer.estimated, answer.no_solver_call) == (True, True, True)
+    # The cheap unit has 40 MW more to give, for 50 less than the price. The dear one stays off.
+    assert answer.residual == pytest.approx(PERIODS * 40 * 50, rel=0.02)

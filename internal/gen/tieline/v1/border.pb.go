@@ -1395,6 +1395,7 @@ type Task struct {
 	WithoutTwin bool `protobuf:"varint,80,opt,name=without_twin,json=withoutTwin,proto3" json:"without_twin,omitempty"`
 	// For a PriceTask, FixTask, SettleTask or ConfirmTask: the area's solver is slow, and is not to be called. The area keeps the unit
 	// commitment of its latest plan, and only moves the outputs within their limits. Only an area that has said `has_band` is asked so.
+	// For a BoundTask: the best of those dispatches is to stand for the bound. Only an area whose plan was `estimated` is asked so.
 	InBand bool `protobuf:"varint,1120,opt,name=in_band,json=inBand,proto3" json:"in_band,omitempty"`
 	// If set, the task asks for an alternative: one of several plans among which the coordinator chooses. It is an
 	// AlternativeTask or a ConfirmTask, and Answer.residual_change is counted from this residual. Or it is a FixTask, whose
@@ -3128,7 +3129,7 @@ type Answer struct {
 	// From an area with a twin: the twin is not known to be a relaxation, or the engine has beaten its bound.
 	Unproven bool `protobuf:"varint,22,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// With `unproven`, for a BoundTask: the engine has planned at the multipliers alone, and later residuals are measured against the better
-	// of that plan and its latest.
+	// of that plan and its latest. For a PlanTask: the engine proves no bound, and its band can give that estimate in its place.
 	Estimated bool `protobuf:"varint,1120,opt,name=estimated,proto3" json:"estimated,omitempty"`
 	// The answer took no call to the area's solver or engine, so it says nothing of the area's pace.
 	NoSolverCall bool `protobuf:"varint,23,opt,name=no_solver_call,json=noSolverCall,proto3" json:"no_solver_call,omitempty"`

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
+from typing import Self
 
 import numpy as np
 
@@ -25,7 +26,7 @@ from tieline.area.tasks.answers import (
     with_end_prices,
     with_typical_price,
 )
-from tieline.area.tasks.band import has_band
+from tieline.area.tasks.band import band_estimates, has_band
 from tieline.area.tasks.engine_prices import EnginePrices
 from tieline.area.tasks.joint_dispatch import EngineRedispatcher
 from tieline.area.tasks.standing import standing_plan
@@ -51,6 +52,10 @@ class PlanState(State):
 
     def guesses_bound(self) -> bool:
         return self.unproven
+
+    def with_estimate(self, multipliers: Floats, value: float) -> Self:
+        state = replace(self, bound_multipliers=multipliers, unproven=True)
+        return replace(state, bound=min(value, state.value()))
 
     def shown_prices(self) -> Floats | None:
         """What its exports last showed of its prices, unless it reports them."""
@@ -146,6 +151,8 @@ class PlansOnlyTasks:
         found, verdict = self._good_plan(task, bids, state, kept)
         prices = bidding.prices(found, has_network=self._planner.has_network)
         answer = Answer(exports_mw=found.exports_mw.flat, multipliers=(-prices).flat)
+        if task.HasField("plan") and not task.plan.probe and found.bound is None:
+            answer.estimated = band_estimates(self._inputs, self._settings)
         if found.redispatched:
             answer.source = Answer.SOURCE_REDISPATCH
         state = replace(state, exports_mw=found.exports_mw, lacks_prices=found.prices is None)
@@ -198,8 +205,10 @@ class PlansOnlyTasks:
         multipliers = self._reader.table(task.bound.multipliers)
         state = replace(state, bound_multipliers=multipliers)
         bound, value = self._lowest(task, multipliers, state)
-        lowest = min(value, state.value()) if bound is None else bound
-        state = replace(state, bound=lowest, unproven=bound is None)
+        if bound is None:
+            state = state.with_estimate(multipliers, value)
+        else:
+            state = replace(state, bound=bound, unproven=False)
         answer = Answer(residual=round_up(state.residual()), unproven=state.unproven)
         answer.estimated = value < np.inf
         return solved(state, answer)

@@ -88,6 +88,10 @@ class State:
     def guesses_bound(self) -> bool:
         return False
 
+    def with_estimate(self, multipliers: Floats, value: float) -> Self:
+        """Let the better of some plan's value and the latest answer's stand for the bound."""
+        raise EngineError("the coordinator asked for an estimate, and this area proves its bound")
+
 
 def _read_npy(buffer: io.BytesIO) -> Any:
     """Like np.load, which spends nearly all its time on headers that are the same in every call."""
