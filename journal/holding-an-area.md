@@ -2,7 +2,7 @@
 
 **The problem.** One area without a working solver stopped all twelve until the deadline. With `--allow-hold` a run may go on
 around it: the area keeps its plan of the latest version, and its ties keep their flows. The
-[runbook](../docs/runbook.md#a-held-area) says what a user sees. This entry says why it is built as it is. Only the design
+[manual](../docs/absence.md#a-held-area) says what a user sees. This entry says why it is built as it is. Only the design
 that was chosen was built, so the others are rejected by reasoning and have no numbers.
 
 ## How the method treats a held area

@@ -36,6 +36,7 @@ func serve(command *cobra.Command, node *config.Node, _ []string) error {
 	log := slog.New(slog.NewJSONHandler(daemon.Unblocked(os.Stderr), nil)).With("node", node.Name)
 	replica.RefuseCallsWhileFrozen()
 	go machine.FitThreadsToLoad(ctx)
+	go machine.FitGarbageToHeap(ctx)
 	err := daemon.Serve(ctx, node, coordinator.ADMM, log, replica.RestartInPlace, replica.ExitOnceStopping(ctx))
 	if errors.As(err, new(*machine.Stuck)) && ctx.Err() == nil {
 		log.Error("the replica must start again", "cause", err)

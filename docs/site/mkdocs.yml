@@ -57,6 +57,7 @@ nav:
       - docs/api.md
   - Run it:
       - docs/runbook.md
+      - docs/certificates.md
       - docs/upgrading.md
       - docs/limits.md
   - Evaluate it:

@@ -4,7 +4,7 @@ import re
 import subprocess
 
 import pytest
-from tieline.client.protocol import PROTOCOL
+from tieline.client.protocol import BORDER, PROTOCOL
 from tieline.operations.programs import program
 
 from tests.docs.markdown import ROOT
@@ -14,4 +14,4 @@ from tests.docs.markdown import ROOT
 def test_the_version_is_the_newest_in_the_changelog(name: str) -> None:
     newest = re.findall(r"^## (\S+)", (ROOT / "CHANGELOG.md").read_text(), re.M)[0]
     said = subprocess.check_output([program(name), "--version"], text=True)
-    assert said == f"{name} version {newest} (protocol {PROTOCOL})\n"
+    assert said == f"{name} version {newest} (protocol {PROTOCOL}, border {BORDER})\n"

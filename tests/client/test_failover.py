@@ -20,7 +20,7 @@ from tieline.client import (
     replicas,
 )
 from tieline.client import coordinator as coordinator_module
-from tieline.client.protocol import PROTOCOL
+from tieline.client.protocol import BORDER, PROTOCOL
 from tieline.operations.programs import program
 from tieline.v1 import coordinator_pb2 as pb
 
@@ -149,4 +149,4 @@ def test_a_replica_of_another_protocol_is_passed_over(group: Group) -> None:
 
 def test_the_daemon_has_the_clients_protocol() -> None:
     version = subprocess.check_output([program("tielined"), "--version"], text=True)
-    assert f"(protocol {PROTOCOL})" in version
+    assert f"(protocol {PROTOCOL}, border {BORDER})" in version

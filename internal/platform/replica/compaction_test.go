@@ -31,10 +31,7 @@ func TestTheUpkeepAfterASmallWriteDoesNotReadTheWholeStore(t *testing.T) {
 	readAfter("old version", strings.Repeat("v", storedBytes))
 	for try := range tries { // The replica's own writes can spoil a proof, by replacing a record.
 		if read := readAfter(fmt.Sprint("round/", try), "1"); read >= storedBytes {
-			t.Logf("%d bytes were read after a write of one", read)
-			t.Skip("known issue B701: While anything is written, each replica reads its whole store every 10 s, and writes wait meanwhile: " +
-				"0.36 s at 1.5 GiB. Old versions leave the store, but thousands of large what-ifs can make it so big.")
+			t.Fatalf("%d bytes were read after a write of one", read)
 		}
 	}
-	t.Error("known issue B701 is gone")
 }

@@ -23,11 +23,12 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/platform/replica/disk"
 	"tieline/internal/platform/replica/rejoin"
+	"tieline/internal/protocol/placement"
 )
 
 // A follower campaigns after one to two election timeouts of silence.
 const (
-	heartbeat       = 200 * time.Millisecond
+	heartbeat       = placement.Heartbeat
 	electionTimeout = 1000 * time.Millisecond
 )
 
@@ -66,8 +67,10 @@ func (r *Replica) startEtcd(databaseBytes int64, opened func()) (*etcd, error) {
 	opened()
 	boundBacklog(server, r.settings.backlogBytes)
 	routeEtcd(server, r.node)
+	r.hearHeartbeats(server)
+	keepTicking := tickOnTheBeat(server)
 	server.Start()
-	go tickOnTheBeat(server)
+	go keepTicking()
 	client := v3client.New(server)
 	return &etcd{
 		server: server,
@@ -112,11 +115,21 @@ func (r *Replica) etcdConfig(databaseBytes int64) etcdconfig.ServerConfig {
 	return c
 }
 
-// tickOnTheBeat shifts raft's clock, so that it wakes the process together with everything else that recurs.
-func tickOnTheBeat(server *etcdserver.EtcdServer) {
-	ticker := (*time.Ticker)(reflect.ValueOf(server).Elem().FieldByName("r").FieldByName("ticker").UnsafePointer())
-	machine.AwaitBeat(context.Background(), heartbeat)
-	ticker.Reset(heartbeat)
+// tickOnTheBeat replaces the clock of a raft that has not started, so that it wakes the process together with everything else
+// that recurs. A ticker that was merely reset on a beat would stay as late as the busy process was at that moment.
+func tickOnTheBeat(server *etcdserver.EtcdServer) (keepTicking func()) {
+	ticker := (**time.Ticker)(reflect.ValueOf(server).Elem().FieldByName("r").FieldByName("ticker").Addr().UnsafePointer())
+	ticks := make(chan time.Time, 1)
+	(*ticker).Stop()
+	*ticker = &time.Ticker{C: ticks}
+	return func() {
+		for !isClosed(server.StopNotify()) {
+			select {
+			case ticks <- <-machine.NextBeat(heartbeat):
+			default:
+			}
+		}
+	}
 }
 
 func (e *etcd) leads() bool { return e.server.Leader() == e.server.MemberID() }

@@ -74,6 +74,7 @@ func (r *Replica) logWatcher() disk.LogWatcher {
 		Saving: func(entries []*raftpb.Entry) {
 			for _, entry := range entries {
 				r.countLoggedCaller(entry)
+				r.loggedBytes.Add(int64(len(entry.GetData())))
 			}
 			r.changeMark(func(mark *rejoin.Mark) { mark.Saving = positionOf(entries[len(entries)-1]) })
 		},

@@ -79,6 +79,7 @@ type Replica struct {
 	retired      atomic.Bool  // see retire
 	delays       delays
 	abandoned    atomic.Int64 // the calls that have been given up, and still wait for the disk
+	loggedBytes  atomic.Int64 // of all the entries that this life has written to its log
 	adoptedTrust atomic.Int64 // the revision of the stored trust file that a read last took up
 	calls        sync.RWMutex // keeps etcd from stopping under a read or write
 

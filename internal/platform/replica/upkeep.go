@@ -14,13 +14,18 @@ import (
 	"tieline/internal/platform/replica/disk"
 )
 
-// flushesPerUpkeep gives one flush a second.
-const flushesPerUpkeep = 10
+const (
+	// flushesPerUpkeep gives at most one flush a second.
+	flushesPerUpkeep = 10
+	// A flush costs two syncs however little it writes, and the log has made that durable already. So less than
+	// flushBytes waits for up to so many of those seconds.
+	flushBytes, flushPatience = 1 << 20, 5
+)
 
 // keepUp writes the database, looks for damage in it and bounds its size, until ctx ends or etcd stops.
 func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 	defer disk.Survive(r.fail)()
-	var flushed int64
+	var flushed, loggedAtFlush, loggedAtTick int64
 	var probed time.Time
 	var remembered bool
 	var scrubber disk.Scrubber
@@ -36,13 +41,16 @@ func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 		}
 		remembered = remembered || r.rememberIdentity(ctx)
 		var err error
-		earlier := flushed // which every member's manifest has reached by now
-		if e.server.KV().Rev() != flushed {
+		earlier := flushed // A member whose manifest has not reached this yet flushes before it compacts.
+		logged := r.loggedBytes.Load()
+		if e.server.KV().Rev() != flushed && (logged-loggedAtFlush >= flushBytes || tick%flushPatience == flushPatience-1) {
+			loggedAtFlush = logged
 			flushed, err = disk.Flush(ctx, e.server)
-		} else if time.Since(probed) > probeInterval*9/10 {
+		} else if logged == loggedAtTick && time.Since(probed) > probeInterval*9/10 {
 			probed = time.Now()
 			r.probeDisk()
 		}
+		loggedAtTick = logged
 		if tick%flushesPerUpkeep == 0 {
 			err = errors.Join(err, compact(ctx, e, earlier), r.defragment(e, flushed), r.liftAlarms(ctx, e), r.recordGrowth(ctx, e))
 			r.noteDamage(scrubber.Scrub(e.server.Backend(), flushed, scrubBytes))

@@ -29,7 +29,7 @@ func (o orders) awaits(area string) bool { return len(o[area]) > 0 }
 
 // orderTasks makes the orders match the negotiation's open calls.
 func (l *Leader) orderTasks(r *run) {
-	before := r.orders
+	before, yields := r.orders, l.yields(r)
 	r.orders = make(orders, len(before))
 	for _, call := range r.negotiation.Calls() {
 		if call.Branch >= publish.MostBranches {
@@ -43,7 +43,10 @@ func (l *Leader) orderTasks(r *run) {
 			r.orders[call.Area] = append(r.orders[call.Area], open)
 			continue
 		}
-		r.nextRound = max(r.nextRound, round+1)
+		if yields { // A later step orders it.
+			continue
+		}
+		r.nextRound, r.orderedAt = max(r.nextRound, round+1), l.Host.Now()
 		order := &pb.Order{Branch: call.Branch, Round: round, Want: &pb.Order_Task{Task: call.Task}}
 		if keeper, keeps := r.negotiation.(StateKeeper); keeps {
 			order.KeepStates = keeper.StatesInUse(call.Area)

@@ -76,6 +76,7 @@ type run struct {
 	pagedLines uint32
 	// nextRound is above every round that has been ordered.
 	nextRound uint32
+	orderedAt time.Time
 	orders    orders
 
 	// These count only while the run is preparing or publishing.

@@ -28,6 +28,8 @@ const (
 	yieldingWhatIfWritePause = time.Second
 	// whatIfBytesPerSecond lengthens it after a large checkpoint, which stays in every replica's memory for a while.
 	whatIfBytesPerSecond = 1 << 20
+	// A what-if's rounds are yieldingRound apart while a publishing run's are closer, unless it has under yieldsDownTo left.
+	yieldingRound, yieldsDownTo = 2 * time.Second, 2 * time.Minute
 	// turnRounds is more than most runs need. A what-if that has had so many goes behind those that
 	// have not, so that a few that never converge cannot hold every worker.
 	turnRounds = 150
@@ -39,6 +41,14 @@ const (
 )
 
 func isWhatIf(r *run) bool { return r.Request.WhatIf }
+
+// yields reports whether a what-if's new orders must wait. Only its solver's calls have a low priority. When those are quick,
+// its messages and writes take most of the processors, and a publishing run that is not waiting for a solver needs the same ones.
+func (l *Leader) yields(r *run) bool {
+	hasJustOrdered := func(r *run) bool { return l.Host.Now().Sub(r.orderedAt) < yieldingRound }
+	return isWhatIf(r) && hasJustOrdered(r) && l.left(r) > yieldsDownTo &&
+		slices.ContainsFunc(l.runs, func(other *run) bool { return !isWhatIf(other) && hasJustOrdered(other) })
+}
 
 // rolledPast reports whether a version begins later than a what-if, or has gone back so far that it lacks the periods
 // which the what-if keeps. The what-if then stays with the version that it was continuing, or with the latest when it

@@ -111,6 +111,13 @@ func (l *Leader) Inputs(request *pb.GetInputsRequest) (func(context.Context) (*p
 	return nil, fmt.Errorf("inputs %q: %w", request.Inputs, publish.ErrNotFound)
 }
 
+// AnswersAWhatIf reports whether a report that is being sent is the reply to a what-if's order.
+func (l *Leader) AnswersAWhatIf(report *pb.Report) bool {
+	return slices.ContainsFunc(l.runs, func(r *run) bool {
+		return r.brief().GetWhatIf() && slices.ContainsFunc(r.branches, func(b *branch) bool { return b.reply == report })
+	})
+}
+
 // Workers returns the names of the workers that have been heard from lately.
 func (l *Leader) Workers() []string { return l.pool.Workers() }
 

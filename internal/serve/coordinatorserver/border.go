@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -68,6 +69,7 @@ type session struct {
 	loop       *machine.Loop
 	machine    coordinator.Machine
 	streams    map[string][]*stream
+	whatIfs    map[string]*whatIfStream
 	epoch      uint64
 	contacts   map[string]contact
 	turnedAway *rpc.Mismatches
@@ -83,6 +85,7 @@ type stream struct {
 	outbox rpc.Outbox[pb.Instruction]
 	// relay is the follower that it comes through, if any.
 	relay string
+	end   context.CancelFunc
 }
 
 // lead serves one term.
@@ -94,7 +97,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	}
 	s := &session{
 		ctx: ctx, loop: machine.NewLoop(ctx), epoch: term.Epoch,
-		streams: map[string][]*stream{}, contacts: map[string]contact{}, turnedAway: &b.mismatches,
+		streams: map[string][]*stream{}, whatIfs: map[string]*whatIfStream{}, contacts: map[string]contact{}, turnedAway: &b.mismatches,
 		recollections: recovery.Recollections{}, questions: map[uint64]*gridQuestion{},
 	}
 	s.machine, err = coordinator.Start(ctx, coordinator.Term{
@@ -158,18 +161,28 @@ func (s *session) watch(changed <-chan struct{}) {
 }
 
 func (s *session) send(area string, instruction *pb.Instruction) {
-	// The agenda stays behind the what-ifs' orders, or the receipt for it would have them sent again.
-	yields := instruction.GetOrder().GetBrief().GetWhatIf() || instruction.GetAgenda() != nil
+	isWhatIf := instruction.GetOrder().GetBrief().GetWhatIf()
+	goesApart := isWhatIf && s.whatIfs[area] != nil
+	if goesApart {
+		s.whatIfs[area].post(instruction, time.Now())
+	}
 	for _, stream := range s.streams[area] {
-		if yields {
+		switch {
+		case goesApart && stream.relay == "":
+		case isWhatIf || instruction.GetAgenda() != nil: // A receipt for an agenda that overtook orders would have them sent again.
 			stream.outbox.PostBehind(instruction)
-		} else {
+		default:
 			stream.outbox.Post(instruction)
 		}
 	}
 }
 
+// add is for a gateway that may be a new one, to which the earlier one's stream for what-ifs is of no use.
 func (s *session) add(area string, added *stream) {
+	if earlier := s.whatIfs[area]; earlier != nil && added.relay == "" {
+		earlier.end()
+		delete(s.whatIfs, area)
+	}
 	s.streams[area] = append(s.streams[area], added)
 	s.machine.Attend(area)
 }
@@ -234,9 +247,13 @@ func (b *border) serve(ctx context.Context, caller identity.Identity, relay stri
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	defer context.AfterFunc(s.ctx, end)()
-	attending := &stream{outbox: rpc.NewOutbox[pb.Instruction](), relay: relay}
-	s.loop.Do(func() { s.add(area, attending) })
-	defer s.loop.Do(func() { s.remove(area, attending) })
+	attending := &stream{outbox: rpc.NewOutbox[pb.Instruction](), relay: relay, end: end}
+	add, remove := s.add, s.remove
+	if wire.RequestHeader().Get(rpc.WhatIfsHeader) != "" {
+		add, remove = s.addForWhatIfs, s.removeForWhatIfs
+	}
+	s.loop.Do(func() { add(area, attending) })
+	defer s.loop.Do(func() { remove(area, attending) })
 	go func() {
 		defer end()
 		for ctx.Err() == nil {

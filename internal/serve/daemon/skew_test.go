@@ -50,6 +50,9 @@ func TestABuildOfAnotherProtocolIsTurnedAwayAndToldWhy(t *testing.T) {
 			return ""
 		}
 		ours, apart := release.Protocol, 1
+		if caller.Is(identity.Gateway) {
+			ours = release.Border
+		}
 		if caller.Is(identity.Reader) {
 			ours, apart = release.API, 2
 		}
@@ -103,7 +106,7 @@ func TestARunIsRefusedAndSaysWhoMustUpgrade(t *testing.T) {
 	}
 
 	c.stop[[2]string{"north", "gateway-0"}]()
-	keepCalling(identity.Gateway, "", api.BorderServiceInquireProcedure, fmt.Sprint(release.Protocol+1))
+	keepCalling(identity.Gateway, "", api.BorderServiceInquireProcedure, fmt.Sprint(release.Border+1))
 	for !strings.Contains(must(call(ctx, c.coordinator, atCoordinator.GetStatus, &pb.GetStatusRequest{}))(t).String(), "must be upgraded") {
 		time.Sleep(50 * time.Millisecond)
 	}

@@ -66,13 +66,14 @@ func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
 	}
 	ls.clock.Await(ctx)
 	loop, uplink := machine.NewLoop(ctx), ls.coordinator.newUplink()
+	var leader *gateway.Leader
 	leader, err := gateway.NewLeader(ctx, gateway.Term{
 		Name: ls.node.Area, Host: loop, TimeOfDay: ls.clock.Now, Hung: ls.hung,
 		Area: participant.Area{
 			Store: ls.keeper.Behind(term), Doubt: ls.doubt,
 			Inquire: ls.coordinator.inquire, Poll: ls.coordinator.poll, Unconfirmed: ls.coordinator.noteUnconfirmed,
 		},
-		Send: func(report *pb.Report) { uplink.send(ls.explained(report)) }, Random: rand.Uint64, Log: ls.log,
+		Send: func(report *pb.Report) { uplink.post(ls.explained(report), leader.AnswersAWhatIf(report)) }, Random: rand.Uint64, Log: ls.log,
 	})
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package gatewayserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,7 @@ import (
 )
 
 const (
-	redialPause = 100 * time.Millisecond
+	redialPause, whatIfsRedialPause = 100 * time.Millisecond, time.Second
 	// maxInstructionBytes holds after decompression. It is the coordinator's limit on a report.
 	maxInstructionBytes = 16 << 20
 	// longestSilence is eight missed agendas.
@@ -34,13 +35,14 @@ const (
 // coordinatorGroup is the coordinator's replicas as a gateway sees them. Its methods make the only
 // calls that leave the area, and the gateway is their client: no error of its own can cross.
 type coordinatorGroup struct {
-	replicas              []api.BorderServiceClient
-	clients, probeClients []*http.Client
-	node                  *config.Node
-	credentials           *identity.Credentials
-	links                 *probe.Links[*pb.LeaderDistance]
-	reception             *reception
-	log                   *slog.Logger
+	replicas []api.BorderServiceClient
+	// Each of these has connections of its own.
+	clients, probeClients, whatIfClients []*http.Client
+	node                                 *config.Node
+	credentials                          *identity.Credentials
+	links                                *probe.Links[*pb.LeaderDistance]
+	reception                            *reception
+	log                                  *slog.Logger
 	// mismatches has an error for each replica that turns this gateway away for its protocol.
 	mismatches sync.Map
 	// unconfirmedAt is when this replica, as the leader, last failed to catch up for want of a majority.
@@ -59,6 +61,7 @@ func dialCoordinator(node *config.Node, standing func(link string) placement.Sta
 		log.Warn("the coordination service has not been admitted: see `tieline party admit`")
 	}
 	group.clients, group.probeClients = rpc.CoordinatorClients(node), rpc.CoordinatorClients(node)
+	group.whatIfClients = rpc.CoordinatorClients(node)
 	for _, client := range group.clients {
 		group.replicas = append(group.replicas, newBorderClient(client, rpc.CoordinatorURL))
 	}
@@ -129,20 +132,32 @@ func (g *coordinatorGroup) gather(ctx context.Context, inquiry *pb.Inquiry, need
 type uplink struct {
 	*coordinatorGroup
 	// outboxes has one for each stream on which an instruction has come, which only a leader's do.
-	outboxes  []atomic.Pointer[rpc.Outbox[pb.Report]]
-	lastHeard atomic.Pointer[time.Time]
+	outboxes []atomic.Pointer[rpc.Outbox[pb.Report]]
+	// whatIfOutboxes has the same for the streams that carry only what-ifs.
+	whatIfOutboxes []atomic.Pointer[rpc.Outbox[pb.Report]]
+	lastHeard      atomic.Pointer[time.Time]
 	// refused gives the streams on which a replica has not accepted the gateway's certificate.
 	refused chan int
 }
 
 func (g *coordinatorGroup) newUplink() *uplink {
-	return &uplink{coordinatorGroup: g, refused: make(chan int, len(g.replicas)+1), outboxes: make([]atomic.Pointer[rpc.Outbox[pb.Report]], len(g.replicas)+1)}
+	streams := len(g.replicas) + 1
+	return &uplink{
+		coordinatorGroup: g, refused: make(chan int, streams),
+		outboxes: make([]atomic.Pointer[rpc.Outbox[pb.Report]], streams), whatIfOutboxes: make([]atomic.Pointer[rpc.Outbox[pb.Report]], streams),
+	}
 }
 
 // send reaches every replica that believes it leads. Each ignores the reports for other epochs.
-func (u *uplink) send(report *pb.Report) {
+func (u *uplink) send(report *pb.Report) { u.post(report, false) }
+
+func (u *uplink) post(report *pb.Report, forWhatIf bool) {
 	for i := range u.outboxes {
-		if outbox := u.outboxes[i].Load(); outbox != nil {
+		outbox := u.outboxes[i].Load()
+		if forWhatIf {
+			outbox = cmp.Or(u.whatIfOutboxes[i].Load(), outbox)
+		}
+		if outbox != nil {
 			outbox.Post(report)
 		}
 	}
@@ -200,7 +215,38 @@ func (u *uplink) keepOpen(ctx context.Context, i int, open opener, receive func(
 	}
 }
 
+// stream has a second one beside it from the first what-if on, unless it is relayed. That keeps what-ifs out of the publishing runs' way.
 func (u *uplink) stream(ctx context.Context, i int, open opener, receive func(*pb.Instruction)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	defer cancel()
+	openForWhatIfs := sync.OnceFunc(func() { beside.Go(func() { u.keepOpenForWhatIfs(ctx, i, receive) }) })
+	return exchange(ctx, open, &u.outboxes[i], func(instruction *pb.Instruction) {
+		u.lastHeard.Store(new(time.Now()))
+		if instruction.GetOrder().GetBrief().GetWhatIf() && i < len(u.whatIfClients) {
+			openForWhatIfs()
+		}
+		receive(instruction)
+	})
+}
+
+// keepOpenForWhatIfs reports no failure, since the main stream carries everything meanwhile.
+func (u *uplink) keepOpenForWhatIfs(ctx context.Context, i int, receive func(*pb.Instruction)) {
+	open := func(ctx context.Context) (*connect.BidiStreamForClientSimple[pb.Report, pb.Instruction], error) {
+		ctx, call := connect.NewClientContext(ctx)
+		call.RequestHeader().Set(rpc.WhatIfsHeader, "only")
+		call.RequestHeader().Set("Connection", "close") // A party may have only so many.
+		return newBorderClient(u.whatIfClients[i], rpc.CoordinatorURL).Attend(ctx)
+	}
+	for ok := true; ok; ok = machine.Sleep(ctx, whatIfsRedialPause) {
+		_ = exchange(ctx, open, &u.whatIfOutboxes[i], receive)
+		u.whatIfOutboxes[i].Store(nil)
+	}
+}
+
+// exchange serves one stream until it ends. It gives out the stream's outbox once an instruction has come.
+func exchange(ctx context.Context, open opener, heard *atomic.Pointer[rpc.Outbox[pb.Report]], receive func(*pb.Instruction)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	wire, err := open(ctx)
@@ -219,8 +265,7 @@ func (u *uplink) stream(ctx context.Context, i int, open opener, receive func(*p
 		if err != nil {
 			return err
 		}
-		u.outboxes[i].Store(&outbox)
-		u.lastHeard.Store(new(time.Now()))
+		heard.Store(&outbox)
 		receive(instruction)
 	}
 }

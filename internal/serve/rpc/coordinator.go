@@ -15,6 +15,9 @@ const (
 	GroupURL       = "https://group"
 )
 
+// WhatIfsHeader marks an Attend stream that is only for the what-ifs' orders and answers.
+const WhatIfsHeader = "Tieline-What-Ifs"
+
 // CoordinatorClients returns a client for each replica of the coordinator, which follows it if it moves.
 func CoordinatorClients(node *config.Node) []*http.Client {
 	return clientsOf(node, "", node.CoordinatorAPIs)

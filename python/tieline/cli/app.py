@@ -29,7 +29,7 @@ from tieline.cli import (
     views,
     votes,
 )
-from tieline.client.protocol import PROTOCOL
+from tieline.client.protocol import BORDER, PROTOCOL
 
 app = typer.Typer(
     help="Tieline finds the cheapest tie-line schedule for several grid operators, "
@@ -47,7 +47,7 @@ def _print_version(asked: bool) -> None:
     if asked:
         from importlib.metadata import version  # slow to import
 
-        print(f"tieline version {version('tieline')} (protocol {PROTOCOL})")
+        print(f"tieline version {version('tieline')} (protocol {PROTOCOL}, border {BORDER})")
         raise typer.Exit
 
 

@@ -6,10 +6,11 @@ import grpc
 
 # internal/platform/release has the same numbers, and their rules.
 PROTOCOL = 7
+BORDER = 7
 API = 4
 HEADER = "tieline-protocol"
 _NODE_OFFSET = 1000
-_BETWEEN_NODES = ("/tieline.v1.WorkerService/", "/tieline.v1.BorderService/")
+_BETWEEN_NODES = {"/tieline.v1.WorkerService": PROTOCOL, "/tieline.v1.BorderService": BORDER}
 
 # Every mismatch says this.
 MUST_UPGRADE = "must be upgraded"
@@ -22,7 +23,8 @@ def stamped(channel: grpc.Channel) -> grpc.Channel:
 
 def number_for(method: str) -> int:
     """What the header of a call says."""
-    return _NODE_OFFSET + PROTOCOL if method.startswith(_BETWEEN_NODES) else API
+    service = method.rpartition("/")[0]
+    return _NODE_OFFSET + _BETWEEN_NODES[service] if service in _BETWEEN_NODES else API
 
 
 def mismatch(error: grpc.RpcError) -> str | None:

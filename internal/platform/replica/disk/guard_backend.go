@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/etcd/server/v3/auth"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 )
 
 // guardBackend covers the goroutines of etcd that read the database by themselves and recover from nothing, such as
@@ -38,6 +39,20 @@ type guardedBackend struct {
 }
 
 func (b guardedBackend) ReadTx() backend.ReadTx { return guardedTx{b.Backend.ReadTx(), b.fail} }
+
+func (b guardedBackend) BatchTx() backend.BatchTx { return unhashedTx{b.Backend.BatchTx()} }
+
+// unhashedTx keeps the values from a compaction, which alone reads a range of records in a write transaction. It would read
+// the whole store for a hash that nothing here uses, while every write waits. The Scrubber checks the values.
+type unhashedTx struct{ backend.BatchTx }
+
+func (t unhashedTx) UnsafeRange(bucket backend.Bucket, key, end []byte, limit int64) (keys, values [][]byte) {
+	keys, values = t.BatchTx.UnsafeRange(bucket, key, end, limit)
+	if bucket.ID() == schema.Key.ID() && end != nil {
+		clear(values)
+	}
+	return keys, values
+}
 
 type guardedTx struct {
 	backend.ReadTx

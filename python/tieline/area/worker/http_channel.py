@@ -8,7 +8,6 @@ The classes have as much of gRPC's interface as the generated stubs and `Replica
 """
 
 import json
-import select
 import socket
 import ssl
 import threading
@@ -17,11 +16,12 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from http import HTTPStatus
-from http.client import HTTPConnection, HTTPException
 from typing import Any, cast
+from urllib.parse import urlsplit
 
 import grpc
 
+from tieline.area.worker.http_connection import Connection
 from tieline.client.endpoint import Credentials, Endpoint
 from tieline.client.protocol import HEADER, number_for
 from tieline.client.replicas import DISTRUSTS_US
@@ -82,7 +82,7 @@ class HttpChannel:
     def __init__(self, address: str, server_name: str | None, credentials: Credentials) -> None:
         self._address, self._server_name, self._credentials = address, server_name, credentials
         self._lock = threading.Lock()
-        self._idle: list[HTTPConnection] = []
+        self._idle: list[Connection] = []
         self._open: set[_Call] = set()
         self._is_closed = False
         self._tls: ssl.SSLContext | None = None
@@ -105,47 +105,43 @@ class HttpChannel:
 
     def post(self, call: _Call, path: str, body: bytes, timeout_s: float) -> bytes:
         """The replica keeps to the time-out, and we bound each silence by it."""
-        headers = {
-            "Content-Type": "application/proto",
-            "Connect-Timeout-Ms": str(round(1000 * timeout_s)),
-            HEADER: str(number_for(path)),
-        }
-        connection = self._enter(call)
+        headers = (
+            f"Host: {self._address}\r\nContent-Type: application/proto\r\n"
+            f"Connect-Timeout-Ms: {round(1000 * timeout_s)}\r\n{HEADER}: {number_for(path)}\r\n"
+        )
+        connection, is_reusable = self._enter(call), False
         try:
-            if connection.sock is None:
-                self._connect(connection, call, timeout_s)
-            call.use(connection.sock)
-            connection.sock.settimeout(timeout_s)
-            connection.request("POST", path, body, headers)
-            with connection.getresponse() as response:
-                status, reply = response.status, response.read()
+            connection = connection or self._connect(call, timeout_s)
+            call.use(connection.socket)
+            status, reply = connection.post(path, headers, body, timeout_s)
             call.use(None)
-        except (OSError, HTTPException) as error:
-            connection.close()
+            is_reusable = True
+        except OSError as error:
             self._drop_idle()  # Whatever broke this one has probably broken those too.
             raise CallError(grpc.StatusCode.UNAVAILABLE, _describe(error)) from None
         finally:
-            self._leave(call, connection)
+            self._leave(call, connection, is_reusable)
         if status != HTTPStatus.OK:
             raise _refusal(status, reply)
         return reply
 
-    def _enter(self, call: _Call) -> HTTPConnection:
+    def _enter(self, call: _Call) -> Connection | None:
         with self._lock:
             if self._is_closed:
                 raise CallError(grpc.StatusCode.UNAVAILABLE, "the connection has been replaced")
             self._open.add(call)
-            connection = self._idle.pop() if self._idle else HTTPConnection(self._address)
-        if connection.sock and _has_ended(connection.sock):
+            connection = self._idle.pop() if self._idle else None
+        if connection and connection.has_ended():
             connection.close()
+            return None
         return connection
 
-    def _leave(self, call: _Call, connection: HTTPConnection) -> None:
+    def _leave(self, call: _Call, connection: Connection | None, is_reusable: bool) -> None:
         with self._lock:
             self._open.remove(call)
-            if connection.sock and not self._is_closed:
+            if connection and is_reusable and not self._is_closed:
                 self._idle.append(connection)
-            else:
+            elif connection:
                 connection.close()
 
     def _drop_idle(self) -> None:
@@ -153,17 +149,23 @@ class HttpChannel:
             while self._idle:
                 self._idle.pop().close()
 
-    def _connect(self, connection: HTTPConnection, call: _Call, timeout_s: float) -> None:
+    def _connect(self, call: _Call, timeout_s: float) -> Connection:
         self._tls = self._tls or _context(self._credentials)
-        with socket.create_connection((connection.host, connection.port), _CONNECT_S) as plain:
+        address = urlsplit(f"//{self._address}")
+        with socket.create_connection((address.hostname, address.port or 443), _CONNECT_S) as plain:
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             plain.settimeout(timeout_s)
-            name = self._server_name or connection.host
-            connection.sock = secure = self._tls.wrap_socket(
+            name = self._server_name or address.hostname
+            secure = self._tls.wrap_socket(
                 plain, server_hostname=name, do_handshake_on_connect=False
             )
-        call.use(secure)
-        secure.do_handshake()
+        try:
+            call.use(secure)
+            secure.do_handshake()
+        except OSError:
+            secure.close()
+            raise
+        return Connection(secure)
 
 
 @dataclass(frozen=True)
@@ -196,13 +198,6 @@ def _context(credentials: Credentials) -> ssl.SSLContext:
     # Without a password, OpenSSL would ask for one at the terminal.
     context.load_cert_chain(credentials.certificate, credentials.key, password="")
     return context
-
-
-def _has_ended(idle: socket.socket) -> bool:
-    """A replica sends nothing on an idle connection but its end."""
-    poll = select.poll()
-    poll.register(idle, select.POLLIN)
-    return bool(poll.poll(0))
 
 
 def _describe(error: Exception) -> str:
