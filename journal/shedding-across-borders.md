@@ -1,6 +1,6 @@
 # Shedding before levels, across the border
 
-A run that may shed load for a final level negotiates twice more. That ended H208, W860 and W1023. W1200 and W1201 are what is left.
+A run that may shed load for a final level negotiates twice more. That ended H208, W860 and W1023. [A later entry](a-safe-step-for-shedding.md) takes up what was left.
 
 ## The problem
 
