@@ -88,17 +88,17 @@ func settle(ctx context.Context, area participant.Area, s Standing, version *pb.
 	return list, storeSettlement(ctx, area, Settlement{Version: version, Standing: s, Plans: plans, PlanGzip: plan, Replans: list})
 }
 
-// recordFrom returns the last plans that were in force by a version's first open period, on its horizon, and their number.
-// They are never older than those of the version before. That is why it passes over plans that cover less than the vote
-// does: a later roll would have to do without them.
+// recordFrom returns the last plans that were in force by a version's first open period and confirmed from there on, on its
+// horizon, and their number. It passes over plans that cover less than the vote does: a later roll would have to do without them.
 func recordFrom(ctx context.Context, area participant.Area, s Standing, version *pb.Version) (uint64, *records.StandingPlan, error) {
 	opens := frozen.ShiftBetween(s.Own.Brief, version.Key) + int(version.Origin.GetFromPeriod())
 	for _, replan := range slices.Backward(s.Replans.GetReplans()) {
-		if !replan.Adopted || int(replan.FromPeriod) > opens && replan.Number > s.Replans.Published {
+		if !replan.Adopted || int(replan.FromPeriod) > opens {
 			continue
 		}
 		plans, err := PlansOf(ctx, area, s, replan)
-		if onHorizon := publish.PlansFor(plans, version); err != nil || onHorizon != nil && s.Upholds(plans) {
+		onHorizon := publish.PlansFor(plans, version)
+		if err != nil || onHorizon != nil && onHorizon.Vote.FromPeriod <= version.Origin.GetFromPeriod() && s.Upholds(plans) {
 			return replan.Number, onHorizon, err
 		}
 	}
@@ -162,7 +162,7 @@ func storeSettlement(ctx context.Context, a participant.Area, s Settlement) erro
 	if s.Replans != nil {
 		change = listing(s.Standing, s.Replans, nil)
 	}
-	first := min(max(version.Origin.GetFromPeriod(), s.Plans.Vote.FromPeriod), s.Plans.Brief.Periods-1)
+	first := min(version.Origin.GetFromPeriod(), s.Plans.Brief.Periods-1)
 	made := participant.PlanSources{Brief: publish.FrozenTask(s.Plans, 0, int(first)).Brief}
 	made.Brief.Run, made.Brief.BaseVersion, made.Brief.Ties = version.Key.Run, version.Key.BaseVersion, version.Ties
 	made.Brief.StartingFlows, made.Brief.Unscheduled = publish.FlowsOn(version.Ties, made.Brief.StartingFlows), version.Key.Unscheduled

@@ -259,15 +259,21 @@ func TestNoMissedVersionHasOlderFilesAfterAnUnheardRevocation(t *testing.T) {
 	s.wantOutputs("[0 0 0] after []", "[0 0 0] after []", "[0 7 7] after [7]")
 }
 
-func TestAMissedVersionThatOpensEarlierPeriodsKeepsTheNewerFiles(t *testing.T) {
+// The adopted plan was confirmed only from period 2. It may break the new files before that, or on its way there.
+func TestAMissedVersionGetsOnlyAPlanThatWasConfirmedForAllItsOpenPeriods(t *testing.T) {
 	s := newWithAUnit(t, evening)
 	s.lose(s.north)
 	if s.setOutput(7); s.adoptFrom(proto.Uint32(2)) != nil {
 		t.Fatal("the plan was not adopted")
 	}
-	for _, from := range []uint32{1, 2, 0} {
+	for _, from := range []uint32{1, 2, 0, 2, 1} {
 		s.wantAbsent(s.submit(keeping(from)), absentAfter, "north")
 	}
 	s.bringBack(s.north)
-	s.wantOutputs("[0 0 0] after []", "[0 0 7] after []", "[0 0 7] after []")
+	s.runFor(5 * time.Second)
+	if inForce := byMinute(s.readPlan(&pb.GetPlanRequest{InForce: true}).Json); inForce[minuteOf(evening.UnixMilli())+2] != 7 {
+		t.Errorf("north is told to follow %v, and not the plan that it has adopted", inForce)
+	}
+	s.wantCommitted(s.submit(keeping(2)), 7)
+	s.wantOutputs("[0 0 0] after []", "[0 0 7] after []", "[0 0 0] after []", "[0 0 7] after []", "[0 0 0] after []", "[0 0 7] after []")
 }

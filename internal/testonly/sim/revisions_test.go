@@ -154,17 +154,30 @@ func gridContent(grid *pb.Grid) string {
 	return ""
 }
 
-// auditFiles checks that each version's files are no older than those of the one before.
+// auditFiles checks that each version's files are no older than those of the one before. An absent area's may be, if the
+// version opens earlier periods than that one did. They are then no older than those of any version that opened them too.
 func (p *promises) auditFiles() {
 	for _, g := range p.world.groups() {
-		var before []string
+		type resting struct {
+			files   []string
+			opensMS int64 // 0 unless the area was absent
+		}
+		var earlier []resting // in the area's present absence, and the version before that
 		for version := uint64(1); version <= p.newestSeen; version++ {
-			files := p.filesBehind(g, version)
-			if g.files.older(files, before) {
-				p.broken(noOlderFiles, "version %d rests on %q in %q, after %q", version, files, g.area, before)
+			now := resting{files: p.filesBehind(g, version)}
+			if base, _ := p.world.ledger().Base(ctx, version); slices.Contains(base.Version.GetKey().GetAbsent(), g.area) {
+				key := base.Version.Key
+				now.opensMS = 1 + key.StartUnixMs + int64(base.Version.Origin.GetFromPeriod())*max(key.PeriodMs, 1)
 			}
-			if files != nil {
-				before = files
+			for _, before := range earlier {
+				if (now.opensMS == 0 || now.opensMS >= before.opensMS) && g.files.older(now.files, before.files) {
+					p.broken(noOlderFiles, "version %d rests on %q in %q, after %q", version, now.files, g.area, before.files)
+				}
+			}
+			if now.files != nil && now.opensMS == 0 {
+				earlier = []resting{now}
+			} else if now.files != nil {
+				earlier = append(earlier, now)
 			}
 		}
 	}

@@ -208,7 +208,7 @@ func revisions(h *history, complain complain) {
 		}
 	}
 	for area, used := range behind {
-		checkNeverOlder(area, used, complain)
+		h.checkNeverOlder(area, used, complain)
 	}
 }
 
@@ -236,14 +236,23 @@ func (h *history) seenBefore(version uint64, t time.Time) bool {
 	return version == 0 || version <= uint64(len(h.firstTold)) && h.firstTold[version-1].Before(t)
 }
 
-// checkNeverOlder takes the revision that an area used for each version whose inputs were read.
-func checkNeverOlder(area string, used map[uint64]uint64, complain complain) {
-	var before uint64
+// checkNeverOlder takes the revision that an area used for each version whose inputs were read. Within one absence,
+// a version that opens earlier periods than another may have an older one, since the newer plan was not confirmed for them.
+func (h *history) checkNeverOlder(area string, used map[uint64]uint64, complain complain) {
+	var earlier []uint64
 	for _, version := range slices.Sorted(maps.Keys(used)) {
-		if used[version] < used[before] {
-			complain("version %d has revision %d of %s, after version %d had revision %d", version, used[version], area, before, used[before])
+		r := h.byVersion[version]
+		for _, before := range earlier {
+			was := h.byVersion[before]
+			reopens := r.lacks(area) && was.lacks(area) && h.lastVote(area, version) == h.lastVote(area, before) && h.plansFrom(r).Before(h.plansFrom(was))
+			if used[version] < used[before] && !reopens {
+				complain("version %d has revision %d of %s, after version %d had revision %d", version, used[version], area, before, used[before])
+			}
 		}
-		before = version
+		if !r.lacks(area) {
+			earlier = nil
+		}
+		earlier = append(earlier, version)
 	}
 }
 
