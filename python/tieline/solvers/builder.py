@@ -57,14 +57,10 @@ class Builder:
 
     def add(self, rows: Ints, variables: Ints, coefficient: ArrayLike = 1) -> None:
         """Add `coefficient * variables` to `rows`. Repeated entries are summed."""
-        shape = np.broadcast_shapes(rows.shape, variables.shape, np.shape(coefficient))
-        self._entries.append(
-            (
-                np.broadcast_to(rows, shape).ravel(),
-                np.broadcast_to(variables, shape).ravel(),
-                spread(coefficient, shape),
-            )
-        )
+        shape = np.broadcast(rows, variables, coefficient).shape
+        places = np.empty((2, *shape), np.int64)
+        places[0], places[1] = rows, variables
+        self._entries.append((places[0].ravel(), places[1].ravel(), spread(coefficient, shape)))
 
     def add_lagged(
         self, rows: Ints, variables: Ints, lags: ArrayLike, coefficients: ArrayLike = 1

@@ -152,7 +152,7 @@ def test_a_skyline_solves_its_equations(size):
     packed.value[packed.origin[row] + 8 * column] = matrix[row, column]
     vector = np.zeros(len(packed.scale))
     vector[:size] = wanted = rng.normal(size=size)
-    skyline.factorise(packed)
+    skyline.factorise(packed, len(packed.origin))
     skyline.solve(packed, vector)
     assert matrix @ vector[:size] == pytest.approx(wanted)
 

@@ -10,7 +10,7 @@ from typing import Any, TypeVar, cast
 from tieline.solvers.columns.jit import njit, register_jitable
 
 _Function = TypeVar("_Function", bound=Callable[..., object])
-_OPTIONS: dict[str, Any] = {"_nrt": False, "error_model": "numpy"}
+_OPTIONS: dict[str, Any] = {"_nrt": False, "nogil": True, "error_model": "numpy"}
 
 
 def compiled(function: _Function) -> _Function:

@@ -32,12 +32,14 @@ class WatchedLines:
     network: Network
     limits: LineRows
     factors: Floats  # [row, site]
+    largest: Floats  # [row]: the size of its largest factor, or 1 if that is more
     margin_mw: float = 0  # as in Terms
     margin_price: float = 0
 
     @staticmethod
     def none_of(network: Network) -> "WatchedLines":
-        return WatchedLines(network, LineRows.none(), np.zeros((0, len(network.sites))))
+        factors = np.zeros((0, len(network.sites)))
+        return WatchedLines(network, LineRows.none(), factors, np.zeros(0))
 
     def __len__(self) -> int:
         return len(self.factors)
@@ -100,7 +102,7 @@ class WatchedLines:
             slopes.insert(0, min(self.margin_price, slopes[0]))
         # Round a loop with a negative reactance, a MW can drive a flow of many.
         free_mw = kinks_mw[0].clip(max=0)
-        most_mw = ample_mw * np.abs(self.factors).max(axis=1, initial=1) - free_mw
+        most_mw = ample_mw * self.largest - free_mw
         levels = Curves.table(np.column_stack(kinks_mw), [0, *slopes], -most_mw, most_mw, free_mw)
         if (price := self.network.overload_price) is None:
             return levels
@@ -127,12 +129,15 @@ class WatchedLines:
         new = limits.broken(flows_mw, self.limits, at_once, margins_mw)
         if len(new.line) == 0:
             return self, np.zeros(0)
-        factors = np.vstack([self.factors, self.network.shift_factors(new)])
+        added = self.network.shift_factors(new)
+        largest = np.append(self.largest, np.abs(added).max(axis=1, initial=1))
+        rows, factors = self.limits.then(new), np.vstack([self.factors, added])
         levels_mw = new.levels_mw(flows_mw) - self._looping_mw(new)
-        return replace(self, limits=self.limits.then(new), factors=factors), levels_mw
+        return replace(self, limits=rows, factors=factors, largest=largest), levels_mw
 
     def are_loaded(self, levels_mw: Floats) -> Bools:
         return levels_mw >= self.most_mw - (1 - _WORTH_WATCHING) * np.abs(self.limits.limit_mw)
 
     def only(self, kept: Bools) -> "WatchedLines":
-        return replace(self, limits=self.limits.take(kept), factors=self.factors[kept])
+        rows = self.limits.take(kept)
+        return replace(self, limits=rows, factors=self.factors[kept], largest=self.largest[kept])

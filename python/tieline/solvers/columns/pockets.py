@@ -17,7 +17,7 @@ from scipy.sparse.csgraph import connected_components
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.plain import PlainRelaxation
-from tieline.solvers.plain.search import Commitment
+from tieline.solvers.plain.search import Commitment, Effort
 from tieline.solvers.problem import AreaProblem, Component, Quantity, Rule
 from tieline.solvers.relaxation import FREE, Fixings, prices_only
 
@@ -28,6 +28,7 @@ _PERIODS_A_START = 10
 # All other areas wait for a search, so its time follows what it may gain: this for the least stake.
 _SEARCH_S_A_STAKE = 0.4
 _GAP = 1e-5  # of an objective that is mostly rents
+_GAP_IN_STAKES = 0.1  # of the least
 
 
 class _Pocket(NamedTuple):
@@ -81,7 +82,8 @@ class Pockets:
             problem, least = self._alone(pocket, len(found))
             terms = prices_only(np.zeros((0, problem.periods)), self._shortfall_price)
             free = np.full((len(problem.units), problem.periods), FREE, np.int8)
-            yield pocket, PlainRelaxation(problem).commit(terms, free, left_s, _GAP), least
+            effort = Effort(left_s, _GAP, enough=_GAP_IN_STAKES * least_stake, is_tight=True)
+            yield pocket, PlainRelaxation(problem).search(terms, free, effort), least
 
     def _pockets(self) -> Iterator[_Pocket]:
         concerns: Bools = np.abs(self._factors[:, :-1]) > _ROUNDING_FACTOR

@@ -60,8 +60,13 @@ class PlainRelaxation:
 
         For the plan that goes with the commitment, pass it to `solve` as fixings.
         """
+        return self.search(terms, fixings, Effort(time_limit_s, gap), start)
+
+    def search(
+        self, terms: Terms, fixings: Fixings, effort: Effort, start: Bools | None = None
+    ) -> Commitment:
         with self._posed(terms, fixings):
-            effort, directions = Effort(time_limit_s, gap), self._system.losses.is_outward
+            directions = self._system.losses.is_outward
             return search(self._program, self._fleet.switching, effort, start, directions)
 
     @contextmanager

@@ -27,6 +27,9 @@ class Effort:
     time_limit_s: float
     gap: float  # a fraction of the objective
     threads: int = 1
+    enough: float = 0  # a gap in money at which it ends too
+    # The relaxation is nearly whole. Presolving and a first heuristic would take most of the time.
+    is_tight: bool = False
 
 
 @dataclass(frozen=True)
@@ -76,6 +79,11 @@ def _load_milp(program: Program, integers: Ints, effort: Effort) -> highspy.High
     highs = load_highs(program.highs.getLp(), effort.threads)
     highs.setOptionValue("time_limit", max(float(effort.time_limit_s), 0.0))
     highs.setOptionValue("mip_rel_gap", float(effort.gap))
+    if effort.enough:
+        highs.setOptionValue("mip_abs_gap", float(effort.enough / program.money_unit))
+    if effort.is_tight:
+        highs.setOptionValue("presolve", "off")
+        highs.setOptionValue("mip_heuristic_run_feasibility_jump", False)
     kinds = np.full(len(integers), highspy.HighsVarType.kInteger.value, np.uint8)
     highs.changeColsIntegrality(len(integers), as_highs_indices(integers), kinds)
     return highs

@@ -11,7 +11,7 @@ from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.dual_simplex import minimise
 from tieline.solvers.columns.groups import sum_by_index
 from tieline.solvers.columns.interior import path
-from tieline.solvers.columns.interior.normal import NormalEquations
+from tieline.solvers.columns.interior.normal import halves
 from tieline.solvers.columns.separable import Separable, Vertex
 from tieline.solvers.columns.sparse import Block, Sparse
 
@@ -78,7 +78,7 @@ def _by_interior(
     values = np.where(in_rows, values, curves.best_response(np.zeros(len(values))))
     lack = programme.rhs - matrix.times(values)
     begin = path.Start(values, start.duals, lack, is_again, path.LOOSE)
-    equations = NormalEquations(matrix, free[in_rows[free]], periods)
+    equations = halves(matrix, free[in_rows[free]], periods)
     return path.minimise(curves, np.zeros((2, len(values))), equations, begin, money)
 
 

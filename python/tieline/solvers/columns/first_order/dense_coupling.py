@@ -17,6 +17,7 @@ from scipy.sparse import csr_array, eye_array, hstack
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.curves import Curves
+from tieline.solvers.columns.first_order.diagonals import Singles
 from tieline.solvers.columns.first_order.squares import Squares, without_weights
 from tieline.solvers.columns.fleet import Prices
 from tieline.solvers.columns.lines import WatchedLines
@@ -118,6 +119,13 @@ class DenseCoupling(Coupling):
         entries = self.rows[:, len(self.factors) * self._periods :].tocoo()
         return Block(np.int64(1) * entries.row, np.int64(1) * entries.col, entries.data)
 
+    def sources_reserve(self) -> Block:
+        """Return what they add to the rows of the reserve."""
+        periods, first = self._periods, len(self.problem.load_share) + 1
+        mw = self.factors[_RESERVE, first:].repeat(periods)
+        holding = np.flatnonzero(mw)
+        return Block(periods + holding % periods, holding, mw[holding])
+
     def overload_weights(self, level_weights: Floats) -> tuple[Floats, Floats]:
         """Return weights for the priced overloads, and the most that they add to each row's."""
         pattern = abs(self._overloads)
@@ -125,7 +133,7 @@ class DenseCoupling(Coupling):
         weights = np.asarray(level_weights @ pattern) / rows**3
         return weights, np.asarray(pattern @ (rows * weights))
 
-    def products(self, node_weights: Floats) -> tuple[list[tuple[Ints, Floats]], Floats]:
+    def products(self, node_weights: Floats) -> tuple[list[tuple[Ints, Singles]], Floats]:
         """Return each period's dense rows with their products under these weights, and the diagonal
         of the own rows. One of those stands alone, so it bears its variables' weights in full."""
         first = len(node_weights) - self.sources
@@ -133,12 +141,17 @@ class DenseCoupling(Coupling):
         own = np.zeros(len(self.vertex.duals))
         own[self._own_rows] = np.asarray(self._own**2 @ (2 * sharers * node_weights[first:]))
         roots = np.sqrt(node_weights * (1 + np.pad(sharers > 0, (first, 0))))
-        roots, dense, blocks = roots.reshape(-1, self._periods), self.dense_rows, []
-        moving = np.flatnonzero(roots.any(axis=1))
-        factors = self.factors[:, moving]
-        for period, root in enumerate(roots[moving].T):
-            now = np.flatnonzero(dense.period == period)
-            rows = (factors[dense.kind[now]] + np.outer(dense.offset[now], factors[-1])) * root
+        roots, dense = roots.reshape(-1, self._periods), self.dense_rows
+        moving, order = np.flatnonzero(roots.any(axis=1)), np.argsort(dense.period, kind="stable")
+        factors, roots = (
+            each.astype("f4", "C") for each in (self.factors[:, moving], roots[moving].T)
+        )
+        blocks, ends = [], np.bincount(dense.period).cumsum()
+        for now, root in zip(np.split(order, ends[:-1]), roots, strict=True):
+            rows = factors[dense.kind[now]]
+            if dense.offset[now].any():
+                rows += np.outer(dense.offset[now].astype(np.float32), factors[-1])
+            rows *= root
             blocks.append((dense.row[now], rows @ rows.T))
         return blocks, own
 

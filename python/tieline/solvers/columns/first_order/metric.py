@@ -4,10 +4,12 @@ from collections.abc import Sequence
 from typing import NamedTuple, Self
 
 import numpy as np
-from scipy.linalg.lapack import dpotrf, dpotri
+from scipy.linalg.lapack import spotrf, spotri
 
 from tieline.common.arrays import Floats, Ints
 from tieline.solvers.columns.first_order.diagonals import Singles
+
+_ROUNDING = 1e-6
 
 
 class InverseMetric(NamedTuple):
@@ -19,7 +21,7 @@ class InverseMetric(NamedTuple):
     entries: Singles  # one block after another
 
     @classmethod
-    def of(cls, diagonal: Floats, blocks: Sequence[tuple[Ints, Floats]]) -> Self:
+    def of(cls, diagonal: Floats, blocks: Sequence[tuple[Ints, Singles]]) -> Self:
         inverses = [_inverse(block, diagonal[rows]) for rows, block in blocks]
         return cls(
             (1 / diagonal).astype(np.float32),
@@ -29,7 +31,10 @@ class InverseMetric(NamedTuple):
         )
 
 
-def _inverse(block: Floats, diagonal: Floats) -> Floats:
-    upper = dpotri(dpotrf((block + np.diag(diagonal)).T, overwrite_a=True)[0], overwrite_c=True)[0]
+def _inverse(block: Singles, diagonal: Floats) -> Singles:
+    """A little more on the diagonal outweighs the rounding, and only shortens the steps."""
+    block = block.copy()
+    block.flat[:: len(block) + 1] += diagonal + _ROUNDING * len(block) * block.diagonal()
+    upper = spotri(spotrf(block.T, overwrite_a=True)[0], overwrite_c=True)[0]
     upper.flat[:: len(upper) + 1] /= 2
     return np.asarray(upper + upper.T)

@@ -10,12 +10,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tieline.common.arrays import Floats, Ints
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.compiled import compiled, helper
 from tieline.solvers.columns.first_order.dense_coupling import DenseRows
+from tieline.solvers.columns.groups import begins_group
 from tieline.solvers.columns.interior import skyline
 from tieline.solvers.columns.interior.skyline import Skyline
-from tieline.solvers.columns.lanes import WIDTH, aligned, load, store, zeros
+from tieline.solvers.columns.lanes import WIDTH, aligned, load, padded, store, zeros
 from tieline.solvers.columns.sparse import Block, Indices, Sparse
 
 _ROW_GIVE = 1e-9  # on the diagonal, which keeps it definite
@@ -73,97 +74,149 @@ class _Crossings(NamedTuple):
     value: Floats
 
 
+def halves(matrix: Matrix, columns: Ints) -> list["DenseEquations"]:
+    """Return the equations of the earlier columns and of the later ones, whose time runs back."""
+    (direct, place, factors, dense, periods), height = matrix, matrix.direct.height
+    column = np.arange(direct.width).repeat(np.diff(direct.start))
+    of_row, (node, period) = _periods_of_rows(matrix), np.divmod(place, periods)
+    unplaced, middle = np.flatnonzero(place[column] < 0), (periods + 1) // 2
+    period[column[unplaced]] = of_row[direct.row[unplaced]]
+    can_move = np.bincount(columns, minlength=direct.width) > 0
+    parts = [can_move & (period < middle), can_move & (period >= middle)]
+    in_early, in_late = (np.bincount(direct.row, each[column], height) > 0 for each in parts)
+    in_early[dense.row], in_late[dense.row] = dense.period < middle, dense.period >= middle
+
+    def half(is_late: int) -> DenseEquations:
+        rows, own = in_late if is_late else in_early | ~in_late, np.flatnonzero(parts[is_late])
+        times = np.arange(periods)[::-1] if is_late else np.arange(periods)
+        length = periods - middle if is_late else middle
+        row, kind, when, offset = DenseRows._make(field[rows[dense.row]] for field in dense)
+        part = Matrix(
+            direct.only(rows, parts[is_late]),
+            np.where(place[own] < 0, -1, node[own] * length + times[period[own]]),
+            factors,
+            DenseRows(rows.cumsum()[row] - 1, kind, times[when], offset),
+            length,
+        )
+        equations = DenseEquations(part, (in_early & in_late)[rows])
+        equations.rows, equations.columns = np.flatnonzero(rows)[equations.rows], own
+        return equations
+
+    return [half(is_late) for is_late in range(min(periods, 2))]
+
+
+def _periods_of_rows(matrix: Matrix) -> Ints:
+    """Return the last period of each one's variables."""
+    direct, place, _, dense, periods = matrix
+    of_row, period = np.zeros(direct.height, np.int64), np.where(place < 0, 0, place % periods)
+    np.maximum.at(of_row, direct.row, period.repeat(np.diff(direct.start)))
+    of_row[dense.row] = dense.period
+    return of_row
+
+
 class DenseEquations:
     """They have the methods of `path.Equations`."""
 
-    def __init__(self, matrix: Matrix, columns: Ints) -> None:
-        (direct, places, factors, dense, periods), height = matrix, matrix.direct.height
-        self.columns, self._factors = columns, factors
-        is_chosen = np.bincount(columns, minlength=direct.width) > 0
-        direct, places = direct.only(np.ones(height, np.bool_), is_chosen), places[columns]
-        row, column = (
-            np.int64(1) * direct.row,
-            np.arange(len(columns)).repeat(np.diff(direct.start)),
-        )
+    def __init__(self, matrix: Matrix, is_shared: Bools) -> None:
+        direct, places, self._factors, dense, periods = matrix
+        self.columns, self.shared = np.arange(direct.width), int(is_shared.sum())
+        column = self.columns.repeat(np.diff(direct.start))
         feeding, period = np.flatnonzero(places >= 0), np.where(places < 0, -1, places % periods)
 
-        of_row, is_link = np.zeros(height, np.int64), np.ones(height, np.bool_)
-        np.maximum.at(of_row, row, period[column])
-        of_row[dense.row], is_link[dense.row] = dense.period, False
+        turn = 2 * np.where(is_shared, periods, _periods_of_rows(matrix))
+        turn[dense.row] += 1
         # A link that comes first in its period then meets the first of the period before.
-        leader = np.full(height, len(columns))
-        np.minimum.at(leader, row, column)
-        self.rows = np.lexsort((leader, ~is_link, of_row))
-        position = np.empty(height, np.int64)
-        position[self.rows] = np.arange(height)
-        row, dense_at = position[row], position[dense.row]
-        tops = np.searchsorted((2 * of_row - is_link)[self.rows], 2 * np.arange(periods))
+        leader = np.full(direct.height, direct.width)
+        np.minimum.at(leader, direct.row, column)
+        self.rows, own = np.lexsort((leader * ~is_shared, turn)), direct.height - self.shared
+        # Empty rows come first, so that the shared ones begin a strip.
+        self._stop, height = padded(own), padded(own) + self.shared
+        self._real, position = slice(self._stop - own, height), np.empty(direct.height, np.int64)
+        position[self.rows] = np.arange(height)[self._real]
+        row, dense_at = position[direct.row], position[dense.row]
+        tops = self._real.start + np.searchsorted(turn[self.rows], 2 * np.arange(periods) + 1)
         ends = tops + np.bincount(dense.period, minlength=periods)
 
         least = np.where(period < 0, height, tops[period])  # of each variable's rows
         np.minimum.at(least, column, row)
-        begins, by_period = np.arange(height), tops.copy()
+        begins, by_period = np.arange(height).clip(max=self._stop), tops.copy()
         np.minimum.at(begins, row, least[column])
         np.minimum.at(by_period, period[feeding], least[feeding])
         begins[dense_at] = np.minimum(begins[dense_at], by_period[dense.period])
-        self._factor = factor = Skyline.sized(begins)
+        self._factor = Skyline.sized(begins)
+        self._diagonal = self._factor.origin + WIDTH * np.arange(len(self._factor.origin))
 
+        self._by_column = direct._replace(row=row.astype(np.uint32))
         self._direct = _Entries.of(Block(row, column, direct.value))
         self._feeds = _Entries.of(Block.filled(places[feeding], feeding, 1))
-        by_kind = dense.entries(len(factors), periods)
+        by_kind, nodes = dense.entries(len(self._factors), periods), self._factors.shape[1]
         self._kinds = _Entries.of(by_kind._replace(row=position[by_kind.row]))
-        self._by_column = direct._replace(row=row.astype(np.uint32))
 
-        nodes = factors.shape[1]
-        used, own = np.unique((period * nodes + places // periods)[feeding], return_inverse=True)
-        self._places = _Entries.of(Block.filled(own, feeding, 1))
+        cells = period * nodes + places // periods
+        is_used = np.bincount(cells[feeding], minlength=periods * nodes) > 0
+        places = np.append(0, is_used.cumsum())[cells.clip(0)]
+        self._places = _Entries.of(Block.filled(places[feeding], feeding, 1))
         kind, offset = np.zeros(height, np.int64), np.zeros(height)
         kind[dense_at], offset[dense_at] = dense.kind, dense.offset
-        self._panels = _panels(tops, ends, *np.divmod(used, nodes), factors, kind, offset)
-
-        places[feeding], at = own, np.flatnonzero(period[column] >= 0)
-        runs = period[column[at]] * height + row[at]
-        at = at[np.argsort(runs, kind="stable")]
-        runs, counts = np.unique(runs, return_counts=True)
-        first = np.append(0, counts.cumsum())
-        by_run = np.searchsorted(runs, height * np.arange(periods + 1)), runs % height, first
-        crossing = _Entries.of(Block(column[at], places[column[at]], direct.value[at]))
-        self._crossings = _Crossings(*by_run, *crossing)
-        self._vector = np.zeros(len(factor.scale))
-        self._shape = len(factors), nodes, periods
+        used = np.divmod(np.flatnonzero(is_used), nodes)
+        self._panels = _panels(tops, ends, *used, self._factors, kind, offset)
+        self._crossings = _crossings(self._direct, period, places, periods)
+        self._duals, self._shape = np.zeros(0), (len(self._factors), nodes, periods)
 
     def flops(self) -> float:
         return self._factor.flops()
 
     def times(self, values: Floats) -> Floats:
+        return self._times(values)[self._real]
+
+    def transposed_times(self, duals: Floats) -> Floats:
+        return self._transposed_times(np.append(np.zeros(self._real.start), duals))
+
+    def factorise(self, theta: Floats) -> Floats:
+        factor, panels = self._factor, self._panels
+        _add_direct(self._by_column, theta, self._diagonal, factor)
+        weights = self._places.times(theta, np.zeros(len(panels.origin)))
+        _add_periods(panels, weights, self._crossings, theta, np.empty(WIDTH), factor)
+        skyline.factorise(factor, self._stop)
+        return factor.corner(self._stop)
+
+    def forward(self, lack: Floats, moves: Floats) -> Floats:
+        self._duals = -self._times(moves)
+        self._duals[self._real] += lack
+        skyline.forward(self._factor, self._duals, self._stop)
+        return self._duals[self._stop :]
+
+    def backward(self, shared: Floats, prices: Floats) -> Floats:
+        self._duals[self._stop :] = shared
+        skyline.backward(self._factor, self._duals, self._stop)
+        prices[:] = self._transposed_times(self._duals)
+        return self._duals[self._real]
+
+    def _times(self, values: Floats) -> Floats:
         _, nodes, periods = self._shape
         nodes_mw = self._feeds.times(values, np.zeros(nodes * periods))
         by_kind_mw = self._factors @ nodes_mw.reshape(nodes, periods)
-        rows_mw = self._direct.times(values, np.zeros(len(self.rows)))
+        rows_mw = self._direct.times(values, np.zeros(len(self._diagonal)))
         return self._kinds.times(by_kind_mw.ravel(), rows_mw)
 
-    def transposed_times(self, duals: Floats) -> Floats:
+    def _transposed_times(self, duals: Floats) -> Floats:
         kinds, _, periods = self._shape
         by_kind = self._kinds.transposed_times(duals, np.zeros(kinds * periods))
         by_node = self._factors.T @ by_kind.reshape(kinds, periods)
         prices = self._direct.transposed_times(duals, np.zeros(len(self.columns)))
         return self._feeds.transposed_times(by_node.ravel(), prices)
 
-    def factorise(self, theta: Floats) -> None:
-        factor, panels = self._factor, self._panels
-        factor.value.fill(0)
-        factor.value[factor.origin + WIDTH * np.arange(len(factor.origin))] = _ROW_GIVE
-        _add_direct(self._by_column, theta, factor)
-        weights = self._places.times(theta, np.zeros(len(panels.origin)))
-        _add_periods(panels, weights, self._crossings, theta, self._vector, factor)
-        skyline.factorise(factor)
 
-    def solve(self, lack: Floats, moves: Floats, prices: Floats) -> Floats:
-        duals = np.zeros(len(self._vector))
-        duals[: len(lack)] = lack - self.times(moves)
-        skyline.solve(self._factor, duals)
-        prices[:] = self.transposed_times(duals[: len(lack)])
-        return duals[: len(lack)]
+def _crossings(direct: _Entries, period: Ints, place: Ints, periods: int) -> _Crossings:
+    """The period and the place are by variable."""
+    at, height = np.flatnonzero(period[direct.column] >= 0), int(direct.row.max(initial=0)) + 1
+    runs = period[direct.column[at]] * height + direct.row[at]
+    order = np.argsort(runs, kind="stable")
+    first, at = np.flatnonzero(begins_group(runs[order])), at[order]
+    runs, variable = runs[order[first]], direct.column[at]
+    first_run = np.searchsorted(runs, height * np.arange(periods + 1))
+    entries = variable, place[variable].astype(np.uint32), direct.value[at]
+    return _Crossings(first_run, runs % height, np.append(first, len(at)), *entries)
 
 
 def _panels(
@@ -201,9 +254,14 @@ def _add_product(row: Indices, column: Indices, value: Floats, vector: Floats, t
 
 
 @compiled
-def _add_direct(direct: Sparse, theta: Floats, to: Skyline) -> None:
+def _add_direct(direct: Sparse, theta: Floats, diagonal: Ints, to: Skyline) -> None:
+    """Begin the matrix afresh."""
+    for place in range(0, len(to.value), WIDTH):
+        store(to.value, place, zeros())
+    for place in diagonal:
+        to.value[place] = _ROW_GIVE
     for j, weight in enumerate(theta):
-        for e in range(direct.start[j], direct.start[j + 1] if weight else direct.start[j]):
+        for e in range(direct.start[j], direct.start[j + 1]):
             for f in range(direct.start[j], e + np.uint32(1)):
                 one, other = direct.row[e], direct.row[f]
                 at = np.uint64(to.origin[max(one, other)] + WIDTH * min(one, other))

@@ -7,10 +7,10 @@ import numpy as np
 from tieline.common.arrays import Floats
 from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.dispatch.programme import Section
-from tieline.solvers.columns.first_order.dense_coupling import DenseCoupling
+from tieline.solvers.columns.first_order.dense_coupling import DenseCoupling, DenseRows
 from tieline.solvers.columns.groups import sum_by_index
 from tieline.solvers.columns.interior import path
-from tieline.solvers.columns.interior.dense_normal import DenseEquations, Matrix
+from tieline.solvers.columns.interior.dense_normal import Matrix, halves
 from tieline.solvers.columns.separable import Vertex
 from tieline.solvers.columns.sparse import Block, Sparse
 
@@ -31,7 +31,7 @@ def minimise(
     lack = np.append(-excess_mw, section.rhs - levels)
     duals = np.append(shared.duals, section.start.duals)
     start = path.Start(values, duals, lack, is_again, path.TIGHT)
-    equations = DenseEquations(_matrix(coupling, len(supply_mw), section), path.can_move(curves))
+    equations = halves(_matrix(coupling, len(supply_mw), section), path.can_move(curves))
     return path.minimise(curves, coupling.squares.spread(len(values)), equations, start, money)
 
 
@@ -39,12 +39,14 @@ def _matrix(coupling: DenseCoupling, supplies: int, section: Section) -> Matrix:
     periods, sources = coupling.problem.periods, np.arange(coupling.sources)
     rows, first = len(coupling.vertex.duals), len(coupling.vertex.values)
     # An output also holds reserve in the next period, so reserve is entered directly.
+    dense = DenseRows._make(np.delete(f, np.s_[periods : 2 * periods]) for f in coupling.dense_rows)
     feeds, reserves = section.feeds.moved(right=first), supplies - periods
     outputs, held = (Block(*(f[(feeds.row >= reserves) == r] for f in feeds)) for r in (0, 1))
     direct = Sparse.of(
         rows + len(section.rhs),
         first + len(section.start.values),
         coupling.direct_entries(),
+        coupling.sources_reserve(),
         held.moved(down=periods - reserves),
         *(block.moved(rows, first) for block in section.rows),
     )
@@ -52,4 +54,4 @@ def _matrix(coupling: DenseCoupling, supplies: int, section: Section) -> Matrix:
     is_used = np.bincount(node, minlength=coupling.factors.shape[1]) > 0
     place = np.full(direct.width, -1)
     place[np.append(sources, outputs.column)] = (is_used.cumsum() - 1)[node] * periods + period
-    return Matrix(direct, place, coupling.factors[:, is_used], coupling.dense_rows, periods)
+    return Matrix(direct, place, coupling.factors[:, is_used], dense, periods)

@@ -15,7 +15,7 @@ from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.compiled import compiled, helper
 from tieline.solvers.columns.interior import skyline
 from tieline.solvers.columns.interior.skyline import Skyline
-from tieline.solvers.columns.lanes import WIDTH
+from tieline.solvers.columns.lanes import WIDTH, padded
 from tieline.solvers.columns.sparse import Sparse
 
 _MOST_ENTRIES, _MOST_ROWS = 5, 4  # of a local row, and of a group
@@ -33,28 +33,61 @@ class _Groups(NamedTuple):
     pull: Floats  # [row, variable]: what one group's variables do for a rise in a row's dual
 
 
+def halves(whole: Sparse, columns: Ints, periods: Ints) -> list["NormalEquations"]:
+    """Return the equations of the earlier columns and of the later ones. Each half is eliminated
+    towards the middle, which is no more work than the whole in order.
+
+    Each of the `columns` needs an entry, and none may span more than two periods.
+    """
+    places = whole.row.view(np.int32), whole.start.view(np.int32)
+    matrix = csc_array((whole.value, *places), (whole.height, whole.width))[:, columns]
+    begins = np.minimum.reduceat(periods[matrix.indices], matrix.indptr[:-1])
+    is_late = begins > periods.max() / 2
+    parts = [np.flatnonzero(each) for each in (~is_late, is_late) if each.any()]
+    in_early, in_late = (
+        np.bincount(matrix.indices, each.repeat(np.diff(matrix.indptr)), whole.height) > 0
+        for each in (~is_late, is_late)
+    )
+
+    def half(number: int) -> NormalEquations:
+        rows = np.flatnonzero(in_late if number else in_early | ~in_late)
+        own, is_shared = matrix[:, parts[number]][rows], (in_early & in_late)[rows]
+        order = periods.max() - periods[rows] if number else periods[rows]
+        equations = NormalEquations(own, begins[parts[number]], periods[rows], order, is_shared)
+        equations.rows = rows[equations.rows]
+        equations.columns = columns[parts[number]][equations.columns]
+        return equations
+
+    return [half(number) for number in range(len(parts))]
+
+
 class NormalEquations:
     """They have the methods of `path.Equations`."""
 
-    def __init__(self, whole: Sparse, columns: Ints, periods: Ints) -> None:
-        """Each of the `columns` needs an entry, and none may span more than two periods."""
-        places = whole.row.view(np.int32), whole.start.view(np.int32)
-        matrix = csc_array((whole.value, *places), (whole.height, whole.width))[:, columns]
+    def __init__(
+        self, matrix: csc_array, begins: Ints, periods: Ints, order: Ints, is_shared: Bools
+    ) -> None:
+        """`begins` has each column's first period. The others are by row, and `order` counts the
+        periods in the order of their elimination."""
         height, width = matrix.shape
-        begins = np.minimum.reduceat(periods[matrix.indices], matrix.indptr[:-1])
         entries = np.bincount(matrix.indices, minlength=height)
-        is_local, row_group, group = _find_groups(matrix, periods, begins, entries)
+        is_local, row_group, group = _find_groups(matrix, periods, begins, entries * ~is_shared)
         # A group is known by its first variable.
         self.columns = np.argsort(begins[group] * width + group, kind="stable")
         rank = np.empty(width, np.int64)
         rank[self.columns] = np.arange(width)
-        in_band = width + 2 * periods + (entries > _DENSE_ENTRIES)
-        keys = np.where(is_local, rank[row_group], in_band)
+        in_band = np.where(is_shared, 2 * order.max() + 2, 2 * order + (entries > _DENSE_ENTRIES))
+        keys = np.where(is_local, rank[row_group], width + in_band)
         self.rows, self._locals = np.argsort(keys, kind="stable"), int(is_local.sum())
+        self.shared = int(is_shared.sum())
 
         ordered = csr_array(matrix[:, self.columns])[self.rows]
         self._local = _sparse(csc_array(ordered[: self._locals].T))  # by row
-        self._band = band = _sparse(csc_array(ordered[self._locals :]))
+        # Empty rows come first, so that the shared ones begin a strip.
+        band, own = _sparse(csc_array(ordered[self._locals :])), height - self._locals - self.shared
+        self._stop, self._empty = padded(own), padded(own) - own
+        row = band.row + np.uint32(self._empty)
+        self._band = band = Sparse(band.height + self._empty, band.start, row, band.value)
         first = np.append(np.flatnonzero(group[self.columns] == self.columns), width)
         most = np.diff(first).max()
         self._groups = _Groups(
@@ -64,36 +97,47 @@ class NormalEquations:
             np.empty(self._locals),
             np.empty((_MOST_ROWS, most)),
         )
-        self.columns, first_columns = columns[self.columns], np.arange(band.height)
+        first_columns = np.arange(band.height).clip(max=self._stop)
         _find_skyline(band, first, first_columns)
         self._factor = Skyline.sized(first_columns)
+        self._of_band, self._of_local = np.zeros(len(self._factor.scale)), np.zeros(self._locals)
         self._theta: Floats
 
     def flops(self) -> float:
         return self._factor.flops()
 
     def times(self, values: Floats) -> Floats:
-        return np.append(self._local.transposed_times(values), self._band.times(values))
+        of_band = self._band.times(values)[self._empty :]
+        return np.append(self._local.transposed_times(values), of_band)
 
     def transposed_times(self, duals: Floats) -> Floats:
         local, band = np.split(duals, [self._locals])
-        return self._local.times(local) + self._band.transposed_times(band)
+        return self._local.times(local) + self._band.transposed_times(self._after_empty(band))
 
-    def factorise(self, theta: Floats) -> None:
+    def factorise(self, theta: Floats) -> Floats:
         self._theta = theta
-        self._factor.value[:] = 0
         _form(self._local, self._band, self._groups, theta, self._factor)
-        skyline.factorise(self._factor)
+        skyline.factorise(self._factor, self._stop)
+        return self._factor.corner(self._stop)
 
-    def solve(self, lack: Floats, moves: Floats, prices: Floats) -> Floats:
-        duals = np.zeros(self._locals + len(self._factor.scale))
-        local, band = duals[: self._locals], duals[self._locals :]
-        duals[: len(lack)] = lack
+    def forward(self, lack: Floats, moves: Floats) -> Floats:
+        local, band = lack[: self._locals].copy(), self._after_empty(lack[self._locals :])
         _eliminate(self._local, self._band, self._groups, self._theta, moves, local, band)
-        skyline.solve(self._factor, band)
-        change = np.empty(self._locals)
+        skyline.forward(self._factor, band, self._stop)
+        self._of_local, self._of_band = local, band
+        return band[self._stop :]
+
+    def backward(self, shared: Floats, prices: Floats) -> Floats:
+        local, band, change = self._of_local, self._of_band, np.empty(self._locals)
+        band[self._stop :] = shared
+        skyline.backward(self._factor, band, self._stop)
         _substitute(self._local, self._band, self._groups, self._theta, band, change, local, prices)
-        return duals[: len(lack)]
+        return np.append(local, band[self._empty : self._band.height])
+
+    def _after_empty(self, of_band: Floats) -> Floats:
+        vector = np.zeros(len(self._factor.scale))
+        vector[self._empty : self._band.height] = of_band
+        return vector
 
 
 def _sparse(matrix: csc_array) -> Sparse:
@@ -135,6 +179,8 @@ def _find_skyline(band: Sparse, first_variable: Ints, first_columns: Ints) -> No
 
 @compiled
 def _form(local: Sparse, band: Sparse, groups: _Groups, theta: Floats, normal: Skyline) -> None:
+    for at in range(len(normal.value)):
+        normal.value[at] = 0.0
     for group in range(len(groups.first_row) - 1):
         first, stop = groups.first_variable[group], groups.first_variable[group + 1]
         if groups.first_row[group] == groups.first_row[group + 1]:

@@ -5,15 +5,18 @@ thousands. This takes a few dozen steps, whose work is known beforehand. Its opt
 See Mehrotra, SIAM Journal on Optimization 2(4), 1992, doi:10.1137/0802028.
 """
 
-from typing import NamedTuple, Protocol
+from collections.abc import Callable, Sequence
+from typing import NamedTuple, Protocol, TypeVar
 
 import numpy as np
 
 from tieline.common.arrays import Floats, Ints
+from tieline.solvers.columns.cores import side_by_side
 from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.groups import begins_group
-from tieline.solvers.columns.interior import segments
+from tieline.solvers.columns.interior import segments, skyline
 from tieline.solvers.columns.interior.segments import Direction, Point
+from tieline.solvers.columns.interior.skyline import Skyline
 from tieline.solvers.columns.lanes import aligned, padded
 from tieline.solvers.columns.separable import Vertex
 
@@ -33,14 +36,22 @@ _STEP_SHARE, _GOOD_STEP, _POOR_STEP = 0.98, 0.7, 0.1  # of the way to the neares
 # their way. That halves the steps, but the rows then lack a little, so the last steps are not bold.
 _BOLD_SHARE, _WHOLE_STEP, _BOLD_PRODUCT = 0.8, 0.9, 5e-7
 _FLOPS_A_WORK, _WORK_A_SEGMENT = 2000, 1
+# So many columns are worth a second thread for the factorisation, and so many for all the rest.
+_LARGE, _VAST = 8000, 40_000
+_PREDICTOR, _CORRECTOR, _CENTRED = range(3)
+_Result = TypeVar("_Result")
 
 
 class Equations(Protocol):
-    """The normal equations of a programme's matrix A. Their vectors have only the `columns` that
-    can move, and an order of their own."""
+    """The normal equations A diag(theta) A' y = r, of some of a programme's columns that can move.
+
+    Their vectors have an order of their own. The last rows are `shared` with the other part, in
+    the programme's order.
+    """
 
     rows: Ints
     columns: Ints
+    shared: int
 
     def flops(self) -> float: ...
 
@@ -48,11 +59,15 @@ class Equations(Protocol):
 
     def transposed_times(self, duals: Floats) -> Floats: ...
 
-    def factorise(self, theta: Floats) -> None: ...
+    def factorise(self, theta: Floats) -> Floats:
+        """Return what this part adds to the shared rows' equations, as a Skyline's values."""
 
-    def solve(self, lack: Floats, moves: Floats, prices: Floats) -> Floats:
-        """Return the duals y at which moves + theta * A' y make up what the rows lack, and put
-        A' y in `prices`. `moves` is used up."""
+    def forward(self, lack: Floats, moves: Floats) -> Floats:
+        """Begin to find the duals y at which moves + theta * A' y make up what the rows lack.
+        Return what this part adds to the right side of the shared rows. `moves` is used up."""
+
+    def backward(self, shared: Floats, prices: Floats, /) -> Floats:
+        """Return y, given that of the shared rows, and put A' y in `prices`."""
 
 
 class Accuracy(NamedTuple):
@@ -78,9 +93,15 @@ class Start(NamedTuple):
     accuracy: Accuracy
 
 
+class _Standing(NamedTuple):
+    gap: float  # the sum of the products
+    error: float  # of the duals
+    lack_mw: float  # of the worst row that is not shared
+    shared_lack_mw: Floats
+
+
 class _Step(NamedTuple):
-    direction: Direction
-    duals: Floats
+    direction: int
     primal: float  # the share of it that takes a segment to a limit
     dual: float
     gap: float  # after those shares, or a whole step
@@ -100,13 +121,13 @@ def can_move(curves: Curves) -> Ints:
 
 @np.errstate(all="ignore")
 def minimise(
-    curves: Curves, squares: Floats, equations: Equations, start: Start, money_unit: float
+    curves: Curves, squares: Floats, parts: Sequence[Equations], start: Start, money_unit: float
 ) -> Vertex | None:
     """Return an optimum, or None if it finds none. Its `basic` need be no basis.
 
     Each variable also costs weight * (value - target)**2 / 2, by [(weight, target), variable].
     """
-    path = _Path(curves, squares, equations, start, money_unit / _MONEY_UNIT)
+    path = _Path(curves, squares, parts, start, money_unit / _MONEY_UNIT)
     first, steps = _FIRST_PRODUCT_AGAIN if start.is_near else _FIRST_PRODUCT, 0
     for product in (first, *_SAFE_PRODUCTS):
         path.begin(product)
@@ -132,14 +153,96 @@ def _without_false_kinks(curves: Curves) -> Curves:
 
 
 class _Path:
+    """It adds up what the parts find, which work side by side."""
+
     def __init__(
-        self, curves: Curves, squares: Floats, equations: Equations, start: Start, price: float
+        self,
+        curves: Curves,
+        squares: Floats,
+        parts: Sequence[Equations],
+        start: Start,
+        price: float,
     ) -> None:
-        self._curves, self._equations, self._start, self._price = curves, equations, start, price
+        self._curves, self._start, self._shared = curves, start, parts[0].shared
+        self._columns = sum(len(each.columns) for each in parts)
+        curves, lack = _without_false_kinks(curves), start.lack.copy()
+        lack[parts[0].rows[len(parts[0].rows) - self._shared :]] /= len(parts)
+
+        self._parts = [_Part(curves, squares, p, start, lack[p.rows], price) for p in parts]
+        self._products = sum(each.products for each in self._parts)
+        self._corner = Skyline.sized(np.zeros(self._shared, np.int64))
+        self._standings: list[_Standing]
+
+    def begin(self, product: float) -> None:
+        self._standings = self._each(lambda part: part.begin(product))
+
+    def has_arrived(self) -> bool:
+        gaps, errors, lacks_mw, shared_mw = zip(*self._standings, strict=True)
+        self._gap, (product, inertia) = sum(gaps), self._start.accuracy
+        lack_mw = np.abs(np.append(lacks_mw, sum(shared_mw))).max()
+        is_feasible = lack_mw < _LAST_LACK_MW and np.max(errors) < inertia
+        return bool(is_feasible and self._gap < product * self._products)
+
+    def step(self, *, is_bold: bool) -> float:
+        """Return the share of a whole step that it took, or NaN if the numbers have failed."""
+        corners, sides = zip(*self._each(_Part.predict, _LARGE), strict=True)
+        self._corner.value[:] = sum(corners)
+        skyline.factorise(self._corner, len(self._corner.scale))
+        step = self._towards(_PREDICTOR, sides)
+        share = min(max(step.gap / self._gap, 0.1), 1)
+        goal = max(share**3 * self._gap / self._products, self._start.accuracy.product / 10)
+        trust = min(4 * step.primal * step.dual, 1.0) if step.shorter < _POOR_STEP else 1.0
+        step = self._towards(_CORRECTOR, self._each(lambda part: part.correct(goal, trust)))
+        if step.shorter < _GOOD_STEP:
+            hoped = min(1.3 * step.primal + 0.2, 1.0), min(1.3 * step.dual + 0.2, 1.0)
+            centred = self._towards(_CENTRED, self._each(lambda part: part.centre(*hoped, goal)))
+            step = centred if centred.length > step.length else step
+        steps, most = (_STEP_SHARE * step.primal, _STEP_SHARE * step.dual), _STEP_SHARE
+        is_far = self._gap > _BOLD_PRODUCT * self._products
+        if is_bold and is_far and step.shorter < _WHOLE_STEP:
+            steps, most = (_bolder(step.primal), _bolder(step.dual)), _BOLD_SHARE
+        primal, dual = min(steps[0], 1.0), min(steps[1], 1.0)
+        self._standings = self._each(lambda part: part.take(step.direction, primal, dual, most))
+        is_sound = np.isfinite(sum(each.gap + each.lack_mw for each in self._standings))
+        return min(primal, dual) if is_sound else np.nan
+
+    def end(self, steps: int) -> Vertex:
+        values, duals = self._start.values.copy(), np.empty(len(self._start.duals))
+        end = Vertex(values, np.zeros(len(values), np.bool_), duals)
+        for part in self._parts:
+            part.write(end)
+        work = steps * sum(part.work for part in self._parts)
+        return Vertex(self._curves.within_limits(values), end.basic, duals, int(work))
+
+    def _towards(self, direction: int, sides: Sequence[Floats]) -> _Step:
+        shared = np.sum(sides, axis=0)
+        skyline.solve(self._corner, shared)
+        found = np.array(self._each(lambda part: part.complete(direction, shared)))
+        (primal, dual), (by_primal, by_dual, by_both) = found.min(axis=0)[:2], found.sum(axis=0)[2:]
+        one, other = min(primal, 1), min(dual, 1)
+        gap = self._gap + one * by_primal + other * by_dual + one * other * by_both
+        return _Step(direction, primal, dual, gap)
+
+    def _each(self, work: Callable[["_Part"], _Result], least: int = _VAST) -> list[_Result]:
+        return side_by_side(work, self._parts, is_worthwhile=self._columns > least)
+
+
+class _Part:
+    """Some variables and their rows. What finds goals returns the shared rows' right side."""
+
+    def __init__(
+        self,
+        curves: Curves,
+        squares: Floats,
+        equations: Equations,
+        start: Start,
+        lack: Floats,
+        price: float,
+    ) -> None:
+        self._equations, self._start, self._price = equations, start, price
         self._free = free = len(equations.columns)
         place = np.full(len(curves), -1)
         place[equations.columns] = np.arange(free)
-        curves = _without_false_kinks(curves)
         wide = np.flatnonzero(curves.end - curves.start > _NO_WIDTH)
         wide = wide[place[curves.variable[wide]] >= 0]
         is_first, chosen = begins_group(curves.variable[wide]), np.empty_like(wide)
@@ -163,12 +266,12 @@ class _Path:
         self._directions = [Direction(*each) for each in tables[7:19].reshape(3, 4, size)]
         self._theta, self._moves, self._filled = tables[19:]
         tables[7:19] = 0  # The predictor's goals stay so.
-        self._products = 2 * size
-        self._first_lack = start.lack[equations.rows] + equations.times(self._total(self._began))
-        self._lack: Floats
-        self._gap: float
+        self.products = 2 * size
+        self.work = _WORK_A_SEGMENT * len(chosen) + equations.flops() / _FLOPS_A_WORK
+        self._first_lack = lack + equations.times(self._total(self._began))
+        self._rises = [np.zeros(0)] * len(self._directions)  # of the duals
 
-    def begin(self, product: float) -> None:
+    def begin(self, product: float) -> _Standing:
         """Keep the prices, and move the segments until their products are alike. Those whose price
         is near their cost go to the middle. To stay near where they began takes twice the steps."""
         self._duals = self._start.duals[self._equations.rows] / self._price
@@ -191,55 +294,45 @@ class _Path:
         point.floor_dual[:] = np.where(is_dear, of_near, of_far)
         point.ceiling_dual[:] = np.where(is_dear, of_far, of_near)
         self._filled[: self._free] = self._total(point.filled)
+        return self._weigh()
 
-    def has_arrived(self) -> bool:
-        self._gap, error = segments.weigh(self._point, self._theta, self._moves)
-        self._lack = self._first_lack - self._equations.times(self._filled[: self._free])
-        product, inertia = self._start.accuracy
-        is_feasible = np.abs(self._lack).max() < _LAST_LACK_MW and error < inertia
-        return bool(is_feasible and self._gap < product * self._products)
+    def predict(self) -> tuple[Floats, Floats]:
+        return self._equations.factorise(self._theta[: self._free]), self._forward()
 
-    def step(self, *, is_bold: bool) -> float:
-        """Return the share of a whole step that it took, or NaN if the numbers have failed."""
-        point, (predictor, corrector, other) = self._point, self._directions
-        self._equations.factorise(self._theta[: self._free])
-        step = self._towards(predictor)
-        share = min(max(step.gap / self._gap, 0.1), 1)
-        goal = max(share**3 * self._gap / self._products, self._start.accuracy.product / 10)
-        trust = min(4 * step.primal * step.dual, 1.0) if step.shorter < _POOR_STEP else 1.0
-        segments.aim(point, predictor, goal, trust, corrector, self._moves)
-        step = self._towards(corrector)
-        if step.shorter < _GOOD_STEP:
-            primal, dual = (min(1.3 * each + 0.2, 1.0) for each in (step.primal, step.dual))
-            segments.centre(point, corrector, primal, dual, goal, other, self._moves)
-            if (centred := self._towards(other)).length > step.length:
-                step = centred
-        steps, most = (_STEP_SHARE * step.primal, _STEP_SHARE * step.dual), _STEP_SHARE
-        is_far = self._gap > _BOLD_PRODUCT * self._products
-        if is_bold and is_far and step.shorter < _WHOLE_STEP:
-            steps, most = (_bolder(step.primal), _bolder(step.dual)), _BOLD_SHARE
-        primal, dual = min(steps[0], 1.0), min(steps[1], 1.0)
-        segments.take(point, step.direction, primal, dual, most, self._filled)
-        self._duals += dual * step.duals
-        return min(primal, dual) if np.isfinite(self._duals.sum()) else np.nan
+    def correct(self, goal: float, trust: float) -> Floats:
+        predictor, corrector, _ = self._directions
+        segments.aim(self._point, predictor, goal, trust, corrector, self._moves)
+        return self._forward()
 
-    def end(self, steps: int) -> Vertex:
-        curves, columns = self._curves, self._equations.columns
-        values, duals = self._start.values.copy(), np.empty(len(self._duals))
-        values[columns] += self._filled[: self._free] - self._total(self._began)
-        values = curves.within_limits(values)
-        duals[self._equations.rows] = self._duals * self._price
-        basic = np.zeros(len(values), np.bool_)
-        basic[columns] = self._theta[: self._free] > 1
-        work = _WORK_A_SEGMENT * len(self._owner) + self._equations.flops() / _FLOPS_A_WORK
-        return Vertex(values, basic, duals, int(steps * work))
+    def centre(self, primal: float, dual: float, goal: float) -> Floats:
+        _, corrector, centred = self._directions
+        segments.centre(self._point, corrector, primal, dual, goal, centred, self._moves)
+        return self._forward()
+
+    def complete(self, direction: int, shared: Floats) -> tuple[float, ...]:
+        to = self._directions[direction]
+        self._rises[direction] = self._equations.backward(shared, to.rise[: self._free])
+        return segments.complete(self._point, to)
+
+    def take(self, direction: int, primal: float, dual: float, most: float) -> _Standing:
+        segments.take(self._point, self._directions[direction], primal, dual, most, self._filled)
+        self._duals += dual * self._rises[direction]
+        return self._weigh()
+
+    def write(self, end: Vertex) -> None:
+        columns = self._equations.columns
+        end.values[columns] += self._filled[: self._free] - self._total(self._began)
+        end.basic[columns] = self._theta[: self._free] > 1
+        end.duals[self._equations.rows] = self._duals * self._price
+
+    def _weigh(self) -> _Standing:
+        gap, error = segments.weigh(self._point, self._theta, self._moves)
+        self._lack = lack = self._first_lack - self._equations.times(self._filled[: self._free])
+        own = len(lack) - self._equations.shared
+        return _Standing(gap, error, np.abs(lack[:own]).max(initial=0), lack[own:])
+
+    def _forward(self) -> Floats:
+        return self._equations.forward(self._lack, self._moves[: self._free])
 
     def _total(self, by_segment: Floats) -> Floats:
         return np.bincount(self._owner, by_segment[: len(self._owner)]).astype(float)
-
-    def _towards(self, to: Direction) -> _Step:
-        duals = self._equations.solve(self._lack, self._moves[: self._free], to.rise[: self._free])
-        primal, dual, by_primal, by_dual, by_both = segments.complete(self._point, to)
-        one, other = min(primal, 1), min(dual, 1)
-        gap = self._gap + one * by_primal + other * by_dual + one * other * by_both
-        return _Step(to, duals, primal, dual, gap)

@@ -10,7 +10,7 @@ import numpy as np
 
 from tieline.common.arrays import Floats, Ints
 from tieline.solvers.columns.compiled import compiled, helper
-from tieline.solvers.columns.lanes import WIDTH, aligned, load, padded, store, total
+from tieline.solvers.columns.lanes import WIDTH, aligned, load, padded, store, total, zeros
 
 _LEAST_PIVOT = 1e-10
 _ROUNDING = 1e-15  # of a diagonal entry: a pivot below that share of it is noise
@@ -34,14 +34,20 @@ class Skyline(NamedTuple):
         origin = (np.cumsum(sizes) - sizes - WIDTH * first).repeat(WIDTH) + rows % WIDTH
         return cls(first, origin, aligned(1, sizes.sum())[0], np.empty(len(rows)))
 
+    def corner(self, stop: int) -> Floats:
+        """Return the values from this row and column on, as a full triangle has them."""
+        tops = range(stop, len(self.origin), WIDTH)
+        ranges = ((self.origin[top] + WIDTH * stop, WIDTH * (top + WIDTH - stop)) for top in tops)
+        return np.concatenate([[], *(self.value[first:][:size] for first, size in ranges)])
+
     def flops(self) -> float:
         widths = WIDTH * np.arange(1.0, len(self.first) + 1) - self.first
         return float(WIDTH * widths @ widths)
 
 
 @compiled
-def factorise(matrix: Skyline) -> None:
-    """Replace the matrix by its factor."""
+def factorise(matrix: Skyline, stop: int) -> None:
+    """Replace the columns before `stop` by their factor, and the others by what is then left."""
     value, scale = matrix.value, matrix.scale
     for strip, first in enumerate(matrix.first):
         top = WIDTH * strip
@@ -50,17 +56,19 @@ def factorise(matrix: Skyline) -> None:
             scale[i] = _LEAST_PIVOT + _ROUNDING * value[matrix.origin[i] + WIDTH * i]
         for left in range(first, top + WIDTH, WIDTH):
             other, tile = matrix.origin[left], own + WIDTH * left
-            _update(value, own, other, max(first, matrix.first[left // WIDTH]), left)
-            if left < top:
+            begin = max(first, matrix.first[left // WIDTH])
+            _update(value, tile, own, other, begin, min(left, stop))
+            if left < min(top, stop):
                 _divide(value, tile, other + WIDTH * left, scale[left:])
-            else:
+            elif left < stop:
                 _factorise_tile(value, tile, scale[left:])
+        for i in range(max(top, stop), top + WIDTH):
+            value[matrix.origin[i] + WIDTH * i] += scale[i]
 
 
 @helper
-def _update(value: Floats, own: int, other: int, first: int, left: int) -> None:
+def _update(value: Floats, tile: int, own: int, other: int, first: int, stop: int) -> None:
     """Take from a tile the products of two strips' earlier columns."""
-    tile = own + WIDTH * left
     a, b, c, d = (
         load(value, tile),
         load(value, tile + 8),
@@ -73,7 +81,7 @@ def _update(value: Floats, own: int, other: int, first: int, left: int) -> None:
         load(value, tile + 48),
         load(value, tile + 56),
     )
-    for j in range(first, left):
+    for j in range(first, stop):
         column, factors = load(value, own + WIDTH * j), value[np.uint64(other + WIDTH * j) :]
         a, b = a - column * factors[0], b - column * factors[1]
         c, d = c - column * factors[2], d - column * factors[3]
@@ -109,27 +117,44 @@ def _factorise_tile(value: Floats, tile: int, scale: Floats) -> None:
 
 
 @compiled
-def solve(factor: Skyline, vector: Floats) -> None:
-    """Multiply in place by the inverse of the matrix. The vector has the added rows too."""
+def forward(factor: Skyline, vector: Floats, stop: int) -> None:
+    """Begin to multiply in place by the inverse of the matrix. The vector has the added rows too.
+    From `stop` on, it is left with the right side for what is left of the matrix."""
     value, scale = factor.value, factor.scale
     for strip, first in enumerate(factor.first):
         top = WIDTH * strip
-        own, part = factor.origin[top], load(vector, top)
-        for j in range(first, top):
-            part = part - load(value, own + WIDTH * j) * vector[np.uint64(j)]
+        own, part, rest = factor.origin[top], load(vector, top), zeros()
+        for j in range(np.uint64(first), np.uint64(min(top, stop)), np.uint64(2)):
+            part = part - load(value, own + WIDTH * np.int64(j)) * vector[j]
+            rest = rest - load(value, own + WIDTH * np.int64(j) + WIDTH) * vector[j + np.uint64(1)]
+        part = part + rest
+        store(vector, top, part)
+        if top >= stop:
+            continue
         for j in range(top, top + WIDTH):
-            store(vector, top, part)
             part = part - load(value, own + WIDTH * j) * (vector[j] * scale[j])
-        for j in range(top, top + WIDTH):
-            vector[j] *= scale[j]
+            store(vector, top, part)
+        store(vector, top, part * load(scale, top))
+
+
+@compiled
+def backward(factor: Skyline, vector: Floats, stop: int) -> None:
+    """Finish that, once the vector has the solution from `stop` on."""
+    value, scale = factor.value, factor.scale
     for strip in range(len(factor.first) - 1, -1, -1):
         top = WIDTH * strip
         own = factor.origin[top]
-        for j in range(top + WIDTH - 1, top - 1, -1):
+        for j in range(top + WIDTH - 1 if top < stop else -1, top - 1, -1):
             rest = vector[j]
             for i in range(j + 1, top + WIDTH):
                 rest -= value[np.uint64(own + WIDTH * j + i - top)] * vector[np.uint64(i)]
             vector[j] = rest * scale[j]
         part = load(vector, top)
-        for j in range(top - 1, factor.first[strip] - 1, -1):
+        for j in range(min(top, stop) - 1, factor.first[strip] - 1, -1):
             vector[np.uint64(j)] -= total(load(value, own + WIDTH * j) * part)
+
+
+def solve(factor: Skyline, vector: Floats) -> None:
+    """Do both, with a whole factor."""
+    forward(factor, vector, len(vector))
+    backward(factor, vector, len(vector))
