@@ -15,9 +15,10 @@ import (
 
 // bidding is closing's record of that.
 type bidding struct {
-	// Open says that the areas are answering, and Bids has their answers.
-	Open bool
-	Bids []alternative
+	// Conflicts are set while the areas are answering, each from the exports in FromMW. Bids has their answers.
+	Conflicts []conflict
+	FromMW    []table.Table
+	Bids      []alternative
 	// Rounds counts those of bids, and Last is the stage's round that was the latest of them.
 	Rounds, Last int
 	// Rises counts, for each period, the rounds whose bids have left much of its conflict. Vain counts those in a row that have left most of all.
@@ -29,20 +30,9 @@ type bidding struct {
 
 // worthBidding waits until conflicts are a good part of what the areas miss. Before that, many walls are yet unknown.
 func (c *closing) worthBidding(b *branch, missedMW float64) bool {
-	const firstRound = 3
 	shares := []float64{0.5, 0.3, 0.15, 0} // by the rounds since the last bids
 	share := shares[min(max(b.StageRounds-c.Bidding.Last-1, 0), len(shares)-1)]
-	return b.StageRounds >= firstRound && lackMW(c.Conflicts, -1, nil) > share*missedMW
-}
-
-// lackMW adds up the conflicts that bear on a period, or with -1 all of them.
-func lackMW(conflicts []conflict, t int, periods [][]bool) (sum float64) {
-	for n, k := range conflicts {
-		if t < 0 || periods[n][t] {
-			sum += k.MW
-		}
-	}
-	return sum
+	return b.StageRounds >= 2 && floats.Sum(c.ConflictsMW) > max(share*missedMW, closedMW)
 }
 
 // offer is the most that is paid for a MW of room.
@@ -62,78 +52,52 @@ func (c *closing) askForBids(b *branch) bool {
 		}
 	}
 	d.Rounds++
-	d.LeastOffer = m.settings.Confirm.NegligibleShare * b.run.Equilibrium.ValueTraded / (lackMW(c.Conflicts, -1, nil) + m.settings.Close.SpareMW)
-	b.askOnly(func(a *area) bool { return b.run.givesAlternatives(a) && !a.short() }, func(a *area) *pb.Task { return c.bidTask(b, a, walled) })
-	if d.Open, d.Last = len(b.Calls) > 0, b.StageRounds; !d.Open {
-		d.Vain++
+	d.Conflicts, d.FromMW = c.conflicts(m)
+	d.LeastOffer = m.settings.Confirm.NegligibleShare * b.run.Equilibrium.ValueTraded / (floats.Sum(c.ConflictsMW) + m.settings.Close.SpareMW)
+	b.askOnly(func(a *area) bool { return b.run.givesAlternatives(a) && !a.short() }, func(a *area) *pb.Task { return d.task(b, a, walled) })
+	if d.Last = b.StageRounds; len(b.Calls) == 0 {
+		d.Conflicts, d.FromMW, d.Vain = nil, nil, d.Vain+1
 	}
-	return d.Open
+	return len(b.Calls) > 0
 }
 
-// bidTask moves the area's targets through its walls. A large unit changes its exports in many other periods too, and that is
-// dear only in those in which many areas are walled in.
-func (c *closing) bidTask(b *branch, a *area, walled []int) *pb.Task {
-	m, s, d := b.Market, b.run.Settings.Close, &c.Bidding
-	targetsMW := table.Table(table.Each(a.Latest.ExportsMW, slices.Clone))
-	for n, k := range c.Conflicts {
-		for i, row := range c.stepThrough(b, a, k, a.Index+n+d.Rounds) {
-			floats.Add(targetsMW[i], row)
+// task moves the area's targets through its walls. Where many areas could end a conflict, they are asked in turn for different shares of it, since
+// small changes are often the cheapest. A large unit changes the exports in many other periods too, and that is dear only where many areas are walled in.
+func (d *bidding) task(b *branch, a *area, walled []int) *pb.Task {
+	const fewAreas = 4
+	m, s := b.Market, b.run.Settings.Close
+	targetsMW, asked := table.Table(table.Each(d.FromMW[a.Index], slices.Clone)), make([]bool, len(walled))
+	for _, k := range d.Conflicts {
+		pull, wantedMW := k.Pulls[a.Index], k.MW*s.Cover
+		if pull == nil {
+			continue
+		} else if k.areas() >= fewAreas {
+			wantedMW *= s.Shares[(a.Index+d.Rounds)%len(s.Shares)]
 		}
+		for i, share := range pull {
+			targetsMW[i][k.Period] += share * (wantedMW + min(k.MW, 1)*s.SpareMW) / max(floats.Dot(pull, pull), 0.2)
+		}
+		asked[k.Period] = true
 	}
-	stepsMW := targetsMW.Minus(a.Latest.ExportsMW)
-	if stepsMW.Largest() == 0 {
+	if !slices.Contains(asked, true) {
 		return nil
 	}
 	multipliers, spikes := calmPrices(b, a)
 	premiums := multipliers.Map(func(_, t int) float64 {
 		switch {
-		case stepsMW.Exceeds(t, exactMW) || b.run.isSpike(spikes[t]):
+		case asked[t] || b.run.isSpike(spikes[t]):
 			return d.offer(b, spikes, t)
 		case 4*walled[t] > len(m.Areas):
 			return s.TightPremium * m.TypicalPrice
 		}
 		return s.LoosePremium * (m.TypicalPrice + spikes[t] + math.Abs(multipliers[0][t]))
 	})
-	for i, end := range a.Ends {
-		for t, mw := range targetsMW[i] {
-			targetsMW[i][t] = end.Sign * table.Clamp(end.Sign*mw, m.coupling.Ties[end.Tie].LowMW[t], m.coupling.Ties[end.Tie].HighMW[t])
-		}
-	}
 	task := b.confirmTask(a, &pb.ConfirmTask{
-		TargetsMw: targetsMW.Flatten(), Multipliers: multipliers.Flatten(), Premiums: premiums.Flatten(),
+		TargetsMw: m.withinLimits(a, targetsMW).Flatten(), Multipliers: multipliers.Flatten(), Premiums: premiums.Flatten(),
 		Bid: true, MarginPeriods: 2 << d.Vain, Seed: uint32(d.Vain), Thorough: d.Vain > 2,
 	})
 	task.ExpectedResidual = new(0.0)
 	return task
-}
-
-// stepThrough is the least change of an area's exports that would end a conflict, or nil. Where many areas could do that, they are
-// asked in turn for different shares of it, since small changes are often the cheapest.
-func (c *closing) stepThrough(b *branch, a *area, k conflict, turn int) table.Table {
-	const leastPull, fewWalls = 0.1, 4
-	s := b.run.Settings.Close
-	direction, wantedMW := table.Zeros(len(a.Ends), len(c.Misses)), k.MW
-	if len(k.Walls) >= fewWalls {
-		wantedMW *= s.Shares[turn%len(s.Shares)]
-	}
-	for n, w := range k.Walls {
-		if w.Area == a.Index {
-			wantedMW += k.Shares[n] * (w.MostMW - w.along(a.Latest.ExportsMW))
-			for i, row := range w.Normal {
-				floats.AddScaled(direction[i][w.First:w.end()], k.Shares[n], row)
-			}
-		}
-	}
-	if direction.Largest() < leastPull {
-		return nil
-	}
-	length := (wantedMW + s.SpareMW) / max(direction.Dot(direction), 2*leastPull)
-	return direction.Map(func(i, t int) float64 {
-		if direction.Exceeds(t, leastPull/2) {
-			return length * direction[i][t]
-		}
-		return 0
-	})
 }
 
 // learn takes a copy of the area. A bid costs what it adds to the area's own cost, and the premium on any change that was not asked for.
@@ -142,55 +106,64 @@ func (d *bidding) learn(b *branch, a *area, task *pb.ConfirmTask, answer *pb.Ans
 		return
 	}
 	read := func(values []float64) table.Table { return table.Unflatten(values, len(a.Ends), len(d.Rises)) }
-	askedMW, movedMW := read(task.GetTargetsMw()).Minus(a.Latest.ExportsMW), read(answer.GetExportsMw()).Minus(a.Latest.ExportsMW)
-	cost := answer.GetResidualChange() + read(task.GetMultipliers()).Minus(a.BoundMultipliers).Dot(movedMW)
+	exportsMW := read(answer.GetExportsMw())
+	multipliers, _ := calmPrices(b, a)
+	cost := answer.GetResidualChange() + multipliers.Minus(a.BoundMultipliers).Dot(exportsMW.Minus(a.Latest.ExportsMW))
+	movedMW := exportsMW.Minus(d.FromMW[a.Index])
 	for t := range d.Rises {
-		if !askedMW.Exceeds(t, exactMW) {
+		if !slices.ContainsFunc(d.Conflicts, func(k conflict) bool { return k.Period == t && k.Pulls[a.Index] != nil }) {
 			cost += task.GetPremiums()[t] * floats.Norm(movedMW.Column(t), 1)
 		}
 	}
-	a.Latest.ExportsMW, a.Confirmed = read(answer.GetExportsMw()), false
+	a.Latest.ExportsMW, a.Confirmed = exportsMW, false
 	nuisance := b.run.Settings.Close.ChangeShare * b.run.Equilibrium.ValueTraded / float64(len(b.Market.Areas))
 	d.Bids = append(d.Bids, alternative{a, max(cost, 0) + nuisance})
 }
 
-// award takes the cheapest bids, and clears again. The walls that are yet unknown will need more room, so some to spare is worth a little.
-func (c *closing) award(b *branch) {
-	m, s, d, before := b.Market, b.run.Settings.Close, &c.Bidding, c.Conflicts
+// leftShare of a conflict calls for more bids at once, at a higher offer.
+const leftShare = 0.1
+
+// award takes the cheapest bids, clears again, and reports whether much is left. The walls that are yet unknown will need more room,
+// so some to spare is worth a little.
+func (c *closing) award(b *branch) (again bool) {
+	m, s, d, beforeMW := b.Market, b.run.Settings.Close, &c.Bidding, c.ConflictsMW
+	spikes := table.Each(m.Areas, func(a *area) []float64 { _, spikes := calmPrices(b, a); return spikes })
 	var needs []need
-	for _, k := range before {
-		reliefMW, worth := table.Each(d.Bids, func(bid alternative) float64 { return k.beyondMW(bid.Area) }), 0.0
-		for n, w := range k.Walls {
-			_, spikes := calmPrices(b, m.Areas[w.Area])
-			for t := w.First; t < w.end(); t++ {
-				worth = max(worth, k.Shares[n]*floats.Norm(w.Normal.Column(t-w.First), math.Inf(1))*d.offer(b, spikes, t))
-			}
+	for _, k := range d.Conflicts {
+		worth := 0.0
+		for i, pull := range k.Pulls {
+			worth = max(worth, floats.Norm(pull, math.Inf(1))*d.offer(b, spikes[i], k.Period))
 		}
-		needs = append(needs, need{k.MW + s.SpareMW/2, worth, 0, reliefMW}, need{2*k.MW + 3*s.SpareMW, s.SparePrice * m.TypicalPrice, 0, reliefMW})
+		reliefMW := table.Each(d.Bids, func(bid alternative) (mw float64) {
+			for i, share := range k.Pulls[bid.Area.Index] {
+				mw += share * (bid.Area.Latest.ExportsMW[i][k.Period] - d.FromMW[bid.Area.Index][i][k.Period])
+			}
+			return mw
+		})
+		spareMW := min(k.MW, 1) * s.SpareMW
+		needs = append(needs, need{k.MW*s.Cover + spareMW/2, worth, 0, reliefMW}, need{2*k.MW + 3*spareMW, s.SparePrice * m.TypicalPrice, 0, reliefMW})
 	}
 	for _, n := range cheapestChoice(d.Bids, needs) {
 		a := d.Bids[n].Area
 		m.Areas[a.Index], c.Walls = a, slices.DeleteFunc(c.Walls, func(w wall) bool { return w.Area == a.Index && w.Hint })
 		c.moveWalls(a)
 	}
-	d.Open, d.Bids = false, nil
+	conflicts := d.Conflicts
+	d.Conflicts, d.FromMW, d.Bids = nil, nil, nil
 	c.clear(b)
-	d.noteOutcome(before, c.Conflicts)
+	d.noteOutcome(conflicts, beforeMW, c.ConflictsMW)
+	return floats.Sum(c.ConflictsMW) > max(leftShare*floats.Sum(beforeMW), closedMW)
 }
 
-func (d *bidding) noteOutcome(before, after []conflict) {
-	const risingShare, vainShare = 0.4, 0.7
-	periods := func(k conflict) []bool { return k.periods(len(d.Rises)) }
-	inBefore, inAfter := table.Each(before, periods), table.Each(after, periods)
-	lasts := func(t int, share float64) bool {
-		return lackMW(before, t, inBefore) > 0 && lackMW(after, t, inAfter) > share*lackMW(before, t, inBefore)
-	}
+func (d *bidding) noteOutcome(conflicts []conflict, beforeMW, afterMW []float64) {
+	const vainShare, nearPeriods = 0.7, 4
 	for t := range d.Rises {
-		if lasts(t, risingShare) {
+		around := func(mw []float64) float64 { return floats.Sum(mw[max(t-nearPeriods, 0):min(t+nearPeriods+1, len(mw))]) }
+		if around(afterMW) > leftShare*around(beforeMW) && slices.ContainsFunc(conflicts, func(k conflict) bool { return k.Period == t }) {
 			d.Rises[t]++
 		}
 	}
-	if d.Vain++; !lasts(-1, vainShare) {
+	if d.Vain++; floats.Sum(afterMW) <= vainShare*floats.Sum(beforeMW) {
 		d.Vain = 0
 	}
 }

@@ -18,8 +18,11 @@ const closedMW = 0.05
 // units, and only the cheapest bids are taken. See walls.go, bids.go and journal/closing.md.
 type closing struct {
 	Walls []wall
-	// Conflicts are those of the latest clearing.
-	Conflicts []conflict
+	// ConflictsMW has, for each period, how far the latest clearing's flows pass the walls that begin there.
+	ConflictsMW []float64
+	// ProbesMW has what every area is asked to export beyond the flows in this round. Probed marks the periods that have had that.
+	ProbesMW []float64
+	Probed   []bool
 	// Misses counts, for each period, the rounds that have left it open. Mended counts, by area, those that have left it short.
 	Misses, Mended []int
 	Bidding        bidding
@@ -37,15 +40,20 @@ func closes(b *branch) bool {
 func startClosing(b *branch) stage {
 	m, periods := b.Market, b.run.Coupling.Periods
 	m.setFlows(m.coupling.Project(m.FlowsMW))
-	return &closing{Misses: make([]int, periods), Mended: make([]int, len(m.Areas)), Bidding: bidding{Rises: make([]int, periods)}}
+	return &closing{
+		ConflictsMW: make([]float64, periods), ProbesMW: make([]float64, periods), Probed: make([]bool, periods),
+		Misses: make([]int, periods), Mended: make([]int, len(m.Areas)), Bidding: bidding{Rises: make([]int, periods)},
+	}
 }
 
 func (c *closing) step(b *branch) event {
 	m, s := b.Market, b.run.Settings.Close
 	switch {
 	case b.StageRounds == 0:
-	case c.Bidding.Open:
-		c.award(b)
+	case c.Bidding.Conflicts != nil:
+		if c.award(b) && c.Bidding.Vain < s.MostVainBids && c.askForBids(b) {
+			return pending
+		}
 	case m.every(confirmed) && m.mismatchMW() <= closedMW && b.run.consider(b, m):
 		return b.agreed(m)
 	case b.Stage == nil: // The run has started over.
@@ -54,9 +62,11 @@ func (c *closing) step(b *branch) event {
 		return unclosed
 	default:
 		missedMW := c.countMisses(m)
-		if c.clear(b); c.worthBidding(b, missedMW) && c.askForBids(b) {
+		c.clear(b)
+		if c.worthBidding(b, floats.Sum(missedMW)) && c.askForBids(b) {
 			return pending
 		}
+		c.probe(m, missedMW)
 	}
 	if b.ask(func(a *area) *pb.Task { return c.task(b, a) }); len(b.Calls) == 0 { // Every plan is at its targets.
 		b.StageRounds++
@@ -64,16 +74,20 @@ func (c *closing) step(b *branch) event {
 	return pending
 }
 
-func (c *closing) countMisses(m *market) (sumMW float64) {
-	for t := range c.Misses {
+// countMisses returns, for each period, how far the areas' answers are from the flows. After a probe they do not show that.
+func (c *closing) countMisses(m *market) []float64 {
+	return table.Row(len(c.Misses), func(t int) float64 {
+		if c.ProbesMW[t] != 0 {
+			return c.ConflictsMW[t]
+		}
 		mw := m.sum(func(a *area) float64 {
 			return floats.Norm(table.Row(len(a.Ends), func(i int) float64 { return a.offTargetMW(i, t) }), 1)
 		})
-		if sumMW += mw; mw > closedMW {
+		if mw > closedMW {
 			c.Misses[t]++
 		}
-	}
-	return sumMW
+		return mw
+	})
 }
 
 // calmPrices splits an area's converged multipliers into an ordinary part, and by how much each period's exceed that. With its
@@ -86,14 +100,30 @@ func calmPrices(b *branch, a *area) (multipliers table.Table, spikes []float64) 
 	return converged.Map(func(i, t int) float64 { return table.Clamp(converged[i][t], -most, most) }), spikes
 }
 
+// withinLimits brings an area's exports within its ties' limits.
+func (m *market) withinLimits(a *area, exportsMW table.Table) table.Table {
+	return exportsMW.Map(func(i, t int) float64 {
+		sign, tie := a.Ends[i].Sign, &m.coupling.Ties[a.Ends[i].Tie]
+		return sign * table.Clamp(sign*exportsMW[i][t], tie.LowMW[t], tie.HighMW[t])
+	})
+}
+
+// withoutWalls is the stage after a failover in which little could be stored. Its walls are soon shown again.
+func (c *closing) withoutWalls() stage {
+	thin := *c
+	thin.Walls, thin.Bidding.Conflicts, thin.Bidding.FromMW, thin.Bidding.Bids = nil, nil, nil, nil
+	return &thin
+}
+
 // task returns nil if the area's plan is already at its targets.
 func (c *closing) task(b *branch, a *area) *pb.Task {
-	if a.Confirmed && a.within(exactMW) {
+	targetsMW := b.Market.withinLimits(a, a.Terms.ExportsMW.Map(func(i, t int) float64 { return a.Terms.ExportsMW[i][t] + c.ProbesMW[t]/float64(a.Ties) }))
+	if a.Confirmed && targetsMW.Minus(a.Latest.ExportsMW).Largest() <= 0.4*closedMW {
 		return nil
 	}
 	s, typical := b.run.Settings.Close, b.Market.TypicalPrice
 	multipliers, spikes := calmPrices(b, a)
-	task := &pb.ConfirmTask{TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: multipliers.Flatten(), KeepUnits: true}
+	task := &pb.ConfirmTask{TargetsMw: targetsMW.Flatten(), Multipliers: multipliers.Flatten(), KeepUnits: true}
 	task.Premiums = multipliers.Map(func(_, t int) float64 { // A miss that lasts may be only a dear choice.
 		return (s.Premium*typical + 2*spikes[t]) * math.Exp2(float64(min(max(c.Misses[t]-s.PatientMisses, 0), s.MostDoublings)))
 	}).Flatten()

@@ -47,14 +47,34 @@ func TestWallsAndBidsCloseWithoutThePump(t *testing.T) {
 func TestAWallJoinsOnlyThePeriodsThatARampPullsApart(t *testing.T) {
 	// The area cannot export less in period 0 nor in period 1, and cannot rise by more from period 1 to period 2.
 	a := &area{Ties: 1, Ends: make([]coupling.End, 1), MarginalCosts: table.Table{{60, 60, -60, 0}}}
-	a.Terms.ExportsMW, a.Latest.ExportsMW = table.Table{{5, 10, 40, 40}}, table.Table{{8, 10, 30, 40}}
-	task := &pb.ConfirmTask{Multipliers: make([]float64, 4), Premiums: slices.Repeat([]float64{60}, 4)}
+	a.Latest.ExportsMW = table.Table{{8, 10, 30, 40}}
+	task := &pb.ConfirmTask{TargetsMw: []float64{5, 10, 40, 40}, Multipliers: make([]float64, 4), Premiums: slices.Repeat([]float64{60}, 4)}
 
 	walls := slices.DeleteFunc(wallsShown(a, task, 4), func(w wall) bool { return w.Hint })
 
 	want := []wall{{First: 0, Normal: table.Table{{-1}}, MostMW: -8}, {First: 1, Normal: table.Table{{-1, 1}}, MostMW: 20}}
 	if !slices.EqualFunc(walls, want, func(w, v wall) bool { return w.replaces(v) && math.Abs(w.MostMW-v.MostMW) < 1e-9 }) {
 		t.Errorf("the walls are %v, want %v", walls, want)
+	}
+}
+
+func TestAConflictIsWhatOneAreaWouldHaveToMakeUpInEachPeriod(t *testing.T) {
+	grid := &pb.Grid{Periods: 2, Areas: []string{"east", "west"}, Ties: []*pb.Tie{
+		{Name: "tie", FromArea: "east", ToArea: "west", LimitMw: []float64{500, 500}, ReverseLimitMw: []float64{500, 500}},
+	}}
+	// East exports at least 100 MW in both periods. West can import only 70 MW in the first, and 80 MW in the second.
+	c := &closing{Walls: []wall{
+		{Area: 0, First: 0, Normal: table.Table{{-1}}, MostMW: -100}, {Area: 0, First: 1, Normal: table.Table{{-1}}, MostMW: -100},
+		{Area: 1, First: 0, Normal: table.Table{{-1}}, MostMW: 70}, {Area: 1, First: 1, Normal: table.Table{{-1}}, MostMW: 80},
+	}}
+	m := newMarket(coupling.New(grid, 0))
+	m.setFlows(table.Table{{100, 80}})
+
+	conflicts, _ := c.conflicts(m)
+
+	lacksMW := table.Each(conflicts, func(k conflict) float64 { return math.Round(k.MW) })
+	if !slices.Equal(lacksMW, []float64{30, 20}) || conflicts[0].Pulls[0][0] > -0.99 || conflicts[0].Pulls[1][0] > -0.99 {
+		t.Errorf("the conflicts are %v, want either area to export 30 and 20 MW less", conflicts)
 	}
 }
 

@@ -100,9 +100,10 @@ type Settings struct {
 		FreePremium   float64   `is:"1"`    // for which an area changes its units without a bid, at first
 		DetourMW      float64   `is:"1000"` // how far the flows go to keep a MW inside a wall
 		HintMW        float64   `is:"30"`
-		Offer         float64   `is:"40"`           // for a MW of room at first, besides twice the spike
+		Offer         float64   `is:"80"`           // for a MW of room at first, besides twice the spike
 		OfferGrowth   float64   `is:"3"`            // where bids leave much of a conflict
-		Shares        []float64 `is:"[1,0.5,0.25]"` // of a conflict, for which areas bid in turn
+		Cover         float64   `is:"1.2"`          // of a conflict, for which room is bought, since its walls are not all known
+		Shares        []float64 `is:"[1,0.5,0.25]"` // of that, for which areas bid in turn
 		SpareMW       float64   `is:"3"`            // that they are asked for besides
 		SparePrice    float64   `is:"10"`           // of room for as much again
 		TightPremium  float64   `is:"10"`           // on a bid's side effects, where many areas are walled in

@@ -52,7 +52,7 @@ func (c *closing) moveWalls(a *area) {
 func wallsShown(a *area, task *pb.ConfirmTask, periods int) (walls []wall) {
 	const noiseShare, firmShare, ownShare = 0.05, 0.5, 1.5
 	pull, premiums := table.Unflatten(task.GetMultipliers(), len(a.Ends), periods).Minus(a.MarginalCosts), task.GetPremiums()
-	missMW := a.Terms.ExportsMW.Minus(a.Latest.ExportsMW)
+	missMW := table.Unflatten(task.GetTargetsMw(), len(a.Ends), periods).Minus(a.Latest.ExportsMW)
 	size := func(t int) float64 {
 		if t < 0 || t >= periods || !missMW.Exceeds(t, exactMW) && !pull.Exceeds(t, noiseShare*premiums[t]) {
 			return 0
@@ -110,81 +110,63 @@ func normalOf(pull table.Table) (normal table.Table, largest float64) {
 	return normal, largest
 }
 
-// clear moves the flows inside the walls, from the middle of each tie's two ends.
+// cut states the wall in flows.
+func (w *wall) cut(m *market, price float64) coupling.Cut {
+	const insideMW = 0.01
+	cut := coupling.Cut{MostMW: w.MostMW - insideMW, SlackMW: 1.5 * insideMW, Price: price, Owner: w.Area}
+	for t := w.First; t < w.end(); t++ {
+		for i, end := range m.Areas[w.Area].Ends {
+			cut.Terms = append(cut.Terms, coupling.Term{Tie: end.Tie, Period: t, Weight: end.Sign * w.Normal[i][t-w.First]})
+		}
+	}
+	return cut
+}
+
+// clear moves the flows inside the walls, from the middle of each tie's two ends. It notes by how much they still pass them.
 func (c *closing) clear(b *branch) {
-	const insideMW, testedShare = 0.01, 1.5
+	const testedShare, dearShare = 1.5, 0.2
 	m, s := b.Market, b.run.Settings.Close
-	cuts := table.Each(c.Walls, func(w wall) coupling.Cut {
-		cut := coupling.Cut{MostMW: w.MostMW - insideMW, Price: s.DetourMW}
-		if w.Hint {
-			cut.Price = s.HintMW
-		} else if w.Round == b.StageRounds { // A conflict falls on the older walls, which tests them.
-			cut.Price *= testedShare
+	meansMW := m.meanFlowsMW()
+	fromMW := meansMW.Map(func(k, t int) float64 {
+		if c.ProbesMW[t] != 0 {
+			return m.FlowsMW[k][t]
 		}
-		for t := w.First; t < w.end(); t++ {
-			for i, end := range m.Areas[w.Area].Ends {
-				cut.Terms = append(cut.Terms, coupling.Term{Tie: end.Tie, Period: t, Weight: end.Sign * w.Normal[i][t-w.First]})
-			}
-		}
-		return cut
+		return meansMW[k][t]
 	})
-	flowsMW, priced := m.coupling.Inside(m.meanFlowsMW(), cuts)
+	flowsMW, priced := m.coupling.Inside(fromMW, table.Each(c.Walls, func(w wall) coupling.Cut {
+		if w.Hint {
+			return w.cut(m, s.HintMW)
+		} else if w.Round == b.StageRounds { // A conflict falls on the older walls, which tests them.
+			return w.cut(m, testedShare*s.DetourMW)
+		}
+		return w.cut(m, s.DetourMW)
+	}))
 	m.setFlows(flowsMW)
-	c.Conflicts = c.conflicts(m, priced)
+	c.ConflictsMW, c.ProbesMW = make([]float64, m.coupling.Periods), make([]float64, m.coupling.Periods)
+	for n, w := range c.Walls {
+		if priced[n].Price > dearShare*s.DetourMW {
+			c.ConflictsMW[w.First] += max(w.along(m.Areas[w.Area].Terms.ExportsMW)-w.MostMW, 0)
+		}
+	}
 }
 
-// A conflict is a certificate that some walls leave no room: weighted by their Shares, every schedule passes them by so many MW.
-type conflict struct {
-	Walls  []wall
-	Shares []float64
-	MW     float64
-}
-
-// conflicts gathers the walls with a high multiplier, in groups that share a flow directly or by way of a limit.
-func (c *closing) conflicts(m *market, priced []coupling.Cut) []conflict {
-	const dearShare, leastWeight = 0.2, 0.01
-	dear := func(cut coupling.Cut) bool { return cut.Price > dearShare*m.settings.Close.DetourMW }
-	groups, holders := newGroups(len(priced)), map[[2]int]int{}
-	for n, cut := range priced {
-		for _, term := range cut.Terms {
-			if flow := [2]int{term.Tie, term.Period}; dear(cut) && math.Abs(term.Weight) > leastWeight {
-				if other, known := holders[flow]; known {
-					groups.join(n, other)
-				}
-				holders[flow] = n
+// probe has all the areas show their walls at once in a period in which many have shown one on the same side. Each is asked for all
+// that was missed there. The clearings would share that out, and so would take several rounds to find how little room is left.
+func (c *closing) probe(m *market, missedMW []float64) {
+	const crowdShare, leastMW, mostMW = 0.3, 3, 200
+	sides := table.Zeros(len(m.Areas), len(missedMW))
+	for _, w := range c.Walls {
+		for t := w.First; t < w.end(); t++ {
+			if net := w.Normal.Net(t - w.First); math.Abs(net) > float64(len(w.Normal))/2 {
+				sides[w.Area][t] = math.Copysign(1, net)
 			}
 		}
 	}
-	conflicts := make([]conflict, len(priced))
-	for n, w := range c.Walls {
-		if k := &conflicts[groups.of(n)]; dear(priced[n]) {
-			share := min(priced[n].Price/m.settings.Close.DetourMW, 1)
-			k.Walls, k.Shares = append(k.Walls, w), append(k.Shares, share)
-			k.MW += share * max(w.along(m.Areas[w.Area].Terms.ExportsMW)-w.MostMW, 0)
+	for t, mw := range missedMW {
+		if lean := sides.Net(t); !c.Probed[t] && mw > leastMW && math.Abs(lean) >= max(crowdShare*float64(len(m.Areas)), 2) {
+			c.Probed[t], c.ProbesMW[t] = true, math.Copysign(min(mw, mostMW), lean)
 		}
 	}
-	return slices.Clone(slices.DeleteFunc(conflicts, func(k conflict) bool { return k.MW < closedMW/2+2*exactMW*float64(len(k.Walls)) }))
-}
-
-// periods marks those that the conflict bears on.
-func (k *conflict) periods(count int) []bool {
-	marked := make([]bool, count)
-	for _, w := range k.Walls {
-		for t := w.First; t < w.end(); t++ {
-			marked[t] = true
-		}
-	}
-	return marked
-}
-
-// beyondMW is how far an area's exports are beyond its walls in the conflict.
-func (k *conflict) beyondMW(a *area) (sum float64) {
-	for n, w := range k.Walls {
-		if w.Area == a.Index {
-			sum += k.Shares[n] * max(w.along(a.Latest.ExportsMW)-w.MostMW, 0)
-		}
-	}
-	return sum
 }
 
 // groups is a union-find structure.

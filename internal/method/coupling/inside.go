@@ -1,6 +1,7 @@
 package coupling
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -14,6 +15,11 @@ import (
 type Cut struct {
 	Terms         []Term
 	MostMW, Price float64
+	// SlackMW is an excess that is by itself no reason to move any flow.
+	SlackMW float64
+	// Cuts with one Owner bound a copy of the flows, which leaves them by Give times what their multipliers move the flows.
+	Owner int
+	Give  float64
 }
 
 // ExcessMW is how far some flows pass the cut.
@@ -47,14 +53,14 @@ func (c *Coupling) Inside(wantedMW table.Table, cuts []Cut) (flowsMW table.Table
 		notePassed := func(cut *Cut) {
 			mw := cut.ExcessMW(flowsMW)
 			for _, term := range cut.Terms {
-				if t := term.Period; mw > passedMW[t] && mw > negligibleMW && !movedMW.Exceeds(t, mw/noiseShare) {
+				if t := term.Period; mw > passedMW[t] && mw > max(negligibleMW, cut.SlackMW) && !movedMW.Exceeds(t, mw/noiseShare) {
 					passedMW[t] = mw
 				}
 			}
 		}
-		c.eachLimit(flowsMW, func(name [3]int, excessMW float64, cut func() Cut) {
-			if excessMW > 0 && !knownLimits[name] {
-				notePassed(new(cut()))
+		c.eachLimit(flowsMW, make([]float64, c.Periods), func(name [3]int, cut Cut) {
+			if !knownLimits[name] {
+				notePassed(&cut)
 			}
 		})
 		for n := range cuts {
@@ -66,16 +72,18 @@ func (c *Coupling) Inside(wantedMW table.Table, cuts []Cut) (flowsMW table.Table
 		if worstMW := floats.Max(passedMW); worstMW == 0 || pass >= roughPasses && movedMW.Largest() > max(roughMW, worstMW/nearShare/2) {
 			break
 		}
-		near := func(t int, excessMW float64) bool {
-			return excessMW > -nearShare*floats.Max(passedMW[max(t-2, 0):min(t+3, c.Periods)])
-		}
+		nearMW := table.Row(c.Periods, func(t int) float64 {
+			if mw := floats.Max(passedMW[max(t-2, 0):min(t+3, c.Periods)]); mw > 0 {
+				return -nearShare * mw
+			}
+			return math.Inf(1)
+		})
 		for n, cut := range cuts {
-			taken[n] = taken[n] || near(cut.Terms[0].Period, cut.ExcessMW(flowsMW))
+			taken[n] = taken[n] || cut.ExcessMW(flowsMW) > nearMW[cut.Terms[0].Period]
 		}
-		c.eachLimit(flowsMW, func(name [3]int, excessMW float64, cut func() Cut) {
-			if near(name[2], excessMW) && !knownLimits[name] {
-				knownLimits[name], all, multipliers, taken = true, append(all, cut()), append(multipliers, 0), append(taken, true)
-				all[len(all)-1].Price = hardPrice
+		c.eachLimit(flowsMW, nearMW, func(name [3]int, cut Cut) {
+			if cut.Price = hardPrice; !knownLimits[name] {
+				knownLimits[name], all, multipliers, taken = true, append(all, cut), append(multipliers, 0), append(taken, true)
 			}
 		})
 		parts := slices.DeleteFunc(c.apart(all, taken), func(p part) bool { return floats.Max(passedMW[p.first:p.end]) == 0 })
@@ -99,8 +107,8 @@ func (c *Coupling) Inside(wantedMW table.Table, cuts []Cut) (flowsMW table.Table
 	return c.Project(flowsMW), all
 }
 
-// eachLimit offers every limit and ramp as a cut, with the flows' excess. Its name ends with its period.
-func (c *Coupling) eachLimit(flowsMW table.Table, offer func(name [3]int, excessMW float64, cut func() Cut)) {
+// eachLimit offers as cuts the limits and ramps that the flows pass by more than so much in their period. A name ends with that.
+func (c *Coupling) eachLimit(flowsMW table.Table, leastMW []float64, offer func(name [3]int, cut Cut)) {
 	const shared, own, ramp = 0, 1, 3
 	for k, tie := range c.RealTies() {
 		for t, mw := range flowsMW[k] {
@@ -108,28 +116,27 @@ func (c *Coupling) eachLimit(flowsMW table.Table, offer func(name [3]int, excess
 				mostMW := max(sign*tie.LowMW[t], sign*tie.HighMW[t])
 				if t == 0 {
 					mostMW = min(mostMW, sign*tie.InitialMW+tie.RampMW[0])
-				} else {
-					offer([3]int{ramp + n, k, t}, sign*(mw-flowsMW[k][t-1])-tie.RampMW[t], func() Cut {
-						return Cut{Terms: []Term{{k, t - 1, -sign}, {k, t, sign}}, MostMW: tie.RampMW[t]}
-					})
+				} else if sign*(mw-flowsMW[k][t-1])-tie.RampMW[t] > leastMW[t] {
+					offer([3]int{ramp + n, k, t}, Cut{Terms: []Term{{k, t - 1, -sign}, {k, t, sign}}, MostMW: tie.RampMW[t]})
 				}
-				if tie.LowMW[t] < tie.HighMW[t] {
-					offer([3]int{own + n, k, t}, sign*mw-mostMW, func() Cut { return Cut{Terms: []Term{{k, t, sign}}, MostMW: mostMW} })
+				if tie.LowMW[t] < tie.HighMW[t] && sign*mw-mostMW > leastMW[t] {
+					offer([3]int{own + n, k, t}, Cut{Terms: []Term{{k, t, sign}}, MostMW: mostMW})
 				}
 			}
 		}
 	}
 	for l, excessesMW := range c.ExcessesMW(flowsMW) {
 		for t, mw := range excessesMW {
-			offer([3]int{shared, l, t}, mw, func() Cut {
-				cut := Cut{Terms: []Term{{Period: t}}, MostMW: c.Limits[l].MostMW[t]}
-				for k, weight := range c.Weights(l, t) {
-					if weight != 0 {
-						cut.Terms = append(cut.Terms, Term{k, t, weight})
-					}
+			if mw <= leastMW[t] {
+				continue
+			}
+			cut := Cut{Terms: []Term{{Period: t}}, MostMW: c.Limits[l].MostMW[t]}
+			for k, weight := range c.Weights(l, t) {
+				if weight != 0 {
+					cut.Terms = append(cut.Terms, Term{k, t, weight})
 				}
-				return cut
-			})
+			}
+			offer([3]int{shared, l, t}, cut)
 		}
 	}
 }
@@ -187,6 +194,11 @@ func (c *Coupling) products(cuts []Cut) boxqp.Matrix {
 					places[other.Column], row = len(row), append(row, boxqp.Entry{Column: other.Column})
 				}
 				row[places[other.Column]].Value += c.stepOf(term) * other.Value
+			}
+		}
+		for at, entry := range row {
+			if other := &cuts[entry.Column]; other.Owner == cut.Owner {
+				row[at].Value *= 1 + min(cut.Give, other.Give)
 			}
 		}
 		matrix[n] = row

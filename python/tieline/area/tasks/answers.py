@@ -28,6 +28,7 @@ from tieline.v1.worker_pb2 import FinishJobRequest, Job
 
 _GRAIN_PRICES = 1e-3  # typical ones: what a kW is worth
 _FIRMER_SHORTFALL = 30
+_HOPELESS_MISS_MW = 1  # The area will be asked again, so its plan is not worth validating.
 AnyState = TypeVar("AnyState", bound=State)
 
 
@@ -199,7 +200,12 @@ class Tasks:
         terms = self._terms.exact(task)
         if task.confirm.keep_units:
             on = self._after_free_switches(task, state, terms)
-            return self._validated(task, state, self._engine.solve(terms, on.astype(np.int8)))
+            found = self._engine.solve(terms, on.astype(np.int8))
+            if np.abs(found.exports_mw - terms.targets_mw).max(initial=0) <= _HOPELESS_MISS_MW:
+                return self._validated(task, state, found)
+            reply = moved(state, found)
+            reply.answer.status = Answer.STATUS_NOT_CONFIRMED
+            return reply
         if task.confirm.bid:
             search_s = task.search_seconds or np.inf
             found = self._engine.nearest_plan(terms, state.on, task.confirm, search_s)
