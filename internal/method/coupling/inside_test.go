@@ -10,7 +10,9 @@ import (
 
 func TestFlowsMoveTheLeastThatTakesThemInsideTheCuts(t *testing.T) {
 	const price = 1000
-	atMost := func(period int, sign, mw, price float64) Cut { return Cut{[]Term{{0, period, sign}}, sign * mw, price} }
+	atMost := func(period int, sign, mw, price float64) Cut {
+		return Cut{Terms: []Term{{0, period, sign}}, MostMW: sign * mw, Price: price}
+	}
 	for name, each := range map[string]struct {
 		rampMW float64
 		cuts   []Cut
