@@ -202,8 +202,8 @@ func withoutOpenRound(s stage) stage {
 		return &f
 	case *descending:
 		return s.withoutOpenRound()
-	case *closing: // Its walls are soon shown again.
-		return &closing{Misses: s.Misses, Mended: s.Mended, Bidding: bidding{Rounds: s.Bidding.Rounds, Last: s.Bidding.Last, Rises: s.Bidding.Rises}}
+	case *closing:
+		return s.withoutWalls()
 	case *planning, *settling, *confirming, *twinClosing:
 		return s
 	}

@@ -18,7 +18,7 @@ func TestFlowsMoveTheLeastThatTakesThemInsideTheCuts(t *testing.T) {
 		cuts   []Cut
 		wantMW []float64
 	}{
-		"a cut over two periods moves both":    {200, []Cut{{[]Term{{0, 0, -1}, {0, 1, 1}}, -10, price}}, []float64{55, 45, 50}},
+		"a cut over two periods moves both":    {200, []Cut{{Terms: []Term{{0, 0, -1}, {0, 1, 1}}, MostMW: -10, Price: price}}, []float64{55, 45, 50}},
 		"the tie's ramp takes others along":    {4, []Cut{atMost(1, 1, 40, price)}, []float64{44, 40, 44}},
 		"the tie's limit is never passed":      {200, []Cut{atMost(2, -1, 130, price)}, []float64{50, 50, 100}},
 		"the cheaper of two that clash yields": {200, []Cut{atMost(0, 1, 40, price), atMost(0, -1, 44, 2*price)}, []float64{44, 50, 50}},
