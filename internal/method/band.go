@@ -2,6 +2,7 @@ package method
 
 import (
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
 )
 
 // A plan settles a slow area's unit commitment, but leaves it a band of outputs: each running unit may move within its limits and
@@ -25,12 +26,11 @@ func (r *Run) mayFollow(a *area) bool {
 	return a.StandIn && a.Band.Offered && r.Budget.dearToCall(a.Index) && !r.BandFailed[a.Index]
 }
 
-// pricesInBand reports whether a lone slow area's band shapes its stand-in. One plan has then not been enough, as when a scarce hour
-// ends its supply where no borrowed slope would. Bands are too steep for two neighbours to find their trade by.
+// pricesInBand reports whether a lone slow area's band shapes its stand-in. It shows where a scarce hour ends the area's supply,
+// as no borrowed slope would. Bands are too steep for two neighbours to find their trade by.
 func (b *branch) pricesInBand(a *area) bool {
 	r := b.run
-	return a.Plan != nil && r.mayFollow(a) && !a.IntegerOnly && !a.ByRounds && !a.meshed() &&
-		r.SlowCalls.Count >= r.Settings.SlowAreas.PlansBeforeBand && len(b.Market.chosen(standIn)) == 1
+	return a.Plan != nil && r.mayFollow(a) && !a.IntegerOnly && !a.ByRounds && !a.meshed() && len(b.Market.chosen(standIn)) == 1
 }
 
 func (b *branch) hasPricedInBand(a *area) bool {
@@ -42,6 +42,10 @@ func (p *pricing) learnFromBand(m *market, a *area, terms *pb.Terms, answer *pb.
 	own, shortfall, earlier, asked := a.Latest, a.Shortfall, a.Band.Last, m.asked(a, terms)
 	m.record(a, answer)
 	m.temper(a, asked)
+	a.Latest.Multipliers = a.Latest.Multipliers.Map(func(i, t int) float64 { // Far from its solver's prices, it would choose other units.
+		most := m.settings.SlowAreas.BandPrices * m.usualPrice(a, own.Multipliers, t)
+		return table.Clamp(a.Latest.Multipliers[i][t], own.Multipliers[i][t]-most, own.Multipliers[i][t]+most)
+	})
 	if a.Curve = asked.toward(a.Latest, admmStep); earlier.ExportsMW != nil {
 		m.followSecants(a, earlier, uint32(p.Rounds))
 		m.stiffenWhereStuck(a, earlier, asked, m.settings.Price.Softening)

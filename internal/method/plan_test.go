@@ -218,13 +218,13 @@ func TestAShortageOfTimeDoesNotWidenASlowAreasTolerance(t *testing.T) {
 }
 
 func TestASlowAreaIsCalledAgainOnlyWhileThatNarrowsItsGap(t *testing.T) {
-	plans := func(lumpLoss float64) int {
+	calls := func(lumpLoss float64) int {
 		m := slowTrial(t, "east")
 		m.traders["east"].lumpLoss = lumpLoss
 		m.version()
-		return m.traders["east"].calls("plan")
+		return m.traders["east"].calls("plan") + m.traders["east"].calls("bound")
 	}
-	if narrow, wide := plans(0), plans(1e4); wide != narrow+1 {
-		t.Errorf("it made %d plans with a narrow gap, and %d with a wide one", narrow, wide)
+	if narrow, wide := calls(0), calls(1e4); wide != narrow+1 {
+		t.Errorf("it had %d calls with a narrow gap, and %d with a wide one", narrow, wide)
 	}
 }

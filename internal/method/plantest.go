@@ -125,11 +125,11 @@ func (r *Run) slowGapIsWide(e *equilibrium) bool {
 		e.SlowGap > max(r.Settings.Improve.GoodEnoughMoney, r.Settings.SlowAreas.ExcusedGap*e.ValueTraded)
 }
 
-// onlyTangentsAreLoose reports whether that call had better prove a bound at the market's prices. The plans would hardly change, and two
-// tangents that meet on a tie lose the difference of their prices on all its spare capacity.
+// onlyTangentsAreLoose reports whether that call had better prove a bound at the market's prices. A second plan that passes its test would hardly
+// change again, and two tangents that meet on a tie lose the difference of their prices on all its spare capacity.
 func (r *Run) onlyTangentsAreLoose(e *equilibrium) bool {
 	m := e.Market
-	return r.slowGapIsWide(e) && len(m.chosen(hasTangent)) > 1 && (m.distance() <= r.toleratedLoss(m) || r.SlowCalls.LastGap > 0)
+	return r.slowGapIsWide(e) && (r.SlowCalls.Count > 1 || len(m.chosen(hasTangent)) > 1 && m.distance() <= r.toleratedLoss(m))
 }
 
 func (m *market) forgetTangents() {

@@ -252,7 +252,7 @@ type Settings struct {
 		ExcusedGap         float64       `is:"0.02"` // that their own bounds may leave, before it is worth another plan or a search
 		AstrayCalls        int           `is:"3"`    // after which a plan is followed however it divides its exports
 		NeighbourStiffness float64       `is:"3"`    // of the weight on a tie between two that have bands
-		PlansBeforeBand    int           `is:"2"`    // after which a lone one prices in its band
+		BandPrices         float64       `is:"20"`   // of its latest plan's, beyond which its band says nothing of its supply
 		BandMisses         int           `is:"3"`    // of its targets, after which a slow area chooses other units
 		PeakShare          float64       `is:"0.25"` // of the largest trade that the areas have offered, which pricing's tests count at least
 		StrainShare        float64       `is:"0.01"` // that an area must lose by closing a mismatch, to be relieved
