@@ -53,6 +53,7 @@ nav:
       - docs/forecasts.md
       - docs/solvers.md
       - docs/model-files.md
+      - docs/pypsa.md
       - docs/programming.md
       - docs/api.md
   - Run it:

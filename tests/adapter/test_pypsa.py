@@ -198,9 +198,8 @@ def test_a_bad_file_names_its_field(
 
 
 def test_the_guides_network_is_an_area(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    guide = (EXAMPLE.parents[1] / "docs" / "solvers.md").read_text()
-    section = guide.split("\n## A PyPSA network\n")[1].split("\n## ")[0]
-    code, patch = re.findall(r"```\w+\n(.*?)```", section, flags=re.DOTALL)
+    guide = (EXAMPLE.parents[1] / "docs" / "pypsa.md").read_text()
+    code, patch = re.findall(r"```\w+\n(.*?)```", guide, flags=re.DOTALL)
     folder = example_study(tmp_path / "study")
     write_json(folder / "scenarios" / "dear" / "areas" / "valley.json", json.loads(patch))
     monkeypatch.chdir(tmp_path)
