@@ -82,3 +82,15 @@ def test_the_simplex_takes_whatever_the_interior_method_does_not_finish(monkeypa
     assert_optimal(problem, terms, on, solver.solve(terms, on))
     monkeypatch.setattr(meshed, "minimise", lambda *_, **__: None)
     assert solver.solve(terms, on).objective == pytest.approx(plain.solve(terms, on).objective)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_pins_that_cannot_be_met_at_vast_prices_need_no_simplex(seed, monkeypatch):
+    problem, terms, on = committed(seed)
+    monkeypatch.setattr(simplex, "optimise", None)
+    solver, plain = MeshedDispatcher(problem), PlainRelaxation(problem)
+    for price in (5, 5e5, 50):
+        pinned = replace(prices_only(terms.multipliers, 1e7), pin_price=price)
+        pinned = replace(pinned, targets_mw=terms.targets_mw + 90)
+        least = plain.solve(pinned, on).objective
+        assert solver.solve(pinned, on).objective == pytest.approx(least, rel=1e-6)

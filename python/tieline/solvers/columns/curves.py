@@ -81,6 +81,12 @@ class Curves:
         _fill_profitable(self.variable, self.end, self.slope, prices, values)
         return values
 
+    def merged(self) -> "Curves":
+        """Join neighbours of one slope. Costs are then known only up to a constant."""
+        kept = np.flatnonzero(begins_group(self.variable) | begins_group(self.slope))
+        end = self.end[np.append(kept[1:], len(self.end)) - 1]
+        return Curves(self.variable[kept], self.start[kept], end, self.slope[kept], end)
+
     def only(self, variables: Bools) -> "Curves":
         """Costs are then known only up to a constant."""
         kept = np.flatnonzero(variables[self.variable])

@@ -269,7 +269,7 @@ def penalty_curves(
     """Return the terms on a table of flows, on the same breakpoints as the plain model has."""
     first_mw = FIRST_BREAKPOINT_MW / fineness
     doublings = np.ceil(np.log2(np.abs(limits_mw - targets_mw).max(initial=first_mw) / first_mw))
-    knots_mw = first_mw * 2 ** np.arange(doublings + 1)
+    knots_mw = first_mw * 2 ** np.arange(doublings + 1 if weights.any() else 1)
     knots_mw = np.concatenate([-knots_mw[::-1], [0], knots_mw])
     middles_mw = (knots_mw[:-1] + knots_mw[1:]) / 2
     weight = weights.reshape(-1, 1)

@@ -13,7 +13,7 @@ from tieline.common.arrays import Floats, Ints
 from tieline.solvers.columns.compiled import compiled, summing_helper
 from tieline.solvers.columns.first_order.dense_coupling import DenseCoupling
 from tieline.solvers.columns.first_order.diagonals import Singles
-from tieline.solvers.columns.first_order.metric import InverseMetric
+from tieline.solvers.columns.first_order.metric import VECTOR, InverseMetric
 from tieline.solvers.columns.first_order.steps import NetworkSteps, UnitSteps
 from tieline.solvers.columns.first_order.unit_moves import Units, Walk, move_units
 from tieline.solvers.columns.sparse import Indices
@@ -40,6 +40,11 @@ class _Shared(NamedTuple):
     end: Floats
     slope: Floats
     at: _Places
+    kinked: _Places  # the variables that have several
+    low: Floats  # these three are of that segment
+    high: Floats
+    cost: Floats
+    moved: Floats  # working space
     # A variable with a square steps less far, from a point that is drawn towards its target.
     step: Floats
     kept: Floats
@@ -102,11 +107,18 @@ class Halpern:
         places = rows.indptr.astype(np.uint32), rows.indices.astype(np.uint32)
         self._rows, self._width = _Rows(*places, rows.data.astype(np.float32)), rows.shape[1]
 
-        c, (weight, target) = coupling.curves, coupling.squares.spread(len(network.variable))
+        c, (weight, target) = (
+            coupling.curves.merged(),
+            coupling.squares.spread(len(network.variable)),
+        )
         kept = 1 / (1 + network.variable * weight)
         moves = network.variable * kept, kept, (1 - kept) * target
         first, last = c.first.astype(np.uint64), c.last.astype(np.uint64)
-        self._shared = _Shared(first, last, c.start, c.end, c.slope, first.copy(), *moves)
+        kinked = np.flatnonzero(first < last).astype(np.uint64)
+        own = c.start[c.first], c.end[c.first], c.slope[c.first], np.empty(len(first))
+        self._shared = _Shared(
+            first, last, c.start, c.end, c.slope, first.copy(), kinked, *own, *moves
+        )
 
     def run(self, anchor: Point, iterations: int) -> Point:
         """Return where so many iterations from a restart lead."""
@@ -130,7 +142,8 @@ class Halpern:
             columns_mw[cells:],
             supply_mw.ravel()[sources],
         )
-        duals = _DualWalk(now.duals, anchor.duals, *np.zeros((2, len(now.duals)), np.float32))
+        room = (np.zeros(len(now.duals) + more, np.float32) for more in (0, VECTOR))
+        duals = _DualWalk._make([now.duals, anchor.duals, *room])
         own = self._units, self._awake, self._nodes, *walks, prices, supply_mw, scratch
         _find_worth(self._rows, now.duals, worth)
         for k in range(1, iterations + 1):
@@ -153,14 +166,23 @@ def _move_shared(shared: _Shared, walk: _SharedWalk, reach: np.float32, pull: np
     start, end, slope, now = shared.start, shared.end, shared.slope, walk.now
     for j in range(len(walk.node_price)):
         walk.price[j] += walk.node_price[j]
-    for j in range(len(now)):
+    for j in shared.kinked:
         step, at = shared.step[j], shared.at[j]
         aim = shared.kept[j] * now[j] + shared.drawn[j] + step * walk.price[j]
         while at < shared.last[j] and aim - step * slope[at + _ONE] > end[at]:
             at += _ONE
         while at > shared.first[j] and aim - step * slope[at - _ONE] < start[at]:
             at -= _ONE
-        shared.at[j], moved = at, min(max(aim - step * slope[at], start[at]), end[at])
+        shared.at[j], shared.low[j], shared.high[j] = at, start[at], end[at]
+        shared.cost[j] = slope[at]
+    # One loop would have too many arrays for LLVM to run it on vectors.
+    for j in range(len(now)):
+        gain = walk.price[j] - shared.cost[j]
+        shared.moved[j] = shared.kept[j] * now[j] + shared.drawn[j] + shared.step[j] * gain
+    for j in range(len(now)):
+        shared.moved[j] = min(max(shared.moved[j], shared.low[j]), shared.high[j])
+    for j in range(len(now)):
+        moved = shared.moved[j]
         walk.reflected[j], far = moved + moved - now[j], moved + (reach - 1) * (moved - now[j])
         now[j] = far + pull * (walk.anchor[j] - far)
     for j in range(len(walk.node_mw)):
@@ -189,8 +211,9 @@ def _move_duals(
         change[i] *= metric.diagonal[i]
     entry = 0
     for block in range(len(metric.first) - 1):
-        part = in_blocks_mw[metric.first[block] : metric.first[block + 1]]
-        for i in metric.rows[metric.first[block] : metric.first[block + 1]]:
+        first, stop = metric.first[block], metric.first[block + 1]
+        part = in_blocks_mw[first : stop + (first - stop) % VECTOR]
+        for i in metric.rows[first:stop]:
             change[i] = _dot(metric.entries[entry : entry + len(part)], part)
             entry += len(part)
     for i in range(len(change)):

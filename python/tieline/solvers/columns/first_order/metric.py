@@ -10,6 +10,7 @@ from tieline.common.arrays import Floats, Ints
 from tieline.solvers.columns.first_order.diagonals import Singles
 
 _ROUNDING = 1e-6
+VECTOR = 32  # LLVM takes so many at once, and any rest far more slowly
 
 
 class InverseMetric(NamedTuple):
@@ -18,7 +19,7 @@ class InverseMetric(NamedTuple):
     diagonal: Singles  # serves the rows of no block
     first: Ints  # [block + 1], among the rows
     rows: Ints
-    entries: Singles  # one block after another
+    entries: Singles  # one block after another, with each row padded to whole vectors
 
     @classmethod
     def of(cls, diagonal: Floats, blocks: Sequence[tuple[Ints, Singles]]) -> Self:
@@ -37,4 +38,6 @@ def _inverse(block: Singles, diagonal: Floats) -> Singles:
     block.flat[:: len(block) + 1] += diagonal + _ROUNDING * len(block) * block.diagonal()
     upper = spotri(spotrf(block.T, overwrite_a=True)[0], overwrite_c=True)[0]
     upper.flat[:: len(upper) + 1] /= 2
-    return np.asarray(upper + upper.T)
+    padded = np.zeros((len(upper), -(-len(upper) // VECTOR) * VECTOR), np.float32)
+    np.add(upper, upper.T, out=padded[:, : len(upper)])
+    return padded

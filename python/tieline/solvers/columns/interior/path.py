@@ -145,13 +145,6 @@ def _bolder(share: float) -> float:
     return min(1.5 * share + 0.35, 20 * share)
 
 
-def _without_false_kinks(curves: Curves) -> Curves:
-    """A variable would stick at one, as at any limit."""
-    kept = np.flatnonzero(begins_group(curves.variable) | begins_group(curves.slope))
-    end = curves.end[np.append(kept[1:], len(curves.end)) - 1]
-    return Curves(curves.variable[kept], curves.start[kept], end, curves.slope[kept], end)
-
-
 class _Path:
     """It adds up what the parts find, which work side by side."""
 
@@ -165,7 +158,7 @@ class _Path:
     ) -> None:
         self._curves, self._start, self._shared = curves, start, parts[0].shared
         self._columns = sum(len(each.columns) for each in parts)
-        curves, lack = _without_false_kinks(curves), start.lack.copy()
+        curves, lack = curves.merged(), start.lack.copy()
         lack[parts[0].rows[len(parts[0].rows) - self._shared :]] /= len(parts)
 
         self._parts = [_Part(curves, squares, p, start, lack[p.rows], price) for p in parts]

@@ -48,7 +48,9 @@ def weigh(point: Point, theta: Floats, moves: Floats) -> tuple[float, float]:
         store(theta, k, give)
         store(moves, k, give * gain)
         gap, off = gap + floor * filled + ceiling * room, gain + floor - ceiling
-        error = larger(error, larger(off, 0.0 - off))
+        # A wrong dual does no harm while the segment is at the limit that its price calls for.
+        regret = larger(gain * room, 0.0 - gain * filled)
+        error = larger(error, smaller(larger(off, 0.0 - off), regret))
     _gather(point, theta)
     _gather(point, moves)
     return total(gap), largest(error)
@@ -116,15 +118,11 @@ def take(
         store(filled, k, load(point.filled, k) + move)
         store(point.filled, k, load(filled, k))
         store(point.room, k, load(point.room, k) - move)
-        store(
-            point.floor_dual, k, load(point.floor_dual, k) * larger(1.0 + dual * low[2], 1 - most)
-        )
-        store(
-            point.ceiling_dual,
-            k,
-            load(point.ceiling_dual, k) * larger(1.0 + dual * high[2], 1 - most),
-        )
         store(point.cost, k, load(point.cost, k) - dual * load(to.rise, k))
+        floor = load(point.floor_dual, k) * larger(1.0 + dual * low[2], 1 - most)
+        ceiling = load(point.ceiling_dual, k) * larger(1.0 + dual * high[2], 1 - most)
+        store(point.floor_dual, k, floor)
+        store(point.ceiling_dual, k, ceiling)
     _gather(point, filled)
 
 
