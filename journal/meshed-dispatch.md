@@ -28,6 +28,8 @@ What failed:
 
 ## Fixed commitments: Newton's method
 
+An [interior-point method](bold-steps.md) has since replaced it.
+
 Settling and the joint dispatch make 300 calls with every unit fixed. Each took the dual simplex 0.27 s, or 1,200 pivots. Nearly all of those only moved a tie
 to another segment of its square. Under true squares, 25 to 400 variables change between two rounds.
 
@@ -77,4 +79,4 @@ What stands in the way of 90 s on a cluster:
 - **Settling under stiff ties, and the joint dispatch with N-1,** often change too much for Newton's method. A call then takes 0.35 s, over half of it in forming the interior-point matrix.
 - **Searches while settling.** One area of many ties spent 24 s on them, in eleven rounds, and its commitment swung.
 - **The first call** takes 4 to 6 s in the largest areas, of which half builds the units' rows in Python.
-- Several cores for one area were not tried. The longest waits are now for small areas that search, which more cores would not shorten.
+- Several cores for one area were [tried later](several-cores.md). The longest waits are now for small areas that search, which more cores would not shorten.
