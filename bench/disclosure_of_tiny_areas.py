@@ -27,6 +27,7 @@ from bench.rehearsal import Setting, rehearse
 from tests.differential.lumpy import LumpyDraw
 
 SAME_MW, SAME_SHARE = 1e-3, 1e-3
+ROUGH_MW = 0.03  # A blur that only just hides a size from the finer match does not pass this one.
 # Figures that are moved by this factor belong to no unit, so their matches count mere chance.
 DECOY = 1.013
 
@@ -34,21 +35,28 @@ Call = tuple[Task, Answer]
 
 
 def report(seeds: range, negotiator: Path, scratch: Path) -> Iterator[str]:
-    setting = Setting(negotiator, floor=lambda *_: 0.25, floors_only=True)
     for title, without in ("without alternatives", ("proofs",)), ("with them", ()):
-        total = Counter[str]()
-        for seed in seeds:
-            LumpyDraw(seed).write(folder := scratch / f"{seed}{len(without)}")
-            study = load_study(folder)
-            for area, calls in record(study, replace(setting, without=without), scratch).items():
-                total += revealed(study_problem(study, area), calls)
+        total = count(seeds, negotiator, scratch, without)
         yield (
             f"{title}, of {total['units']} units: "
             + ", ".join(
                 f"{total[what]} by {what} ({total['chance ' + what]} by chance)"
-                for what in ("price", "size", "either")
+                for what in ("price", "size", "rough size", "either")
             )
         )
+
+
+def count(
+    seeds: Sequence[int], negotiator: Path, scratch: Path, without: tuple[str, ...]
+) -> Counter[str]:
+    setting = Setting(negotiator, floor=lambda *_: 0.25, floors_only=True, without=without)
+    total = Counter[str]()
+    for seed in seeds:
+        LumpyDraw(seed).write(folder := scratch / f"{seed}{len(without)}")
+        study = load_study(folder)
+        for area, calls in record(study, setting, scratch).items():
+            total += revealed(study_problem(study, area), calls)
+    return total
 
 
 def record(study: Study, setting: Setting, scratch: Path) -> dict[str, list[Call]]:
@@ -80,9 +88,9 @@ def revealed(problem: AreaProblem, calls: Sequence[Call]) -> Counter[str]:
     draws_mw = np.reshape([_draw_mw(problem, a) for a in answers], (-1, problem.periods))
     levels_mw = [np.unique(column.round(4)) for column in draws_mw.T]
 
-    def is_step(mw: float) -> bool:
+    def is_step(mw: float, same_mw: float) -> bool:
         above = (
-            np.searchsorted(each, each + mw + side * SAME_MW)
+            np.searchsorted(each, each + mw + side * same_mw)
             for each in levels_mw
             for side in (-1, 1)
         )
@@ -94,8 +102,11 @@ def revealed(problem: AreaProblem, calls: Sequence[Call]) -> Counter[str]:
         sizes_mw = unit.minimum_mw, unit.maximum_mw, unit.maximum_mw - unit.minimum_mw
         for prefix, factor in ("", 1), ("chance ", DECOY):
             price = any(np.isclose(prices, factor * s, rtol=SAME_SHARE).any() for s in slopes)
-            size = any(is_step(factor * mw) for mw in sizes_mw if mw)
-            seen = {"price": price, "size": size, "either": price or size}
+            size, rough = (
+                any(is_step(factor * mw, same_mw) for mw in sizes_mw if mw)
+                for same_mw in (SAME_MW, ROUGH_MW)
+            )
+            seen = {"price": price, "size": size, "rough size": rough, "either": price or size}
             found.update(prefix + what for what, is_seen in seen.items() if is_seen)
     return found
 

@@ -126,12 +126,12 @@ func (p *pump) inVain(b *branch) bool {
 }
 
 // jumpMW goes either way, by at least the mismatch. Its size grows with each jump, to the tie's range.
-// Between networks on a loop it would only overload their lines.
+// Between networks on a loop it mostly overloads their lines, so there it comes later. Nothing else takes a target across a unit's minimum.
 func (p *pump) jumpMW(m *market, k, t int, mismatchMW float64, random *rand.Rand) float64 {
 	s, tie := m.settings.Confirm, m.coupling.Ties[k]
 	from, to := m.ends(k)
 	late := p.Misses[t] - s.RoundsBeforeJumps
-	if late < 0 || late%s.RoundsPerTry != 0 || mismatchMW <= exactMW || m.steers(from) && m.steers(to) {
+	if late < 0 || late%s.RoundsPerTry != 0 || mismatchMW <= exactMW || m.steers(from) && m.steers(to) && late < 2*s.RoundsPerTry {
 		return 0
 	}
 	largest := min(math.Exp2(float64(2+late)), (tie.HighMW[t]-tie.LowMW[t])/mismatchMW)

@@ -5,13 +5,8 @@ import pytest
 from tieline.reference.audit import audit
 
 from tests.negotiation.test_crowded_loops import negotiate
-from tests.negotiation.test_open_issues import known_issue
 
 
-@known_issue(
-    "known issue H1490: A tiny study whose ties have reactances may be refused at its deadline,"
-    " if a unit must start for much less than its minimum. Make that unit must-run."
-)
 def test_a_unit_starts_for_less_than_its_minimum(negotiator):
     study, run = negotiate("start-for-a-few-mw", negotiator, rounds=200)
     assert run.result, run.reason

@@ -135,8 +135,8 @@ class Engine(Protocol):
         """Answer an OfferTask, starting from the unit commitment `on`."""
         ...
 
-    def alternative(self, task: Task) -> Alternative | None:
-        """Answer an AlternativeTask, if that can be done."""
+    def alternative(self, task: Task, to_beat: float) -> Alternative | None:
+        """Answer an AlternativeTask, if that can be done. The coordinator knows a plan to beat."""
         ...
 
     def nearest_plan(self, terms: Terms, on: Bools, task: ConfirmTask, search_s: float) -> Optimum:

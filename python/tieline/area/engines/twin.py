@@ -148,8 +148,8 @@ class Twin:
     def offer(self, task: Task, on: Bools) -> Offer:
         return Offer(np.empty(0), on)
 
-    def alternative(self, task: Task) -> Alternative | None:
-        return None if self._is_approximate else self._model.alternative(task)
+    def alternative(self, task: Task, to_beat: float) -> Alternative | None:
+        return None if self._is_approximate else self._model.alternative(task, to_beat)
 
     def nearest_plan(self, terms: Terms, on: Bools, task: ConfirmTask, search_s: float) -> Optimum:
         raise AssertionError("only the engine's plan is ever confirmed")

@@ -186,7 +186,7 @@ class Tasks:
         return solved(replace(state, on=offer.on), answer)
 
     def _alternative(self, task: Task, state: State) -> FinishJobRequest:
-        found = self._prover.alternative(task)
+        found = self._prover.alternative(task, state.bound + task.expected_residual)
         return alternative(task, replace(state, on=found.on) if found else state, found)
 
     def _settle(self, task: Task, state: State) -> FinishJobRequest:

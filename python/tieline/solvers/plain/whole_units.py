@@ -24,6 +24,9 @@ _OPTIONS: dict[str, bool | float] = {
     "mip_rel_gap": 0.0,
     "mip_feasibility_tolerance": 1e-7,
 }
+# Of the largest unit, by which a plan may leave the best one, and of the gain that it may lose.
+_REACH_SHARE, _LOST_SHARES = 0.1, (0.1, 0.3)
+_LEAST_STEP_MW = 0.03  # A smaller one hides nothing, and the limit itself may be all that fits.
 
 
 @dataclass(frozen=True)
@@ -71,17 +74,19 @@ class WholeUnitModel:
         builder.add(self._ranges, self._outside, [[[1]], [[-1]]])
 
         self._own_costs = builder.costs()
+        self._reach_mw = _REACH_SHARE * max((unit.maximum_mw for unit in problem.units), default=0)
         self._program = Program(builder, money_unit(self._own_price), presolve=True)
         switching.fix(self._program, switching.nothing_fixed())
         whole = [switching.on, switching.starts, switching.stops, system.losses.is_outward]
         integers = as_highs_indices(np.vstack(whole))
         kinds = np.full(len(integers), highspy.HighsVarType.kInteger.value, np.uint8)
         self._program.highs.changeColsIntegrality(len(integers), integers, kinds)
-        self._is_linear = not len(integers)
+        self._integers, model = np.vstack(whole).ravel(), self._program.highs.getLp()
+        self._bounds = np.array([model.col_lower_, model.col_upper_])
         for name, value in _OPTIONS.items():
             self._program.highs.setOptionValue(name, value)
 
-    def solve(self, ranges: Ranges, price: float, time_limit_s: float) -> Cheapest:
+    def solve(self, ranges: Ranges, price: float, time_limit_s: float, to_beat: float) -> Cheapest:
         """Raise InfeasibleError, TimeLimitError or SolverError. The price is a typical one."""
         program = self._program
         if self._own_price is None:
@@ -92,9 +97,37 @@ class WholeUnitModel:
         program.highs.clearSolver()  # or the last plan would decide between equal ones
         optimum = program.solve(time_limit_s)
         proven = program.highs.getInfo().mip_dual_bound * program.money_unit
+        values = optimum.values
+        if (ranges.low_mw < ranges.high_mw)[:-1].any():
+            values = self._off_the_limits(ranges, price, values, to_beat - optimum.objective)
         return Cheapest(
-            exports_mw=optimum.values[self._rows[:-1]],
-            on=optimum.values[self._on] > 0.5,
-            cost=float(self._own_costs @ optimum.values),
-            bound=optimum.objective if self._is_linear else proven,
+            exports_mw=values[self._rows[:-1]],
+            on=values[self._on] > 0.5,
+            cost=float(self._own_costs @ values),
+            bound=proven if len(self._integers) else optimum.objective,
         )
+
+    def _off_the_limits(self, ranges: Ranges, price: float, best: Floats, gain: float) -> Floats:
+        """At given prices most units are at a limit, so two best plans differ by a unit's size.
+        This plan has the same units on, a secret way inside their limits. It gives up only a part
+        of the best plan's gain, so a search that asks again still comes as near as it needs."""
+        program, draw = self._program, self._rows[-1]
+        random = np.random.default_rng(np.abs(self._own_costs @ best).view(np.uint64))
+        reach_mw = self._reach_mw * random.uniform(0.5, 1, len(draw))
+        reward = np.minimum(5 * price + 2 * np.abs(ranges.multipliers).max(0), ranges.premium / 2)
+        program.set_bounds(self._integers, *[best[self._integers].round()] * 2)
+        program.set_bounds(draw, best[draw] - reach_mw, best[draw] + reach_mw)
+        try:
+            ends = []
+            for side in (-1, 1):
+                program.set_costs(draw, ranges.multipliers[-1] + side * reward)
+                ends.append(program.solve().values)
+        finally:
+            program.set_bounds(np.arange(len(best)), *self._bounds)
+        inside = ends[0] + random.uniform(0.2, 0.8) * (ends[1] - ends[0])
+        step = inside - best
+        loss = self._own_costs @ step + np.vdot(ranges.multipliers, step[self._rows])
+        loss += ranges.premium * step[self._outside].sum()
+        allowed = random.uniform(*_LOST_SHARES) * gain
+        step *= allowed / loss if 0 < allowed < loss else 1
+        return np.asarray(best + step if np.abs(step[draw]).max() > _LEAST_STEP_MW else best)
