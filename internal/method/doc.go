@@ -18,7 +18,7 @@
 //	price.go, stopping.go            ADMM on the relaxations, and its stopping test
 //	fix.go, spikes.go                the dive by rungs, and roundings whose errors cancel
 //	settle.go                        ADMM with the units fixed
-//	closing.go, walls.go, bids.go    the last MW of a large study
+//	closing.go, walls.go, bids.go    the last MW of a large study, with conflicts.go
 //	confirm.go, pump.go              those of any other
 //	appraisal.go                     the prices of the agreement
 //
