@@ -12,7 +12,7 @@ from tests.differential.lumpy import LumpyDraw
 
 def test_the_first_inquiries_show_at_most_a_quarter_of_the_sizes(tmp_path, negotiator):
     """Later ones must come near the limits that the cheapest schedule is at."""
-    setting, seen = Setting(negotiator, floor=lambda *_: 0.25, floors_only=True), Counter()
+    setting, seen = Setting(negotiator, floor=lambda *_: 0.25, floors_only=True), Counter[str]()
     for seed in 1, 6, 7:
         LumpyDraw(seed).write(folder := tmp_path / str(seed))
         study = load_study(folder)

@@ -208,7 +208,7 @@ class BuiltinEngine:
             fixings = on.astype(np.int8)
         return Offer(net_exports_mw(self._searcher, self.terms, task, fixings), on)
 
-    def alternative(self, task: Task) -> Alternative | None:
+    def alternative(self, task: Task, to_beat: float) -> Alternative | None:
         if not self.alternatives:
             return None
         ranges, limit_s = (
@@ -216,7 +216,7 @@ class BuiltinEngine:
             self._settings.alternative_search_s,
         )
         try:
-            found = self._whole_units.solve(ranges, task.typical_price, limit_s)
+            found = self._whole_units.solve(ranges, task.typical_price, limit_s, to_beat)
         except (InfeasibleError, TimeLimitError, SolverError):
             return None
         value = found.cost + value_of(ranges, self._problem.ties, found.exports_mw)
