@@ -20,10 +20,22 @@ Times are processor seconds for one area's recorded calls, on a Zen 5 core of a 
 | The segments' loops on explicit vectors | About 2 ms a step in place of 4.4 |
 | Stop when no wrong dual could cost anything, and not when none is wrong | Two appraisals took 30 and 19 steps in place of 46 and 41. |
 | A segment follows its price by at most 1e8 MW, and a row gives way by 1e-9 | With pins missed at 20,000 typical prices, one programme had taken 217 steps and one had failed. They take 32 and 56. Either change alone cured neither. |
+| A pivot's noise is 1e-13 of its diagonal, not 1e-15 | One confirming call's factorisation had broken down, and the simplex took 2 s over it. None of 917 further programmes fails. |
 | Pins go to this method too, and not to the simplex | Two confirming calls took 1.2 s in place of 3.2 in one area, and as long as before in another. |
 | Screen losses by one product with a table of fourth powers | 2.4 s in place of 6.0, in a run of the largest area |
 | A pocket's search has no presolve and no first heuristic, and ends at a tenth of the least stake | Three searches that ran to their limit of 5 s took 0.3, 1.0 and 1.8 s. One had found no plan at all, and one had ended too far from its bound to be used. |
 | First-order method: the metric in single precision, no search among one segment, rows padded to whole vectors, and each line's largest factor kept | The shared variables' step took half the time, and pricing a seventh less. |
+
+## Together
+
+| Recorded calls, on one core | Before | After |
+|---|---|---|
+| The largest area of `case13659_pegase` with N-1, which was tuned on | 61 s | 30 s, without the later changes |
+| That study rehearsed: processor time, and the sum of each round's slowest call | 253 and 79 s | 183 and 53 s; later 199 and 57 on a busier machine |
+| Two hydro areas of seed 909, unseen, cold and in an update: steps | 416, 473 | 247, 270 |
+| Their processor time, side by side | 17.5, 15.3 s | 11.5, 12.2 s |
+
+No worker took more than 0.9 GB.
 
 ## What failed
 

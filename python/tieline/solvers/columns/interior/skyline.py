@@ -13,7 +13,7 @@ from tieline.solvers.columns.compiled import compiled, helper
 from tieline.solvers.columns.lanes import WIDTH, aligned, load, padded, store, total, zeros
 
 _LEAST_PIVOT = 1e-10
-_ROUNDING = 1e-15  # of a diagonal entry: a pivot below that share of it is noise
+_ROUNDING = 1e-13  # of a diagonal entry: a pivot below that share of it is noise
 
 
 class Skyline(NamedTuple):
