@@ -12,12 +12,12 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from tieline.client import Coordinator
+from tieline.client import Access, Coordinator, Gateway, UnavailableError
 from tieline.client.coordinator import seconds_taken
 from tieline.v1.coordinator_pb2 import Run
 
@@ -45,6 +45,7 @@ class Sample(NamedTuple):
     at: float
     processor_s: float
     resident_mb: float
+    own_mb: float  # without the mapped store, which the kernel can take back
     open_runs: float
 
 
@@ -70,6 +71,17 @@ def await_ready(root: Path, nodes: list[Node], patience_s: float) -> None:
     say(not_ready=[node.name for node in nodes])
 
 
+def await_version(access: Access, area: str, version: int, patience_s: float) -> None:
+    """An area that was absent is ready some time before it has installed what it missed."""
+    give_up = time.monotonic() + patience_s
+    with Gateway(access.endpoint(area)) as gateway:
+        while time.monotonic() < give_up:
+            with suppress(UnavailableError):
+                if gateway.schedule().version >= version:
+                    return
+            time.sleep(1)
+
+
 @contextmanager
 def sampled(root: Path, nodes: list[Node]) -> Iterator[list[Sample]]:
     samples: list[Sample] = []
@@ -79,9 +91,9 @@ def sampled(root: Path, nodes: list[Node]) -> Iterator[list[Sample]]:
         while not stop.wait(SAMPLE_S):
             if now := node.metrics(root):
                 used = now["process_cpu_seconds_total"], now["process_resident_memory_bytes"] / 1e6
-                samples.append(
-                    Sample(node.name, time.time(), *used, now.get("tieline_open_runs", 0))
-                )
+                own = now["go_memstats_sys_bytes"] - now["go_memstats_heap_released_bytes"]
+                open_runs = now.get("tieline_open_runs", 0)
+                samples.append(Sample(node.name, time.time(), *used, own / 1e6, open_runs))
 
     with ThreadPoolExecutor(len(nodes)) as pool:
         ends = [pool.submit(follow, node) for node in nodes]
@@ -109,6 +121,7 @@ def resource_usage(samples: list[Sample]) -> dict[str, float]:
             cores(samples[i : i + STRETCH + 1]) for i in range(len(samples) - STRETCH)
         ),
         "peak_mb": round(max(sample.resident_mb for sample in samples)),
+        "peak_own_mb": round(max(sample.own_mb for sample in samples)),
         "most_open_runs": max(sample.open_runs for sample in samples),
     }
 
@@ -127,6 +140,7 @@ def area_totals(root: Path, nodes: list[Node]) -> dict[str, float]:
         "gateways_up": len(gateways),
         "largest_gateway_mb": largest_mb(gateways),
         "most_gateway_processor_s": max(m["process_cpu_seconds_total"] for m in gateways),
+        "handovers": sum(m.get("tieline_handovers_total", 0) for _, m in found),
         "workers_up": len(workers),
         "workers_used": sum("tieline_job_seconds_count" in m for m in workers),
         "largest_worker_mb": largest_mb(workers),
@@ -235,6 +249,8 @@ def main(arguments: argparse.Namespace) -> int:
             say(replica=node.name, **resource_usage([s for s in samples if s.node == node.name]))
         say(areas=area_totals(root, nodes))
         await_ready(root, nodes, arguments.patience)  # A version is whole once all areas are back.
+        for area in arguments.absent:
+            await_version(traffic.access, area, max(r.version for r in runs), arguments.patience)
         versions = [pool.submit(judge, root, checks, run) for run in runs]
         for run, version in zip(runs, versions, strict=True):
             cost, bound = version.result().cost, gap_bound(run)

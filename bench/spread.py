@@ -27,6 +27,7 @@ FIRST_PORT = 9400
 REPLICAS = 3
 PATIENCE_S = 10.0
 DEAD_S = 20.0  # before a killed leader is started again
+_METRICS = "tieline", "process", "go_memstats"
 _DIRECT = build_opener(ProxyHandler({}))
 
 
@@ -53,7 +54,7 @@ class Node:
         sums: dict[str, float] = {}
         with suppress(OSError):
             lines = self.get(root, "/metrics").splitlines()
-            ours = (n for n in lines if n.startswith(("tieline", "process")) and "_bucket" not in n)
+            ours = (n for n in lines if n.startswith(_METRICS) and "_bucket" not in n)
             for family in text_string_to_metric_families("\n".join(ours)):
                 for sample in family.samples:
                     sums[sample.name] = sums.get(sample.name, 0) + sample.value
@@ -147,6 +148,11 @@ def disturb(arguments: argparse.Namespace) -> None:
             time.sleep(DEAD_S)
             for node in leaders:
                 launch(root, node)
+        if number == arguments.updates and absent:
+            with Coordinator(Access.open(root).endpoint()) as coordinator:
+                coordinator.follow(run, lambda _: None)
+            for node in absent:
+                launch(root, node)
 
 
 def publishing_runs(root: Path) -> Iterator[Run]:
@@ -218,7 +224,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--after", type=float, default=30, metavar="SECONDS", help="into a run, the leaders die")
     add("--every", type=int, default=3, metavar="N", help="in the cold run, and each Nth update")
     add("--updates", type=int, default=0, metavar="N", help="as for `at-scale`")
-    add("--absent", action="append", default=[], metavar="AREA", help="dies in the first update")
+    add("--absent", action="append", default=[], metavar="AREA", help="is dead during the updates")
 
 
 def main(arguments: argparse.Namespace) -> None:

@@ -3,7 +3,6 @@
 import http.client
 import importlib
 import pkgutil
-import re
 import ssl
 from collections.abc import Iterator
 from contextlib import closing
@@ -12,7 +11,7 @@ from pathlib import Path
 import psutil
 import pytest
 import tieline.v1
-from tieline.client.protocol import API, HEADER, PROTOCOL
+from tieline.client.protocol import HEADER, PROTOCOL, number_for
 from tieline.operations.cluster import Cluster, Node, processes
 from tieline.operations.party.party import Party
 
@@ -185,8 +184,8 @@ def procedures() -> set[str]:
 
 def status(address: str | None, certificate: Path | None, path: str) -> int | None:
     """The HTTP status of an empty call, or None if the server breaks off the handshake."""
-    is_for_users = re.match(r"/tieline\.v1\.(?!BorderService/|WorkerService/)", path)
-    number = API if is_for_users else PROTOCOL  # Any other is turned away before its role is asked.
+    # Any other number is turned away before its role is asked.
+    number = number_for(path) if path.startswith("/tieline.v1.") else PROTOCOL
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE  # An intruder does not care.
     if certificate:
