@@ -22,7 +22,6 @@ A call's floor is two messages at the leader, and at each replica one append, on
 
 - **A worker writes its own HTTP.** Two thirds of its samples were in Python's interpreter, and `http.client` checks each header that it sends and reads a reply's as an email. The worker only ever posts to our own server.
 - **Raft ticks on the common beat.** Its ticker had been reset on a beat, but while the process was busy starting. `strace` showed one that stayed 18 ms late, so each tick was a wake of its own.
-- **A leader's probes of its group rest while raft's heartbeats are answered on time.** A late answer hurries them at once. Both followers are now watched five times a second, where the probes watched one.
 - **Less than 1 MiB waits up to 5 s for its flush,** since the log has it. A second with a write to the log needs no test write.
 - **A compaction no longer reads the values.** etcd hashed them all, under the lock that writes need, for a check that we do not use. That was B701. The longest wait of a write was not measured again.
 - **A large heap may grow by 256 MiB or a quarter,** instead of doubling. By arithmetic, the leader on 1,000 nodes would collect at 1.1 GB instead of 1.7.
@@ -33,11 +32,15 @@ A call's floor is two messages at the leader, and at each replica one append, on
 | Workers, while a run waits | 0.083 | 0.051 | HTTP |
 | Gateways, idle, cores | 0.354 | 0.306 | The tick |
 | Their switches a second | 3,820 | 3,070 | The tick |
-| Gateways, while a run waits | 0.367 | 0.330 | The tick, the probes and the flushes, not measured apart |
+| Gateways, while a run waits | 0.367 | 0.330 | The tick and the flushes, not measured apart |
 | All nodes, idle; waiting | 0.48; 0.55 | 0.41; 0.48 | |
 | Gateways, in a run of 200 calls and 2 s, core-seconds | 3.5 | 3.6 | No gain |
 
-In the simulator, a leader whose links are all lossy is replaced after 2.5 and 2.9 s in the median (a gateway's and the coordinator's; 20 seeds). It was 2.3 and 2.6 s (100 seeds), so the resting probes may cost 0.3 s there.
+## Built and taken out
+
+A leader's probes of its group rested while raft's heartbeats were answered on time, and a late answer hurried them. The column *After* has that. It saved four probes a second, which did not show: waiting cost
+the gateways 0.013 cores more than idling before, and 0.024 after. And in the simulator a leader whose links were all lossy stayed 2.5 to 2.9 s in the median (20 seeds), instead of 2.3 to 2.6 s (100 seeds).
+On a real cluster one stayed for 6.3 s, where two earlier trials had 4.3 and 5.1 s.
 
 ## What stands in the way
 
@@ -45,7 +48,7 @@ In the simulator, a leader whose links are all lossy is replaced after 2.5 and 2
 
 | Option | Why not |
 |---|---|
-| Rest the probes of the coordinator and the workers too | Nine in ten lossy leaders are replaced within 3.9 to 4.1 s, against a limit of 5. At one probe a second, the first loss would be seen 3 s later. It would save under a fifth of a waiting service. |
+| Rest all probes during runs | Nine in ten lossy leaders are replaced within 3.9 to 4.1 s, against a limit of 5. At one probe a second, the first loss would be seen 3 s later. It would save under a fifth of a waiting service. |
 | Half as many heartbeats | A leader could stall for 0.6 s without an election, instead of 0.8. It would save about a sixth of an idle gateway. |
 | One beat for a whole group, by the time of day | Followers would time out on the same tick in one election of five, and split the vote. |
 | More timer slack for Go's monitor thread | It is what frees the only processor from a sync. |
@@ -54,3 +57,4 @@ In the simulator, a leader whose links are all lossy is replaced after 2.5 and 2
 
 **The leader's round misses 80 ms.** With sixty areas of one replica on three saturated cores it was 246 ms, before these changes, which do little for it. The 17 rounds lasted 9 s, and a quarter of the samples are HTTP/2's handling of
 messages, most of which are probes and agendas. The method's steps are 17%, or 42 ms, the collector 11%, sending orders 8% and checkpoints 5%. On `case9241_pegase`, encoding checkpoints is 16% of the three replicas' samples, and holds the leader's loop.
+About ten of those points went into encoding the whole state, only to find it too large. A run now remembers that. The gain was not measured again.

@@ -40,10 +40,12 @@ func (r *Run) Checkpoint() []byte {
 	for _, ends := range r.Coupling.Ends {
 		cells += len(ends) * r.Coupling.Periods
 	}
-	if (len(r.Branches)+1)*cells*marketCellBytes <= mostWholeBytes {
+	markets := len(r.Branches) + 1
+	if markets*cells*marketCellBytes <= mostWholeBytes && (r.tooManyMarkets == 0 || markets < r.tooManyMarkets) {
 		if whole := encode(r); len(whole) <= mostWholeBytes {
 			return compressed(whole, flate.NoCompression)
 		}
+		r.tooManyMarkets = markets
 	}
 	return r.smallCheckpoint()
 }

@@ -60,6 +60,9 @@ type Run struct {
 	Best     *agreement
 	LeastGap float64
 	Failure  *Failure
+
+	// tooManyMarkets, unless 0, is with how many the whole state has been too large for a checkpoint. Finding that out costs more than a small one.
+	tooManyMarkets int
 }
 
 // New starts a negotiation.

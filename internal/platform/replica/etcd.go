@@ -23,12 +23,11 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/platform/replica/disk"
 	"tieline/internal/platform/replica/rejoin"
-	"tieline/internal/protocol/placement"
 )
 
 // A follower campaigns after one to two election timeouts of silence.
 const (
-	heartbeat       = placement.Heartbeat
+	heartbeat       = 200 * time.Millisecond
 	electionTimeout = 1000 * time.Millisecond
 )
 
@@ -67,7 +66,6 @@ func (r *Replica) startEtcd(databaseBytes int64, opened func()) (*etcd, error) {
 	opened()
 	boundBacklog(server, r.settings.backlogBytes)
 	routeEtcd(server, r.node)
-	r.hearHeartbeats(server)
 	keepTicking := tickOnTheBeat(server)
 	server.Start()
 	go keepTicking()

@@ -38,7 +38,6 @@ func TestEtcdsPrivateFields(t *testing.T) {
 		{"routeEtcd", transport, "streamProber", "probing.Prober"},
 		{"tickOnTheBeat", server, "r.ticker", "*time.Ticker"},
 		{"boundBacklog", server, "r.Node", "raft.Node"},
-		{"hearHeartbeats", server, "r.Node", "raft.Node"},
 		{"disk.BoundLog", server, "consistIndex", "cindex.ConsistentIndexer"},
 		{"disk.WatchLog", server, "r.storage", "storage.Storage"},
 		{"disk.WatchLog", server, "r.raftStorage", "*raft.MemoryStorage"},

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,7 +27,6 @@ var handovers = promauto.NewCounter(prometheus.CounterOpts{
 // candidacy is what decides whether this replica should lead its group.
 type candidacy struct {
 	peers     *probe.Links[placement.Position]
-	pulses    pulses
 	stirredAt atomic.Pointer[time.Time]
 	troubled  atomic.Bool // it leads, and may have to hand over
 
@@ -115,8 +115,8 @@ func (r *Replica) Standing(distance func(placement.Position) placement.Distance)
 		leader, stirredAt := r.LeaderName(), r.candidacy.stirredAt.Load()
 		s := placement.Standing{Leads: leader == r.node.Name, ToLeader: link == leader, Leaders: distance(r.Peer(leader).Answer)}
 		s.Idle = stirredAt == nil || time.Since(*stirredAt) >= placement.IdleAfter
-		if r.group.PeerURLs[link] != "" && s.Leads && !s.Idle {
-			s.Spare, s.Falters = !r.candidacy.troubled.Load(), r.candidacy.pulses.anyFalters()
+		if r.group.PeerURLs[link] != "" && s.Leads && !s.Idle && !r.candidacy.troubled.Load() {
+			s.Spare = placement.IsSparePeer(r.peerDistances(), slices.Index(r.Others(), link))
 		}
 		return s
 	}

@@ -34,8 +34,6 @@ type Standing struct {
 	Leads, Spare bool
 	// Idle says, at a leader, that no run is waiting for it, and at a follower, that its leader is not troubled.
 	Idle bool
-	// Falters says, of a leader's link to a follower, that some follower's Pulse does. Until then all those links are spare.
-	Falters bool
 	// ToLeader says that the link is a follower's to its own leader.
 	ToLeader bool
 	// Leaders is, at a follower, the leader's distance from the same kind of node.
@@ -48,7 +46,7 @@ type Standing struct {
 // it could seem to have been spared a loss that afflicts them both.
 func (links Links) Pause(now time.Time, s Standing) time.Duration {
 	switch {
-	case s.Falters || links.alarming(now):
+	case links.alarming(now):
 		return hurriedPause
 	case s.Leads && !s.Spare && !s.Idle:
 		return WatchfulPause
@@ -99,6 +97,12 @@ func (l *Link) alarming(now time.Time) bool {
 // IsTroubled reports whether a leader in this position may soon hand over. Its probes then say so.
 func (p Position) IsTroubled() bool {
 	return p.Unfit != "" || p.DiskDelay > RestfulPause || max(p.Majority.Worst, p.Coordinator.Worst, p.Workers.Worst) > suspect
+}
+
+// IsSparePeer reports whether a leader has sound links to a majority among the members before one.
+func IsSparePeer(others []Distance, index int) bool {
+	needed := (len(others) + 1) / 2
+	return index >= needed && slices.MaxFunc(others[:needed], byWorst).Worst <= suspect
 }
 
 // IsSpare reports whether a route is a relay that is not needed, because the direct one is sound.

@@ -45,27 +45,12 @@ func TestALinkThatFallsSilentHurriesTheOthersUntilItIsKnownToBeCut(t *testing.T)
 	}
 }
 
-func TestALeaderHurriesItsProbesWhileAnAnswerToItsHeartbeatsIsLate(t *testing.T) {
-	link, began := probed(ms)
-	for name, c := range map[string]struct {
-		answers []time.Duration
-		at      time.Duration
-		want    time.Duration
-	}{
-		"none yet":       {nil, 0, RestfulPause},
-		"on time":        {[]time.Duration{0, 200 * ms, 410 * ms}, 600 * ms, RestfulPause},
-		"overdue":        {[]time.Duration{0}, 400 * ms, hurriedPause},
-		"was sent again": {[]time.Duration{0, 400 * ms}, 600 * ms, hurriedPause},
-		"on time since":  {[]time.Duration{0, 400 * ms, 600 * ms, 800 * ms}, 900 * ms, RestfulPause},
-		"long silent":    {[]time.Duration{0}, CutAfter, RestfulPause},
-	} {
-		var pulse Pulse
-		for _, at := range c.answers {
-			pulse = pulse.Heard(began.Add(at))
-		}
-		now := began.Add(c.at)
-		if got := (Links{"other": link}).Pause(now, Standing{Leads: true, Spare: true, Falters: pulse.Falters(now)}); got != c.want {
-			t.Errorf("%s: got %v, want %v", name, got, c.want)
-		}
+func TestALeaderWatchesEveryPeerOnceItsMajorityIsInDoubt(t *testing.T) {
+	sound := steady(ms)
+	if IsSparePeer([]Distance{sound, sound}, 0) || !IsSparePeer([]Distance{sound, sound}, 1) {
+		t.Error("of two sound links, only the second is spare")
+	}
+	if IsSparePeer([]Distance{{ms, 300 * ms}, sound}, 1) || IsSparePeer([]Distance{sound, Cut, sound, sound}, 3) {
+		t.Error("a link is spare although an earlier one has a fault")
 	}
 }

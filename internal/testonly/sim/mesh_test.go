@@ -37,7 +37,6 @@ type site struct {
 	// positions and onward have the last answers to its probes of its peers and of the coordinator.
 	positions  map[string]placement.Position
 	onward     map[string]placement.Route
-	pulses     map[string]placement.Pulse
 	succession placement.Succession
 	routing    placement.Routing
 	relay      *site
@@ -59,7 +58,7 @@ func (w *world) addMesh() *mesh {
 			m.sites[g] = append(m.sites[g], &site{
 				name: fmt.Sprint(cmp.Or(g.area, "coordinator"), "-", i), group: g,
 				peers: placement.Links{}, coordinators: placement.Links{}, workers: placement.Links{},
-				positions: map[string]placement.Position{}, onward: map[string]placement.Route{}, pulses: map[string]placement.Pulse{},
+				positions: map[string]placement.Position{}, onward: map[string]placement.Route{},
 			})
 		}
 		g.site = pick(&w.scheduler, m.sites[g]...)
@@ -114,8 +113,7 @@ func (m *mesh) hasMajority(s *site) bool {
 func (m *mesh) startProbing(s *site) {
 	for _, peer := range m.sites[s.group] {
 		if peer != s {
-			m.beat(s, peer, m.now)
-			m.probe(s, peer.name, s.peers, func() placement.Standing { return m.standingOfPeer(s, peer) }, func() bool {
+			m.probe(s, peer.name, s.peers, func() placement.Standing { return s.standing(peer.name, s.leaders().Majority, false) }, func() bool {
 				s.positions[peer.name] = m.position(peer)
 				return true
 			})
@@ -136,24 +134,6 @@ func (m *mesh) startProbing(s *site) {
 			})
 		}
 	}
-}
-
-// beat sends raft's heartbeats to one peer. They share a connection, so none is answered before an earlier one.
-func (m *mesh) beat(s, peer *site, lastAnswer time.Duration) {
-	if took, arrives := m.travel(s.name, peer.name, s.name); s == s.group.site && arrives {
-		lastAnswer = max(lastAnswer, m.now+took)
-		m.after(lastAnswer-m.now, nil, func() { s.pulses[peer.name] = s.pulses[peer.name].Heard(m.instant()) })
-	}
-	m.after(placement.Heartbeat, nil, func() { m.beat(s, peer, lastAnswer) })
-}
-
-// standingOfPeer does what replica.Standing does.
-func (m *mesh) standingOfPeer(s, peer *site) placement.Standing {
-	standing := s.standing(peer.name, s.leaders().Majority, s == s.group.site && !m.position(s).IsTroubled())
-	for _, pulse := range s.pulses {
-		standing.Falters = standing.Falters || standing.Leads && pulse.Falters(m.instant())
-	}
-	return standing
 }
 
 func (m *mesh) instant() time.Time { return dawn.Add(m.now) }
