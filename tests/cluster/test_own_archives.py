@@ -53,7 +53,7 @@ def party_status(rig, area):
 
 
 def await_files(replica, ending):
-    count = (len(VERSIONS) - 1) * (2 if replica.area else 3)
+    count = (len(VERSIONS) - 1) * 3
     eventually(lambda: len(list(replica.data_dir.glob(f"archive/*/*/*.{ending}"))) >= count)
 
 
@@ -70,7 +70,7 @@ def everything(rig):
 
 def read(rig, version):
     with Gateway(Cluster.open(rig.folder).endpoint(NORTH)) as gateway:
-        return rig.schedule("--version", version), gateway.plan(version)
+        return rig.schedule("--version", version), gateway.plan_with_files(version)
 
 
 def maintain(*words):

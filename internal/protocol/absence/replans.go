@@ -122,7 +122,7 @@ func FinishReplan(ctx context.Context, a participant.Area, s Standing, ended *re
 // sourcesOf is the key of a replan's sources, or for 0 of the vote's own.
 func sourcesOf(own *records.StandingPlan, number uint64) string {
 	if number == 0 {
-		return participant.SourcesKey(own.Vote.Version)
+		return publish.SourcesKey(own.Vote.Version)
 	}
 	_, key := ReplanKeys(own, number)
 	return key

@@ -43,6 +43,10 @@ func ReadPlan(ctx context.Context, area participant.Area, name string, request *
 	if err != nil {
 		return response, err
 	}
+	if request.WithoutEarlierPlans {
+		response.Inputs, err = unpackFiles(name, sources.Brief, sources)
+		return response, err
+	}
 	basePlan := plan // One that states its own past continues that, and so does one whose base had run out.
 	if _, stated, _ := frozen.Followed(response.Json); !stated && len(publish.Unscheduled(sources.Brief)) == 0 {
 		basePlan, err = absence.ContinuedPlan(ctx, area, sources.Brief, nil)

@@ -127,13 +127,17 @@ func unpack(ctx context.Context, area participant.Area, name string, brief *pb.B
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.GetInputsResponse{Area: name, Brief: brief}
-	var errs [4]error
-	response.AreaJson, errs[0] = gzipped.Decompress(inputs.AreaGzip)
-	response.PatchJson, errs[1] = gzipped.Decompress(inputs.PatchGzip)
-	response.BasePlanJson, _, errs[2] = frozen.AsFollowed(basePlan)
-	response.RolledFromPlanJson, errs[3] = gzipped.Decompress(earlierPlan)
-	return response, errors.Join(errs[:]...)
+	response, err := unpackFiles(name, brief, inputs)
+	var errs [2]error
+	response.BasePlanJson, _, errs[0] = frozen.AsFollowed(basePlan)
+	response.RolledFromPlanJson, errs[1] = gzipped.Decompress(earlierPlan)
+	return response, errors.Join(err, errs[0], errs[1])
+}
+
+func unpackFiles(name string, brief *pb.Brief, inputs *records.Inputs) (*pb.GetInputsResponse, error) {
+	file, fileErr := gzipped.Decompress(inputs.AreaGzip)
+	patch, patchErr := gzipped.Decompress(inputs.PatchGzip)
+	return &pb.GetInputsResponse{Area: name, Brief: brief, AreaJson: file, PatchJson: patch}, errors.Join(fileErr, patchErr)
 }
 
 // outcome is all that a worker returned for a job.

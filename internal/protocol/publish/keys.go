@@ -21,9 +21,13 @@ const (
 	PreparedPrefix = "prepared/"
 	// PlanPrefix has the plan of each version.
 	PlanPrefix = "plan/"
+	// SourcesPrefix has the files and the brief that each of those was made from.
+	SourcesPrefix = "sources/"
 )
 
 func StoredPlanKey(number uint64) string { return Numbered("plan", number) }
+
+func SourcesKey(number uint64) string { return Numbered("sources", number) }
 
 func PreparedKey(key *pb.PlanKey) string {
 	return fmt.Sprintf("%s%s/%d-%016x-%d%s", PreparedPrefix, key.GetRun(), key.GetEpoch(), key.GetDigest(), key.GetBaseVersion(), HeldSuffix(key.GetHeld()))

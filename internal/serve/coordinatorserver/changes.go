@@ -25,6 +25,20 @@ func (s *Service) LoadGrid(ctx context.Context, request *pb.LoadGridRequest) (*p
 	return &pb.LoadGridResponse{}, s.change(ctx, request, load, folder.Grid)
 }
 
+func (s *Service) GetGrid(ctx context.Context, request *pb.GetGridRequest) (*pb.GetGridResponse, error) {
+	response := &pb.GetGridResponse{}
+	var err error
+	if response.Mark, err = once.Mark(ctx, s.frontend.Ledger.Store); err != nil {
+		return nil, err
+	}
+	if request.Scenario == "" {
+		response.Grid, err = s.frontend.Grid(ctx)
+	} else {
+		response.Patch, err = s.frontend.Patch(ctx, request.Scenario)
+	}
+	return response, err
+}
+
 func (s *Service) LoadFolder(ctx context.Context, request *pb.LoadFolderRequest) (*pb.LoadFolderResponse, error) {
 	return s.frontend.LoadFolder(ctx, request)
 }

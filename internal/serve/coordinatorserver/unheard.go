@@ -81,6 +81,8 @@ func newestVersionIn(response any) (newest uint64) {
 		for _, area := range r.Areas {
 			newest = max(newest, area.StandingVote.GetVersion())
 		}
+	case *pb.GetGridResponse:
+		return r.Grid.GetKeptVersion()
 	case *pb.ListTieOutagesResponse:
 		return r.NextGrid.GetKeptVersion()
 	case *pb.GetTimetableResponse:

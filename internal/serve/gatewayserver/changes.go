@@ -99,10 +99,13 @@ func (s *Service) GetArea(ctx context.Context, request *pb.GetAreaRequest) (*pb.
 		return nil, err
 	}
 	var file *pb.GetAreaResponse
-	if request.Scenario == "" {
-		file, err = areafiles.ReadArea(ctx, s.area.Store)
-	} else {
+	switch {
+	case request.Scenario != "":
 		file, err = areafiles.ReadPatch(ctx, s.area.Store, request.Scenario)
+	case request.Revision != 0:
+		file, err = areafiles.ReadRevision(ctx, s.area, request.Revision)
+	default:
+		file, err = areafiles.ReadArea(ctx, s.area.Store)
 	}
 	if err == nil {
 		file.Mark, file.ForProgram = mark, s.leadership.plansByProgram()

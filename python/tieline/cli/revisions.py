@@ -12,15 +12,22 @@ from tieline.client import Access, BadRequestError, Gateway
 
 
 def revise(
+    folder: options.Dir,
     path: Annotated[
-        Path,
+        Path | None,
         Argument(
-            metavar="FILE",
+            metavar="[FILE]",
             help="The area's file, a patch on it, or a forecast or a table of units in CSV.",
         ),
-    ],
-    folder: options.Dir,
+    ] = None,
     area: options.Area = None,
+    back_to: Annotated[
+        int | None,
+        Option(
+            metavar="REVISION",
+            help="Instead of a FILE, load this earlier revision. Outages and measurements stay.",
+        ),
+    ] = None,
     patch: Annotated[
         bool, Option("--patch", help="FILE is a JSON Merge Patch, such as a new wind forecast.")
     ] = False,
@@ -69,7 +76,12 @@ def revise(
 ) -> None:
     """Load a new forecast or a scenario for your area, for the runs that start next."""
     access = Access.open(folder)
-    path.stat()  # A mistyped name need not wait for the gateway.
+    if (path is None) == (back_to is None):
+        raise BadRequestError("give either a FILE or --back-to REVISION")
+    if path:
+        path.stat()  # A mistyped name need not wait for the gateway.
+    elif patch or scenario:
+        raise BadRequestError("--back-to: is for the area's whole file, not a patch or a scenario")
     area, before = access.own_area(area), None
     if scenario or not patch:  # All that is slow comes after this, so that a rival is noticed.
         with Gateway(access.endpoint(area)) as gateway:
@@ -78,11 +90,14 @@ def revise(
     from tieline.client import outages, revising
     from tieline.client.recorded_events import recorded_events
     from tieline.client.reviewing import ReviewingGateway
+    from tieline.study.documents import Source
     from tieline.study.forecast.patch import is_forecast
     from tieline.study.forecast.sheet import Notation
     from tieline.study.model_file import read_area_source
 
-    file = read_area_source(path, is_patch=patch or bool(scenario))
+    file = Source(f"revision {back_to}", b"")
+    if path:
+        file = read_area_source(path, is_patch=patch or bool(scenario))
     notation = Notation(
         options.zone(zone) if zone else None, dates, decimal, row_minutes, count_from, ignore_titles
     )
@@ -91,8 +106,11 @@ def revise(
             "--zone, --dates, --decimal, --row-minutes, --count-from and --ignore-titles: "
             "are for a CSV file"
         )
+    replace |= back_to is not None  # The tenfold change may be what is being undone.
     with ReviewingGateway(access.endpoint(area), file.name, replace=replace) as gateway:
-        if is_forecast(file):
+        if back_to is not None:
+            revision = revising.go_back(gateway, back_to, access.coordinator, before)
+        elif is_forecast(file):
             origin = partial(outages.horizon_start, gateway, access.coordinator)
             revision = revising.load_forecast(
                 gateway, file, notation, origin, scenario, access.coordinator, before

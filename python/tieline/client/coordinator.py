@@ -35,10 +35,18 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         super().__init__(endpoint, CoordinatorServiceStub)
         self._patience_s = patience_s
 
-    def load_grid(self, grid: pb.Grid, fenced: Sequence[str] = ()) -> None:
-        """`fenced` vouches that these expelled areas' gateways serve no reads."""
-        request = pb.LoadGridRequest(grid=grid, fenced_areas=fenced, ticket=self._ticket())
+    def load_grid(self, grid: pb.Grid, fenced: Sequence[str] = (), mark: str = "") -> None:
+        """`fenced` vouches that these expelled areas' gateways serve no reads.
+
+        With the `mark` of a reading, it fails if the grid has been loaded since.
+        """
+        request = pb.LoadGridRequest(grid=grid, fenced_areas=fenced, ticket=self._ticket(mark))
         self.change(lambda stub: stub.LoadGrid, request, self._patience_s)
+
+    def grid(self, scenario: str = "") -> pb.GetGridResponse:
+        """grid.json as it was last loaded, or a scenario's patch on it."""
+        request = pb.GetGridRequest(scenario=scenario)
+        return self.call(lambda stub: stub.GetGrid, request, self._patience_s)
 
     def check(self, request: pb.CheckInputRequest) -> None:
         """Raises what loading the grid or submitting the run would raise now."""

@@ -47,9 +47,9 @@ class Gateway(Replicas[GatewayServiceStub]):
         )
         return self.change(lambda stub: stub.LoadArea, request, self._patience_s).revision
 
-    def area(self, scenario: str = "") -> pb.GetAreaResponse:
-        """The latest revision of the area's file, or its patch for a scenario."""
-        request = pb.GetAreaRequest(scenario=scenario)
+    def area(self, scenario: str = "", revision: int = 0) -> pb.GetAreaResponse:
+        """A revision of the area's file, by default the latest, or its patch for a scenario."""
+        request = pb.GetAreaRequest(scenario=scenario, revision=revision)
         return self.call(lambda stub: stub.GetArea, request, self._patience_s)
 
     def delete_scenario(self, name: str) -> None:
@@ -111,6 +111,11 @@ class Gateway(Replicas[GatewayServiceStub]):
         request = pb.GetPlanRequest(version=version, with_inputs=True)
         if what_if_run:
             request.what_if_run = what_if_run
+        return self.call(lambda stub: stub.GetPlan, request, self._patience_s)
+
+    def plan_with_files(self, version: int) -> pb.GetPlanResponse:
+        """The same without the plans that it continued."""
+        request = pb.GetPlanRequest(version=version, with_inputs=True, without_earlier_plans=True)
         return self.call(lambda stub: stub.GetPlan, request, self._patience_s)
 
     def failure(self, run_id: str) -> str:

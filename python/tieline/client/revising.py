@@ -25,6 +25,7 @@ from tieline.study.errors import InputError
 from tieline.study.for_program import check_for_program
 from tieline.study.forecast.patch import forecast_patch
 from tieline.study.forecast.sheet import Notation
+from tieline.study.going_back import without_its_events
 from tieline.study.patch_start import check_start_is_stated
 from tieline.study.times import MS
 from tieline.study.unit_table import is_unit_table, unit_patch
@@ -47,6 +48,25 @@ def replace_file(
     before = before or gateway.area()
     _check_revision(gateway, coordinator, file, for_program=before.for_program)
     return load_keeping_outages(gateway, file.content, before)
+
+
+def go_back(
+    gateway: Gateway,
+    revision: int,
+    coordinator: Endpoint | None = None,
+    before: GetAreaResponse | None = None,
+) -> int:
+    """Loads an earlier revision as a new one. The outages and measurements in force stay."""
+    if not 0 < revision < 2**63:
+        raise BadRequestError(f"revision: there is no revision {revision}")
+    before = before or gateway.area()
+    earlier = Source(f"revision {revision}", gateway.area(revision=revision).json)
+    if earlier.content == before.json:
+        return before.revision
+    file = without_its_events(stated := earlier.decode(), json.loads(before.json))
+    if file != stated:
+        earlier = Source(earlier.name, json.dumps(file).encode())
+    return replace_file(gateway, earlier, coordinator, before)
 
 
 def patch_file(gateway: Gateway, patch: Source, coordinator: Endpoint | None = None) -> int:

@@ -97,6 +97,12 @@ func (d Frontend) Scenarios(ctx context.Context) (*pb.ListScenariosResponse, err
 	return &pb.ListScenariosResponse{Scenarios: names}, err
 }
 
+// Patch reads a scenario's patch, or nil if there is no such scenario.
+func (d Frontend) Patch(ctx context.Context, name string) (patch *pb.GridPatch, err error) {
+	err = store.Read(ctx, d.Ledger.Store, store.One(scenarioPrefix+name, &patch))
+	return patch, err
+}
+
 func checkScenarioName(name string) error {
 	if !gridrules.ValidName(name) {
 		return machine.InputErrorf("scenario: %q is not a usable name", name)

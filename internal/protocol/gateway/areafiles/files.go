@@ -51,17 +51,18 @@ func pack(file string, document []byte) ([]byte, error) {
 type heldFile struct {
 	revision    uint64
 	file, aside []byte
+	fileGzip    []byte
 	mixed       []byte
 	events      []byte
 	hasMoved    bool
 }
 
 func readHeld(ctx context.Context, s store.Store, also ...store.Query) (held heldFile, err error) {
-	err = store.Read(ctx, s, append(also, store.Count(RevisionKey, &held.revision), store.Bytes(AreaKey, &held.file),
+	err = store.Read(ctx, s, append(also, store.Count(RevisionKey, &held.revision), store.Bytes(AreaKey, &held.fileGzip),
 		store.Bytes(setAsideKey, &held.aside), store.Bytes(mixedKey, &held.mixed), store.Has(movedKey, &held.hasMoved),
 		store.Bytes(EventsKey, &held.events))...)
 	if err == nil {
-		held.file, err = gzipped.Decompress(held.file)
+		held.file, err = gzipped.Decompress(held.fileGzip)
 	}
 	return held, err
 }
@@ -70,6 +71,7 @@ func readHeld(ctx context.Context, s store.Store, also ...store.Query) (held hel
 type nextFile struct {
 	file    []byte
 	entries []store.Entry
+	expired []store.Span
 	note    audit.Note
 }
 
@@ -104,7 +106,8 @@ func (h heldFile) next(ctx context.Context, s store.Store, path string, request 
 	note.Text = strings.Join(append([]string{note.Text}, measured...), "; ")
 	compressed, err := pack(path, file)
 	entries := []store.Entry{{Key: AreaKey, Value: compressed}, store.Counter(RevisionKey, h.revision+1), {Key: setAsideKey, Value: aside}}
-	return nextFile{file, append(entries, marks...), note}, err
+	kept, expired := h.replaced()
+	return nextFile{file, slices.Concat(entries, marks, kept), expired, note}, err
 }
 
 // revise makes a file the area's next revision. Loading what it has already changes nothing, so a
@@ -124,7 +127,8 @@ func revise(ctx context.Context, s store.Store, file string, request *pb.LoadAre
 			return 0, machine.InputErrorf("%s: was made from revision %d, but the area now has revision %d", file, replaces, held.revision)
 		}
 		once.Answer(ctx, held.revision+1)
-		revised, err := audit.Write(ctx, s, store.Change{If: []store.Condition{store.CounterAt(RevisionKey, held.revision)}, Put: next.entries}, next.note)
+		change := store.Change{If: []store.Condition{store.CounterAt(RevisionKey, held.revision)}, Put: next.entries, Delete: next.expired}
+		revised, err := audit.Write(ctx, s, change, next.note)
 		if err != nil || revised {
 			return held.revision + 1, err
 		}

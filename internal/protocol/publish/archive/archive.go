@@ -112,7 +112,7 @@ func (a Archive) Read(ctx context.Context, spans []store.Span) ([][]store.Entry,
 // fetch must not take a shelf that is out of reach, or another group's, for one that lacks the key.
 func (a Archive) fetch(ctx context.Context, key string, gone extent) ([]store.Entry, error) {
 	file, err := a.get(key, gone)
-	if errors.Is(err, fs.ErrNotExist) && (strings.HasPrefix(key, publish.RunPrefix) || strings.HasPrefix(key, publish.PlanPrefix)) {
+	if errors.Is(err, fs.ErrNotExist) && mayNeverHaveLeft(key) {
 		if _, err := a.get(publish.VersionKey(gone.versions), gone); err != nil {
 			return nil, err
 		}
@@ -131,12 +131,17 @@ func (a Archive) fetch(ctx context.Context, key string, gone extent) ([]store.En
 	return []store.Entry{{Key: key, Value: value}}, err
 }
 
-// isListed reports whether a plan's version says that it has one.
+// mayNeverHaveLeft reports whether a key is of a kind that a version may lack.
+func mayNeverHaveLeft(key string) bool {
+	return strings.HasPrefix(key, publish.RunPrefix) || strings.HasPrefix(key, publish.PlanPrefix) || strings.HasPrefix(key, publish.SourcesPrefix)
+}
+
+// isListed reports whether the version of a plan, or of its sources, says that it has them.
 func (a Archive) isListed(key string, gone extent) bool {
-	number, isPlan := strings.CutPrefix(key, publish.PlanPrefix)
-	if !isPlan {
+	if strings.HasPrefix(key, publish.RunPrefix) {
 		return false
 	}
+	_, number, _ := strings.Cut(key, "/")
 	version, _ := a.get("version/"+number, gone)
 	return slices.Contains(version.With, key)
 }
@@ -144,7 +149,7 @@ func (a Archive) isListed(key string, gone extent) bool {
 // Archivable reports whether a key is of a kind that leaves the store.
 func Archivable(key string) bool {
 	kind, name, _ := strings.Cut(key, "/")
-	return name != "" && len(name) < 64 && (kind == "version" || kind == "basis" || kind == "plan" || kind == "run")
+	return name != "" && len(name) < 64 && (kind == "version" || kind == "basis" || kind == "plan" || kind == "sources" || kind == "run")
 }
 
 // extent is how much has been archived.

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"iter"
 	"slices"
-	"strings"
 	"sync"
 
 	"tieline/internal/host/store"
@@ -144,7 +143,7 @@ func (c *Copies) Fetch(ctx context.Context, key string, through uint64) (File, e
 		return *own.File, nil
 	}
 	// A version's own file always exists, whoever believes that it has them all.
-	mayNotExist := strings.HasPrefix(key, publish.RunPrefix) || strings.HasPrefix(key, publish.PlanPrefix) || (&extent{versions: c.LostThrough()}).covers(key)
+	mayNotExist := mayNeverHaveLeft(key) || (&extent{versions: c.LostThrough()}).covers(key)
 	denials, whole := 1, own.Whole
 	settled := func() bool { return mayNotExist && whole && 2*denials > c.Replicas }
 	for reply := range c.Ask(ctx, key, through) {

@@ -122,13 +122,14 @@ func (a Archive) staysInStore(key string, gone extent) bool {
 	return errors.Is(err, ErrFileDamaged)
 }
 
-// entriesOf reads a version, and then what goes with it: a basis and a run, or in an area a plan.
+// entriesOf reads a version, and then what goes with it: a basis and a run, or in an area a plan and its sources.
 func (a Archive) entriesOf(ctx context.Context, number uint64) (version *pb.Version, entries []store.Entry, err error) {
 	if err := store.Read(ctx, a.Store, store.One(publish.VersionKey(number), &version)); err != nil || version == nil {
 		return nil, nil, err
 	}
 	found, err := a.Store.Read(ctx, []store.Span{
-		store.Key(publish.VersionKey(number)), store.Key(publish.BasisKey(number)), store.Key(publish.StoredPlanKey(number)), store.Key(publish.RunPrefix + version.Key.GetRun()),
+		store.Key(publish.VersionKey(number)), store.Key(publish.BasisKey(number)), store.Key(publish.StoredPlanKey(number)),
+		store.Key(publish.SourcesKey(number)), store.Key(publish.RunPrefix + version.Key.GetRun()),
 	})
 	if err != nil || len(found[0]) == 0 {
 		return nil, nil, err

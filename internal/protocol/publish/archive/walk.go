@@ -46,7 +46,7 @@ func (a Archive) walkVersion(ctx context.Context, number uint64, gone extent, vi
 	if err != nil {
 		return err
 	}
-	listed, keys := file.With, []string{publish.StoredPlanKey(number)}
+	listed, keys := file.With, []string{publish.StoredPlanKey(number), publish.SourcesKey(number)}
 	if a.Area == "" {
 		keys = []string{publish.BasisKey(number), publish.RunPrefix + version.Key.GetRun()}
 	}

@@ -10,12 +10,13 @@ import (
 	"tieline/internal/protocol/publish"
 )
 
-// A plan's sources are the files and the brief that it was made from. An area keeps those of its
-// last RunsKept versions and what-ifs, so that it can price a plan after newer forecasts are in.
+// A plan's sources are the files and the brief that it was made from. An area keeps them so that it can price
+// a plan after newer forecasts are in. A version's go to the archive with it, and a what-if's last as long as its plan.
 
 const whatIfSourcesPrefix = "what-if-sources/"
 
-func SourcesKey(number uint64) string { return publish.Numbered("sources", number) }
+// UsedByKey has the last version whose sources have a revision of the area's file.
+func UsedByKey(revision uint64) string { return publish.Numbered("used-by", revision) }
 
 // InputsKey has an open run's own copy of the area's files. A publishing run has one for each version
 // that it negotiates on, made after that version committed, so it is never older than that version's.
@@ -55,7 +56,7 @@ func (s *PlanSources) readFor(ctx context.Context, from store.Store, version *pb
 	if version.Repeats == 0 {
 		return s.readInputs(ctx, from)
 	}
-	err := store.Read(ctx, from, store.One(SourcesKey(version.Repeats), &s.Inputs))
+	err := store.Read(ctx, from, store.One(publish.SourcesKey(version.Repeats), &s.Inputs))
 	s.Brief = s.Inputs.GetBrief()
 	return err
 }
@@ -73,22 +74,24 @@ func (s *PlanSources) Record() []byte {
 }
 
 func (s *PlanSources) KeepForVersion(change *store.Change, number uint64) {
-	if record := s.Record(); record != nil {
-		change.Put = append(change.Put, store.Entry{Key: SourcesKey(number), Value: record})
+	record := s.Record()
+	if record == nil {
+		return
 	}
-	if number > RunsKept {
-		change.Delete = append(change.Delete, store.Key(SourcesKey(number-RunsKept)))
+	change.Put = append(change.Put, store.Entry{Key: publish.SourcesKey(number), Value: record})
+	if revision := s.Inputs.Revision; revision != 0 { // A plan that was made during an absence names none.
+		change.Put = append(change.Put, store.Counter(UsedByKey(revision), number))
 	}
 }
 
 // Sources reads those of an installed version, or if a run is named, of that evaluated what-if.
 func (a Area) Sources(ctx context.Context, number uint64, whatIfRun string) (inputs *records.Inputs, err error) {
-	key := SourcesKey(number)
+	key := publish.SourcesKey(number)
 	if whatIfRun != "" {
 		key = whatIfSourcesPrefix + whatIfRun
 	}
 	if err = store.Read(ctx, a.Store, store.One(key, &inputs)); err == nil && inputs == nil {
-		err = fmt.Errorf("the files behind this plan (those of the last %d are kept, unless they are very large): %w", RunsKept, publish.ErrNotFound)
+		err = fmt.Errorf("the files behind this plan (they may be very large, lost in a restore, or from before every version kept its own): %w", publish.ErrNotFound)
 	}
 	return inputs, err
 }

@@ -9,13 +9,14 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
+	"tieline/internal/protocol/publish"
 	"tieline/internal/protocol/publish/participant"
 )
 
 func TestARepeatHasTheSourcesOfItsPlan(t *testing.T) {
 	p := past{}.then(founding, two, two)
 	want := &records.Inputs{AreaGzip: []byte("the file"), Brief: &pb.Brief{Run: "the first"}}
-	area := participant.Area{Name: "a", Store: storetest.Memory{participant.SourcesKey(1): store.Record(participant.SourcesKey(1), want)}}
+	area := participant.Area{Name: "a", Store: storetest.Memory{publish.SourcesKey(1): store.Record(publish.SourcesKey(1), want)}}
 	for _, base := range p[:1].backup(t).wantRecovered(t, Recollections{"a": p.voted("a"), "b": p.voted("b")}, p[:1], 2) {
 		if err := area.Install(t.Context(), base.PartFor("a"), 3); err != nil {
 			t.Fatal(err)

@@ -1,0 +1,42 @@
+"""An earlier revision of an area's file, as it must be loaded in order to undo the later ones.
+
+Outages and measurements are facts about the plant, so those in force stay. A gateway keeps them for
+a file that says nothing of them.
+"""
+
+from tieline.study import measurements
+from tieline.study.usual_values import Document
+
+_OUTAGES = "outages", "recorded_outages"
+
+
+def without_its_events(earlier: Document, in_force: Document) -> Document:
+    if not measurements.takes_measurements(earlier):
+        return earlier
+    solver, kept = earlier.get("solver"), {}
+    # One that has no date lasts only while the file states it.
+    if in_force.get("solver") == solver and not (earlier.get("start") or in_force.get("start")):
+        places = {*measurements.places(earlier, solver)}
+        stated = measurements.statements(in_force, solver).items()
+        kept = {
+            place: said
+            for place, said in stated
+            if place in places and isinstance(said, dict) and not isinstance(said.get("at"), str)
+        }
+    file = measurements.restated(earlier, measurements.statements(earlier, solver), kept)
+    file = {field: value for field, value in file.items() if field not in _OUTAGES}
+    then, now = _initial_conditions(earlier), _initial_conditions(in_force)
+    differ = any(then[unit] != now[unit] for unit in then.keys() & now.keys())
+    if differ or file.get("initial_state") == "measured":  # They would count as news.
+        file["initial_state"] = "planned"
+    return file
+
+
+def _initial_conditions(file: Document) -> dict[str, Document]:
+    units = file.get("generators" if "solver" in file else "thermal_generators")
+    if not (measurements.takes_measurements(file) and isinstance(units, dict)):
+        return {}
+    return {
+        name: {f: value for f, value in unit.items() if f.endswith(("_t0", "_before", "p_init"))}
+        for name, unit in units.items()
+    }
