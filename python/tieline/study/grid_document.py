@@ -1,4 +1,4 @@
-"""From the coordinator's messages back to grid.json and its patches. grid_file.py is the way there."""
+"""From the coordinator's messages back to grid.json and its patches."""
 
 from collections.abc import Sequence
 from datetime import UTC
