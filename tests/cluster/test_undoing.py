@@ -100,7 +100,7 @@ def test_going_back_undoes_a_mistake_and_keeps_outages_and_measurements(rig):
     openings_mwh = plan["initial"]["x-accounts"][store]["openings_mwh"]
     assert openings_mwh == {"2": pytest.approx(measured["level_mwh"])}
 
-    options = [], [], ["--from-period", 2, "--base", second]
+    options = (), (), ("--from-period", 2, "--base", second)
     for version, result in enumerate((first, second, third), 1):
         study, _ = files(rig, "--version", version)
         assert tieline("check", study, result, "--json", *options[version - 1]).json()["valid"]

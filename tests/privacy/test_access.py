@@ -41,6 +41,7 @@ AT_COORDINATOR = {
     "BorderService/Review": GATEWAYS,
     "BorderService/ListReached": GATEWAYS,
     "CoordinatorService/LoadGrid": DISPATCHERS,
+    "CoordinatorService/GetGrid": VIEWERS,
     "CoordinatorService/CheckInput": DISPATCHERS,
     "CoordinatorService/LoadScenario": DISPATCHERS,
     "CoordinatorService/DeleteScenario": DISPATCHERS,

@@ -137,6 +137,9 @@ func toFormat8(ctx context.Context, a archive.Archive) error {
 		if err := dateEvents(ctx, a.Store); err != nil {
 			return err
 		}
+		if err := indexRevisions(ctx, a.Store); err != nil {
+			return err
+		}
 	} else if err := summariseRuns(ctx, a.Store); err != nil {
 		return err
 	}

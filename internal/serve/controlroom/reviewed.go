@@ -20,6 +20,7 @@ var shown = fieldsOf(map[string]string{
 	"GetChangesResponse":            `version ties ties_changed_otherwise limits incomparable files_changed files unit_outages planned_unit_outages refused_runs coordinator_unconfirmed`,
 	"GetChangesResponse.UnitOutage": `unit from_period until_period`,
 	"GetDetailResponse":             `run grid flows prices physical_flows limits_lost lost_fields reached_limits`,
+	"GetGridResponse":               `grid mark`,
 	"GetHealthResponse":             `node epoch replicas areas now`,
 	"GetHealthResponse.Area": `name state replica last_heard relayed_by gateways certificate_expiring mismatch store_filling store_full held
 		absent standing_vote`,
@@ -72,6 +73,8 @@ var hidden = fieldsOf(map[string]string{
 	// These are sums or medians over the areas. An operator that took out its own area's share would
 	// have the others' optimality residuals and prices: with two areas, exactly its neighbour's.
 	"Progress.Sample": `primal_residual dual_residual gap_bound net_weight tie_weight`,
+	// A patch need not name a tie's ends, so Redact cannot tell whose ramps it has.
+	"GetGridResponse": `patch`,
 })
 
 const ownPackage = "tieline.v1"

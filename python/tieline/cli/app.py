@@ -12,6 +12,7 @@ from tieline.cli import (
     conform,
     demo,
     explain,
+    files,
     imports,
     invitations,
     login,
@@ -69,6 +70,7 @@ PANELS: dict[str, tuple[Callable[..., None], ...]] = {
     "Daily operation": (
         timetable.timetable,
         revisions.revise,
+        files.files,
         outages.outage,
         scenarios.scenarios,
         adoption.adopt,

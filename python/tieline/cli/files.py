@@ -40,6 +40,7 @@ def files(
         lines.append(f"They include the changes of its scenario, {found.scenario}.")
     if found.missing_areas:
         lines.append(f"Only their operators can add those of {', '.join(found.missing_areas)}.")
-    facts = {"files": sorted(found.contents), "version": version, "revisions": found.revisions}
+    facts: dict[str, object] = {"files": sorted(found.contents), "version": version}
+    facts |= {"revisions": found.revisions}
     facts |= {"scenario": found.scenario or None, "missing_areas": found.missing_areas}
     tell("\n".join(lines), facts, as_json=as_json)

@@ -1215,6 +1215,58 @@ class LoadGridResponse(_message.Message):
 Global___LoadGridResponse: _TypeAlias = LoadGridResponse  # noqa: Y015
 
 @_typing.final
+class GetGridRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    SCENARIO_FIELD_NUMBER: _builtins.int
+    scenario: _builtins.str
+    """Read this scenario's patch instead of the grid."""
+    def __init__(
+        self,
+        *,
+        scenario: _builtins.str = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["scenario", b"scenario"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GetGridRequest: _TypeAlias = GetGridRequest  # noqa: Y015
+
+@_typing.final
+class GetGridResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    GRID_FIELD_NUMBER: _builtins.int
+    PATCH_FIELD_NUMBER: _builtins.int
+    MARK_FIELD_NUMBER: _builtins.int
+    mark: _builtins.str
+    """For the Ticket of a change."""
+    @_builtins.property
+    def grid(self) -> Global___Grid:
+        """Unset until one has been loaded. An area gets no other tie's ramps or initial flow."""
+
+    @_builtins.property
+    def patch(self) -> Global___GridPatch:
+        """Unset if the scenario is unknown. An area gets none."""
+
+    def __init__(
+        self,
+        *,
+        grid: Global___Grid | None = ...,
+        patch: Global___GridPatch | None = ...,
+        mark: _builtins.str = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid", "patch", b"patch"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid", "mark", b"mark", "patch", b"patch"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GetGridResponse: _TypeAlias = GetGridResponse  # noqa: Y015
+
+@_typing.final
 class CheckInputRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 

@@ -41,6 +41,11 @@ class CoordinatorServiceStub:
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.LoadGridRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_coordinator__pb2.LoadGridResponse.FromString,
                 _registered_method=True)
+        self.GetGrid = channel.unary_unary(
+                '/tieline.v1.CoordinatorService/GetGrid',
+                request_serializer=tieline_dot_v1_dot_coordinator__pb2.GetGridRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_coordinator__pb2.GetGridResponse.FromString,
+                _registered_method=True)
         self.CheckInput = channel.unary_unary(
                 '/tieline.v1.CoordinatorService/CheckInput',
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.CheckInputRequest.SerializeToString,
@@ -150,6 +155,13 @@ class CoordinatorServiceServicer:
     def LoadGrid(self, request, context):
         """LoadGrid stores grid.json, which must come before its scenarios. The number and length of its periods
         cannot change once a run has been accepted. A run keeps its grid, unless another version overtakes it.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def GetGrid(self, request, context):
+        """GetGrid reads grid.json as it was last loaded, or a scenario's patch on it.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -307,6 +319,11 @@ def add_CoordinatorServiceServicer_to_server(servicer, server):
                     request_deserializer=tieline_dot_v1_dot_coordinator__pb2.LoadGridRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_coordinator__pb2.LoadGridResponse.SerializeToString,
             ),
+            'GetGrid': grpc.unary_unary_rpc_method_handler(
+                    servicer.GetGrid,
+                    request_deserializer=tieline_dot_v1_dot_coordinator__pb2.GetGridRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_coordinator__pb2.GetGridResponse.SerializeToString,
+            ),
             'CheckInput': grpc.unary_unary_rpc_method_handler(
                     servicer.CheckInput,
                     request_deserializer=tieline_dot_v1_dot_coordinator__pb2.CheckInputRequest.FromString,
@@ -436,6 +453,33 @@ class CoordinatorService:
             '/tieline.v1.CoordinatorService/LoadGrid',
             tieline_dot_v1_dot_coordinator__pb2.LoadGridRequest.SerializeToString,
             tieline_dot_v1_dot_coordinator__pb2.LoadGridResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def GetGrid(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.CoordinatorService/GetGrid',
+            tieline_dot_v1_dot_coordinator__pb2.GetGridRequest.SerializeToString,
+            tieline_dot_v1_dot_coordinator__pb2.GetGridResponse.FromString,
             options,
             channel_credentials,
             insecure,

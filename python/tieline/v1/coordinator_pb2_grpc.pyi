@@ -38,6 +38,8 @@ class CoordinatorServiceStub:
     """LoadGrid stores grid.json, which must come before its scenarios. The number and length of its periods
     cannot change once a run has been accepted. A run keeps its grid, unless another version overtakes it.
     """
+    GetGrid: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetGridRequest, _coordinator_pb2.GetGridResponse]
+    """GetGrid reads grid.json as it was last loaded, or a scenario's patch on it."""
     CheckInput: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.CheckInputRequest, _coordinator_pb2.CheckInputResponse]
     """CheckInput fails as LoadGrid or SubmitRun would now, and changes nothing. A caller that must change
     other things before such a call asks first.
@@ -96,6 +98,8 @@ class CoordinatorServiceAsyncStub(CoordinatorServiceStub):
     """LoadGrid stores grid.json, which must come before its scenarios. The number and length of its periods
     cannot change once a run has been accepted. A run keeps its grid, unless another version overtakes it.
     """
+    GetGrid: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetGridRequest, _coordinator_pb2.GetGridResponse]  # type: ignore[assignment]
+    """GetGrid reads grid.json as it was last loaded, or a scenario's patch on it."""
     CheckInput: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.CheckInputRequest, _coordinator_pb2.CheckInputResponse]  # type: ignore[assignment]
     """CheckInput fails as LoadGrid or SubmitRun would now, and changes nothing. A caller that must change
     other things before such a call asks first.
@@ -157,6 +161,14 @@ class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
         """LoadGrid stores grid.json, which must come before its scenarios. The number and length of its periods
         cannot change once a run has been accepted. A run keeps its grid, unless another version overtakes it.
         """
+
+    @_abc_1.abstractmethod
+    def GetGrid(
+        self,
+        request: _coordinator_pb2.GetGridRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_coordinator_pb2.GetGridResponse, _abc.Awaitable[_coordinator_pb2.GetGridResponse]]:
+        """GetGrid reads grid.json as it was last loaded, or a scenario's patch on it."""
 
     @_abc_1.abstractmethod
     def CheckInput(

@@ -31,7 +31,7 @@ from tieline.v1 import ticket_pb2 as tieline_dot_v1_dot_ticket__pb2
 from tieline.v1 import worker_pb2 as tieline_dot_v1_dot_worker__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18tieline/v1/gateway.proto\x12\ntieline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btieline/v1/acceptance.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\x1a\x17tieline/v1/worker.proto\"\x90\x01\n\x0fLoadAreaRequest\x12\x10\n\x08scenario\x18\x01 \x01(\t\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12\x10\n\x08replaces\x18\x03 \x01(\x04\x12\x16\n\x0eoutage_changes\x18\n \x01(\t\x12\x0f\n\x07revised\x18= \x01(\x08\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"$\n\x10LoadAreaResponse\x12\x10\n\x08revision\x18\x01 \x01(\x04\"\"\n\x0eGetAreaRequest\x12\x10\n\x08scenario\x18\x01 \x01(\t\"g\n\x0fGetAreaResponse\x12\x10\n\x08revision\x18\x01 \x01(\x04\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12\x11\n\thas_moved\x18\x03 \x01(\x08\x12\x13\n\x0b\x66or_program\x18\x04 \x01(\x08\x12\x0c\n\x04mark\x18< \x01(\t\"g\n\x0eGetPlanRequest\x12\x11\n\x07version\x18\x01 \x01(\x04H\x00\x12\x15\n\x0bwhat_if_run\x18\x02 \x01(\tH\x00\x12\x13\n\x0bwith_inputs\x18\x03 \x01(\x08\x12\x10\n\x08in_force\x18( \x01(\x08\x42\x04\n\x02of\"t\n\x0fGetPlanResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12-\n\x06inputs\x18\x03 \x01(\x0b\x32\x1d.tieline.v1.GetInputsResponse\x12\x13\n\x0brolled_json\x18( \x01(\x0c\"`\n\x10\x41\x64optPlanRequest\x12\x18\n\x0b\x66rom_period\x18\x01 \x01(\rH\x00\x88\x01\x01\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.TicketB\x0e\n\x0c_from_period\"\x9f\x01\n\x11\x41\x64optPlanResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x13\n\x0b\x66rom_period\x18\x02 \x01(\r\x12(\n\x04\x66rom\x18\x03 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12)\n\x05until\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x0f\n\x07\x63hanged\x18\x05 \x01(\x08\" \n\x11GetFailureRequest\x12\x0b\n\x03run\x18\x01 \x01(\t\"\"\n\x12GetFailureResponse\x12\x0c\n\x04text\x18\x01 \x01(\t\"%\n\x12GetBulletinRequest\x12\x0f\n\x07version\x18\x01 \x01(\x04\"P\n\x13GetBulletinResponse\x12&\n\x08\x62ulletin\x18\x01 \x01(\x0b\x32\x14.tieline.v1.Bulletin\x12\x11\n\tobjection\x18\x02 \x01(\t\"*\n\x17GetReachedLimitsRequest\x12\x0f\n\x07version\x18\x01 \x01(\x04\"E\n\x18GetReachedLimitsResponse\x12)\n\x06limits\x18\x01 \x01(\x0b\x32\x19.tieline.v1.ReachedLimits\"G\n\x12\x46orgetEpochRequest\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"\x15\n\x13\x46orgetEpochResponse\"2\n\x0cLeaveRequest\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"\x0f\n\rLeaveResponse2\x83\x0b\n\x0eGatewayService\x12\x45\n\x08LoadArea\x12\x1b.tieline.v1.LoadAreaRequest\x1a\x1c.tieline.v1.LoadAreaResponse\x12\x42\n\x07GetArea\x12\x1a.tieline.v1.GetAreaRequest\x1a\x1b.tieline.v1.GetAreaResponse\x12T\n\rListScenarios\x12 .tieline.v1.ListScenariosRequest\x1a!.tieline.v1.ListScenariosResponse\x12Q\n\x0c\x43onfirmFiles\x12\x1f.tieline.v1.ConfirmFilesRequest\x1a .tieline.v1.ConfirmFilesResponse\x12N\n\x0bGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12\x42\n\x07GetPlan\x12\x1a.tieline.v1.GetPlanRequest\x1a\x1b.tieline.v1.GetPlanResponse\x12H\n\tAdoptPlan\x12\x1c.tieline.v1.AdoptPlanRequest\x1a\x1d.tieline.v1.AdoptPlanResponse\x12K\n\nGetFailure\x12\x1d.tieline.v1.GetFailureRequest\x1a\x1e.tieline.v1.GetFailureResponse\x12N\n\x0bGetBulletin\x12\x1e.tieline.v1.GetBulletinRequest\x1a\x1f.tieline.v1.GetBulletinResponse\x12]\n\x10GetReachedLimits\x12#.tieline.v1.GetReachedLimitsRequest\x1a$.tieline.v1.GetReachedLimitsResponse\x12K\n\nAcceptTies\x12\x1d.tieline.v1.AcceptTiesRequest\x1a\x1e.tieline.v1.AcceptTiesResponse\x12K\n\nCapWhatIfs\x12\x1d.tieline.v1.CapWhatIfsRequest\x1a\x1e.tieline.v1.CapWhatIfsResponse\x12T\n\rGetAcceptance\x12 .tieline.v1.GetAcceptanceRequest\x1a!.tieline.v1.GetAcceptanceResponse\x12Q\n\x0cListAnswered\x12\x1f.tieline.v1.ListAnsweredRequest\x1a .tieline.v1.ListAnsweredResponse\x12<\n\x05Leave\x12\x18.tieline.v1.LeaveRequest\x1a\x19.tieline.v1.LeaveResponse\x12N\n\x0b\x46orgetEpoch\x12\x1e.tieline.v1.ForgetEpochRequest\x1a\x1f.tieline.v1.ForgetEpochResponse\x12H\n\tListAudit\x12\x1c.tieline.v1.ListAuditRequest\x1a\x1d.tieline.v1.ListAuditResponse\x12H\n\tGetStatus\x12\x1c.tieline.v1.GetStatusRequest\x1a\x1d.tieline.v1.GetStatusResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18tieline/v1/gateway.proto\x12\ntieline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btieline/v1/acceptance.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\x1a\x17tieline/v1/worker.proto\"\x90\x01\n\x0fLoadAreaRequest\x12\x10\n\x08scenario\x18\x01 \x01(\t\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12\x10\n\x08replaces\x18\x03 \x01(\x04\x12\x16\n\x0eoutage_changes\x18\n \x01(\t\x12\x0f\n\x07revised\x18= \x01(\x08\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"$\n\x10LoadAreaResponse\x12\x10\n\x08revision\x18\x01 \x01(\x04\"4\n\x0eGetAreaRequest\x12\x10\n\x08scenario\x18\x01 \x01(\t\x12\x10\n\x08revision\x18\x02 \x01(\x04\"g\n\x0fGetAreaResponse\x12\x10\n\x08revision\x18\x01 \x01(\x04\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12\x11\n\thas_moved\x18\x03 \x01(\x08\x12\x13\n\x0b\x66or_program\x18\x04 \x01(\x08\x12\x0c\n\x04mark\x18< \x01(\t\"\x86\x01\n\x0eGetPlanRequest\x12\x11\n\x07version\x18\x01 \x01(\x04H\x00\x12\x15\n\x0bwhat_if_run\x18\x02 \x01(\tH\x00\x12\x13\n\x0bwith_inputs\x18\x03 \x01(\x08\x12\x1d\n\x15without_earlier_plans\x18\x04 \x01(\x08\x12\x10\n\x08in_force\x18( \x01(\x08\x42\x04\n\x02of\"t\n\x0fGetPlanResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12-\n\x06inputs\x18\x03 \x01(\x0b\x32\x1d.tieline.v1.GetInputsResponse\x12\x13\n\x0brolled_json\x18( \x01(\x0c\"`\n\x10\x41\x64optPlanRequest\x12\x18\n\x0b\x66rom_period\x18\x01 \x01(\rH\x00\x88\x01\x01\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.TicketB\x0e\n\x0c_from_period\"\x9f\x01\n\x11\x41\x64optPlanResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x13\n\x0b\x66rom_period\x18\x02 \x01(\r\x12(\n\x04\x66rom\x18\x03 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12)\n\x05until\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x0f\n\x07\x63hanged\x18\x05 \x01(\x08\" \n\x11GetFailureRequest\x12\x0b\n\x03run\x18\x01 \x01(\t\"\"\n\x12GetFailureResponse\x12\x0c\n\x04text\x18\x01 \x01(\t\"%\n\x12GetBulletinRequest\x12\x0f\n\x07version\x18\x01 \x01(\x04\"P\n\x13GetBulletinResponse\x12&\n\x08\x62ulletin\x18\x01 \x01(\x0b\x32\x14.tieline.v1.Bulletin\x12\x11\n\tobjection\x18\x02 \x01(\t\"*\n\x17GetReachedLimitsRequest\x12\x0f\n\x07version\x18\x01 \x01(\x04\"E\n\x18GetReachedLimitsResponse\x12)\n\x06limits\x18\x01 \x01(\x0b\x32\x19.tieline.v1.ReachedLimits\"G\n\x12\x46orgetEpochRequest\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"\x15\n\x13\x46orgetEpochResponse\"2\n\x0cLeaveRequest\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"\x0f\n\rLeaveResponse2\x83\x0b\n\x0eGatewayService\x12\x45\n\x08LoadArea\x12\x1b.tieline.v1.LoadAreaRequest\x1a\x1c.tieline.v1.LoadAreaResponse\x12\x42\n\x07GetArea\x12\x1a.tieline.v1.GetAreaRequest\x1a\x1b.tieline.v1.GetAreaResponse\x12T\n\rListScenarios\x12 .tieline.v1.ListScenariosRequest\x1a!.tieline.v1.ListScenariosResponse\x12Q\n\x0c\x43onfirmFiles\x12\x1f.tieline.v1.ConfirmFilesRequest\x1a .tieline.v1.ConfirmFilesResponse\x12N\n\x0bGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12\x42\n\x07GetPlan\x12\x1a.tieline.v1.GetPlanRequest\x1a\x1b.tieline.v1.GetPlanResponse\x12H\n\tAdoptPlan\x12\x1c.tieline.v1.AdoptPlanRequest\x1a\x1d.tieline.v1.AdoptPlanResponse\x12K\n\nGetFailure\x12\x1d.tieline.v1.GetFailureRequest\x1a\x1e.tieline.v1.GetFailureResponse\x12N\n\x0bGetBulletin\x12\x1e.tieline.v1.GetBulletinRequest\x1a\x1f.tieline.v1.GetBulletinResponse\x12]\n\x10GetReachedLimits\x12#.tieline.v1.GetReachedLimitsRequest\x1a$.tieline.v1.GetReachedLimitsResponse\x12K\n\nAcceptTies\x12\x1d.tieline.v1.AcceptTiesRequest\x1a\x1e.tieline.v1.AcceptTiesResponse\x12K\n\nCapWhatIfs\x12\x1d.tieline.v1.CapWhatIfsRequest\x1a\x1e.tieline.v1.CapWhatIfsResponse\x12T\n\rGetAcceptance\x12 .tieline.v1.GetAcceptanceRequest\x1a!.tieline.v1.GetAcceptanceResponse\x12Q\n\x0cListAnswered\x12\x1f.tieline.v1.ListAnsweredRequest\x1a .tieline.v1.ListAnsweredResponse\x12<\n\x05Leave\x12\x18.tieline.v1.LeaveRequest\x1a\x19.tieline.v1.LeaveResponse\x12N\n\x0b\x46orgetEpoch\x12\x1e.tieline.v1.ForgetEpochRequest\x1a\x1f.tieline.v1.ForgetEpochResponse\x12H\n\tListAudit\x12\x1c.tieline.v1.ListAuditRequest\x1a\x1d.tieline.v1.ListAuditResponse\x12H\n\tGetStatus\x12\x1c.tieline.v1.GetStatusRequest\x1a\x1d.tieline.v1.GetStatusResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -43,37 +43,37 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_LOADAREARESPONSE']._serialized_start=378
   _globals['_LOADAREARESPONSE']._serialized_end=414
   _globals['_GETAREAREQUEST']._serialized_start=416
-  _globals['_GETAREAREQUEST']._serialized_end=450
-  _globals['_GETAREARESPONSE']._serialized_start=452
-  _globals['_GETAREARESPONSE']._serialized_end=555
-  _globals['_GETPLANREQUEST']._serialized_start=557
-  _globals['_GETPLANREQUEST']._serialized_end=660
-  _globals['_GETPLANRESPONSE']._serialized_start=662
-  _globals['_GETPLANRESPONSE']._serialized_end=778
-  _globals['_ADOPTPLANREQUEST']._serialized_start=780
-  _globals['_ADOPTPLANREQUEST']._serialized_end=876
-  _globals['_ADOPTPLANRESPONSE']._serialized_start=879
-  _globals['_ADOPTPLANRESPONSE']._serialized_end=1038
-  _globals['_GETFAILUREREQUEST']._serialized_start=1040
-  _globals['_GETFAILUREREQUEST']._serialized_end=1072
-  _globals['_GETFAILURERESPONSE']._serialized_start=1074
-  _globals['_GETFAILURERESPONSE']._serialized_end=1108
-  _globals['_GETBULLETINREQUEST']._serialized_start=1110
-  _globals['_GETBULLETINREQUEST']._serialized_end=1147
-  _globals['_GETBULLETINRESPONSE']._serialized_start=1149
-  _globals['_GETBULLETINRESPONSE']._serialized_end=1229
-  _globals['_GETREACHEDLIMITSREQUEST']._serialized_start=1231
-  _globals['_GETREACHEDLIMITSREQUEST']._serialized_end=1273
-  _globals['_GETREACHEDLIMITSRESPONSE']._serialized_start=1275
-  _globals['_GETREACHEDLIMITSRESPONSE']._serialized_end=1344
-  _globals['_FORGETEPOCHREQUEST']._serialized_start=1346
-  _globals['_FORGETEPOCHREQUEST']._serialized_end=1417
-  _globals['_FORGETEPOCHRESPONSE']._serialized_start=1419
-  _globals['_FORGETEPOCHRESPONSE']._serialized_end=1440
-  _globals['_LEAVEREQUEST']._serialized_start=1442
-  _globals['_LEAVEREQUEST']._serialized_end=1492
-  _globals['_LEAVERESPONSE']._serialized_start=1494
-  _globals['_LEAVERESPONSE']._serialized_end=1509
-  _globals['_GATEWAYSERVICE']._serialized_start=1512
-  _globals['_GATEWAYSERVICE']._serialized_end=2923
+  _globals['_GETAREAREQUEST']._serialized_end=468
+  _globals['_GETAREARESPONSE']._serialized_start=470
+  _globals['_GETAREARESPONSE']._serialized_end=573
+  _globals['_GETPLANREQUEST']._serialized_start=576
+  _globals['_GETPLANREQUEST']._serialized_end=710
+  _globals['_GETPLANRESPONSE']._serialized_start=712
+  _globals['_GETPLANRESPONSE']._serialized_end=828
+  _globals['_ADOPTPLANREQUEST']._serialized_start=830
+  _globals['_ADOPTPLANREQUEST']._serialized_end=926
+  _globals['_ADOPTPLANRESPONSE']._serialized_start=929
+  _globals['_ADOPTPLANRESPONSE']._serialized_end=1088
+  _globals['_GETFAILUREREQUEST']._serialized_start=1090
+  _globals['_GETFAILUREREQUEST']._serialized_end=1122
+  _globals['_GETFAILURERESPONSE']._serialized_start=1124
+  _globals['_GETFAILURERESPONSE']._serialized_end=1158
+  _globals['_GETBULLETINREQUEST']._serialized_start=1160
+  _globals['_GETBULLETINREQUEST']._serialized_end=1197
+  _globals['_GETBULLETINRESPONSE']._serialized_start=1199
+  _globals['_GETBULLETINRESPONSE']._serialized_end=1279
+  _globals['_GETREACHEDLIMITSREQUEST']._serialized_start=1281
+  _globals['_GETREACHEDLIMITSREQUEST']._serialized_end=1323
+  _globals['_GETREACHEDLIMITSRESPONSE']._serialized_start=1325
+  _globals['_GETREACHEDLIMITSRESPONSE']._serialized_end=1394
+  _globals['_FORGETEPOCHREQUEST']._serialized_start=1396
+  _globals['_FORGETEPOCHREQUEST']._serialized_end=1467
+  _globals['_FORGETEPOCHRESPONSE']._serialized_start=1469
+  _globals['_FORGETEPOCHRESPONSE']._serialized_end=1490
+  _globals['_LEAVEREQUEST']._serialized_start=1492
+  _globals['_LEAVEREQUEST']._serialized_end=1542
+  _globals['_LEAVERESPONSE']._serialized_start=1544
+  _globals['_LEAVERESPONSE']._serialized_end=1559
+  _globals['_GATEWAYSERVICE']._serialized_start=1562
+  _globals['_GATEWAYSERVICE']._serialized_end=2973
 # @@protoc_insertion_point(module_scope)

@@ -89,16 +89,20 @@ class GetAreaRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     SCENARIO_FIELD_NUMBER: _builtins.int
+    REVISION_FIELD_NUMBER: _builtins.int
     scenario: _builtins.str
     """Read this scenario's patch instead of the file."""
+    revision: _builtins.int
+    """Or else, unless 0, this revision of the file. The last 100 are kept, and so is each that a version was based on."""
     def __init__(
         self,
         *,
         scenario: _builtins.str = ...,
+        revision: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["scenario", b"scenario"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["revision", b"revision", "scenario", b"scenario"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -146,12 +150,15 @@ class GetPlanRequest(_message.Message):
     VERSION_FIELD_NUMBER: _builtins.int
     WHAT_IF_RUN_FIELD_NUMBER: _builtins.int
     WITH_INPUTS_FIELD_NUMBER: _builtins.int
+    WITHOUT_EARLIER_PLANS_FIELD_NUMBER: _builtins.int
     IN_FORCE_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     """0 asks for the latest."""
     what_if_run: _builtins.str
     with_inputs: _builtins.bool
-    """Also read what the plan was made from, which is kept for the last 200 of each kind."""
+    """Also read what the plan was made from, which is kept for every version and the last 200 what-ifs."""
+    without_earlier_plans: _builtins.bool
+    """With that: leave out the plans that it continued."""
     in_force: _builtins.bool
     """As in GetScheduleRequest. This is the plan that the operator has adopted since the last version, if there is one."""
     def __init__(
@@ -160,11 +167,12 @@ class GetPlanRequest(_message.Message):
         version: _builtins.int = ...,
         what_if_run: _builtins.str = ...,
         with_inputs: _builtins.bool = ...,
+        without_earlier_plans: _builtins.bool = ...,
         in_force: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["of", b"of", "version", b"version", "what_if_run", b"what_if_run"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["in_force", b"in_force", "of", b"of", "version", b"version", "what_if_run", b"what_if_run", "with_inputs", b"with_inputs"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["in_force", b"in_force", "of", b"of", "version", b"version", "what_if_run", b"what_if_run", "with_inputs", b"with_inputs", "without_earlier_plans", b"without_earlier_plans"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_of: _TypeAlias = _typing.Literal["version", "what_if_run"]  # noqa: Y015
     _WhichOneofArgType_of: _TypeAlias = _typing.Literal["of", b"of"]  # noqa: Y015

@@ -145,7 +145,7 @@ class GatewayServiceServicer:
         raise NotImplementedError('Method not implemented!')
 
     def GetArea(self, request, context):
-        """GetArea reads the area's file as it was last loaded.
+        """GetArea reads the area's file as it was last loaded, or an earlier revision.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')

@@ -43,7 +43,7 @@ class GatewayServiceStub:
     overtakes it.
     """
     GetArea: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.GetAreaRequest, _gateway_pb2.GetAreaResponse]
-    """GetArea reads the area's file as it was last loaded."""
+    """GetArea reads the area's file as it was last loaded, or an earlier revision."""
     ListScenarios: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ListScenariosRequest, _coordinator_pb2.ListScenariosResponse]
     """ListScenarios names the scenarios for which the area has a patch."""
     ConfirmFiles: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ConfirmFilesRequest, _coordinator_pb2.ConfirmFilesResponse]
@@ -97,7 +97,7 @@ class GatewayServiceAsyncStub(GatewayServiceStub):
     overtakes it.
     """
     GetArea: _aio.UnaryUnaryMultiCallable[_gateway_pb2.GetAreaRequest, _gateway_pb2.GetAreaResponse]  # type: ignore[assignment]
-    """GetArea reads the area's file as it was last loaded."""
+    """GetArea reads the area's file as it was last loaded, or an earlier revision."""
     ListScenarios: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ListScenariosRequest, _coordinator_pb2.ListScenariosResponse]  # type: ignore[assignment]
     """ListScenarios names the scenarios for which the area has a patch."""
     ConfirmFiles: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ConfirmFilesRequest, _coordinator_pb2.ConfirmFilesResponse]  # type: ignore[assignment]
@@ -160,7 +160,7 @@ class GatewayServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _gateway_pb2.GetAreaRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_gateway_pb2.GetAreaResponse, _abc.Awaitable[_gateway_pb2.GetAreaResponse]]:
-        """GetArea reads the area's file as it was last loaded."""
+        """GetArea reads the area's file as it was last loaded, or an earlier revision."""
 
     @_abc_1.abstractmethod
     def ListScenarios(

@@ -2184,6 +2184,114 @@ func (*LoadGridResponse) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
+type GetGridRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Read this scenario's patch instead of the grid.
+	Scenario      string `protobuf:"bytes,1,opt,name=scenario,proto3" json:"scenario,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetGridRequest) Reset() {
+	*x = GetGridRequest{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetGridRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetGridRequest) ProtoMessage() {}
+
+func (x *GetGridRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetGridRequest.ProtoReflect.Descriptor instead.
+func (*GetGridRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GetGridRequest) GetScenario() string {
+	if x != nil {
+		return x.Scenario
+	}
+	return ""
+}
+
+type GetGridResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset until one has been loaded. An area gets no other tie's ramps or initial flow.
+	Grid *Grid `protobuf:"bytes,1,opt,name=grid,proto3" json:"grid,omitempty"`
+	// Unset if the scenario is unknown. An area gets none.
+	Patch *GridPatch `protobuf:"bytes,2,opt,name=patch,proto3" json:"patch,omitempty"`
+	// For the Ticket of a change.
+	Mark          string `protobuf:"bytes,60,opt,name=mark,proto3" json:"mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetGridResponse) Reset() {
+	*x = GetGridResponse{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetGridResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetGridResponse) ProtoMessage() {}
+
+func (x *GetGridResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetGridResponse.ProtoReflect.Descriptor instead.
+func (*GetGridResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *GetGridResponse) GetGrid() *Grid {
+	if x != nil {
+		return x.Grid
+	}
+	return nil
+}
+
+func (x *GetGridResponse) GetPatch() *GridPatch {
+	if x != nil {
+		return x.Patch
+	}
+	return nil
+}
+
+func (x *GetGridResponse) GetMark() string {
+	if x != nil {
+		return x.Mark
+	}
+	return ""
+}
+
 type CheckInputRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Grid  *Grid                  `protobuf:"bytes,1,opt,name=grid,proto3" json:"grid,omitempty"`
@@ -2197,7 +2305,7 @@ type CheckInputRequest struct {
 
 func (x *CheckInputRequest) Reset() {
 	*x = CheckInputRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2317,7 @@ func (x *CheckInputRequest) String() string {
 func (*CheckInputRequest) ProtoMessage() {}
 
 func (x *CheckInputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2330,7 @@ func (x *CheckInputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInputRequest.ProtoReflect.Descriptor instead.
 func (*CheckInputRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckInputRequest) GetGrid() *Grid {
@@ -2254,7 +2362,7 @@ type CheckInputResponse struct {
 
 func (x *CheckInputResponse) Reset() {
 	*x = CheckInputResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2374,7 @@ func (x *CheckInputResponse) String() string {
 func (*CheckInputResponse) ProtoMessage() {}
 
 func (x *CheckInputResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2387,7 @@ func (x *CheckInputResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInputResponse.ProtoReflect.Descriptor instead.
 func (*CheckInputResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 type LoadScenarioRequest struct {
@@ -2294,7 +2402,7 @@ type LoadScenarioRequest struct {
 
 func (x *LoadScenarioRequest) Reset() {
 	*x = LoadScenarioRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2414,7 @@ func (x *LoadScenarioRequest) String() string {
 func (*LoadScenarioRequest) ProtoMessage() {}
 
 func (x *LoadScenarioRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2427,7 @@ func (x *LoadScenarioRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadScenarioRequest.ProtoReflect.Descriptor instead.
 func (*LoadScenarioRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LoadScenarioRequest) GetScenario() string {
@@ -2351,7 +2459,7 @@ type LoadScenarioResponse struct {
 
 func (x *LoadScenarioResponse) Reset() {
 	*x = LoadScenarioResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2471,7 @@ func (x *LoadScenarioResponse) String() string {
 func (*LoadScenarioResponse) ProtoMessage() {}
 
 func (x *LoadScenarioResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2484,7 @@ func (x *LoadScenarioResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadScenarioResponse.ProtoReflect.Descriptor instead.
 func (*LoadScenarioResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 type DeleteScenarioRequest struct {
@@ -2389,7 +2497,7 @@ type DeleteScenarioRequest struct {
 
 func (x *DeleteScenarioRequest) Reset() {
 	*x = DeleteScenarioRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2509,7 @@ func (x *DeleteScenarioRequest) String() string {
 func (*DeleteScenarioRequest) ProtoMessage() {}
 
 func (x *DeleteScenarioRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2522,7 @@ func (x *DeleteScenarioRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteScenarioRequest.ProtoReflect.Descriptor instead.
 func (*DeleteScenarioRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeleteScenarioRequest) GetScenario() string {
@@ -2439,7 +2547,7 @@ type DeleteScenarioResponse struct {
 
 func (x *DeleteScenarioResponse) Reset() {
 	*x = DeleteScenarioResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2559,7 @@ func (x *DeleteScenarioResponse) String() string {
 func (*DeleteScenarioResponse) ProtoMessage() {}
 
 func (x *DeleteScenarioResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2572,7 @@ func (x *DeleteScenarioResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteScenarioResponse.ProtoReflect.Descriptor instead.
 func (*DeleteScenarioResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 type ListScenariosRequest struct {
@@ -2475,7 +2583,7 @@ type ListScenariosRequest struct {
 
 func (x *ListScenariosRequest) Reset() {
 	*x = ListScenariosRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2595,7 @@ func (x *ListScenariosRequest) String() string {
 func (*ListScenariosRequest) ProtoMessage() {}
 
 func (x *ListScenariosRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2608,7 @@ func (x *ListScenariosRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListScenariosRequest.ProtoReflect.Descriptor instead.
 func (*ListScenariosRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 type ListScenariosResponse struct {
@@ -2521,7 +2629,7 @@ type ListScenariosResponse struct {
 
 func (x *ListScenariosResponse) Reset() {
 	*x = ListScenariosResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2641,7 @@ func (x *ListScenariosResponse) String() string {
 func (*ListScenariosResponse) ProtoMessage() {}
 
 func (x *ListScenariosResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2654,7 @@ func (x *ListScenariosResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListScenariosResponse.ProtoReflect.Descriptor instead.
 func (*ListScenariosResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListScenariosResponse) GetScenarios() []string {
@@ -2600,7 +2708,7 @@ type ChangeTieOutagesRequest struct {
 
 func (x *ChangeTieOutagesRequest) Reset() {
 	*x = ChangeTieOutagesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2720,7 @@ func (x *ChangeTieOutagesRequest) String() string {
 func (*ChangeTieOutagesRequest) ProtoMessage() {}
 
 func (x *ChangeTieOutagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2733,7 @@ func (x *ChangeTieOutagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTieOutagesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTieOutagesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChangeTieOutagesRequest) GetRemove() []*TieOutage {
@@ -2671,7 +2779,7 @@ type ChangeTieOutagesResponse struct {
 
 func (x *ChangeTieOutagesResponse) Reset() {
 	*x = ChangeTieOutagesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2791,7 @@ func (x *ChangeTieOutagesResponse) String() string {
 func (*ChangeTieOutagesResponse) ProtoMessage() {}
 
 func (x *ChangeTieOutagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2804,7 @@ func (x *ChangeTieOutagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTieOutagesResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTieOutagesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 type ListTieOutagesRequest struct {
@@ -2711,7 +2819,7 @@ type ListTieOutagesRequest struct {
 
 func (x *ListTieOutagesRequest) Reset() {
 	*x = ListTieOutagesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2831,7 @@ func (x *ListTieOutagesRequest) String() string {
 func (*ListTieOutagesRequest) ProtoMessage() {}
 
 func (x *ListTieOutagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2844,7 @@ func (x *ListTieOutagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTieOutagesRequest.ProtoReflect.Descriptor instead.
 func (*ListTieOutagesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListTieOutagesRequest) GetWithNextGrid() bool {
@@ -2785,7 +2893,7 @@ type ListTieOutagesResponse struct {
 
 func (x *ListTieOutagesResponse) Reset() {
 	*x = ListTieOutagesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2905,7 @@ func (x *ListTieOutagesResponse) String() string {
 func (*ListTieOutagesResponse) ProtoMessage() {}
 
 func (x *ListTieOutagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2918,7 @@ func (x *ListTieOutagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTieOutagesResponse.ProtoReflect.Descriptor instead.
 func (*ListTieOutagesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListTieOutagesResponse) GetOutages() []*TieOutage {
@@ -2920,7 +3028,7 @@ type ConfirmFilesRequest struct {
 
 func (x *ConfirmFilesRequest) Reset() {
 	*x = ConfirmFilesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2932,7 +3040,7 @@ func (x *ConfirmFilesRequest) String() string {
 func (*ConfirmFilesRequest) ProtoMessage() {}
 
 func (x *ConfirmFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2945,7 +3053,7 @@ func (x *ConfirmFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmFilesRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmFilesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ConfirmFilesRequest) GetTicket() *Ticket {
@@ -2963,7 +3071,7 @@ type ConfirmFilesResponse struct {
 
 func (x *ConfirmFilesResponse) Reset() {
 	*x = ConfirmFilesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3083,7 @@ func (x *ConfirmFilesResponse) String() string {
 func (*ConfirmFilesResponse) ProtoMessage() {}
 
 func (x *ConfirmFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3096,7 @@ func (x *ConfirmFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmFilesResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmFilesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 type SubmitRunRequest struct {
@@ -3037,7 +3145,7 @@ type SubmitRunRequest struct {
 
 func (x *SubmitRunRequest) Reset() {
 	*x = SubmitRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3049,7 +3157,7 @@ func (x *SubmitRunRequest) String() string {
 func (*SubmitRunRequest) ProtoMessage() {}
 
 func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3062,7 +3170,7 @@ func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SubmitRunRequest) GetKey() string {
@@ -3151,7 +3259,7 @@ type SubmitRunResponse struct {
 
 func (x *SubmitRunResponse) Reset() {
 	*x = SubmitRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3271,7 @@ func (x *SubmitRunResponse) String() string {
 func (*SubmitRunResponse) ProtoMessage() {}
 
 func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3284,7 @@ func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunResponse.ProtoReflect.Descriptor instead.
 func (*SubmitRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SubmitRunResponse) GetRun() *Run {
@@ -3196,7 +3304,7 @@ type GetRunRequest struct {
 
 func (x *GetRunRequest) Reset() {
 	*x = GetRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3316,7 @@ func (x *GetRunRequest) String() string {
 func (*GetRunRequest) ProtoMessage() {}
 
 func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3329,7 @@ func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunRequest.ProtoReflect.Descriptor instead.
 func (*GetRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetRunRequest) GetRun() string {
@@ -3247,7 +3355,7 @@ type GetRunResponse struct {
 
 func (x *GetRunResponse) Reset() {
 	*x = GetRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3367,7 @@ func (x *GetRunResponse) String() string {
 func (*GetRunResponse) ProtoMessage() {}
 
 func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3380,7 @@ func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunResponse.ProtoReflect.Descriptor instead.
 func (*GetRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetRunResponse) GetRun() *Run {
@@ -3291,7 +3399,7 @@ type GetTraceRequest struct {
 
 func (x *GetTraceRequest) Reset() {
 	*x = GetTraceRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3411,7 @@ func (x *GetTraceRequest) String() string {
 func (*GetTraceRequest) ProtoMessage() {}
 
 func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3424,7 @@ func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceRequest.ProtoReflect.Descriptor instead.
 func (*GetTraceRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetTraceRequest) GetRun() string {
@@ -3341,7 +3449,7 @@ type GetTraceResponse struct {
 
 func (x *GetTraceResponse) Reset() {
 	*x = GetTraceResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3461,7 @@ func (x *GetTraceResponse) String() string {
 func (*GetTraceResponse) ProtoMessage() {}
 
 func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3474,7 @@ func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceResponse.ProtoReflect.Descriptor instead.
 func (*GetTraceResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetTraceResponse) GetRun() *Run {
@@ -3409,7 +3517,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3529,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3542,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListRunsRequest) GetLimit() uint32 {
@@ -3460,7 +3568,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3580,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3593,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -3504,7 +3612,7 @@ type CancelRunRequest struct {
 
 func (x *CancelRunRequest) Reset() {
 	*x = CancelRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3516,7 +3624,7 @@ func (x *CancelRunRequest) String() string {
 func (*CancelRunRequest) ProtoMessage() {}
 
 func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3529,7 +3637,7 @@ func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunRequest.ProtoReflect.Descriptor instead.
 func (*CancelRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{40}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CancelRunRequest) GetRun() string {
@@ -3548,7 +3656,7 @@ type CancelRunResponse struct {
 
 func (x *CancelRunResponse) Reset() {
 	*x = CancelRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3560,7 +3668,7 @@ func (x *CancelRunResponse) String() string {
 func (*CancelRunResponse) ProtoMessage() {}
 
 func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3573,7 +3681,7 @@ func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunResponse.ProtoReflect.Descriptor instead.
 func (*CancelRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{41}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CancelRunResponse) GetRun() *Run {
@@ -3601,7 +3709,7 @@ type GetScheduleRequest struct {
 
 func (x *GetScheduleRequest) Reset() {
 	*x = GetScheduleRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3613,7 +3721,7 @@ func (x *GetScheduleRequest) String() string {
 func (*GetScheduleRequest) ProtoMessage() {}
 
 func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3626,7 +3734,7 @@ func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleRequest.ProtoReflect.Descriptor instead.
 func (*GetScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{42}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetScheduleRequest) GetVersion() uint64 {
@@ -3667,7 +3775,7 @@ type GetScheduleResponse struct {
 
 func (x *GetScheduleResponse) Reset() {
 	*x = GetScheduleResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3679,7 +3787,7 @@ func (x *GetScheduleResponse) String() string {
 func (*GetScheduleResponse) ProtoMessage() {}
 
 func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3692,7 +3800,7 @@ func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleResponse.ProtoReflect.Descriptor instead.
 func (*GetScheduleResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{43}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetScheduleResponse) GetSchedule() *Schedule {
@@ -3712,7 +3820,7 @@ type RevokeStandingVoteRequest struct {
 
 func (x *RevokeStandingVoteRequest) Reset() {
 	*x = RevokeStandingVoteRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3724,7 +3832,7 @@ func (x *RevokeStandingVoteRequest) String() string {
 func (*RevokeStandingVoteRequest) ProtoMessage() {}
 
 func (x *RevokeStandingVoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3737,7 +3845,7 @@ func (x *RevokeStandingVoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeStandingVoteRequest.ProtoReflect.Descriptor instead.
 func (*RevokeStandingVoteRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{44}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RevokeStandingVoteRequest) GetArea() string {
@@ -3762,7 +3870,7 @@ type RevokeStandingVoteResponse struct {
 
 func (x *RevokeStandingVoteResponse) Reset() {
 	*x = RevokeStandingVoteResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3774,7 +3882,7 @@ func (x *RevokeStandingVoteResponse) String() string {
 func (*RevokeStandingVoteResponse) ProtoMessage() {}
 
 func (x *RevokeStandingVoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3787,7 +3895,7 @@ func (x *RevokeStandingVoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeStandingVoteResponse.ProtoReflect.Descriptor instead.
 func (*RevokeStandingVoteResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{45}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{47}
 }
 
 // Quota is how many what-ifs an area's operator may submit in any stretch of time.
@@ -3808,7 +3916,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3820,7 +3928,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3833,7 +3941,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{46}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Quota) GetArea() string {
@@ -3874,7 +3982,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3886,7 +3994,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3899,7 +4007,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{47}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SetQuotaRequest) GetQuota() *Quota {
@@ -3924,7 +4032,7 @@ type SetQuotaResponse struct {
 
 func (x *SetQuotaResponse) Reset() {
 	*x = SetQuotaResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3936,7 +4044,7 @@ func (x *SetQuotaResponse) String() string {
 func (*SetQuotaResponse) ProtoMessage() {}
 
 func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3949,7 +4057,7 @@ func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaResponse.ProtoReflect.Descriptor instead.
 func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{48}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{50}
 }
 
 type ListQuotasRequest struct {
@@ -3960,7 +4068,7 @@ type ListQuotasRequest struct {
 
 func (x *ListQuotasRequest) Reset() {
 	*x = ListQuotasRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3972,7 +4080,7 @@ func (x *ListQuotasRequest) String() string {
 func (*ListQuotasRequest) ProtoMessage() {}
 
 func (x *ListQuotasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3985,7 +4093,7 @@ func (x *ListQuotasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuotasRequest.ProtoReflect.Descriptor instead.
 func (*ListQuotasRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{49}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{51}
 }
 
 type ListQuotasResponse struct {
@@ -3998,7 +4106,7 @@ type ListQuotasResponse struct {
 
 func (x *ListQuotasResponse) Reset() {
 	*x = ListQuotasResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[50]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4010,7 +4118,7 @@ func (x *ListQuotasResponse) String() string {
 func (*ListQuotasResponse) ProtoMessage() {}
 
 func (x *ListQuotasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[50]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4023,7 +4131,7 @@ func (x *ListQuotasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuotasResponse.ProtoReflect.Descriptor instead.
 func (*ListQuotasResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{50}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListQuotasResponse) GetQuotas() []*Quota {
@@ -4044,7 +4152,7 @@ type SetTimetableRequest struct {
 
 func (x *SetTimetableRequest) Reset() {
 	*x = SetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[51]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4056,7 +4164,7 @@ func (x *SetTimetableRequest) String() string {
 func (*SetTimetableRequest) ProtoMessage() {}
 
 func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[51]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4069,7 +4177,7 @@ func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*SetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{51}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SetTimetableRequest) GetTimetable() *Timetable {
@@ -4094,7 +4202,7 @@ type SetTimetableResponse struct {
 
 func (x *SetTimetableResponse) Reset() {
 	*x = SetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[52]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4106,7 +4214,7 @@ func (x *SetTimetableResponse) String() string {
 func (*SetTimetableResponse) ProtoMessage() {}
 
 func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[52]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4119,7 +4227,7 @@ func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*SetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{52}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{54}
 }
 
 type GetTimetableRequest struct {
@@ -4134,7 +4242,7 @@ type GetTimetableRequest struct {
 
 func (x *GetTimetableRequest) Reset() {
 	*x = GetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[53]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4146,7 +4254,7 @@ func (x *GetTimetableRequest) String() string {
 func (*GetTimetableRequest) ProtoMessage() {}
 
 func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[53]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4159,7 +4267,7 @@ func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*GetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{53}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetTimetableRequest) GetLimit() uint32 {
@@ -4189,7 +4297,7 @@ type GetTimetableResponse struct {
 
 func (x *GetTimetableResponse) Reset() {
 	*x = GetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[54]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4201,7 +4309,7 @@ func (x *GetTimetableResponse) String() string {
 func (*GetTimetableResponse) ProtoMessage() {}
 
 func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[54]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4214,7 +4322,7 @@ func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*GetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{54}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetTimetableResponse) GetTimetable() *Timetable {
@@ -4246,7 +4354,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[55]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4258,7 +4366,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[55]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4271,7 +4379,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{55}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{57}
 }
 
 type GetStatusResponse struct {
@@ -4308,7 +4416,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[56]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4320,7 +4428,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[56]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4333,7 +4441,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{56}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetStatusResponse) GetNode() string {
@@ -4469,7 +4577,7 @@ type StoreHealth struct {
 
 func (x *StoreHealth) Reset() {
 	*x = StoreHealth{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[57]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4481,7 +4589,7 @@ func (x *StoreHealth) String() string {
 func (*StoreHealth) ProtoMessage() {}
 
 func (x *StoreHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[57]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4494,7 +4602,7 @@ func (x *StoreHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHealth.ProtoReflect.Descriptor instead.
 func (*StoreHealth) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{57}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *StoreHealth) GetUsedBytes() uint64 {
@@ -4557,7 +4665,7 @@ type Limit_Weight struct {
 
 func (x *Limit_Weight) Reset() {
 	*x = Limit_Weight{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[58]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4569,7 +4677,7 @@ func (x *Limit_Weight) String() string {
 func (*Limit_Weight) ProtoMessage() {}
 
 func (x *Limit_Weight) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[58]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4631,7 +4739,7 @@ type Progress_Sample struct {
 
 func (x *Progress_Sample) Reset() {
 	*x = Progress_Sample{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[60]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4643,7 +4751,7 @@ func (x *Progress_Sample) String() string {
 func (*Progress_Sample) ProtoMessage() {}
 
 func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[60]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4763,7 +4871,7 @@ type GetStatusResponse_Link struct {
 
 func (x *GetStatusResponse_Link) Reset() {
 	*x = GetStatusResponse_Link{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[62]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4775,7 +4883,7 @@ func (x *GetStatusResponse_Link) String() string {
 func (*GetStatusResponse_Link) ProtoMessage() {}
 
 func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[62]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4788,7 +4896,7 @@ func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse_Link.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse_Link) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{56, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{58, 0}
 }
 
 func (x *GetStatusResponse_Link) GetTo() string {
@@ -5048,7 +5156,13 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12!\n" +
 	"\ffenced_areas\x18\x03 \x03(\tR\vfencedAreas\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x12\n" +
-	"\x10LoadGridResponse\"\x8e\x01\n" +
+	"\x10LoadGridResponse\",\n" +
+	"\x0eGetGridRequest\x12\x1a\n" +
+	"\bscenario\x18\x01 \x01(\tR\bscenario\"x\n" +
+	"\x0fGetGridResponse\x12$\n" +
+	"\x04grid\x18\x01 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12+\n" +
+	"\x05patch\x18\x02 \x01(\v2\x15.tieline.v1.GridPatchR\x05patch\x12\x12\n" +
+	"\x04mark\x18< \x01(\tR\x04mark\"\x8e\x01\n" +
 	"\x11CheckInputRequest\x12$\n" +
 	"\x04grid\x18\x01 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12#\n" +
 	"\rleaving_areas\x18\x02 \x03(\tR\fleavingAreas\x12.\n" +
@@ -5215,9 +5329,10 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x06damage\x18\x06 \x01(\tR\x06damage\x12'\n" +
 	"\x0farchive_trouble\x18\x14 \x01(\tR\x0earchiveTroubleB\f\n" +
 	"\n" +
-	"_days_left2\x9b\r\n" +
+	"_days_left2\xdf\r\n" +
 	"\x12CoordinatorService\x12E\n" +
-	"\bLoadGrid\x12\x1b.tieline.v1.LoadGridRequest\x1a\x1c.tieline.v1.LoadGridResponse\x12K\n" +
+	"\bLoadGrid\x12\x1b.tieline.v1.LoadGridRequest\x1a\x1c.tieline.v1.LoadGridResponse\x12B\n" +
+	"\aGetGrid\x12\x1a.tieline.v1.GetGridRequest\x1a\x1b.tieline.v1.GetGridResponse\x12K\n" +
 	"\n" +
 	"CheckInput\x12\x1d.tieline.v1.CheckInputRequest\x1a\x1e.tieline.v1.CheckInputResponse\x12Q\n" +
 	"\fLoadScenario\x12\x1f.tieline.v1.LoadScenarioRequest\x1a .tieline.v1.LoadScenarioResponse\x12W\n" +
@@ -5257,7 +5372,7 @@ func file_tieline_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(Progress_Stage)(0),                // 0: tieline.v1.Progress.Stage
 	(Run_Outcome)(0),                   // 1: tieline.v1.Run.Outcome
@@ -5282,204 +5397,210 @@ var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(*Slot)(nil),                       // 20: tieline.v1.Slot
 	(*LoadGridRequest)(nil),            // 21: tieline.v1.LoadGridRequest
 	(*LoadGridResponse)(nil),           // 22: tieline.v1.LoadGridResponse
-	(*CheckInputRequest)(nil),          // 23: tieline.v1.CheckInputRequest
-	(*CheckInputResponse)(nil),         // 24: tieline.v1.CheckInputResponse
-	(*LoadScenarioRequest)(nil),        // 25: tieline.v1.LoadScenarioRequest
-	(*LoadScenarioResponse)(nil),       // 26: tieline.v1.LoadScenarioResponse
-	(*DeleteScenarioRequest)(nil),      // 27: tieline.v1.DeleteScenarioRequest
-	(*DeleteScenarioResponse)(nil),     // 28: tieline.v1.DeleteScenarioResponse
-	(*ListScenariosRequest)(nil),       // 29: tieline.v1.ListScenariosRequest
-	(*ListScenariosResponse)(nil),      // 30: tieline.v1.ListScenariosResponse
-	(*ChangeTieOutagesRequest)(nil),    // 31: tieline.v1.ChangeTieOutagesRequest
-	(*ChangeTieOutagesResponse)(nil),   // 32: tieline.v1.ChangeTieOutagesResponse
-	(*ListTieOutagesRequest)(nil),      // 33: tieline.v1.ListTieOutagesRequest
-	(*ListTieOutagesResponse)(nil),     // 34: tieline.v1.ListTieOutagesResponse
-	(*ConfirmFilesRequest)(nil),        // 35: tieline.v1.ConfirmFilesRequest
-	(*ConfirmFilesResponse)(nil),       // 36: tieline.v1.ConfirmFilesResponse
-	(*SubmitRunRequest)(nil),           // 37: tieline.v1.SubmitRunRequest
-	(*SubmitRunResponse)(nil),          // 38: tieline.v1.SubmitRunResponse
-	(*GetRunRequest)(nil),              // 39: tieline.v1.GetRunRequest
-	(*GetRunResponse)(nil),             // 40: tieline.v1.GetRunResponse
-	(*GetTraceRequest)(nil),            // 41: tieline.v1.GetTraceRequest
-	(*GetTraceResponse)(nil),           // 42: tieline.v1.GetTraceResponse
-	(*ListRunsRequest)(nil),            // 43: tieline.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),           // 44: tieline.v1.ListRunsResponse
-	(*CancelRunRequest)(nil),           // 45: tieline.v1.CancelRunRequest
-	(*CancelRunResponse)(nil),          // 46: tieline.v1.CancelRunResponse
-	(*GetScheduleRequest)(nil),         // 47: tieline.v1.GetScheduleRequest
-	(*GetScheduleResponse)(nil),        // 48: tieline.v1.GetScheduleResponse
-	(*RevokeStandingVoteRequest)(nil),  // 49: tieline.v1.RevokeStandingVoteRequest
-	(*RevokeStandingVoteResponse)(nil), // 50: tieline.v1.RevokeStandingVoteResponse
-	(*Quota)(nil),                      // 51: tieline.v1.Quota
-	(*SetQuotaRequest)(nil),            // 52: tieline.v1.SetQuotaRequest
-	(*SetQuotaResponse)(nil),           // 53: tieline.v1.SetQuotaResponse
-	(*ListQuotasRequest)(nil),          // 54: tieline.v1.ListQuotasRequest
-	(*ListQuotasResponse)(nil),         // 55: tieline.v1.ListQuotasResponse
-	(*SetTimetableRequest)(nil),        // 56: tieline.v1.SetTimetableRequest
-	(*SetTimetableResponse)(nil),       // 57: tieline.v1.SetTimetableResponse
-	(*GetTimetableRequest)(nil),        // 58: tieline.v1.GetTimetableRequest
-	(*GetTimetableResponse)(nil),       // 59: tieline.v1.GetTimetableResponse
-	(*GetStatusRequest)(nil),           // 60: tieline.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),          // 61: tieline.v1.GetStatusResponse
-	(*StoreHealth)(nil),                // 62: tieline.v1.StoreHealth
-	(*Limit_Weight)(nil),               // 63: tieline.v1.Limit.Weight
-	nil,                                // 64: tieline.v1.Progress.SolvesEntry
-	(*Progress_Sample)(nil),            // 65: tieline.v1.Progress.Sample
-	nil,                                // 66: tieline.v1.ListTieOutagesResponse.UnfitVotesEntry
-	(*GetStatusResponse_Link)(nil),     // 67: tieline.v1.GetStatusResponse.Link
-	(*Tie)(nil),                        // 68: tieline.v1.Tie
-	(*timestamppb.Timestamp)(nil),      // 69: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 70: google.protobuf.Duration
-	(*Flow)(nil),                       // 71: tieline.v1.Flow
-	(*Ticket)(nil),                     // 72: tieline.v1.Ticket
-	(*Expiry)(nil),                     // 73: tieline.v1.Expiry
-	(*ListAuditRequest)(nil),           // 74: tieline.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),          // 75: tieline.v1.ListAuditResponse
+	(*GetGridRequest)(nil),             // 23: tieline.v1.GetGridRequest
+	(*GetGridResponse)(nil),            // 24: tieline.v1.GetGridResponse
+	(*CheckInputRequest)(nil),          // 25: tieline.v1.CheckInputRequest
+	(*CheckInputResponse)(nil),         // 26: tieline.v1.CheckInputResponse
+	(*LoadScenarioRequest)(nil),        // 27: tieline.v1.LoadScenarioRequest
+	(*LoadScenarioResponse)(nil),       // 28: tieline.v1.LoadScenarioResponse
+	(*DeleteScenarioRequest)(nil),      // 29: tieline.v1.DeleteScenarioRequest
+	(*DeleteScenarioResponse)(nil),     // 30: tieline.v1.DeleteScenarioResponse
+	(*ListScenariosRequest)(nil),       // 31: tieline.v1.ListScenariosRequest
+	(*ListScenariosResponse)(nil),      // 32: tieline.v1.ListScenariosResponse
+	(*ChangeTieOutagesRequest)(nil),    // 33: tieline.v1.ChangeTieOutagesRequest
+	(*ChangeTieOutagesResponse)(nil),   // 34: tieline.v1.ChangeTieOutagesResponse
+	(*ListTieOutagesRequest)(nil),      // 35: tieline.v1.ListTieOutagesRequest
+	(*ListTieOutagesResponse)(nil),     // 36: tieline.v1.ListTieOutagesResponse
+	(*ConfirmFilesRequest)(nil),        // 37: tieline.v1.ConfirmFilesRequest
+	(*ConfirmFilesResponse)(nil),       // 38: tieline.v1.ConfirmFilesResponse
+	(*SubmitRunRequest)(nil),           // 39: tieline.v1.SubmitRunRequest
+	(*SubmitRunResponse)(nil),          // 40: tieline.v1.SubmitRunResponse
+	(*GetRunRequest)(nil),              // 41: tieline.v1.GetRunRequest
+	(*GetRunResponse)(nil),             // 42: tieline.v1.GetRunResponse
+	(*GetTraceRequest)(nil),            // 43: tieline.v1.GetTraceRequest
+	(*GetTraceResponse)(nil),           // 44: tieline.v1.GetTraceResponse
+	(*ListRunsRequest)(nil),            // 45: tieline.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),           // 46: tieline.v1.ListRunsResponse
+	(*CancelRunRequest)(nil),           // 47: tieline.v1.CancelRunRequest
+	(*CancelRunResponse)(nil),          // 48: tieline.v1.CancelRunResponse
+	(*GetScheduleRequest)(nil),         // 49: tieline.v1.GetScheduleRequest
+	(*GetScheduleResponse)(nil),        // 50: tieline.v1.GetScheduleResponse
+	(*RevokeStandingVoteRequest)(nil),  // 51: tieline.v1.RevokeStandingVoteRequest
+	(*RevokeStandingVoteResponse)(nil), // 52: tieline.v1.RevokeStandingVoteResponse
+	(*Quota)(nil),                      // 53: tieline.v1.Quota
+	(*SetQuotaRequest)(nil),            // 54: tieline.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),           // 55: tieline.v1.SetQuotaResponse
+	(*ListQuotasRequest)(nil),          // 56: tieline.v1.ListQuotasRequest
+	(*ListQuotasResponse)(nil),         // 57: tieline.v1.ListQuotasResponse
+	(*SetTimetableRequest)(nil),        // 58: tieline.v1.SetTimetableRequest
+	(*SetTimetableResponse)(nil),       // 59: tieline.v1.SetTimetableResponse
+	(*GetTimetableRequest)(nil),        // 60: tieline.v1.GetTimetableRequest
+	(*GetTimetableResponse)(nil),       // 61: tieline.v1.GetTimetableResponse
+	(*GetStatusRequest)(nil),           // 62: tieline.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),          // 63: tieline.v1.GetStatusResponse
+	(*StoreHealth)(nil),                // 64: tieline.v1.StoreHealth
+	(*Limit_Weight)(nil),               // 65: tieline.v1.Limit.Weight
+	nil,                                // 66: tieline.v1.Progress.SolvesEntry
+	(*Progress_Sample)(nil),            // 67: tieline.v1.Progress.Sample
+	nil,                                // 68: tieline.v1.ListTieOutagesResponse.UnfitVotesEntry
+	(*GetStatusResponse_Link)(nil),     // 69: tieline.v1.GetStatusResponse.Link
+	(*Tie)(nil),                        // 70: tieline.v1.Tie
+	(*timestamppb.Timestamp)(nil),      // 71: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 72: google.protobuf.Duration
+	(*Flow)(nil),                       // 73: tieline.v1.Flow
+	(*Ticket)(nil),                     // 74: tieline.v1.Ticket
+	(*Expiry)(nil),                     // 75: tieline.v1.Expiry
+	(*ListAuditRequest)(nil),           // 76: tieline.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),          // 77: tieline.v1.ListAuditResponse
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
-	68,  // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
-	69,  // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
+	70,  // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
+	71,  // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
 	10,  // 2: tieline.v1.Grid.outages:type_name -> tieline.v1.TieOutage
 	10,  // 3: tieline.v1.Grid.forgotten_outages:type_name -> tieline.v1.TieOutage
 	10,  // 4: tieline.v1.Grid.marked_outages:type_name -> tieline.v1.TieOutage
-	68,  // 5: tieline.v1.Grid.ties_before:type_name -> tieline.v1.Tie
+	70,  // 5: tieline.v1.Grid.ties_before:type_name -> tieline.v1.Tie
 	8,   // 6: tieline.v1.Grid.listed_series:type_name -> tieline.v1.TieSeries
-	70,  // 7: tieline.v1.Grid.day:type_name -> google.protobuf.Duration
+	72,  // 7: tieline.v1.Grid.day:type_name -> google.protobuf.Duration
 	5,   // 8: tieline.v1.Grid.rolled:type_name -> tieline.v1.Grid
 	6,   // 9: tieline.v1.Grid.limits:type_name -> tieline.v1.Limit
-	63,  // 10: tieline.v1.Limit.ties:type_name -> tieline.v1.Limit.Weight
-	63,  // 11: tieline.v1.Limit.net_exports:type_name -> tieline.v1.Limit.Weight
+	65,  // 10: tieline.v1.Limit.ties:type_name -> tieline.v1.Limit.Weight
+	65,  // 11: tieline.v1.Limit.net_exports:type_name -> tieline.v1.Limit.Weight
 	8,   // 12: tieline.v1.SeriesEnd.series:type_name -> tieline.v1.TieSeries
-	69,  // 13: tieline.v1.SeriesEnd.end:type_name -> google.protobuf.Timestamp
-	69,  // 14: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
-	69,  // 15: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
+	71,  // 13: tieline.v1.SeriesEnd.end:type_name -> google.protobuf.Timestamp
+	71,  // 14: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
+	71,  // 15: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
 	13,  // 16: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
 	8,   // 17: tieline.v1.GridPatch.listed_series:type_name -> tieline.v1.TieSeries
-	69,  // 18: tieline.v1.GridPatch.start:type_name -> google.protobuf.Timestamp
+	71,  // 18: tieline.v1.GridPatch.start:type_name -> google.protobuf.Timestamp
 	12,  // 19: tieline.v1.GridPatch.limits:type_name -> tieline.v1.LimitPatch
 	6,   // 20: tieline.v1.LimitPatch.limit:type_name -> tieline.v1.Limit
-	68,  // 21: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
-	71,  // 22: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
-	69,  // 23: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
+	70,  // 21: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
+	73,  // 22: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
+	71,  // 23: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
 	7,   // 24: tieline.v1.Schedule.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	69,  // 25: tieline.v1.StandingVote.rolled_start:type_name -> google.protobuf.Timestamp
-	69,  // 26: tieline.v1.StandingVote.until:type_name -> google.protobuf.Timestamp
-	69,  // 27: tieline.v1.StandingVote.eve_start:type_name -> google.protobuf.Timestamp
+	71,  // 25: tieline.v1.StandingVote.rolled_start:type_name -> google.protobuf.Timestamp
+	71,  // 26: tieline.v1.StandingVote.until:type_name -> google.protobuf.Timestamp
+	71,  // 27: tieline.v1.StandingVote.eve_start:type_name -> google.protobuf.Timestamp
 	0,   // 28: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
-	64,  // 29: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
-	65,  // 30: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
-	37,  // 31: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	69,  // 32: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	69,  // 33: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	69,  // 34: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	66,  // 29: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
+	67,  // 30: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
+	39,  // 31: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
+	71,  // 32: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	71,  // 33: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	71,  // 34: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
 	16,  // 35: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
 	1,   // 36: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
 	2,   // 37: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	71,  // 38: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	69,  // 39: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
+	73,  // 38: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	71,  // 39: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
 	20,  // 40: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
 	7,   // 41: tieline.v1.Run.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	70,  // 42: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
-	70,  // 43: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
-	70,  // 44: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
-	70,  // 45: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
-	70,  // 46: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
+	72,  // 42: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
+	72,  // 43: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
+	72,  // 44: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
+	72,  // 45: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
+	72,  // 46: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
 	18,  // 47: tieline.v1.Timetable.improvement:type_name -> tieline.v1.Improvement
 	3,   // 48: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
-	69,  // 49: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
-	69,  // 50: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
+	71,  // 49: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
+	71,  // 50: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
 	4,   // 51: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
 	5,   // 52: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
-	72,  // 53: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
-	5,   // 54: tieline.v1.CheckInputRequest.grid:type_name -> tieline.v1.Grid
-	37,  // 55: tieline.v1.CheckInputRequest.run:type_name -> tieline.v1.SubmitRunRequest
-	11,  // 56: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
-	72,  // 57: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	72,  // 58: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	10,  // 59: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
-	10,  // 60: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
-	10,  // 61: tieline.v1.ChangeTieOutagesRequest.marked:type_name -> tieline.v1.TieOutage
-	72,  // 62: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
-	10,  // 63: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
-	69,  // 64: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
-	5,   // 65: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
-	9,   // 66: tieline.v1.ListTieOutagesResponse.series_ends:type_name -> tieline.v1.SeriesEnd
-	66,  // 67: tieline.v1.ListTieOutagesResponse.unfit_votes:type_name -> tieline.v1.ListTieOutagesResponse.UnfitVotesEntry
-	72,  // 68: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
-	70,  // 69: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	69,  // 70: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
-	18,  // 71: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
-	17,  // 72: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	70,  // 73: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
-	17,  // 74: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
-	17,  // 75: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
-	65,  // 76: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
-	17,  // 77: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
-	17,  // 78: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	70,  // 79: tieline.v1.GetScheduleRequest.wait:type_name -> google.protobuf.Duration
-	14,  // 80: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	72,  // 81: tieline.v1.RevokeStandingVoteRequest.ticket:type_name -> tieline.v1.Ticket
-	70,  // 82: tieline.v1.Quota.per:type_name -> google.protobuf.Duration
-	51,  // 83: tieline.v1.SetQuotaRequest.quota:type_name -> tieline.v1.Quota
-	72,  // 84: tieline.v1.SetQuotaRequest.ticket:type_name -> tieline.v1.Ticket
-	51,  // 85: tieline.v1.ListQuotasResponse.quotas:type_name -> tieline.v1.Quota
-	19,  // 86: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
-	72,  // 87: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
-	19,  // 88: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
-	20,  // 89: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
-	20,  // 90: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	67,  // 91: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
-	73,  // 92: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
-	62,  // 93: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
-	15,  // 94: tieline.v1.GetStatusResponse.standing_votes:type_name -> tieline.v1.StandingVote
-	0,   // 95: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	21,  // 96: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	23,  // 97: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
-	25,  // 98: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	27,  // 99: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	29,  // 100: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	31,  // 101: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
-	33,  // 102: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
-	35,  // 103: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	37,  // 104: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	39,  // 105: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	41,  // 106: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
-	43,  // 107: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	45,  // 108: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	47,  // 109: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	52,  // 110: tieline.v1.CoordinatorService.SetQuota:input_type -> tieline.v1.SetQuotaRequest
-	54,  // 111: tieline.v1.CoordinatorService.ListQuotas:input_type -> tieline.v1.ListQuotasRequest
-	56,  // 112: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	58,  // 113: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	49,  // 114: tieline.v1.CoordinatorService.RevokeStandingVote:input_type -> tieline.v1.RevokeStandingVoteRequest
-	74,  // 115: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	60,  // 116: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	22,  // 117: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	24,  // 118: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
-	26,  // 119: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	28,  // 120: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	30,  // 121: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	32,  // 122: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	34,  // 123: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	36,  // 124: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	38,  // 125: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	40,  // 126: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	42,  // 127: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
-	44,  // 128: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	46,  // 129: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	48,  // 130: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	53,  // 131: tieline.v1.CoordinatorService.SetQuota:output_type -> tieline.v1.SetQuotaResponse
-	55,  // 132: tieline.v1.CoordinatorService.ListQuotas:output_type -> tieline.v1.ListQuotasResponse
-	57,  // 133: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	59,  // 134: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	50,  // 135: tieline.v1.CoordinatorService.RevokeStandingVote:output_type -> tieline.v1.RevokeStandingVoteResponse
-	75,  // 136: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	61,  // 137: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	117, // [117:138] is the sub-list for method output_type
-	96,  // [96:117] is the sub-list for method input_type
-	96,  // [96:96] is the sub-list for extension type_name
-	96,  // [96:96] is the sub-list for extension extendee
-	0,   // [0:96] is the sub-list for field type_name
+	74,  // 53: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
+	5,   // 54: tieline.v1.GetGridResponse.grid:type_name -> tieline.v1.Grid
+	11,  // 55: tieline.v1.GetGridResponse.patch:type_name -> tieline.v1.GridPatch
+	5,   // 56: tieline.v1.CheckInputRequest.grid:type_name -> tieline.v1.Grid
+	39,  // 57: tieline.v1.CheckInputRequest.run:type_name -> tieline.v1.SubmitRunRequest
+	11,  // 58: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
+	74,  // 59: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	74,  // 60: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	10,  // 61: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
+	10,  // 62: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
+	10,  // 63: tieline.v1.ChangeTieOutagesRequest.marked:type_name -> tieline.v1.TieOutage
+	74,  // 64: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
+	10,  // 65: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
+	71,  // 66: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
+	5,   // 67: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
+	9,   // 68: tieline.v1.ListTieOutagesResponse.series_ends:type_name -> tieline.v1.SeriesEnd
+	68,  // 69: tieline.v1.ListTieOutagesResponse.unfit_votes:type_name -> tieline.v1.ListTieOutagesResponse.UnfitVotesEntry
+	74,  // 70: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
+	72,  // 71: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	71,  // 72: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	18,  // 73: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
+	17,  // 74: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
+	72,  // 75: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	17,  // 76: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
+	17,  // 77: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
+	67,  // 78: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
+	17,  // 79: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
+	17,  // 80: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
+	72,  // 81: tieline.v1.GetScheduleRequest.wait:type_name -> google.protobuf.Duration
+	14,  // 82: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
+	74,  // 83: tieline.v1.RevokeStandingVoteRequest.ticket:type_name -> tieline.v1.Ticket
+	72,  // 84: tieline.v1.Quota.per:type_name -> google.protobuf.Duration
+	53,  // 85: tieline.v1.SetQuotaRequest.quota:type_name -> tieline.v1.Quota
+	74,  // 86: tieline.v1.SetQuotaRequest.ticket:type_name -> tieline.v1.Ticket
+	53,  // 87: tieline.v1.ListQuotasResponse.quotas:type_name -> tieline.v1.Quota
+	19,  // 88: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
+	74,  // 89: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
+	19,  // 90: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
+	20,  // 91: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
+	20,  // 92: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
+	69,  // 93: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	75,  // 94: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
+	64,  // 95: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
+	15,  // 96: tieline.v1.GetStatusResponse.standing_votes:type_name -> tieline.v1.StandingVote
+	0,   // 97: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	21,  // 98: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	23,  // 99: tieline.v1.CoordinatorService.GetGrid:input_type -> tieline.v1.GetGridRequest
+	25,  // 100: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
+	27,  // 101: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	29,  // 102: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	31,  // 103: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	33,  // 104: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
+	35,  // 105: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
+	37,  // 106: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	39,  // 107: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	41,  // 108: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	43,  // 109: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
+	45,  // 110: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	47,  // 111: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	49,  // 112: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	54,  // 113: tieline.v1.CoordinatorService.SetQuota:input_type -> tieline.v1.SetQuotaRequest
+	56,  // 114: tieline.v1.CoordinatorService.ListQuotas:input_type -> tieline.v1.ListQuotasRequest
+	58,  // 115: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	60,  // 116: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	51,  // 117: tieline.v1.CoordinatorService.RevokeStandingVote:input_type -> tieline.v1.RevokeStandingVoteRequest
+	76,  // 118: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	62,  // 119: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	22,  // 120: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	24,  // 121: tieline.v1.CoordinatorService.GetGrid:output_type -> tieline.v1.GetGridResponse
+	26,  // 122: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
+	28,  // 123: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	30,  // 124: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	32,  // 125: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	34,  // 126: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	36,  // 127: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	38,  // 128: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	40,  // 129: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	42,  // 130: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	44,  // 131: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
+	46,  // 132: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	48,  // 133: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	50,  // 134: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	55,  // 135: tieline.v1.CoordinatorService.SetQuota:output_type -> tieline.v1.SetQuotaResponse
+	57,  // 136: tieline.v1.CoordinatorService.ListQuotas:output_type -> tieline.v1.ListQuotasResponse
+	59,  // 137: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	61,  // 138: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	52,  // 139: tieline.v1.CoordinatorService.RevokeStandingVote:output_type -> tieline.v1.RevokeStandingVoteResponse
+	77,  // 140: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	63,  // 141: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	120, // [120:142] is the sub-list for method output_type
+	98,  // [98:120] is the sub-list for method input_type
+	98,  // [98:98] is the sub-list for extension type_name
+	98,  // [98:98] is the sub-list for extension extendee
+	0,   // [0:98] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }
@@ -5497,17 +5618,17 @@ func file_tieline_v1_coordinator_proto_init() {
 		(*Improvement_Gap)(nil),
 		(*Improvement_GapShare)(nil),
 	}
-	file_tieline_v1_coordinator_proto_msgTypes[26].OneofWrappers = []any{}
-	file_tieline_v1_coordinator_proto_msgTypes[42].OneofWrappers = []any{}
-	file_tieline_v1_coordinator_proto_msgTypes[57].OneofWrappers = []any{}
-	file_tieline_v1_coordinator_proto_msgTypes[60].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[28].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[44].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[59].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[62].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_coordinator_proto_rawDesc), len(file_tieline_v1_coordinator_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   63,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

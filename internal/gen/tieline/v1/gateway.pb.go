@@ -163,7 +163,9 @@ func (x *LoadAreaResponse) GetRevision() uint64 {
 type GetAreaRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Read this scenario's patch instead of the file.
-	Scenario      string `protobuf:"bytes,1,opt,name=scenario,proto3" json:"scenario,omitempty"`
+	Scenario string `protobuf:"bytes,1,opt,name=scenario,proto3" json:"scenario,omitempty"`
+	// Or else, unless 0, this revision of the file. The last 100 are kept, and so is each that a version was based on.
+	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +205,13 @@ func (x *GetAreaRequest) GetScenario() string {
 		return x.Scenario
 	}
 	return ""
+}
+
+func (x *GetAreaRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type GetAreaResponse struct {
@@ -292,8 +301,10 @@ type GetPlanRequest struct {
 	//	*GetPlanRequest_Version
 	//	*GetPlanRequest_WhatIfRun
 	Of isGetPlanRequest_Of `protobuf_oneof:"of"`
-	// Also read what the plan was made from, which is kept for the last 200 of each kind.
+	// Also read what the plan was made from, which is kept for every version and the last 200 what-ifs.
 	WithInputs bool `protobuf:"varint,3,opt,name=with_inputs,json=withInputs,proto3" json:"with_inputs,omitempty"`
+	// With that: leave out the plans that it continued.
+	WithoutEarlierPlans bool `protobuf:"varint,4,opt,name=without_earlier_plans,json=withoutEarlierPlans,proto3" json:"without_earlier_plans,omitempty"`
 	// As in GetScheduleRequest. This is the plan that the operator has adopted since the last version, if there is one.
 	InForce       bool `protobuf:"varint,40,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -358,6 +369,13 @@ func (x *GetPlanRequest) GetWhatIfRun() string {
 func (x *GetPlanRequest) GetWithInputs() bool {
 	if x != nil {
 		return x.WithInputs
+	}
+	return false
+}
+
+func (x *GetPlanRequest) GetWithoutEarlierPlans() bool {
+	if x != nil {
+		return x.WithoutEarlierPlans
 	}
 	return false
 }
@@ -1050,21 +1068,23 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\arevised\x18= \x01(\bR\arevised\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\".\n" +
 	"\x10LoadAreaResponse\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\",\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\"H\n" +
 	"\x0eGetAreaRequest\x12\x1a\n" +
-	"\bscenario\x18\x01 \x01(\tR\bscenario\"\x93\x01\n" +
+	"\bscenario\x18\x01 \x01(\tR\bscenario\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\x93\x01\n" +
 	"\x0fGetAreaResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04json\x18\x02 \x01(\fR\x04json\x12\x1b\n" +
 	"\thas_moved\x18\x03 \x01(\bR\bhasMoved\x12\x1f\n" +
 	"\vfor_program\x18\x04 \x01(\bR\n" +
 	"forProgram\x12\x12\n" +
-	"\x04mark\x18< \x01(\tR\x04mark\"\x90\x01\n" +
+	"\x04mark\x18< \x01(\tR\x04mark\"\xc4\x01\n" +
 	"\x0eGetPlanRequest\x12\x1a\n" +
 	"\aversion\x18\x01 \x01(\x04H\x00R\aversion\x12 \n" +
 	"\vwhat_if_run\x18\x02 \x01(\tH\x00R\twhatIfRun\x12\x1f\n" +
 	"\vwith_inputs\x18\x03 \x01(\bR\n" +
-	"withInputs\x12\x19\n" +
+	"withInputs\x122\n" +
+	"\x15without_earlier_plans\x18\x04 \x01(\bR\x13withoutEarlierPlans\x12\x19\n" +
 	"\bin_force\x18( \x01(\bR\ainForceB\x04\n" +
 	"\x02of\"\x97\x01\n" +
 	"\x0fGetPlanResponse\x12\x18\n" +

@@ -38,6 +38,9 @@ const (
 	// CoordinatorServiceLoadGridProcedure is the fully-qualified name of the CoordinatorService's
 	// LoadGrid RPC.
 	CoordinatorServiceLoadGridProcedure = "/tieline.v1.CoordinatorService/LoadGrid"
+	// CoordinatorServiceGetGridProcedure is the fully-qualified name of the CoordinatorService's
+	// GetGrid RPC.
+	CoordinatorServiceGetGridProcedure = "/tieline.v1.CoordinatorService/GetGrid"
 	// CoordinatorServiceCheckInputProcedure is the fully-qualified name of the CoordinatorService's
 	// CheckInput RPC.
 	CoordinatorServiceCheckInputProcedure = "/tieline.v1.CoordinatorService/CheckInput"
@@ -105,6 +108,8 @@ type CoordinatorServiceClient interface {
 	// LoadGrid stores grid.json, which must come before its scenarios. The number and length of its periods
 	// cannot change once a run has been accepted. A run keeps its grid, unless another version overtakes it.
 	LoadGrid(context.Context, *v1.LoadGridRequest) (*v1.LoadGridResponse, error)
+	// GetGrid reads grid.json as it was last loaded, or a scenario's patch on it.
+	GetGrid(context.Context, *v1.GetGridRequest) (*v1.GetGridResponse, error)
 	// CheckInput fails as LoadGrid or SubmitRun would now, and changes nothing. A caller that must change
 	// other things before such a call asks first.
 	CheckInput(context.Context, *v1.CheckInputRequest) (*v1.CheckInputResponse, error)
@@ -166,6 +171,12 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			httpClient,
 			baseURL+CoordinatorServiceLoadGridProcedure,
 			connect.WithSchema(coordinatorServiceMethods.ByName("LoadGrid")),
+			connect.WithClientOptions(opts...),
+		),
+		getGrid: connect.NewClient[v1.GetGridRequest, v1.GetGridResponse](
+			httpClient,
+			baseURL+CoordinatorServiceGetGridProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("GetGrid")),
 			connect.WithClientOptions(opts...),
 		),
 		checkInput: connect.NewClient[v1.CheckInputRequest, v1.CheckInputResponse](
@@ -294,6 +305,7 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 // coordinatorServiceClient implements CoordinatorServiceClient.
 type coordinatorServiceClient struct {
 	loadGrid           *connect.Client[v1.LoadGridRequest, v1.LoadGridResponse]
+	getGrid            *connect.Client[v1.GetGridRequest, v1.GetGridResponse]
 	checkInput         *connect.Client[v1.CheckInputRequest, v1.CheckInputResponse]
 	loadScenario       *connect.Client[v1.LoadScenarioRequest, v1.LoadScenarioResponse]
 	deleteScenario     *connect.Client[v1.DeleteScenarioRequest, v1.DeleteScenarioResponse]
@@ -319,6 +331,15 @@ type coordinatorServiceClient struct {
 // LoadGrid calls tieline.v1.CoordinatorService.LoadGrid.
 func (c *coordinatorServiceClient) LoadGrid(ctx context.Context, req *v1.LoadGridRequest) (*v1.LoadGridResponse, error) {
 	response, err := c.loadGrid.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetGrid calls tieline.v1.CoordinatorService.GetGrid.
+func (c *coordinatorServiceClient) GetGrid(ctx context.Context, req *v1.GetGridRequest) (*v1.GetGridResponse, error) {
+	response, err := c.getGrid.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -510,6 +531,8 @@ type CoordinatorServiceHandler interface {
 	// LoadGrid stores grid.json, which must come before its scenarios. The number and length of its periods
 	// cannot change once a run has been accepted. A run keeps its grid, unless another version overtakes it.
 	LoadGrid(context.Context, *v1.LoadGridRequest) (*v1.LoadGridResponse, error)
+	// GetGrid reads grid.json as it was last loaded, or a scenario's patch on it.
+	GetGrid(context.Context, *v1.GetGridRequest) (*v1.GetGridResponse, error)
 	// CheckInput fails as LoadGrid or SubmitRun would now, and changes nothing. A caller that must change
 	// other things before such a call asks first.
 	CheckInput(context.Context, *v1.CheckInputRequest) (*v1.CheckInputResponse, error)
@@ -567,6 +590,12 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		CoordinatorServiceLoadGridProcedure,
 		svc.LoadGrid,
 		connect.WithSchema(coordinatorServiceMethods.ByName("LoadGrid")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coordinatorServiceGetGridHandler := connect.NewUnaryHandlerSimple(
+		CoordinatorServiceGetGridProcedure,
+		svc.GetGrid,
+		connect.WithSchema(coordinatorServiceMethods.ByName("GetGrid")),
 		connect.WithHandlerOptions(opts...),
 	)
 	coordinatorServiceCheckInputHandler := connect.NewUnaryHandlerSimple(
@@ -693,6 +722,8 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		switch r.URL.Path {
 		case CoordinatorServiceLoadGridProcedure:
 			coordinatorServiceLoadGridHandler.ServeHTTP(w, r)
+		case CoordinatorServiceGetGridProcedure:
+			coordinatorServiceGetGridHandler.ServeHTTP(w, r)
 		case CoordinatorServiceCheckInputProcedure:
 			coordinatorServiceCheckInputHandler.ServeHTTP(w, r)
 		case CoordinatorServiceLoadScenarioProcedure:
@@ -744,6 +775,10 @@ type UnimplementedCoordinatorServiceHandler struct{}
 
 func (UnimplementedCoordinatorServiceHandler) LoadGrid(context.Context, *v1.LoadGridRequest) (*v1.LoadGridResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.LoadGrid is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) GetGrid(context.Context, *v1.GetGridRequest) (*v1.GetGridResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.GetGrid is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) CheckInput(context.Context, *v1.CheckInputRequest) (*v1.CheckInputResponse, error) {

@@ -94,7 +94,7 @@ type GatewayServiceClient interface {
 	// result's revision as `replaces`. A run keeps the files that it started with, unless another version
 	// overtakes it.
 	LoadArea(context.Context, *v1.LoadAreaRequest) (*v1.LoadAreaResponse, error)
-	// GetArea reads the area's file as it was last loaded.
+	// GetArea reads the area's file as it was last loaded, or an earlier revision.
 	GetArea(context.Context, *v1.GetAreaRequest) (*v1.GetAreaResponse, error)
 	// ListScenarios names the scenarios for which the area has a patch.
 	ListScenarios(context.Context, *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error)
@@ -447,7 +447,7 @@ type GatewayServiceHandler interface {
 	// result's revision as `replaces`. A run keeps the files that it started with, unless another version
 	// overtakes it.
 	LoadArea(context.Context, *v1.LoadAreaRequest) (*v1.LoadAreaResponse, error)
-	// GetArea reads the area's file as it was last loaded.
+	// GetArea reads the area's file as it was last loaded, or an earlier revision.
 	GetArea(context.Context, *v1.GetAreaRequest) (*v1.GetAreaResponse, error)
 	// ListScenarios names the scenarios for which the area has a patch.
 	ListScenarios(context.Context, *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error)
