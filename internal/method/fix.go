@@ -26,12 +26,17 @@ type fixing struct {
 	Cancelling cancelling
 }
 
-// startFixing takes half of the rungs at once where no price is a spike, since smaller units then make up for any rounding.
 func startFixing(b *branch) stage {
-	if fixesBriskly(b) && !b.run.isSpike(b.Market.largestPrice()) {
-		return &fixing{Stride: len(b.run.Settings.Fix.RungsMW)/2 - 1}
+	m, s, f := b.Market, b.run.Settings.Fix, &fixing{Stride: 1}
+	if fixesBriskly(b) {
+		for _, a := range m.Areas { // Or a rounding counts on splits that the neighbours cannot take.
+			m.firmTies(a, s.Stiffness)
+		}
+		if !b.run.isSpike(m.largestPrice()) { // Smaller units will make up for any rounding, so half of the rungs are taken at once.
+			f.Stride = len(s.RungsMW)/2 - 1
+		}
 	}
-	return &fixing{Stride: 1}
+	return f
 }
 
 func (f *fixing) step(b *branch) event {
@@ -114,8 +119,12 @@ func (f *fixing) worthRepricing(b *branch, unrest float64) bool {
 
 // hasRoom reports whether the first attempt has lost so little by rounding that a round is worth more than what it would gain.
 func hasRoom(b *branch) bool {
-	r := b.run
-	return b.Attempt.Number == 0 && b.Market.every(called) && !r.Coupling.Meshed() && r.within(b.Market.optimalityResidual(), r.Settings.Fix.ClashTolerance)
+	r, m, mostLoss := b.run, b.Market, math.Inf(1)
+	if m.large() { // What one area loses by far more than the others, as in a load pocket, no round would win back.
+		mostLoss = r.Settings.Improve.NarrowGap * r.Equilibrium.ValueTraded
+	}
+	loss := m.sum(func(a *area) float64 { return min(a.Residual, mostLoss) })
+	return b.Attempt.Number == 0 && m.every(called) && !r.Coupling.Meshed() && r.within(loss, r.Settings.Fix.ClashTolerance)
 }
 
 // fixesBriskly also asks for a large study. Only large fleets lose so little there. They do not polish, and closing mends what a few

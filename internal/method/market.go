@@ -31,7 +31,9 @@ type market struct {
 	LackedMW []float64
 	// PeakTradeMW is the most that the areas have offered to trade before any slow call, over all periods.
 	PeakTradeMW float64
-	Areas       []*area
+	// Sliding says that it is being priced along ridges although it has no loops: see slides.go.
+	Sliding bool
+	Areas   []*area
 }
 
 // An area is all that a market knows of one. Its tables are signed as its exports.
@@ -223,8 +225,7 @@ func (m *market) readPoint(a *area, exportsMW, multipliers []float64) point {
 
 // large reports whether the study has so many ties and periods that no single unit or hour decides its cost.
 func (m *market) large() bool {
-	const leastCells = 2000
-	return len(m.coupling.Ties)*m.coupling.Periods >= leastCells
+	return len(m.coupling.Ties)*m.coupling.Periods >= coupling.LargeCells
 }
 
 func (m *market) isFree(k, t int) bool { return m.coupling.Ties[k].IsFree(m.FlowsMW[k], t) }

@@ -128,20 +128,6 @@ func (m *market) followSecants(a *area, earlier point, answers uint32) {
 	})
 }
 
-// followRise stiffens an area's weights by as much as its prices have passed their earlier highs, and returns the new highs. Supply
-// steepens with the price, and secants only trail that: a scarce hour's price would take half as many rounds again to climb.
-func (m *market) followRise(a *area, asked point, highs []float64) []float64 {
-	const calmPrices = 2 // typical ones, below which a rise counts for little
-	levels := table.Row(m.coupling.Periods, func(t int) float64 {
-		return math.Abs(asked.Multipliers[:a.Ties].Net(t))/float64(max(a.Ties, 1)) + calmPrices*m.TypicalPrice
-	})
-	if len(highs) > 0 {
-		levels = table.Row(len(levels), func(t int) float64 { return max(levels[t], highs[t]) })
-		m.rescale(a, func(t int) float64 { return levels[t] / highs[t] })
-	}
-	return levels
-}
-
 // A movement holds the squared changes between two answers in one period.
 type movement struct {
 	netMW, meanPrice, splitMW, splitPrice float64

@@ -19,6 +19,8 @@ type pricing struct {
 	// Setbacks counts all those that have taken the flows further apart.
 	Stalls, Setbacks int
 	Residual         float64
+	// Softened is the logarithm of the factor by which the weights have been divided for the prices' sake.
+	Softened float64
 	// Highs has, by area, the highest prices that it has been sent: see followRise.
 	Highs table.Table
 	// Test is set while the areas are answering for it.
@@ -51,7 +53,7 @@ func (p *pricing) step(b *branch) event {
 		p.Test = askForBounds(b, p.FailedTests, test)
 		return pending
 	case test != nil:
-		m.stiffen(s.Softening)
+		p.soften(m, s.Softening)
 		p.NextTest, p.FailedTests = p.Rounds+s.TestPause+p.FailedTests, p.FailedTests+1
 		if p.FailedTests%s.TestsForABound == s.TestsForABound-1 { // A solver's quotes may be what misleads.
 			m.forgetQuotes()
@@ -63,6 +65,7 @@ func (p *pricing) step(b *branch) event {
 	}
 
 	chooseStandIns(b)
+	m.Sliding = m.slides()
 	m.clearWithin(m.pricingCurve, p.accuracy(b))
 	priced := p.Rounds > 0 && test == nil && m.every(func(a *area) bool { return a.StandIn || p.Heard[a.Index] })
 	if priced {
@@ -86,6 +89,9 @@ func (p *pricing) step(b *branch) event {
 		if p.Rounds++; (p.Rounds%s.PatientRounds == 0 || priced && m.every(called) && p.Rounds > s.PatientRounds && p.looksConverged(b)) && !p.flowsMeet(b) {
 			m.stiffen(s.Stiffening) // The answers move too little for a secant to be read from them.
 			m.clearWithin(m.pricingCurve, p.accuracy(b))
+		}
+		if priced && m.Sliding && m.primalResidual() < m.settings.Slide.Mismatch*m.pricingScale() {
+			p.soften(m, m.settings.Slide.Softening)
 		}
 		p.Heard = map[int]bool{}
 		b.ask(b.pricingTask)
@@ -127,7 +133,9 @@ func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 		if a.noteQuote(); m.steers(a) {
 			p.holdTies(b, a)
 		} else if m.large() {
-			p.Highs[a.Index] = m.followRise(a, asked, p.Highs[a.Index])
+			if p.Highs[a.Index] = m.followRise(a, asked, p.Highs[a.Index]); m.Sliding {
+				m.firmTies(a, p.tieShare(b))
+			}
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package method
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -21,7 +20,7 @@ import (
 
 // pricingCurve is an area's supply curve while its quotes are those of its relaxation.
 func (m *market) pricingCurve(a *area) coupling.Curve {
-	if !m.steers(a) || !called(a) {
+	if !m.Sliding && (!m.steers(a) || !called(a)) {
 		return m.curve(a)
 	}
 	return m.alongRidges(m.curve(a), a.Quotes)
@@ -32,15 +31,16 @@ func (m *market) alongRidges(c coupling.Curve, quotes []table.Table) coupling.Cu
 	if len(quotes) == 0 {
 		return c
 	}
-	s, ties := m.settings.Kirchhoff, len(quotes[0])
+	ties := len(quotes[0])
 	c.Own, c.Net, c.Ridges = table.Each(c.Own, slices.Clone), slices.Clone(c.Net), make([]table.Table, len(c.Net))
 	for t := range c.Net {
 		weights := c.Own[:ties].Column(t)
 		compliance := floats.Sum(table.Each(weights, func(weight float64) float64 { return 1 / weight }))
-		c.Net[t] += (1 - s.FlatShare) / compliance
-		c.Ridges[t] = m.ridges(quotes, t, weights, compliance)
+		f := m.flatnessIn(quotes[0], t, weights)
+		c.Net[t] += (1 - f.share) / compliance
+		c.Ridges[t] = m.ridges(quotes, t, weights, compliance, f)
 		for i := range ties {
-			c.Own[i][t] *= s.FlatShare
+			c.Own[i][t] *= f.share
 		}
 	}
 	return c
@@ -48,11 +48,11 @@ func (m *market) alongRidges(c coupling.Curve, quotes []table.Table) coupling.Cu
 
 // ridges makes the quotes orthogonal to one price on all ties and to each other, in the metric of the weights. A
 // direction in which they differ by little, or last did long ago, has only a share of those weights.
-func (m *market) ridges(quotes []table.Table, t int, weights []float64, compliance float64) (ridges table.Table) {
+func (m *market) ridges(quotes []table.Table, t int, weights []float64, compliance float64, f flatness) (ridges table.Table) {
 	const leastShare = 0.1
 	s, roots := m.settings.Kirchhoff, table.Each(weights, math.Sqrt)
 	basis := table.Table{table.Each(roots, func(root float64) float64 { return 1 / (root * math.Sqrt(compliance)) })}
-	noise := math.Pow(s.RidgePrice*cmp.Or(m.TypicalPrice, 1), 2) * compliance / float64(len(weights))
+	noise := f.ridgePrice * f.ridgePrice * compliance / float64(len(weights))
 	for _, quote := range quotes {
 		rest := floats.DivTo(make([]float64, len(weights)), quote.Column(t), roots)
 		for _, known := range basis {
@@ -62,7 +62,7 @@ func (m *market) ridges(quotes []table.Table, t int, weights []float64, complian
 		if share := square / (square + noise); share > leastShare && len(basis) < len(weights) {
 			floats.Scale(1/math.Sqrt(square), rest)
 			basis, ridges = append(basis, rest), append(ridges, floats.MulTo(make([]float64, len(weights)), rest, roots))
-			floats.Scale(math.Sqrt(share*(1-s.FlatShare)), ridges[len(ridges)-1])
+			floats.Scale(math.Sqrt(share*(1-f.share)), ridges[len(ridges)-1])
 		}
 		noise /= s.RidgeFading
 	}
@@ -73,11 +73,7 @@ func (m *market) ridges(quotes []table.Table, t int, weights []float64, complian
 // mislead, since its dispatch can hardly move most combinations of those.
 func (p *pricing) holdTies(b *branch, a *area) {
 	m, s := b.Market, b.run.Settings.Kirchhoff
-	share := math.Pow(m.settings.Price.Softening, float64(p.FailedTests))
-	if !b.run.Base.Warm {
-		share *= math.Pow(s.OpeningGrowth, float64(min(p.Rounds-s.OpeningRounds, 0)))
-	}
-	bySecants := s.TieNets * median(a.Penalty.Net)
+	share, bySecants := p.tieShare(b), s.TieNets*median(a.Penalty.Net)
 	m.setPenalty(a, func(t int) (net, split float64) {
 		price := max(m.TypicalPrice, m.usualPrice(a, a.Latest.Multipliers[:a.Ties], t)/s.OrdinaryPrices)
 		return a.Penalty.Net[t], max(a.Penalty.Split[t], share*max(bySecants, s.TieSlope*price*float64(a.Ties)/max(a.CapacityMW, 1)))

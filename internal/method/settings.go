@@ -47,6 +47,16 @@ type Settings struct {
 		OrdinaryShare     float64   `is:"0.05"`     // of the largest multiplier, below which a certificate leaves one out
 	}
 
+	// Slide is for pricing along ridges in a large study without loops. See journal/calls-before-closing.md.
+	Slide struct {
+		FlatShare      float64 `is:"0.02"`  // of the weight on a tie that the clearings take, except along ridges
+		FlattestMW     float64 `is:"1e6"`   // over which a price doubles even so, or its noise would move the flows
+		RidgePrice     float64 `is:"0.007"` // typical prices by which quotes must differ for half a ridge; it grows as the root of the price
+		Softening      float64 `is:"0.6"`   // of the weights in each round whose primal residual
+		Mismatch       float64 `is:"0.035"` // is below this
+		EstimateGrowth float64 `is:"4e-5"`  // with each round, of the estimate at which a test is worth its call, since soft weights hide less
+	}
+
 	// Fix is for the fix stage. See journal/rungs.md.
 	Fix struct {
 		RungsMW            []float64 `is:"[1000,600,400,250,150,100,50,25]"` // each fixes the units of at least its size, and a last one all

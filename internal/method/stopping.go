@@ -32,8 +32,11 @@ func (t *stoppingTest) equilibrium(m *market) *equilibrium {
 
 // flowsMeet is the first half.
 func (p *pricing) flowsMeet(b *branch) bool {
-	m := b.Market
-	return m.primalResidual() <= m.settings.Price.MismatchTolerance*p.leniency(b)*m.pricingScale()
+	m, leniency := b.Market, p.leniency(b)
+	if m.Sliding { // Its calls are dear, and it trades some of the mismatch for better prices.
+		leniency = max(leniency, math.Sqrt(m.settings.Price.MostLeniency))
+	}
+	return m.primalResidual() <= m.settings.Price.MismatchTolerance*leniency*m.pricingScale()
 }
 
 // converged is the second half, once the areas have proven their bounds. A slow area's residual is that
@@ -102,7 +105,12 @@ func (p *pricing) worthTesting(b *branch) bool {
 }
 
 func (p *pricing) looksConverged(b *branch) bool {
-	return b.Market.estimatedGap(called) <= b.run.Settings.Price.EstimateTolerance*math.Pow(p.leniency(b), 2)*b.Market.pricingScale()
+	m, s := b.Market, b.run.Settings
+	tolerance := s.Price.EstimateTolerance * math.Pow(p.leniency(b), 2)
+	if m.Sliding {
+		tolerance = max(tolerance, s.Slide.EstimateGrowth*float64(min(p.Rounds, 2*s.Price.PatientRounds)))
+	}
+	return m.estimatedGap(called) <= tolerance*m.pricingScale()
 }
 
 // leniency widens the tolerances when calls are dear or many, and more when time is short, ties are many or the flows stall round a stand-in. It also grows with the

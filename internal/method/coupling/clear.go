@@ -13,7 +13,7 @@ type Curve struct {
 	Net                         []float64
 	// MarketFlows counts the last rows, which are no part of the net export.
 	MarketFlows int
-	// Ridges is nil, or has some directions d over the area's ties for each period. Each adds d·dᵀ to W. Only a grid with loops takes them.
+	// Ridges is nil, or has some directions d over the area's ties for each period. Each adds d·dᵀ to W.
 	Ridges []table.Table
 }
 
@@ -73,6 +73,9 @@ func (c *Coupling) ClearWithin(curves []Curve, startMW, startRents table.Table, 
 		h.enforceLimits()
 		if accuracy != nil && len(c.Limits) > 0 {
 			return h.refine(curves, accuracy)
+		}
+		if !c.Meshed() && len(c.Ties)*c.Periods >= LargeCells {
+			h.unpin()
 		}
 	}
 	return h.flowsMW(), h.rents()

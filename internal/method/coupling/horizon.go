@@ -213,6 +213,40 @@ func (tie *rampedTie) draw(p *period, t int, lowMW, highMW float64) {
 	p.split[k], p.low[k], p.high[k] = split, lowMW, highMW
 }
 
+// LargeCells is the least product of ties and periods in a large study.
+const LargeCells = 2000
+
+// unpin clears the periods again, with each ramped tie free within its share of the ramps' slack. The steps over the ramps end
+// some MW short in a long horizon, and in a price spike each of those would move the price by hundreds of typical ones.
+func (h *horizon) unpin() {
+	h.each(h.Periods, func(t int) {
+		p := h.periods[t]
+		for _, tie := range h.ramped {
+			p.low[tie.k], p.high[tie.k] = h.Ties[tie.k].roomAround(tie.allowedMW, t)
+			p.linear[tie.k], p.split[tie.k], p.factored = tie.linear[t], tie.split[t], false
+		}
+		p.solve()
+		p.dropFactors()
+	})
+}
+
+// roomAround is how far a flow may move in one period while those beside it move too. Each takes half of a ramp's slack.
+func (tie *Tie) roomAround(flowsMW []float64, t int) (lowMW, highMW float64) {
+	lowMW, highMW = tie.LowMW[t], tie.HighMW[t]
+	beside := func(otherMW, rampMW float64) {
+		lowMW, highMW = max(lowMW, (flowsMW[t]+otherMW-rampMW)/2), min(highMW, (flowsMW[t]+otherMW+rampMW)/2)
+	}
+	if t == 0 {
+		beside(tie.InitialMW, tie.RampMW[0])
+	} else {
+		beside(flowsMW[t-1], tie.RampMW[t])
+	}
+	if t+1 < len(flowsMW) {
+		beside(flowsMW[t+1], tie.RampMW[t+1])
+	}
+	return min(lowMW, flowsMW[t]), max(highMW, flowsMW[t])
+}
+
 // pin clears the periods with the ramped ties at their allowed flows. The loop law may leave a tie no choice, so one that
 // has a reactance is only ever drawn. The others may be unable to keep a limit by themselves. So each limit gives way, by
 // a share of what the pinned ties would have, as its price rises above the given one.

@@ -51,6 +51,9 @@ func (r ridge) addTo(values []float64, factor float64) {
 
 // addRidge takes the sum at which it costs nothing.
 func (p *period) addRidge(ends []End, shares []float64, level float64) {
+	if p.law == nil { // Without loops, the factor has only the ridges.
+		p.law = &lawFactor{loopLaw: &loopLaw{places: make([]*[2]int, len(p.z))}, absorbsHolds: true, pulls: make([]float64, len(p.z))}
+	}
 	r := ridge{ends, shares}
 	r.addTo(p.linear, -level)
 	p.law.ridges = append(p.law.ridges, r)

@@ -78,6 +78,7 @@ class BuiltinEngine:
         self.terms = TermsReader.of(self._problem, settings)
         self.decisions = len(self._problem.units)
         self._is_large = self._problem.size >= settings.dispatched_unit_periods
+        self._pockets: dict[int, Fixings | None] = {}  # the latest, by seed
         self.can_ignore_costs = True
         self.alternatives = alternatives_of(self._problem, settings)
         self.descends = Answer.DESCENDS_UNSPECIFIED
@@ -89,6 +90,7 @@ class BuiltinEngine:
     def twin(self) -> Self:
         """An engine that shares this one's model, and has a solver of its own."""
         twin = copy(self)
+        twin._pockets = {}
         vars(twin).pop("_appraiser", None)
         vars(twin).pop("_redispatcher", None)
         vars(twin).pop("_whole_units", None)
@@ -162,7 +164,7 @@ class BuiltinEngine:
         diver = Diver(self._searcher, self._problem, terms, task.seed, search_s, settings)
         node = diver.solve(fixings)
         if task.share and diver.large and node.is_rough and (fixings == FREE).all():
-            node = self._with_whole_pockets(diver, node)
+            node = self._with_whole_pockets(diver, node, task.seed)
         if task.rounding:
             state = ON if task.rounding == task.ROUNDING_UP else OFF
             node = diver.lean(node, task.least_unit_mw, state)
@@ -184,14 +186,16 @@ class BuiltinEngine:
             return self.solve(terms, on.astype(np.int8))
         return self._optimum(terms, self._descender.answer(self._searcher, terms, on, task))
 
-    def _with_whole_pockets(self, diver: Diver, root: Node) -> Node:
-        """Rounding is poor where nothing can make up for a dear unit, so HiGHS decides those."""
+    def _with_whole_pockets(self, diver: Diver, root: Node, seed: int) -> Node:
+        """Rounding is poor where nothing can make up for a dear unit, so HiGHS decides those.
+        That takes seconds, and another rounding for other targets keeps its decisions."""
         if not isinstance(self._searcher, BackedDispatcher):
             return root
         least_stake = root.share(self._settings.backtrack_share)
         search_s = min(diver.left_s / 2, self._settings.exact_search_s)
-        fixings = self._searcher.pocket_fixings(least_stake, search_s)
-        if fixings is None or (fixings == FREE).all():
+        if seed not in self._pockets:
+            self._pockets = {seed: self._searcher.pocket_fixings(least_stake, search_s)}
+        if (fixings := self._pockets[seed]) is None or (fixings == FREE).all():
             return root
         return diver.fix(fixings, []) or root
 

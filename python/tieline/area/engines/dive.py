@@ -29,6 +29,7 @@ from tieline.solvers.relaxation import (
 _MOST_DOUBLINGS = 7
 _WORK_OF_A_CELL = 3  # a unit or a bus in one period, for a solver that does not count its work
 _USUAL_COST = 0.7  # of the demand's value at the border's prices
+_BRISK_SHARE = 2e-3  # that a first rough dive loses on a class without looking further
 _MOST_HOPS = 3  # of a fraction among like units, before they are fixed together
 
 
@@ -224,7 +225,7 @@ class Diver:
         is rough, short or off its targets ends no run, and later rounds can mend it."""
         if node.is_rough and rounding.integral and not rounding.is_rough:
             return True  # Any leap in cost was mostly hidden in the node.
-        if self._is_final(rounding) and root.is_near(rounding, WIDEST_GAP):
+        if self._is_final(rounding, node):
             return True
         if self._impatience == 2**_MOST_DOUBLINGS and (rounding.is_rough or self._strays(rounding)):
             return True
@@ -233,10 +234,12 @@ class Diver:
         haste = self._impatience if root.is_near(rounding, WIDEST_GAP) else 1
         return node.is_near(rounding, self.settings.class_share * haste)
 
-    def _is_final(self, rounding: Node) -> bool:
+    def _is_final(self, rounding: Node, node: Node) -> bool:
         """A rough solve takes as long for one stretch as for a class, and single steps mostly lead
-        back to the same rounding. So do further tries, once one has done worse."""
-        return self._is_brisk and rounding.is_rough and not rounding.has_shortfall
+        back to the same rounding. So do further tries, once one has done worse. But a great loss
+        is often one unit's in a load pocket, which they do find."""
+        is_fair = not rounding.has_shortfall and node.is_near(rounding, _BRISK_SHARE)
+        return self._is_brisk and rounding.is_rough and is_fair
 
     def _strays(self, node: Node) -> bool:
         return bool(self.terms.pin_prices.any() and self.misses(node).any())
@@ -267,7 +270,7 @@ class Diver:
             fixings = np.where(units[:, None], on > 0.5, node.fixings).astype(np.int8)
             fixings[doubtful] = states
             if found := self.fix(fixings, []):
-                if best and best < found and self._is_final(best):
+                if best and best < found and self._is_final(best, node):
                     break
                 best = min(best or found, found)
                 if guided and found.solution.unit_prices:
