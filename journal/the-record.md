@@ -64,6 +64,16 @@ The same path takes an area that has lost its plan, which [needed a third day's 
 `TestEachVersionContinuesExactlyWhatWasAdopted` keeps the operator's own book, through rolls, lapses, cuts, failovers and restores.
 On the old gateway, with an operator who adopts nothing, 60 of 100 seeds broke it. Five bugs were planted in the new one, and it or the story about an adoption beside a vote caught each.
 
+## A missed version that reopens periods
+
+The first of those two corrections was wrong. A day of faults broke *feasible* 20 times, and 18 were versions that opened period 0 or 1 with a plan that was
+confirmed from period 4. It ran a unit in an outage, or missed the new demand in the periods that it had kept. Files that never go back and a plan that is valid in every open
+period cannot both be had without a worker, and a worker may find no plan for periods that have passed. Validity won: such a version gets the older plan, and the record
+stays as it is. The checks now allow older files only there, and compare each version with all earlier ones of its absence.
+
+The other two were a vote from period 0, with a measurement at period 2, in versions that opened at period 2. That is the case below in which a plan stays in force, and is
+known issue W1511. To withhold every such vote would refuse all runs of that absence, though the plan was valid in all but those two. The vote would have to say from which periods it is valid.
+
 ## A measurement that lay ahead of a new plan
 
 A plan for new files stood in for any later first period, up to its first departure from the record. But a plan from period 0 does not

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
 	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
 )
 
 // A held area keeps its plan of the base version, because its solver is down. The limits of its ties
@@ -34,10 +36,18 @@ func (b *branch) answerForHeldAreas() {
 			exportsMW := b.run.withHeldFlows(a, make([]float64, len(a.Ends)*b.run.Coupling.Periods))
 			multipliers := make([]float64, len(exportsMW))
 			copy(multipliers, a.Curve.Multipliers.Flatten())
-			a.Residual = 0
-			b.learn(a, open.Task.task, &pb.Answer{
-				Status: pb.Answer_STATUS_SOLVED, ExportsMw: exportsMW, RelaxedExportsMw: exportsMW, Multipliers: multipliers, Bounded: true,
-			})
+			copy(exportsMW[a.Ties*b.run.Coupling.Periods:], b.run.HeldLoops[a.Index].negotiatedMW())
+			switch task := open.Task.task; {
+			case task.GetCheck() != nil:
+				a.Lines.Overloaded = b.run.mayOverload(a, task.GetCheck(), table.Unflatten(exportsMW, len(a.Ends), b.run.Coupling.Periods))
+			case task.GetCertify() != nil:
+				b.Certificate.ExcessMW += floats.Dot(task.GetCertify().Direction, floats.SubTo(exportsMW, exportsMW, task.GetCertify().TargetsMw))
+			default:
+				a.Residual = 0
+				b.learn(a, task, &pb.Answer{
+					Status: pb.Answer_STATUS_SOLVED, ExportsMw: exportsMW, RelaxedExportsMw: exportsMW, Multipliers: multipliers, Bounded: true,
+				})
+			}
 		}
 	}
 }
@@ -56,7 +66,7 @@ func (r *Run) atHeldFlows(a *area, answer *pb.Answer) *pb.Answer {
 // withHeldFlows overwrites the held ties' rows in a table of an area's exports, if it has the right size.
 func (r *Run) withHeldFlows(a *area, exportsMW []float64) []float64 {
 	periods := r.Coupling.Periods
-	for i, end := range a.Ends {
+	for i, end := range a.Ends[:a.Ties] {
 		tie := r.Coupling.Ties[end.Tie]
 		if len(exportsMW) == len(a.Ends)*periods && (r.isHeld(tie.Sides[0].Area) || r.isHeld(tie.Sides[1].Area)) {
 			for t, mw := range tie.HighMW {

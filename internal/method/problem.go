@@ -18,6 +18,8 @@ type Problem struct {
 	WarmStart []byte
 	// Held names the areas that are never called: see hold.go. The grid must fix the flows on their ties.
 	Held []string
+	// Loops are those of the Agreement whose plans the held areas keep.
+	Loops []byte
 	// Settings is nil for the defaults.
 	Settings *Settings
 }
@@ -50,6 +52,8 @@ type Agreement struct {
 	// WideGap says that the gap stayed above the one that is good enough.
 	WideGap   bool
 	WarmStart []byte
+	// Loops is what a later run needs in order to hold an area that loops pass through: see heldloops.go.
+	Loops []byte
 	// Prices has each tie's, by name.
 	Prices map[string]TiePrices
 	// ShadowPrices has each limit's, by name, for a MW and a period from FromPeriod on. NaN stands for one that is not known.

@@ -58,6 +58,9 @@ func (c *certificate) describe(r *Run, m *market) string {
 	if limits := r.describeLimits(r.Coupling.LimitPrices(c.Direction)); limits != "" {
 		findings = append(findings, limits)
 	}
+	if held := r.namesOf(func(i int) bool { return m.coupling.Meshes[i].Frozen }); len(held) > 0 {
+		findings = append(findings, "the loop law binds the others to the frozen flows of "+strings.Join(held, ", "))
+	}
 	return c.claim(r) + ": " + strings.Join(findings, "; ")
 }
 

@@ -75,13 +75,16 @@ func malformed(brief *pb.Brief) string {
 	if slices.ContainsFunc(brief.StartingFlows, func(flow *pb.Flow) bool { return len(flow.Mw) != 1 || !(math.Abs(flow.Mw[0]) <= largestMW) }) {
 		return "a tie's starting flow is not one finite number"
 	}
+	if len(brief.RatedTies) > 0 {
+		return "it rates ties, which only the gateway may do"
+	}
 	if brief.Outside != nil && !fits(brief.Outside, brief) {
 		return "the outside equivalent does not have one case, in finite numbers, for each open period"
 	}
 	return ""
 }
 
-// fits leaves the exact size to the workers, for whom a held neighbour's tie may be closed.
+// fits leaves the exact size to the workers.
 func fits(outside *pb.OutsideEquivalent, brief *pb.Brief) bool {
 	periods, pairs := int(brief.Periods-brief.FromPeriod), len(brief.Ties)*(len(brief.Ties)-1)/2
 	return len(outside.Cases) == periods && int(slices.Max(outside.Cases)) < periods && len(outside.Susceptances) <= periods*pairs &&

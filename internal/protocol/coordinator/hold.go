@@ -153,8 +153,6 @@ func (l *Leader) areasToHold(r *run, down []downArea) (areas []downArea) {
 		switch past := l.pastOfProposal(r); {
 		case len(left) == 0 || d.silent && len(gridrules.Without(left, past.Areas())) == len(left) && len(past.Areas()) > 0:
 			obstacle.Reason, d.final = "no other area is left to take part", d.final && !d.silent // It may be the leader that is cut off.
-		case publish.CarriesLoopFlows(publish.TiesOf(d.area, r.grid)):
-			obstacle.Reason = "it has several ties with a reactance, whose flows depend on its neighbours' plans"
 		case r.hasObstacle(d.area) && (!d.silent || r.obstacles[d.area].Kind == pb.Run_REFUSAL_NO_AGREEMENT):
 			obstacle = r.obstacles[d.area]
 		case d.silent:
@@ -256,7 +254,7 @@ func (r *run) withHeldFlows() *pb.Grid {
 	grid, base := proto.CloneOf(r.grid), publish.FrozenFlows(r.past.Version.Flows, shift)
 	for k, tie := range grid.Ties {
 		if flows := publish.FlowsOn([]*pb.Tie{tie}, base); publish.IsHeld(tie, r.held) && len(flows) > 0 {
-			grid.Ties[k] = publish.Fixed(tie, flows[0].Mw)
+			grid.Ties[k] = publish.FixedInService(tie, flows[0].Mw)
 		}
 	}
 	return grid

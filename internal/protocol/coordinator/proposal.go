@@ -42,11 +42,11 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 			Unscheduled: r.unscheduled(),
 		}
 		r.proposals++
-		recorded := gridrules.WithKeptLimits(r.grid, int(r.Request.FromPeriod), past)
+		recorded, fitted := gridrules.WithKeptLimits(r.grid, int(r.Request.FromPeriod), past), gridrules.Fitted(r.grid, agreement)
 		r.proposal = &records.Proposal{
 			Key: key, Flows: agreement.Flows, Progress: proto.CloneOf(r.progress), FromPeriod: r.Request.FromPeriod,
 			Basis: &records.Basis{
-				Scenario: r.Request.Scenario, Grid: recorded, WarmStart: method.Backfill(gridrules.Fitted(r.grid, agreement).WarmStart, l.inherited(r)),
+				Scenario: r.Request.Scenario, Grid: recorded, WarmStart: method.Backfill(fitted.WarmStart, l.inherited(r)), Loops: fitted.Loops,
 				Prices:        borderPrices(r.grid, agreement.Prices, past.PricesIn(r.grid)),
 				PhysicalFlows: physicalFlows(r.grid, agreement.PhysicalFlows, past.PhysicalFlowsIn(r.grid)),
 				ShadowPrices:  shadowPrices(recorded, int(r.Request.FromPeriod), agreement.ShadowPrices, past.ShadowPricesIn(recorded)),

@@ -61,6 +61,9 @@ func Covers(c Confirmed, run Run) *Gap {
 	if c = c.WithoutRemovedTies(run); len(c.Flows) != len(c.Ties) || !SameTies(c.Ties, run.Ties) {
 		return gap(pb.Vote_VOTE_OTHER_TIES, "its plan of version %d was confirmed for other ties", c.Version)
 	}
+	if (CarriesLoopFlows(c.Ties) || CarriesLoopFlows(run.Ties)) && !slices.EqualFunc(c.Ties, run.Ties, run.sameInLoops) {
+		return gap(pb.Vote_VOTE_OTHER_TIES, "its plan of version %d was confirmed for other reactances, shifts or limits of the ties in its loops", c.Version)
+	}
 	for k, tie := range run.Ties {
 		flowMW, periods := slices.Concat(c.Flows[k].Mw, c.Flows[k].TailMw), len(tie.LimitMw)
 		if len(c.Flows[k].Mw) != periods || shift+periods > len(flowMW) {
@@ -71,6 +74,20 @@ func Covers(c Confirmed, run Run) *Gap {
 		}
 	}
 	return nil
+}
+
+// CarriesLoopFlows reports whether loops may pass through an area with these ties.
+func CarriesLoopFlows(ties []*pb.Tie) bool {
+	return len(slices.DeleteFunc(slices.Clone(ties), func(tie *pb.Tie) bool { return tie.Reactance == nil })) > 1
+}
+
+// sameInLoops reports whether a tie is the same in the open periods, to an area's market flows and its contingencies.
+func (run Run) sameInLoops(a, b *pb.Tie) bool {
+	same := func(a, b []float64) bool {
+		return slices.Equal(a[min(run.FromPeriod, len(a)):], b[min(run.FromPeriod, len(b)):])
+	}
+	return a.Reactance == nil && b.Reactance == nil || a.GetReactance() == b.GetReactance() && a.BaseMva == b.BaseMva &&
+		same(a.ShiftDegrees, b.ShiftDegrees) && same(a.EmergencyLimitMw, b.EmergencyLimitMw) && same(a.LimitMw, b.LimitMw) && same(a.ReverseLimitMw, b.ReverseLimitMw)
 }
 
 // WithoutRemovedTies leaves out the closed ties that a run lacks, if they carry nothing on its horizon. A tie that has been

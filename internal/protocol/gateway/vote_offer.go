@@ -30,6 +30,8 @@ const (
 	// unmet begins the one failure for which the same job is not tried again, since a search that fails takes the longest.
 	unmet      = "the flows cannot be met: "
 	unanswered = "no worker has answered in time"
+	// onlyARun is why an area that carries loop flows has no other plan than that of its vote.
+	onlyARun = "loop flows pass through the area, and only a run can agree on new market flows"
 )
 
 // tailWanted says that a vote must be taken again once a worker has answered.
@@ -58,7 +60,7 @@ func (l *Leader) awaitsTail(b *branch) bool {
 // offerWith returns the standing vote to go with a plan, or nil for none. It is part of an effect.
 func (l *Leader) offerWith(ctx context.Context, b ballot, plan []byte) (*records.StandingPlan, error) {
 	brief, order := b.brief, b.order
-	if !b.consent.standingVote || brief.WhatIf || publish.CarriesLoopFlows(brief.Ties) || len(plan) > mostOfferBytes/2 {
+	if !b.consent.standingVote || brief.WhatIf || len(plan) > mostOfferBytes/2 {
 		return nil, nil
 	}
 	known, err := absence.ReadConfirmed(ctx, l.Area, brief)
@@ -94,6 +96,8 @@ func (l *Leader) tailOf(ctx context.Context, b ballot, offer *records.StandingPl
 	shift, periods := int(b.order.TailPeriods), int(b.brief.Periods)
 	lacking := slices.IndexFunc(offer.Flows, func(flow *pb.Flow) bool { return len(flow.TailMw) != shift })
 	switch {
+	case frozen.CarriesLoopFlows(b.brief.Ties):
+		return frozenOutcome{failure: onlyARun}, nil
 	case shift == 0 || shift > periods:
 		return frozenOutcome{failure: "the grid has no data for it"}, nil
 	case lacking >= 0:

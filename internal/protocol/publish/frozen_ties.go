@@ -21,11 +21,6 @@ func IsHeld(tie *pb.Tie, held []string) bool {
 	return slices.Contains(held, tie.FromArea) || slices.Contains(held, tie.ToArea)
 }
 
-// CarriesLoopFlows reports whether an area with these ties can never be frozen, because their flows depend on its neighbours' plans.
-func CarriesLoopFlows(ties []*pb.Tie) bool {
-	return len(slices.DeleteFunc(slices.Clone(ties), func(tie *pb.Tie) bool { return tie.Reactance == nil })) > 1
-}
-
 // HeldSuffix tells apart the names of things that differ only in which areas are held. It is empty for none.
 func HeldSuffix(held []string) string {
 	if len(held) == 0 {
@@ -43,6 +38,18 @@ func Fixed(tie *pb.Tie, flowsMW []float64) *pb.Tie {
 		tie.LimitMw[period], tie.ReverseLimitMw[period] = mw, -mw
 	}
 	return tie
+}
+
+// FixedInService is Fixed for a run's power flow, which would take a tie with a reactance for open wherever it is to carry nothing.
+func FixedInService(tie *pb.Tie, flowsMW []float64) *pb.Tie {
+	const negligibleMW = 1e-9
+	fixed := Fixed(tie, flowsMW)
+	for period, mw := range fixed.LimitMw {
+		if tie.Reactance != nil && mw == 0 && (tie.LimitMw[period] != 0 || tie.ReverseLimitMw[period] != 0) {
+			fixed.ReverseLimitMw[period] = max(fixed.ReverseLimitMw[period], negligibleMW)
+		}
+	}
+	return fixed
 }
 
 // FrozenFlows returns a version's flows over a horizon that begins `shift` periods later, where they go on with their

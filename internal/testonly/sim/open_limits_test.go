@@ -6,11 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/acceptance"
-	"tieline/internal/protocol/gateway/areafiles"
 )
 
 func TestCancelledRunsDoNotGetRoundACapOnWhatIfs(t *testing.T) {
@@ -75,32 +72,4 @@ func TestAnAreaAnswersThoughOneReplicaReachesTheCoordinatorAndAnotherTheWorkers(
 		t.Skip("known issue KH27: An area cannot answer if only one replica reaches the coordinator, and only others reach the workers.")
 	}
 	t.Errorf("known issue KH27 is gone, if this run committed: %v", run)
-}
-
-// The loop is two parallel ties, which are both frozen.
-func TestRunsGoOnWithoutAnAreaThatCarriesLoopFlows(t *testing.T) {
-	s := newStory(t, 1)
-	s.optIn(s.areas...)
-	s.changeGrid(func(grid *pb.Grid) {
-		grid.Ties[0].Reactance = new(1.0)
-		twin := proto.CloneOf(grid.Ties[0])
-		twin.Name += "-2"
-		grid.Ties = slices.Insert(grid.Ties, 1, twin)
-		s.acceptTies("", grid)
-	})
-	for _, g := range s.areas {
-		s.must(func() error {
-			file := []byte(`{"standing_vote": true, "share_market_flows": true}`)
-			_, err := areafiles.LoadArea(ctx, s.anyReplica(g), g.area, &pb.LoadAreaRequest{Json: file})
-			return err
-		})
-	}
-	s.wantCommitted(s.submit(dayAhead(time.Minute)), 1)
-	s.runFor(time.Second)
-	s.lose(s.north)
-	run := s.await(s.submit(mayHold(dayAhead(time.Minute))))
-	if s.bringBack(s.north); strings.Contains(run.GetReason(), "several ties with a reactance") {
-		t.Skip("known issue KH20: An area that carries loop flows can be neither held nor absent, so runs are refused without it.")
-	}
-	t.Errorf("known issue KH20 is gone, if this run committed: %v", run)
 }

@@ -15,6 +15,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.model.translation import Translates, Translation, UntranslatableError
 from tieline.area.validator import Violation
+from tieline.area.validator.physical import market_flows_mw
 from tieline.common.arrays import Bools, Floats
 from tieline.reference.central.solve import joint_limits
 from tieline.solvers.losses import directions_of
@@ -44,9 +45,16 @@ class CentralDispatch(JointModel):
         limits: Sequence[JointLimit],
         on: Fixings,
         exports_mw: Mapping[str, Floats],
+        frozen_mw: Mapping[str, Floats] | None = None,
     ) -> None:
-        """Where it would pay to burn energy in ties with losses, they keep these directions."""
-        super().__init__(problems, limits)
+        """Where it would pay to burn energy in ties with losses, they keep these directions.
+        `frozen_mw` has the frozen areas' market flows, of which there may be none."""
+        frozen_mw = frozen_mw or {}
+        super().__init__(problems, limits, frozen_mw)
+        self._frozen_ties = {tie.name for area in frozen_mw for tie in problems[area].ties}
+        for area, mw in frozen_mw.items():
+            if (variables := self._systems[area].market_flows).size:
+                self._program.set_bounds(variables, mw - _ROOM_MW, mw + _ROOM_MW)
         self.problems = problems
         units = (unit for problem in problems.values() for unit in problem.units)
         self.least_price = LEAST_PRICE_SHARE * (typical_price(units) or 1.0)
@@ -62,7 +70,7 @@ class CentralDispatch(JointModel):
 
     @classmethod
     def of(cls, study: Study, plans: Plans, frozen: Collection[str] = ()) -> "CentralDispatch":
-        """The ties of the frozen areas keep their flows, as they did in the run.
+        """The frozen areas keep their flows and their market flows, as they did in the run.
 
         Raise UntranslatableError if an area's model is only its own solver's.
         """
@@ -73,7 +81,8 @@ class CentralDispatch(JointModel):
             problems[area] = _at_planned_flows(problems[area], *plans[area])
         on = np.vstack([on for _, on in parts.values()])
         exports_mw = {area: _planned_exports_mw(*plans[area]) for area in study.areas}
-        return cls(problems, joint_limits(study, first), on, exports_mw)
+        frozen_mw = {area: market_flows_mw(*plans[area]) for area in frozen}
+        return cls(problems, joint_limits(study, first), on, exports_mw, frozen_mw)
 
     def price_range(self, area: str, bus: int, period: int) -> tuple[float, float]:
         """What a MW less saves, and what a MW more costs. One that cannot be served is infinite."""
@@ -121,12 +130,15 @@ class CentralDispatch(JointModel):
                 yield area, burns
 
     def _ease(self, price: float) -> Floats:
-        """Give the ties' buses the least slack that leaves a solution, and return it by period."""
+        """Give the ties' buses the least slack that leaves a solution, and return it by period.
+        Frozen ties may form a loop that no dispatch closes, so their angles have some too."""
         at_ties = [
             system.balances[[tie.bus for tie in system.problem.ties if tie.reactance]]
             for system in self._systems.values()
         ]
-        rows = np.unique(np.vstack(at_ties), axis=0)
+        buses = np.unique(np.vstack(at_ties), axis=0)
+        frozen = (each for tie, each in self._angle_rows.items() if tie in self._frozen_ties)
+        rows = np.concatenate([buses.ravel(), *frozen])
         highs, count = self._program.highs, 2 * rows.size
         slacks = (highs.getNumCol() + np.arange(count)).reshape(2, *rows.shape)
         zeros, signs = np.zeros(count), np.repeat([1.0, -1.0], rows.size)
@@ -136,7 +148,7 @@ class CentralDispatch(JointModel):
         slack_mw = self._program.solve().values[slacks]
         self._program.set_costs(slacks, 0)
         self._program.set_bounds(slacks, 0, np.where(slack_mw > 0, slack_mw + _ROOM_MW, 0))
-        return np.asarray(slack_mw.sum(axis=(0, 1)))
+        return np.asarray(slack_mw[:, : buses.size].reshape(-1, buses.shape[1]).sum(axis=0))
 
 
 def wrong_joined_prices(
@@ -182,8 +194,10 @@ def _planned_exports_mw(inputs: AreaInputs, plan: Plan) -> Floats:
 def _at_planned_flows(problem: AreaProblem, inputs: AreaInputs, plan: Plan) -> AreaProblem:
     ties = []
     for end, mw in zip(problem.ties, _planned_exports_mw(inputs, plan), strict=True):
-        # A tie whose limits are both 0 would be open.
-        ties.append(replace(end, minimum_mw=mw - _ROOM_MW, maximum_mw=mw + _ROOM_MW))
+        # A tie whose limits are both 0 is open.
+        is_open = (end.minimum_mw == 0) & (end.maximum_mw == 0)
+        low_mw, high_mw = (np.where(is_open, 0, mw + room) for room in (-_ROOM_MW, _ROOM_MW))
+        ties.append(replace(end, minimum_mw=low_mw, maximum_mw=high_mw))
     return replace(problem, ties=tuple(ties))
 
 

@@ -34,6 +34,7 @@ func tailBytes(grid *pb.Grid) int {
 }
 
 // Fitted returns an agreement without its warm start, if the version has no room for that. The next run then starts cold.
+// If there is still none, it leaves out the records by which a meshed area could be held.
 func Fitted(grid *pb.Grid, agreement *method.Agreement) *method.Agreement {
 	if len(agreement.Flows) == 0 {
 		return agreement
@@ -41,10 +42,13 @@ func Fitted(grid *pb.Grid, agreement *method.Agreement) *method.Agreement {
 	first := agreement.Flows[0]
 	periods, open := len(first.Mw), len(agreement.Prices[first.Tie].Agreed)
 	backfilled := len(agreement.WarmStart) * periods / max(open, 1)
-	if backfilled+versionBytes(grid)+tailBytes(grid) <= store.MaxChangeBytes {
+	room := store.MaxChangeBytes - versionBytes(grid) - tailBytes(grid) - len(agreement.Loops)
+	if backfilled <= room {
 		return agreement
 	}
 	cold := *agreement
-	cold.WarmStart = nil
+	if cold.WarmStart = nil; room < 0 {
+		cold.Loops = nil
+	}
 	return &cold
 }

@@ -21,7 +21,7 @@ func condensed(entry store.Entry, version *pb.Version) store.Entry {
 	var run records.Run
 	switch {
 	case entry.Key == publish.BasisKey(version.Number) && proto.Unmarshal(entry.Value, &basis) == nil:
-		basis.WarmStart = nil
+		basis.WarmStart, basis.Loops = nil, nil
 		if len(basis.Prices) > 0 && sameBits(&records.Basis{Prices: basis.Prices}, &records.Basis{Prices: publish.PricesOf(version.Flows, nil)}) {
 			basis.Prices, basis.PricesInVersion = nil, version.Number
 		}

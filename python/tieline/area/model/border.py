@@ -16,7 +16,8 @@ def border_of(area: str, network: Network | None, brief: Brief) -> Border | None
     the rule by which a stored plan without one was made.
     """
     places = reactance_ties(brief)
-    ties = [brief.ties[place] for place in places]
+    rated = {tie.name: tie for tie in brief.rated_ties}
+    ties = [rated.get(brief.ties[place].name, brief.ties[place]) for place in places]
     is_rated = any(tie.emergency_limit_mw for tie in ties)
     has_outside = brief.HasField("outside") and needs_outside(network, brief)
     if not (network and network.contingencies and (has_outside or is_rated)):

@@ -35,7 +35,6 @@ from tieline.solvers.relaxation import FREE
 from tieline.study import AreaFile, InputError, OwnFile, parse_area
 from tieline.study.documents import Source
 from tieline.study.events import Events
-from tieline.study.meshed import meshed_ties
 from tieline.study.statements import shedding_among
 from tieline.study.times import DAY_MS, read_time, start_of, unix_ms
 from tieline.v1.border_pb2 import Answer, Brief, ConfirmTask, FixTask, Flow, Task
@@ -77,9 +76,6 @@ class FrozenJob:
 
     def do(self) -> FinishJobRequest:
         """Answer with the first plan that the validator accepts."""
-        if meshed_ties(self._brief):
-            reason = "does not count while loops of ties with reactances pass through the area"
-            raise InputError(f"areas/{self._name}.json", "standing_vote", reason)
         try:
             return self._with_tail() if self._is_tail else self._with_new_plan()
         except (NoSolutionError, InfeasibleAreaError) as error:

@@ -1,7 +1,7 @@
 """Every area's plain model in one programme, joined at the ties and with no shortfall."""
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -57,16 +57,21 @@ class JointModel:
     """Tables over units have one area's below another's, in the order of `problems`."""
 
     def __init__(
-        self, problems: Mapping[str, AreaProblem], limits: Sequence[JointLimit] = ()
+        self,
+        problems: Mapping[str, AreaProblem],
+        limits: Sequence[JointLimit] = (),
+        with_market_flows: Collection[str] = (),
     ) -> None:
         builder = Builder()
         self._systems = {
-            name: System(builder, replace(problem, market_flows=None))
-            for name, problem in problems.items()
+            name: System(
+                builder, each if name in with_market_flows else replace(each, market_flows=None)
+            )
+            for name, each in problems.items()
         }
         self._fleets = {name: Fleet(builder, system) for name, system in self._systems.items()}
         _join_ties(builder, list(self._systems.values()))
-        _join_angles(builder, list(self._systems.values()))
+        self._angle_rows = _join_angles(builder, list(self._systems.values()))
         _add_limits(builder, self._systems, limits)
         self._switching = Switching.stack([fleet.switching for fleet in self._fleets.values()])
         self._directions = np.vstack([each.losses.is_outward for each in self._systems.values()])
@@ -135,8 +140,8 @@ def _add_limits(builder: Builder, systems: dict[str, System], limits: Sequence[J
             builder.add(rows, ends[end], weights)
 
 
-def _join_angles(builder: Builder, systems: list[System]) -> None:
-    """Both ends of a tie with a reactance see the same voltage angle at its midpoint."""
+def _join_angles(builder: Builder, systems: list[System]) -> dict[str, Ints]:
+    """Both ends of a tie with a reactance see the same angle at its midpoint. Return those rows."""
     rows: dict[str, Ints] = {}
     for system in systems:
         problem = system.problem
@@ -164,3 +169,4 @@ def _join_angles(builder: Builder, systems: list[System]) -> None:
                     drop = applies * sign * problem.lines[line].reactance
                     builder.add(row, system.line_flows[line, periods], -scale * drop)
                     builder.add(row, one[periods], -scale * drop * shifted_mw[line, periods])
+    return rows
