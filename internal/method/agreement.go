@@ -15,6 +15,8 @@ type agreement struct {
 	States     []uint64
 	GapBound   float64
 	MismatchMW float64
+	// ApartMW is for heldloops.go.
+	ApartMW table.Table
 	// Unavoidable is the part of the gap that every schedule has. EarlierBounds says that the run has since proven other bounds.
 	Unavoidable   float64
 	EarlierBounds bool
@@ -79,7 +81,7 @@ func (r *Run) consider(b *branch, m *market) bool {
 	if beforeSettling == nil {
 		beforeSettling = r.Equilibrium.Market.Areas
 	}
-	found.Areas = m.withCurvesOf(beforeSettling).Areas
+	found.Areas, found.ApartMW = m.withCurvesOf(beforeSettling).Areas, r.apartMW(m, found.FlowsMW)
 	r.noteScore(b, found.Score)
 	if r.Best == nil || found.GapBound < r.LeastGap {
 		r.LeastGap = found.GapBound
@@ -137,7 +139,7 @@ func (r *Run) hasAgreed() bool { return r.hasAgreement() || r.Best != nil && r.B
 
 // publishable extends the best agreement over the past, and adds what later runs and readers need.
 func (r *Run) publishable() *Agreement {
-	result := &Agreement{States: map[string]uint64{}, GapBound: r.Best.provenGap(), Prices: r.tiePrices(), WarmStart: r.warmStart()}
+	result := &Agreement{States: map[string]uint64{}, GapBound: r.Best.provenGap(), Prices: r.tiePrices(), WarmStart: r.warmStart(), Loops: r.loopRecords()}
 	result.NoGapBound, result.WideGap = cmp.Or(r.stepsLeftOut(), r.noGapBound()), r.gapIsWide()
 	for i, name := range r.Names {
 		result.States[name] = r.Best.States[i]

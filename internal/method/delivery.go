@@ -15,6 +15,8 @@ const (
 	physicalMW    = 5
 	overloadMW    = 1
 	overloadShare = 0.01
+	// validatorsMW is what the validators tolerate in a plan.
+	validatorsMW = 0.03
 )
 
 // A lineCheck is an area's verdict on its own lines, for one plan at one set of physical flows.
@@ -32,7 +34,10 @@ func (b *branch) deliverable(m *market, scheduleMW table.Table) bool {
 	if !c.Meshed() {
 		return true
 	}
-	flowsMW, doubtsMW := c.Physical(scheduleMW), m.doubtsMW(scheduleMW)
+	flowsMW, doubtsMW := c.Physical(b.run.withTrueMarketFlows(scheduleMW)), m.doubtsMW(scheduleMW)
+	for t := range doubtsMW {
+		doubtsMW[t] += 2 * b.run.heldApartMW(t)
+	}
 	fails := func(in func(t int) bool) (some bool) {
 		for t := range c.Periods {
 			if in(t) {
@@ -54,7 +59,7 @@ func (b *branch) deliverable(m *market, scheduleMW table.Table) bool {
 
 // physicalFlows returns those of the best agreement, on the ties that have a reactance.
 func (r *Run) physicalFlows() (flows []*pb.Flow) {
-	flowsMW := r.Coupling.Physical(r.Best.FlowsMW)
+	flowsMW := r.Coupling.Physical(r.withTrueMarketFlows(r.Best.FlowsMW))
 	for k, tie := range r.Coupling.RealTies() {
 		if tie.Reactance != 0 {
 			flows = append(flows, &pb.Flow{Tie: tie.Name, Mw: flowsMW[k]})
@@ -66,7 +71,6 @@ func (r *Run) physicalFlows() (flows []*pb.Flow) {
 // doubtsMW bounds, for each period, the error in any physical flow. Where a plan differs from the schedule,
 // the difference has to come from somewhere: once in the market flows, and once in an area's own check.
 func (m *market) doubtsMW(scheduleMW table.Table) []float64 {
-	const validatorsMW = 0.03
 	apartMW := m.sumByTie(func(a *area, i, t int) float64 {
 		return math.Abs(a.Latest.ExportsMW[i][t] - a.Ends[i].Sign*scheduleMW[a.Ends[i].Tie][t])
 	})
@@ -81,7 +85,7 @@ func (m *market) tiesDeliver(scheduleMW, flowsMW table.Table, t int, nearMW, mar
 	}
 	for k, tie := range m.coupling.Ties {
 		if mw := flowsMW[k][t]; tie.Reactance != 0 &&
-			!(math.Abs(mw-scheduleMW[k][t]) <= nearMW && mw <= tolerated(tie.HighMW[t]) && -mw <= tolerated(-tie.LowMW[t])) {
+			!(math.Abs(mw-scheduleMW[k][t]) <= nearMW && (m.isOfHeldLoop(tie) || mw <= tolerated(tie.HighMW[t]) && -mw <= tolerated(-tie.LowMW[t]))) {
 			return false
 		}
 	}

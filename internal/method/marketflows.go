@@ -33,11 +33,12 @@ func (a *area) withNetOf(exportsMW table.Table, netMW func(t int) float64) table
 }
 
 // steers reports whether the area's dispatch can change its market flows.
-func (m *market) steers(a *area) bool { return a.meshed() && !m.coupling.Meshes[a.Index].OneBus }
+func (m *market) steers(a *area) bool { return m.coupling.Meshes[a.Index].Steers() }
 
 // mindsLoopFlows reports whether a circulation can overload something that the area watches.
 func (m *market) mindsLoopFlows(a *area) bool {
-	return m.steers(a) || m.coupling.Meshes[a.Index].Outside != nil
+	mesh := m.coupling.Meshes[a.Index]
+	return a.meshed() && !mesh.OneBus || mesh.Outside != nil || mesh.Frozen
 }
 
 // lawfulPrices are the proving prices in a grid with loops, where the prices on an area's ties may truly

@@ -19,6 +19,7 @@ type Run struct {
 	Names    []string // of the areas
 	// HeldAreas are never called: see hold.go.
 	HeldAreas []string
+	HeldLoops map[int]loopRecord // by area
 	Coupling  *coupling.Coupling
 	// PastMW has each tie's flows in the periods that the run may not change.
 	FromPeriod int
@@ -41,6 +42,7 @@ type Run struct {
 	// BandFailed marks those that could not answer from their bands.
 	BandFailed []bool
 	Surveyed   bool
+	Surveys    map[int]survey // by area
 	// KeepsEquivalent lists the areas with a reactance that have not consented to share theirs.
 	KeepsEquivalent []int
 	Thinned         bool // only in a small checkpoint
@@ -80,6 +82,10 @@ func New(problem Problem) *Run {
 	}
 	if atFault := r.Coupling.Reconcile(); atFault != nil {
 		r.Failure = &Failure{Refusal: pb.Run_REFUSAL_NO_AGREEMENT, Reason: "no agreement exists: no flows that the ties allow can keep " + r.describeLimits(atFault)}
+	} else {
+		r.Failure = r.holdLoops(problem)
+	}
+	if r.Failure != nil {
 		r.link()
 		return r
 	}

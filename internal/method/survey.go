@@ -27,7 +27,7 @@ type survey struct {
 
 func needsSurvey(b *branch) bool { return b.run.Coupling.Meshed() && !b.run.Surveyed }
 
-func startSurveying(*branch) stage { return &surveying{} }
+func startSurveying(b *branch) stage { return &surveying{b.run.heldSurveys()} }
 
 func (s *surveying) step(b *branch) event {
 	r, m := b.run, b.Market
@@ -48,7 +48,7 @@ func (s *surveying) step(b *branch) event {
 			r.KeepsEquivalent = append(r.KeepsEquivalent, a.Index)
 		}
 	}
-	if r.Surveyed = true; r.Base.Warm {
+	if r.Surveyed, r.Surveys = true, s.Heard; r.Base.Warm {
 		m.clear()
 	}
 	if r.Base.FlowsMW != nil { // A version has no market flows, so today's stand in until the areas have answered.
@@ -95,7 +95,7 @@ func (s *surveying) conclude(r *Run) *Failure {
 	if area := r.Coupling.AddOutsides(slices.DeleteFunc(heard, func(area int) bool { return !s.Heard[area].NeedsOutside })); area >= 0 {
 		return &Failure{Refusal: pb.Run_REFUSAL_BAD_INPUT, Reason: "the reactances beyond " + r.Names[area] + " cancel, so it has no outside equivalent"}
 	}
-	return nil
+	return r.fitHeldLoops()
 }
 
 // lacksBase reports whether an area's lines or its ties have no base, and the other files of its joined network differ in theirs.

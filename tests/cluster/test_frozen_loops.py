@@ -59,7 +59,8 @@ def test_frozen_ties_that_end_at_one_bus_may_keep_their_distance_from_the_loop_l
         rig.commit()
         rig.kill("a1-worker-0")
         revise(rig, files, "a2", demand=[mw + 20 for mw in files["areas/a2.json"]["demand"]])
-        assert rig.run("--allow-hold", "--out", out := rig.new_result()).json()["held"] == ["a1"]
+        report = rig.run("--allow-hold", "--out", out := rig.new_result()).json()
+    assert report["held"] == ["a1"]
     assert_secure(files, out)
 
 

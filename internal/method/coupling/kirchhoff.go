@@ -104,7 +104,7 @@ func (c *Coupling) withoutLaw(multipliers []table.Table) (rest []table.Table, wo
 	circulations := c.circulations(own)
 	for area := range c.Ends {
 		rest = append(rest, multipliers[area].Minus(c.lawsShare(area, circulations)))
-		if !c.Meshes[area].OneBus {
+		if c.Meshes[area].Steers() {
 			worth += largestMarketFlowMW * floats.Norm(rest[area][c.marketFlow(area, 0):].Flatten(), 1)
 		}
 	}

@@ -27,6 +27,8 @@ type Mesh struct {
 	Cases       []int
 	// OneBus says that the ties meet at one bus. The market flows are then constant, whatever the dispatch.
 	OneBus bool
+	// Frozen says that they are constant because the area is held.
+	Frozen bool
 	// Outside is nil unless the area has contingencies.
 	Outside *Outside
 }

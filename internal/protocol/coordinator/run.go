@@ -237,7 +237,7 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	clear(r.orders)
 	l.freezeAbsent(r)
 	r.negotiation = l.Method.New(method.Problem{
-		Grid: r.withHeldFlows(), Held: r.held, FromPeriod: from, Base: keptFlows(past, r.grid, from), WarmStart: warmStart, Settings: l.settingsFor(r),
+		Grid: r.withHeldFlows(), Held: r.held, Loops: past.Basis.GetLoops(), FromPeriod: from, Base: keptFlows(past, r.grid, from), WarmStart: warmStart, Settings: l.settingsFor(r),
 	})
 }
 

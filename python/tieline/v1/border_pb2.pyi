@@ -309,6 +309,7 @@ class Brief(_message.Message):
     UNSCHEDULED_FIELD_NUMBER: _builtins.int
     CHARGE_FIELD_NUMBER: _builtins.int
     OUTSIDE_FIELD_NUMBER: _builtins.int
+    RATED_TIES_FIELD_NUMBER: _builtins.int
     run: _builtins.str
     scenario: _builtins.str
     """The scenario's name, or empty. Each area applies its own private patch, if it has one."""
@@ -360,6 +361,12 @@ class Brief(_message.Message):
     def outside(self) -> Global___OutsideEquivalent:
         """Only for an area that has asked for it in this run's survey, and only from then on."""
 
+    @_builtins.property
+    def rated_ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]:
+        """Only from a gateway to its workers, for whom the limits of a frozen tie allow one flow: those with a reactance as they were
+        before that. These limits hold after a contingency.
+        """
+
     def __init__(
         self,
         *,
@@ -384,10 +391,11 @@ class Brief(_message.Message):
         unscheduled: _abc.Iterable[_builtins.int] | None = ...,
         charge: Global___Charge | None = ...,
         outside: Global___OutsideEquivalent | None = ...,
+        rated_ties: _abc.Iterable[Global___Tie] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["charge", b"charge", "outside", b"outside"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "back_to_version", b"back_to_version", "base_version", b"base_version", "charge", b"charge", "day_ms", b"day_ms", "for_another_operator", b"for_another_operator", "from_period", b"from_period", "held", b"held", "needs_patch", b"needs_patch", "outside", b"outside", "period_ms", b"period_ms", "periods", b"periods", "rolled", b"rolled", "rolled_from_version", b"rolled_from_version", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "starting_flows", b"starting_flows", "ties", b"ties", "unscheduled", b"unscheduled", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "back_to_version", b"back_to_version", "base_version", b"base_version", "charge", b"charge", "day_ms", b"day_ms", "for_another_operator", b"for_another_operator", "from_period", b"from_period", "held", b"held", "needs_patch", b"needs_patch", "outside", b"outside", "period_ms", b"period_ms", "periods", b"periods", "rated_ties", b"rated_ties", "rolled", b"rolled", "rolled_from_version", b"rolled_from_version", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "starting_flows", b"starting_flows", "ties", b"ties", "unscheduled", b"unscheduled", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

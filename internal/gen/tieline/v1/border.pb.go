@@ -1185,7 +1185,10 @@ type Brief struct {
 	// Set in an operator's what-if.
 	Charge *Charge `protobuf:"bytes,590,opt,name=charge,proto3" json:"charge,omitempty"`
 	// Only for an area that has asked for it in this run's survey, and only from then on.
-	Outside       *OutsideEquivalent `protobuf:"bytes,900,opt,name=outside,proto3" json:"outside,omitempty"`
+	Outside *OutsideEquivalent `protobuf:"bytes,900,opt,name=outside,proto3" json:"outside,omitempty"`
+	// Only from a gateway to its workers, for whom the limits of a frozen tie allow one flow: those with a reactance as they were
+	// before that. These limits hold after a contingency.
+	RatedTies     []*Tie `protobuf:"bytes,901,rep,name=rated_ties,json=ratedTies,proto3" json:"rated_ties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1363,6 +1366,13 @@ func (x *Brief) GetCharge() *Charge {
 func (x *Brief) GetOutside() *OutsideEquivalent {
 	if x != nil {
 		return x.Outside
+	}
+	return nil
+}
+
+func (x *Brief) GetRatedTies() []*Tie {
+	if x != nil {
+		return x.RatedTies
 	}
 	return nil
 }
@@ -6385,7 +6395,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"fromPerMwh\x12\x1c\n" +
 	"\n" +
 	"to_per_mwh\x18\x02 \x03(\x01R\btoPerMwh\x12\x16\n" +
-	"\x06agreed\x18\x03 \x03(\bR\x06agreed\"\xf1\x05\n" +
+	"\x06agreed\x18\x03 \x03(\bR\x06agreed\"\xa2\x06\n" +
 	"\x05Brief\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1a\n" +
 	"\bscenario\x18\x02 \x01(\tR\bscenario\x12\x18\n" +
@@ -6409,7 +6419,9 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"needsPatch\x12!\n" +
 	"\vunscheduled\x18\x85\x01 \x03(\x05R\vunscheduled\x12+\n" +
 	"\x06charge\x18\xce\x04 \x01(\v2\x12.tieline.v1.ChargeR\x06charge\x128\n" +
-	"\aoutside\x18\x84\a \x01(\v2\x1d.tieline.v1.OutsideEquivalentR\aoutsideJ\x06\b\x84\x01\x10\x85\x01\"\xec\t\n" +
+	"\aoutside\x18\x84\a \x01(\v2\x1d.tieline.v1.OutsideEquivalentR\aoutside\x12/\n" +
+	"\n" +
+	"rated_ties\x18\x85\a \x03(\v2\x0f.tieline.v1.TieR\tratedTiesJ\x06\b\x84\x01\x10\x85\x01\"\xec\t\n" +
 	"\x04Task\x12*\n" +
 	"\x04step\x18\xb0\t \x01(\x0e2\x15.tieline.v1.Task.StepR\x04step\x12\x1d\n" +
 	"\n" +
@@ -7004,109 +7016,110 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	15, // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
 	64, // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
 	14, // 5: tieline.v1.Brief.outside:type_name -> tieline.v1.OutsideEquivalent
-	2,  // 6: tieline.v1.Task.step:type_name -> tieline.v1.Task.Step
-	20, // 7: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
-	21, // 8: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
-	22, // 9: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
-	23, // 10: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
-	24, // 11: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
-	28, // 12: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
-	29, // 13: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
-	31, // 14: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
-	32, // 15: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
-	36, // 16: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
-	37, // 17: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
-	26, // 18: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
-	33, // 19: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
-	34, // 20: tieline.v1.Task.dispatch:type_name -> tieline.v1.DispatchTask
-	35, // 21: tieline.v1.Task.note:type_name -> tieline.v1.NoteTask
-	30, // 22: tieline.v1.Task.alternative:type_name -> tieline.v1.AlternativeTask
-	19, // 23: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	19, // 24: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
-	3,  // 25: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	25, // 26: tieline.v1.FixTask.descent:type_name -> tieline.v1.Descent
-	4,  // 27: tieline.v1.Descent.ramps:type_name -> tieline.v1.Descent.Ramps
-	27, // 28: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
-	19, // 29: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	19, // 30: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
-	19, // 31: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
-	19, // 32: tieline.v1.DispatchTask.terms:type_name -> tieline.v1.Terms
-	9,  // 33: tieline.v1.Answer.steps:type_name -> tieline.v1.Answer.Steps
-	5,  // 34: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	6,  // 35: tieline.v1.Answer.alternatives:type_name -> tieline.v1.Answer.Alternatives
-	7,  // 36: tieline.v1.Answer.descends:type_name -> tieline.v1.Answer.Descends
-	8,  // 37: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
-	43, // 38: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	44, // 39: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	54, // 40: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	61, // 41: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	41, // 42: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
-	13, // 43: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
-	49, // 44: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
-	65, // 45: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	47, // 46: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
-	17, // 47: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	18, // 48: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	46, // 49: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	45, // 50: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	39, // 51: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	15, // 52: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	47, // 53: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
-	50, // 54: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	38, // 55: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 56: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	62, // 57: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	49, // 58: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	42, // 59: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
-	10, // 60: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	11, // 61: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	12, // 62: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	58, // 63: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	66, // 64: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	47, // 65: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
-	67, // 66: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
-	13, // 67: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
-	68, // 68: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
-	41, // 69: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
-	69, // 70: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
-	71, // 71: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
-	39, // 72: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	15, // 73: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	60, // 74: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	13, // 75: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
-	47, // 76: tieline.v1.Version.salts:type_name -> tieline.v1.Token
-	59, // 77: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
-	47, // 78: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
-	47, // 79: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
-	47, // 80: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
-	47, // 81: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
-	63, // 82: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	63, // 83: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	58, // 84: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	47, // 85: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
-	58, // 86: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
-	64, // 87: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
-	58, // 88: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	13, // 89: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	39, // 90: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	70, // 91: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
-	48, // 92: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	48, // 93: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	51, // 94: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	53, // 95: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	55, // 96: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
-	55, // 97: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
-	40, // 98: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	40, // 99: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	52, // 100: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	54, // 101: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	56, // 102: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
-	57, // 103: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
-	98, // [98:104] is the sub-list for method output_type
-	92, // [92:98] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	13, // 6: tieline.v1.Brief.rated_ties:type_name -> tieline.v1.Tie
+	2,  // 7: tieline.v1.Task.step:type_name -> tieline.v1.Task.Step
+	20, // 8: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
+	21, // 9: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
+	22, // 10: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
+	23, // 11: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
+	24, // 12: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
+	28, // 13: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
+	29, // 14: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
+	31, // 15: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
+	32, // 16: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
+	36, // 17: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
+	37, // 18: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
+	26, // 19: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
+	33, // 20: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
+	34, // 21: tieline.v1.Task.dispatch:type_name -> tieline.v1.DispatchTask
+	35, // 22: tieline.v1.Task.note:type_name -> tieline.v1.NoteTask
+	30, // 23: tieline.v1.Task.alternative:type_name -> tieline.v1.AlternativeTask
+	19, // 24: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	19, // 25: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	3,  // 26: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
+	25, // 27: tieline.v1.FixTask.descent:type_name -> tieline.v1.Descent
+	4,  // 28: tieline.v1.Descent.ramps:type_name -> tieline.v1.Descent.Ramps
+	27, // 29: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
+	19, // 30: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	19, // 31: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	19, // 32: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	19, // 33: tieline.v1.DispatchTask.terms:type_name -> tieline.v1.Terms
+	9,  // 34: tieline.v1.Answer.steps:type_name -> tieline.v1.Answer.Steps
+	5,  // 35: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	6,  // 36: tieline.v1.Answer.alternatives:type_name -> tieline.v1.Answer.Alternatives
+	7,  // 37: tieline.v1.Answer.descends:type_name -> tieline.v1.Answer.Descends
+	8,  // 38: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
+	43, // 39: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	44, // 40: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	54, // 41: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	61, // 42: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	41, // 43: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
+	13, // 44: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
+	49, // 45: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
+	65, // 46: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	47, // 47: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
+	17, // 48: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	18, // 49: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	46, // 50: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	45, // 51: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	39, // 52: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	15, // 53: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	47, // 54: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
+	50, // 55: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	38, // 56: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 57: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	62, // 58: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	49, // 59: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	42, // 60: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
+	10, // 61: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	11, // 62: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	12, // 63: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	58, // 64: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	66, // 65: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	47, // 66: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
+	67, // 67: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
+	13, // 68: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
+	68, // 69: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
+	41, // 70: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
+	69, // 71: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
+	71, // 72: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
+	39, // 73: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	15, // 74: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	60, // 75: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	13, // 76: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
+	47, // 77: tieline.v1.Version.salts:type_name -> tieline.v1.Token
+	59, // 78: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
+	47, // 79: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
+	47, // 80: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
+	47, // 81: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
+	47, // 82: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
+	63, // 83: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	63, // 84: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	58, // 85: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	47, // 86: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
+	58, // 87: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
+	64, // 88: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
+	58, // 89: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	13, // 90: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	39, // 91: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	70, // 92: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
+	48, // 93: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	48, // 94: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	51, // 95: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	53, // 96: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	55, // 97: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
+	55, // 98: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
+	40, // 99: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	40, // 100: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	52, // 101: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	54, // 102: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	56, // 103: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
+	57, // 104: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
+	99, // [99:105] is the sub-list for method output_type
+	93, // [93:99] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }

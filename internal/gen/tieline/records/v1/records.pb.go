@@ -355,8 +355,10 @@ type Basis struct {
 	CopiedTies []string `protobuf:"bytes,591,rep,name=copied_ties,json=copiedTies,proto3" json:"copied_ties,omitempty"`
 	// Only in an archived file: the prices follow from the flows of this version.
 	PricesInVersion uint64 `protobuf:"varint,592,opt,name=prices_in_version,json=pricesInVersion,proto3" json:"prices_in_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What a run needs in order to freeze an area that loops pass through. Package method encodes it, and no client is shown it.
+	Loops         []byte `protobuf:"bytes,593,opt,name=loops,proto3" json:"loops,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Basis) Reset() {
@@ -464,6 +466,13 @@ func (x *Basis) GetPricesInVersion() uint64 {
 		return x.PricesInVersion
 	}
 	return 0
+}
+
+func (x *Basis) GetLoops() []byte {
+	if x != nil {
+		return x.Loops
+	}
+	return nil
 }
 
 // Carried is what had been committed for the one period before a version's horizon.
@@ -1944,7 +1953,7 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x10flows_in_version\x18\x03 \x01(\x04R\x0eflowsInVersionJ\x04\b\x15\x10\x18\"x\n" +
 	"\tTimetable\x123\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x126\n" +
-	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\xf9\x03\n" +
+	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\x90\x04\n" +
 	"\x05Basis\x12$\n" +
 	"\x04grid\x18\x01 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12\x1d\n" +
 	"\n" +
@@ -1960,7 +1969,8 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"limitsLost\x12 \n" +
 	"\vcopied_ties\x18\xcf\x04 \x03(\tR\n" +
 	"copiedTies\x12+\n" +
-	"\x11prices_in_version\x18\xd0\x04 \x01(\x04R\x0fpricesInVersionJ\x04\b)\x10*\"\xd1\x01\n" +
+	"\x11prices_in_version\x18\xd0\x04 \x01(\x04R\x0fpricesInVersion\x12\x15\n" +
+	"\x05loops\x18\xd1\x04 \x01(\fR\x05loopsJ\x04\b)\x10*\"\xd1\x01\n" +
 	"\aCarried\x12\x16\n" +
 	"\x06rolled\x18\x01 \x01(\bR\x06rolled\x123\n" +
 	"\x04ties\x18\x02 \x03(\v2\x1f.tieline.records.v1.Carried.TieR\x04ties\x12\x18\n" +
