@@ -207,7 +207,8 @@ def test_an_area_states_end_prices_for_its_own_ties_only(recording: Recording) -
             assert len(answer.end_prices) == len(answer.exports_mw)
         else:  # An appraisal has nothing else, not even the flows at which it found them.
             fields = {field.name for field, _ in answer.ListFields()}
-            assert fields <= {"status", "state", "end_prices", "plans_only"}
+            of_its_files = {"plans_only", "steps", "has_levels"}  # Every answer repeats those.
+            assert fields <= {"status", "state", "end_prices", *of_its_files}
 
 
 def test_only_the_areas_that_consent_make_offers(recording: Recording) -> None:
@@ -303,6 +304,7 @@ def test_an_area_sends_only_the_protocols_own_headers(recording: Recording) -> N
         *("accept-encoding", "content-length", "content-type"),
         *("connect-accept-encoding", "connect-protocol-version", "connect-timeout-ms"),
         "tieline-protocol",  # a number that is fixed when the daemon is built
+        "tieline-what-ifs",  # a fixed word, on the stream that carries them
     }
 
 
