@@ -16,13 +16,10 @@ import (
 // linear programme. Its flows are thrown away. journal/joint-prices.md has the measurements.
 
 const (
-	// The rounds come in windows. Each starts from the mean of the last, which damps ADMM's spirals, and under new weights.
-	// A dispatch that needs many moves slowly, so its windows are twice as long from then on.
-	windowRounds, quickRounds, mostRounds = 10, 100, 1000
-	// The first clearings are along ridges. Later they would keep the last digits from settling.
-	ridgedRounds = 30
-	// The share of the way from its terms to its answer that an area's curve moves.
-	dispatchStep = 0.9
+	// The first clearings are along ridges, and twice as many among many ties. Later they would keep the last digits from settling.
+	ridgedRounds, mostRounds = 30, 1000
+	// These are the first weights of an area that does not steer, in typical prices for a MW.
+	firstWeight, firstSplitWeight = 0.02, 0.002
 	// A price is known if it has kept within this share of itself for two windows, and if the means of the last one leave
 	// no area in its period further than this from its targets. A smaller price than leastShare of the typical one counts as that.
 	steadyShare, balancedMW, leastShare = 0.01, 0.3, 0.1
@@ -33,7 +30,7 @@ const (
 	risingFactor, risingWindows, runawayPrices = 1.05, 4, 10
 	// Answers this near to their terms need no second window.
 	exactShare, exactlyMW = 0.001, 0.01
-	// The last few prices take the longest. So once this share is known, the rounds go on for only a quarter as long again.
+	// The last few prices take the longest. So once this share is known, the rounds go on for only a quarter as long again, or among many ties for one window.
 	enoughKnown = 0.97
 	// Units ramp for a period that is short, so the prices this near to it rest on how the shortfall is counted.
 	rampingPeriods = 2
@@ -46,11 +43,13 @@ const (
 
 // A jointDispatch is the first part of the appraisal in a grid with reactances.
 type jointDispatch struct {
-	Areas          []*dispatchedArea
-	FlowsMW, Rents table.Table
+	Market  *market
+	Windows *windows
+	Areas   []*dispatchedArea
 	// ClearingMW is, by period, how far the flows still moved in the last pass of a clearing.
 	ClearingMW []float64
-	Rounds     int
+	// Rounds counts those that have been opened.
+	Rounds int
 	// ManyTies says that rounds are dear, and that some of the many rows are always on the move.
 	ManyTies bool
 	// LastRound is set once enough prices are known.
@@ -77,16 +76,39 @@ func startJointDispatch(b *branch) *jointDispatch {
 	if !m.some(m.isJoined) {
 		return nil
 	}
-	d := &jointDispatch{FlowsMW: r.Best.FlowsMW, Began: r.Budget.Left, ManyTies: r.Budget.ManyTies}
-	for _, a := range m.Areas {
-		prices := b.convergedPrices(a)
-		start := point{r.Coupling.Exports(a.Index, d.FlowsMW), prices.Map(func(i, t int) float64 { return -prices[i][t] })}
-		if r.Equilibrium != nil {
-			a = r.Equilibrium.Market.Areas[a.Index]
-		}
-		d.Areas = append(d.Areas, newDispatchedArea(m, a, start, a.Ties > 0 && !r.isHeld(a.Index)))
+	d := &jointDispatch{Market: m.copy(), Began: r.Budget.Left, ManyTies: r.Budget.ManyTies}
+	d.Market.FlowsMW, d.Market.RampRents = r.Best.FlowsMW, nil
+	for i, a := range m.Areas {
+		d.Market.Areas[i] = b.dispatchedFrom(a)
+		d.Areas = append(d.Areas, newDispatchedArea(m, d.Market.Areas[i], a.Ties > 0 && !r.isHeld(i)))
+	}
+	if d.Windows = startWindows(d.Market, ridgedRounds); d.ManyTies {
+		d.Windows.RidgedRounds *= 2
 	}
 	return d
+}
+
+// dispatchedFrom returns the area at the agreed flows under pricing's multipliers.
+func (b *branch) dispatchedFrom(a *area) *area {
+	r, m, typical := b.run, b.Market, cmp.Or(b.Market.TypicalPrice, 1)
+	if r.Equilibrium != nil {
+		a = r.Equilibrium.Market.Areas[a.Index]
+	}
+	from := &area{Index: a.Index, Ends: a.Ends, Ties: a.Ties, CapacityMW: a.CapacityMW, Steering: 1}
+	from.Curve = point{r.Coupling.Exports(a.Index, r.Best.FlowsMW), a.Curve.Multipliers}
+	first := func(weight float64) []float64 { return slices.Repeat([]float64{weight * typical}, m.coupling.Periods) }
+	if from.Penalty = (penalty{first(firstWeight), first(firstSplitWeight)}); m.steers(a) {
+		from.Steering = firstWeight / firstSplitWeight
+	}
+	if m.steers(a) && called(a) {
+		within := func(row []float64) []float64 {
+			return table.Each(row, func(weight float64) float64 {
+				return table.Clamp(weight, softestWeight*typical, stiffestWeight*typical)
+			})
+		}
+		from.setWeights(within(a.Penalty.Net), table.Each(a.weights(), within))
+	}
+	return from
 }
 
 // goesOn opens the next round, and reports whether there is one.
@@ -94,6 +116,7 @@ func (d *jointDispatch) goesOn(b *branch) bool {
 	if d == nil || d.Over {
 		return false
 	}
+	d.Market.coupling, d.Market.settings = b.Market.coupling, b.Market.settings // A checkpoint leaves them out.
 	if !d.Halted && slices.ContainsFunc(d.Areas, func(own *dispatchedArea) bool { return own.Awaited }) {
 		d.ask(b) // A solver has failed.
 		return true
@@ -105,7 +128,7 @@ func (d *jointDispatch) goesOn(b *branch) bool {
 		d.Over = true
 		return d.conclude(b)
 	}
-	d.clear(b.Market)
+	d.clear()
 	d.Rounds, d.Failures, d.Asked = d.Rounds+1, 0, b.run.Budget.Left
 	for _, own := range d.Areas {
 		own.Awaited = own.Called
@@ -120,45 +143,57 @@ func (d *jointDispatch) called() []*dispatchedArea {
 
 func (d *jointDispatch) ask(b *branch) {
 	b.askAside(func(a *area) *pb.Task {
-		if own := d.Areas[a.Index]; own.Awaited {
-			return &pb.Task{Kind: &pb.Task_Dispatch{Dispatch: &pb.DispatchTask{Terms: own.terms()}}}
+		if d.Areas[a.Index].Awaited {
+			return &pb.Task{Kind: &pb.Task_Dispatch{Dispatch: &pb.DispatchTask{Terms: d.Market.Areas[a.Index].terms()}}}
 		}
 		return nil
 	})
 }
 
 // clear takes several passes where the ties have ramps, since one is then only a step toward the best flows.
-func (d *jointDispatch) clear(m *market) {
+func (d *jointDispatch) clear() {
 	const mostPasses = 8
-	c, curves := m.coupling, table.Each(d.Areas, func(own *dispatchedArea) coupling.Curve { return m.alongRidges(own.curve(), own.Quotes) })
-	d.FlowsMW, d.Rents = c.Clear(curves, d.FlowsMW, d.Rents)
+	m := d.Market
+	c, curves := m.coupling, table.Each(m.Areas, m.windowCurve)
+	m.FlowsMW, m.RampRents = c.Clear(curves, m.FlowsMW, m.RampRents)
 	d.ClearingMW = make([]float64, c.Periods)
 	hasRamps := slices.ContainsFunc(c.Ties, func(tie coupling.Tie) bool { return !math.IsInf(slices.Min(tie.RampMW), 1) })
 	for pass := 1; hasRamps && pass < mostPasses && (pass == 1 || slices.Max(d.ClearingMW) > exactlyMW); pass++ {
-		wasMW := d.FlowsMW
-		d.FlowsMW, d.Rents = c.Clear(curves, d.FlowsMW, d.Rents)
-		movedMW := d.FlowsMW.Minus(wasMW)
+		wasMW := m.FlowsMW
+		m.FlowsMW, m.RampRents = c.Clear(curves, m.FlowsMW, m.RampRents)
+		movedMW := m.FlowsMW.Minus(wasMW)
 		d.ClearingMW = table.Row(c.Periods, func(t int) float64 { return table.Table{movedMW.Column(t)}.Largest() })
 	}
-	for n, own := range d.Areas {
-		targetsMW := c.Exports(n, d.FlowsMW)
-		own.Terms = point{targetsMW, curves[n].MultipliersAt(targetsMW)}
+	m.setFlows(m.FlowsMW)
+	for n, a := range m.Areas {
+		a.Terms.Multipliers = curves[n].MultipliersAt(a.Terms.ExportsMW)
 	}
 }
 
 func (d *jointDispatch) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
-	r, own, solved := b.run, d.Areas[a.Index], answer.GetStatus() == pb.Answer_STATUS_SOLVED
+	r, solved := b.run, answer.GetStatus() == pb.Answer_STATUS_SOLVED
 	switch {
 	case task.GetNote() != nil:
 		if solved { // Otherwise its plan is as good, and only explains less.
 			r.Best.States[a.Index], a.State = answer.GetState(), answer.GetState()
 		}
 	case solved && (answer.GetNoSolverCall() || d.keepsUp(r.Budget)) && table.Table{answer.GetMultipliers()}.Largest() <= mostPrices*cmp.Or(b.Market.TypicalPrice, 1):
-		own.note(b.Market.readPoint(a, answer.GetExportsMw(), answer.GetMultipliers()), b.Market.readEndPrices(a, answer), answer)
+		d.note(b.Market, d.Market.Areas[a.Index], answer)
 	case answer.GetStatus() == pb.Answer_STATUS_SOLVER_FAILED && d.Failures+1 < mostFailures:
 		d.Failures++
 	default:
 		d.Halted = true
+	}
+}
+
+// note takes an answer. Any multipliers fit market flows that cannot change, so those are the ones that were sent.
+func (d *jointDispatch) note(m *market, a *area, answer *pb.Answer) {
+	own, moving := d.Areas[a.Index], m.movingRows(a)
+	a.Latest = m.readPoint(a, answer.GetExportsMw(), answer.GetMultipliers())
+	a.Latest.Multipliers = slices.Concat(a.Latest.Multipliers[:moving], a.Terms.Multipliers[moving:])
+	own.Multipliers, own.Off, own.Prices = a.Latest.Multipliers, a.Latest.minus(a.Terms), m.readEndPrices(a, answer)
+	if own.Short, own.Awaited = answer.GetShortfall(), false; answer.GetPlansOnly() && !answer.GetNoSolverCall() {
+		a.Penalty.Net = make([]float64, m.coupling.Periods) // No bid can state them.
 	}
 }
 
@@ -171,11 +206,12 @@ func (d *jointDispatch) keepsUp(b *budget) bool {
 // absorb takes in a whole round, and judges the prices at the end of a window or if the answers meet their terms.
 func (d *jointDispatch) absorb(b *branch) {
 	typical, areas := cmp.Or(b.Market.TypicalPrice, 1), d.called()
+	d.Windows.absorb(d.Market, func(a *area) bool { return d.Areas[a.Index].Called })
 	for _, own := range areas {
-		own.step(d.window(), d.Rounds < ridgedRounds)
+		own.absorb(d.Windows.length())
 	}
 	agreed := d.periodsIn(exactlyMW, func(own *dispatchedArea, t int) bool { return own.isExact(t, leastShare*typical) })
-	isExact, endsWindow := !slices.Contains(agreed, false), d.Rounds%d.window() == 0
+	isExact, endsWindow := !slices.Contains(agreed, false), d.Windows.ended()
 	if !isExact && !endsWindow {
 		return
 	}
@@ -189,9 +225,12 @@ func (d *jointDispatch) absorb(b *branch) {
 	if !isExact {
 		agreed = d.periodsIn(balancedMW/10, func(own *dispatchedArea, t int) bool { return rests(own, t, factor) })
 	}
-	d.Agreed, d.LimitPrices = agreed, b.run.Coupling.LimitPrices(d.Rents)
+	d.Agreed, d.LimitPrices = agreed, b.run.Coupling.LimitPrices(d.Market.RampRents)
 	d.Short = d.shortPeriods(typical)
-	for _, own := range areas {
+	for n, own := range d.Areas {
+		if !own.Called {
+			continue
+		}
 		atRest := make([]bool, len(agreed))
 		for t := range atRest {
 			atRest[t] = rests(own, t, 1)
@@ -200,17 +239,9 @@ func (d *jointDispatch) absorb(b *branch) {
 			return d.isKnown(t) && (isExact || atRest[t] && own.isSteady(i, t, leastShare*typical))
 		})
 		if endsWindow {
-			own.restart(typical)
+			own.endWindow(d.Windows.Earlier[n].Multipliers)
 		}
 	}
-}
-
-// window is the length of the present one.
-func (d *jointDispatch) window() int {
-	if d.Rounds > quickRounds {
-		return 2 * windowRounds
-	}
-	return windowRounds
 }
 
 // shortPeriods says in which of them the prices may rest on a shortfall.
@@ -250,9 +281,11 @@ func (d *jointDispatch) isDone(b *branch) bool {
 		}
 	}
 	if d.LastRound == 0 && float64(unknown) <= (1-enoughKnown)*float64(all) {
-		d.LastRound = d.Rounds + max(d.Rounds/4, 2*windowRounds)
+		if d.LastRound = d.Rounds + max(d.Rounds/4, 2*windowRounds); d.ManyTies {
+			d.LastRound = d.Rounds + windowRounds
+		}
 	}
-	isLast := d.Rounds%d.window() == 0 && d.Rounds >= min(cmp.Or(d.LastRound, math.MaxInt), mostRounds)
+	isLast := d.Windows.ended() && d.Rounds >= min(cmp.Or(d.LastRound, math.MaxInt), mostRounds)
 	return unknown == 0 || isLast || d.Began-budget.Left > budget.part(dispatchShare) || budget.spare() < budget.roundTime()
 }
 

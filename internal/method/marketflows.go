@@ -77,15 +77,6 @@ func (m *market) tradedMW(a *area, t int) float64 {
 	return max(math.Abs(a.Terms.ExportsMW.Net(t)), sumMW)
 }
 
-// stillSteering reports whether settling should go on for the sake of the networks on loops. They can be held
-// back by many lines at once, and ADMM finds a way between those in quicker rounds than the pump does.
-// After each attempt that has failed, they must come nearer.
-func (m *market) stillSteering(rounds, failed int) bool {
-	s := m.settings.Kirchhoff
-	nearMW := s.StuckMW / math.Pow(4, float64(failed))
-	return rounds < s.SettleRounds && m.some(func(a *area) bool { return called(a) && m.steers(a) && !a.within(nearMW) })
-}
-
 func (a *area) meets(rows, t int) bool {
 	return floats.Norm(table.Row(rows, func(i int) float64 { return a.offTargetMW(i, t) }), math.Inf(1)) <= exactMW
 }

@@ -70,20 +70,6 @@ func TestTheHighPriceOfAFullLineIsBelievedWhileUnitsAreFixed(t *testing.T) {
 	}
 }
 
-func TestSettlingGoesOnUntilTheNetworksAreNearAndNearerAfterAFailedAttempt(t *testing.T) {
-	b, a := twoNetworks(t)
-	rounds := b.run.Settings.Settle.MostRounds
-	for _, c := range []struct {
-		offMW  float64
-		failed int
-		goesOn bool
-	}{{2, 0, true}, {0.5, 0, false}, {0.5, 1, true}} {
-		if a.Latest.ExportsMW = rows(0, 0, c.offMW, -c.offMW); b.Market.stillSteering(rounds, c.failed) != c.goesOn {
-			t.Errorf("%+v does not hold", c)
-		}
-	}
-}
-
 func TestAMarketFlowHasALowPremiumUntilItsPeriodIsClosed(t *testing.T) {
 	b, a := twoNetworks(t)
 	c := startConfirming(b).(*confirming)

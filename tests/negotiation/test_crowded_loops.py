@@ -9,7 +9,6 @@ from tieline.reference.prices import wrong_prices
 from tieline.study import load_study
 
 from bench.rehearsal import Setting, rehearse
-from tests.negotiation.test_open_issues import known_issue
 
 
 def negotiate(name, negotiator, rounds):
@@ -26,14 +25,11 @@ def test_an_area_of_one_bus_agrees_with_a_neighbour_that_sheds_load(negotiator):
     assert checked.cost == pytest.approx(618_559, rel=0.005)  # by a central solve
 
 
-@known_issue(
-    "known issue H1301: A tiny study whose ties have reactances and are congested may never finish"
-    " pricing, and is then refused at its deadline although it has a schedule. A later deadline"
-    " does not help."
-)
-def test_pricing_ends_in_secure_loops(negotiator):
-    _, run = negotiate("swinging-in-secure-loops", negotiator, rounds=250)
-    assert {line.stage for line in run.history} != {"price"}
+def test_pricing_ends_although_its_own_weights_keep_it_swinging(negotiator):
+    study, run = negotiate("swinging-in-secure-loops", negotiator, rounds=2500)
+    assert sum(line.stage == "price" for line in run.history) < 250
+    assert run.result, run.reason
+    assert audit(study, run.result, also=wrong_prices).violations == ()
 
 
 def test_a_low_price_is_right_beside_shed_load(negotiator):

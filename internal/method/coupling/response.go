@@ -1,56 +1,55 @@
 package coupling
 
 import (
+	"slices"
+
 	"gonum.org/v1/gonum/mat"
+
+	"tieline/internal/method/table"
 )
 
-// Responses returns a matrix over each area's rows for one period: how much the others' multipliers would rise for each MW that it
+// Responses returns, by period and area, a matrix over the area's rows: how much the others' multipliers would rise for each MW that it
 // moves, if they followed their curves and the flows the loop law. No entry exceeds `steepest` by much. The ties' limits and ramps are
 // left out, except that a closed tie cannot move. It returns nil if the weights are too far apart to tell.
-func (c *Coupling) Responses(curves []Curve, t int, steepest float64) (responses []*mat.Dense) {
-	law, ties := c.law(t).rows(), len(c.Ties)
-	system, own := mat.NewDense(ties+len(law), ties+len(law), nil), make([]*mat.Dense, len(curves))
-	for area, ends := range c.Ends {
-		if len(ends) == 0 {
-			continue
-		}
-		own[area] = curves[area].matrix(t)
-		for i, one := range ends {
-			for j, other := range ends {
-				system.Set(one.Tie, other.Tie, system.At(one.Tie, other.Tie)+one.Sign*other.Sign*own[area].At(i, j))
+func (c *Coupling) Responses(curves []Curve, steepest float64) [][]*mat.Dense {
+	responses, noFlowsMW := make([][]*mat.Dense, c.Periods), table.Zeros(len(c.Ties), c.Periods)
+	c.prepared().each(c.Periods, func(t int) {
+		compliances := c.periodAt(t, noFlowsMW, nil, func(p *period, t int) { c.fill(p, curves, t) }).inverseHessian()
+		byArea := make([]*mat.Dense, len(c.Ends))
+		for area, ends := range c.Ends {
+			if byArea[area] = new(mat.Dense); len(ends) == 0 {
+				continue
 			}
+			seen := dense(table.Of(len(ends), len(ends), func(i, j int) float64 { return ends[i].Sign * ends[j].Sign * compliances[ends[i].Tie][ends[j].Tie] }))
+			for i := range ends {
+				seen.Set(i, i, seen.At(i, i)+1/steepest)
+			}
+			if byArea[area].Inverse(seen) != nil {
+				return
+			}
+			byArea[area].Sub(byArea[area], curves[area].matrix(t))
 		}
-	}
-	for k, tie := range c.Ties {
-		if tie.LowMW[t] == tie.HighMW[t] {
-			system.Set(k, k, system.At(k, k)+steepest)
-		}
-		for l, row := range law {
-			system.Set(ties+l, k, row[k])
-			system.Set(k, ties+l, row[k])
-		}
-	}
-	var compliance mat.Dense
-	if compliance.Inverse(system) != nil {
+		responses[t] = byArea
+	})
+	if slices.ContainsFunc(responses, func(byArea []*mat.Dense) bool { return byArea == nil }) {
 		return nil
 	}
-	for area, ends := range c.Ends {
-		if responses = append(responses, &mat.Dense{}); len(ends) == 0 {
-			continue
-		}
-		seen := mat.NewDense(len(ends), len(ends), nil)
-		seen.Apply(func(i, j int, _ float64) float64 {
-			return ends[i].Sign * ends[j].Sign * compliance.At(ends[i].Tie, ends[j].Tie)
-		}, seen)
-		for i := range ends {
-			seen.Set(i, i, seen.At(i, i)+1/steepest)
-		}
-		if responses[area].Inverse(seen) != nil {
-			return nil
-		}
-		responses[area].Sub(responses[area], own[area])
-	}
 	return responses
+}
+
+// inverseHessian returns how far each flow follows a price on each other. The period's flows must be zero.
+func (p *period) inverseHessian() table.Table {
+	for k := range p.z {
+		p.hold(k, p.low[k] == p.high[k])
+	}
+	inverse := make(table.Table, len(p.z))
+	for k := range inverse {
+		clear(p.linear)
+		p.linear[k] = -1
+		p.findStep()
+		inverse[k] = slices.Clone(p.step)
+	}
+	return inverse
 }
 
 // matrix spells out the weights of one period.

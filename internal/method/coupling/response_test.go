@@ -17,7 +17,7 @@ func TestAResponseIsWhatTwoClearingsShow(t *testing.T) {
 	for area := range curves {
 		curves[area].Ridges = nil
 	}
-	responses := c.Responses(curves, 0, 1e8)
+	responses := c.Responses(curves, 1e8)[0]
 	for area := range curves {
 		cleared := func() (exportsMW, multipliers table.Table) {
 			flowsMW, _ := c.Clear(curves, table.Zeros(len(c.Ties), 1), nil)

@@ -77,7 +77,7 @@ def settled(settings: SearchSettings, price: float) -> Optimum:
 
 @pytest.mark.heuristic
 def test_a_line_keeps_a_margin_while_the_area_settles() -> None:
-    assert settled(LARGE, 11).exports_mw[0, 0] == pytest.approx(-6)
+    assert settled(LARGE, 11).exports_mw[0, 0] == pytest.approx(-5 - LARGE.line_margin_mw)
     assert settled(replace(LARGE, line_margin_mw=0), 11).exports_mw[0, 0] == pytest.approx(-5)
 
 

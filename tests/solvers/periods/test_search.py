@@ -6,6 +6,7 @@ from itertools import product
 import numpy as np
 import pytest
 from tieline.area.engines.descent import Descender
+from tieline.solvers.columns.hybrid import dispatcher_for
 from tieline.solvers.periods.dispatch import Charges, Dispatch, steps_mw
 from tieline.solvers.periods.grid import Grid, fits
 from tieline.solvers.periods.search import Search
@@ -79,29 +80,20 @@ def test_without_ramps_it_is_the_exact_dispatch():
     assert compared > 20
 
 
-def test_a_descent_is_lawful_and_its_last_answers_keep_the_ramps():
-    kept = 0
+def test_a_descent_is_lawful_and_priced_ramps_are_passed_by_less():
+    off_mw = np.zeros(2)
     for seed in range(30):
         area = fitting_area(rng := np.random.default_rng(seed), ramps=True)
-        descender, solver, terms = (
-            Descender(area),
-            PlainRelaxation(area),
-            quadratic_terms(rng, area),
-        )
-        on = np.zeros((len(area.units), area.periods), bool)
+        descender, solver = Descender(area), PlainRelaxation(area)
+        terms, on = quadratic_terms(rng, area), np.zeros((len(area.units), area.periods), bool)
         task = FixTask(release=True, descent=Descent(least_gain=1e-4, caution=1, kicks=3))
         on = descender.answer(solver, terms, on, task).on > 0.5
-        if solver.solve(terms, on.astype(np.int8)).shortfall_mw.max() > 1e-6:
-            continue
-        descender.answer(solver, terms, on, FixTask(descent=Descent(ramps=Descent.RAMPS_KEPT)))
-        moved = replace(terms, multipliers=terms.multipliers + rng.normal(0, 9, area.periods))
-        found = descender.answer(solver, moved, on, FixTask(descent=Descent()))
-        pinned = replace(moved, targets_mw=found.exports_mw, pin_price=1e3)
-        exact = solver.solve(pinned, on.astype(np.int8))
-        assert exact.exports_mw == pytest.approx(found.exports_mw, abs=0.01), seed
-        assert exact.shortfall_mw.max() < 0.01, seed
-        kept += 1
-    assert kept > 10
+        exact = solver.solve(terms, on.astype(np.int8))  # It raises an error unless that is lawful.
+        for priced in False, True:
+            task = FixTask(descent=Descent(price_ramps=priced))
+            found = descender.answer(dispatcher_for(area), terms, on, task)
+            off_mw[int(priced)] += np.abs(found.output_mw - exact.output_mw).sum()
+    assert off_mw[1] < off_mw[0] / 2
 
 
 def test_it_starts_the_small_unit_behind_a_full_line():

@@ -118,7 +118,7 @@ class BuiltinEngine:
         diver = self._diver(terms, 0, np.inf)
         node = diver.solve(on.astype(np.int8))
         if terms.line_margin_mw and (hopeless := _hopeless(diver, node, converged)).any():
-            node = follow_prices(diver, node, hopeless, steps=1)
+            node = follow_prices(diver, node, hopeless, self._settings.regret_steps)
         return self._optimum(terms, node.solution)
 
     def tangent(self) -> Tangent | None:

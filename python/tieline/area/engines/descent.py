@@ -27,9 +27,9 @@ log = logging.getLogger(__name__)
 
 # The rounds cannot close finer than a few first steps. A trial moves flows by whole units.
 _ROUND_STEPS_MW, _TRIAL_STEPS_MW = steps_mw(0.01, 2.2), steps_mw(4, 4)
-_LINE_MARGIN_MW = 0.2
 _LEAST_USED = 0.05  # of a unit in the relaxation, for which it is switched on
 _MOST_UNIT_PERIODS = 24_000
+_OWN_SHARE = 0.05  # of its weights beside the others' response, on which they all count at once
 
 
 def descends(problem: AreaProblem, settings: SearchSettings) -> Answer.Descends.ValueType:
@@ -46,29 +46,25 @@ class Descender:
     def __init__(self, problem: AreaProblem) -> None:
         self._grid = Grid(problem, typical_price(problem.units) or 1.0)
         self._units = self._grid.units
-        self._may_be = self._units.may_be.copy()
-        masks = Masks(self._may_be[:, 1].copy(), self._may_be[:, 0].copy())
+        masks = Masks(self._units.may_be[:, 1].copy(), self._units.may_be[:, 0].copy())
         self._commitments = Commitments(problem.units, problem.periods, masks)
         self._guide, self._has_outlets = np.full(masks.may_be_on.shape, 0.5), False
         self._start_afresh()
 
     def answer(self, solver: Solver, terms: Terms, on: Bools, task: FixTask) -> Solution:
         units, asked, random = self._units, task.descent, np.random.default_rng(task.seed)
-        terms = replace(terms, line_margin_mw=min(terms.line_margin_mw, _LINE_MARGIN_MW))
-        if task.release or asked.kicks:
-            units.may_be[:] = self._may_be
         if task.release:
             relaxed = solver.solve(terms, np.full(on.shape, FREE, np.int8))
             on = self._switched_on(relaxed, on, asked.kept_share, random)
-        if asked.ramps == asked.RAMPS_PRICED:
+        if asked.price_ramps:
             units.price_ramps(solver.solve(terms, on.astype(np.int8)))
-        elif asked.ramps == asked.RAMPS_KEPT:
-            exact = solver.solve(terms, on.astype(np.int8))
-            units.keep_ramps(exact, self._grid.problem.reserve_mw, 3 * terms.shortfall_price)
         try:
-            if asked.least_gain:
-                on = self._searched(terms, on, asked, random)
             charges = Charges.plain(terms, len(self._grid.ties), _ROUND_STEPS_MW)
+            if asked.least_gain:
+                # From its targets, it would change units to close what the next rounds will.
+                self._rounds.solve(terms, charges, on)
+                here = replace(terms, targets_mw=self._rounds.solution().exports_mw)
+                on = self._searched(here, on, asked, random)
             self._rounds.solve(terms, charges, on)
             return self._rounds.solution()
         except (SolverError, np.linalg.LinAlgError):
@@ -93,33 +89,20 @@ class Descender:
     def _searched(self, terms: Terms, on: Bools, asked: Descent, random: Generator) -> Bools:
         units, trials, (rows, periods) = self._units, self._trials, terms.targets_mw.shape
         matrices, ties = np.zeros((periods, rows, rows)), len(self._grid.ties)
+        matrices[:, :ties, :ties] = terms.net_weights[:, None, None]
+        matrices[:, np.arange(rows), np.arange(rows)] += terms.tie_weights.T
         if asked.response:
-            matrices[:, *np.tril_indices(rows)] = np.reshape(asked.response, (periods, -1))
-        else:
-            matrices[:, :ties, :ties] = terms.net_weights[:, None, None]
-            matrices[:, np.arange(rows), np.arange(rows)] += terms.tie_weights.T
-        matrices, is_strained = asked.caution * matrices, np.ones(periods, bool)
-        if asked.strain:
-            strain = np.reshape(asked.strain, (rows, periods))
-            size = np.linalg.norm(strain, axis=0)
-            is_strained[:] = size > 0
-            ridge = strain / np.sqrt(np.where(is_strained, size, 1) * max(asked.strain_mw, 1))
-            matrices += np.einsum("it,jt->tij", ridge, ridge)
-            terms = replace(terms, multipliers=terms.multipliers + strain)
+            matrices *= _OWN_SHARE
+            matrices[:, *np.tril_indices(rows)] += np.reshape(asked.response, (periods, -1))
         units.lean_toward(self._guide, asked.lean)
-        trials.solve(terms, Charges.full(terms, matrices, _TRIAL_STEPS_MW), on)
+        trials.solve(terms, Charges.full(terms, asked.caution * matrices, _TRIAL_STEPS_MW), on)
         if not self._has_outlets:
             self._grid.watch_outlets(trials.values_mw())
             trials.commit(on)
             self._has_outlets = True
         cost = max(abs(trials.solution().cost), terms.price_without_costs())
         self._search.improve(asked.least_gain * cost, asked.kicks, random)
-        found = self._lawful(trials.on)
-        if asked.strain:
-            is_mend = (found != on) & is_strained
-            found = np.where(is_mend.any(axis=1, keepdims=True), found, on)
-            units.may_be &= ~np.stack([is_mend & found, is_mend & ~found], axis=1)
-        return found
+        return self._lawful(trials.on)
 
     def _lawful(self, wanted: Bools) -> Bools:
         """The nearest lawful commitment. To be off where it is wanted counts ten times."""

@@ -49,7 +49,7 @@ class SearchSettings:
     last_regret_steps: int = 20
     # With market flows, such a network fixes and settles as if its lines' last MW cost so many
     # typical prices. That leaves room for the mismatch that remains, and for the physical flows.
-    line_margin_mw: float = 1
+    line_margin_mw: float = 0.2
     line_margin_prices: float = 30
     # It changes units while settling if it is so far off a target at this share of that price,
     # plus this multiple of the price to which pricing converged.

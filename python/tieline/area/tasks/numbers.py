@@ -21,7 +21,6 @@ _OPTIONAL = {
     "confirm.trial_premiums",
     "fix.descent",
     "fix.descent.response",
-    "fix.descent.strain",
     "keep.terms",
     "offer.bids",
     "offer.shifts",

@@ -52,8 +52,7 @@ class Units:
             self._plain.append(curve._replace(slopes=curve.slopes + jitter[g]))
         self._bounds = count, low, np.maximum(low, high)
         self._bends_mw, self._bend_prices = np.zeros((2, 2, len(units), periods))  # floor and roof
-        self._ramps_mw = np.array([_ramps(unit) for unit in units]).T[..., None]
-        self._bend(self._bends_mw, self._bend_prices)
+        self._bend()
         self._lean = np.zeros(self.fixed_cost.shape)
 
     def levels(self, on: Bools) -> Levels:
@@ -91,53 +90,25 @@ class Units:
             self._bends_mw[side][is_held] = mw[is_held]
             prices = _BEND_FADING * self._bend_prices[side]
             self._bend_prices[side] = np.maximum(prices, is_held * _BEND_FACTOR * rent)
-        self._bend(self._bends_mw, self._bend_prices)
-
-    def keep_ramps(self, exact: Solution, reserve_mw: Floats, price: float) -> None:
-        """Bend the curves steeply, so that outputs between the bends keep the ramps and reserve.
-
-        Two periods share the slack of the ramp between them.
-        """
-        up_mw, down_mw, first_mw, last_mw, initial_mw = self._ramps_mw
-        on, mw, most_mw = exact.on > 0.5, exact.output_mw, self._bounds[2].max(axis=2)
-        share = reserve_mw / np.maximum(exact.reserve_mw.sum(axis=0), NOISE_MW)
-        held_mw, rise_mw = exact.reserve_mw * share.clip(max=1), np.diff(mw, prepend=initial_mw)
-        was_on = np.column_stack([self.rules.initially_on, on[:, :-1]])
-        most_mw = np.where(was_on, most_mw, np.minimum(most_mw, first_mw))
-        most_mw[:, :-1] = np.where(on[:, 1:], most_mw[:, :-1], np.minimum(most_mw[:, :-1], last_mw))
-        slack_mw = np.where(on & was_on, [up_mw - rise_mw - held_mw, down_mw + rise_mw], np.inf)
-        slack_mw = np.pad(
-            slack_mw.clip(min=0) / 2, ((0, 0), (0, 0), (0, 1)), constant_values=np.inf
-        )
-        above_mw, below_mw = np.minimum(slack_mw[..., :-1], slack_mw[::-1, :, 1:])
-        roof_mw = mw + np.minimum(above_mw, (most_mw - mw - held_mw).clip(min=0))
-        self._bend(np.array([(mw - below_mw).clip(min=0), roof_mw]), np.array([on, on]) * price)
-        self._is_kept = True
+        self._bend()
 
     def lean_toward(self, guide: Floats, times: float) -> None:
-        """Get ready for a search. A unit pays so many times its fixed costs for leaving a guide."""
+        """In a search, a unit pays so many times its fixed costs for leaving a guide."""
         stakes = np.abs(self.fixed_cost) + self.rules.start_cost[:, None] / guide.shape[1]
         self._lean = times * stakes * (1 - 2 * guide)
-        if self._is_kept:
-            self._bend(self._bends_mw, self._bend_prices)
 
     def forget_ramps(self) -> None:
         self._bend_prices[:] = 0
-        self._bend(self._bends_mw, self._bend_prices)
+        self._bend()
 
-    def _bend(self, bends_mw: Floats, prices: Floats) -> None:
-        """Both are [floor or roof, unit, period]."""
-        self.curves, self._charges, self._is_kept = [], bends_mw[0] * prices[0], False
+    def _bend(self) -> None:
+        bends_mw, prices = self._bends_mw, self._bend_prices
+        self.curves, self._charges = [], bends_mw[0] * prices[0]
         for g, plain in enumerate(self._plain):
             floor_mw, roof_mw = bends_mw[:, g].clip(0, plain.edges[-1])
             edges = np.sort(np.vstack([plain.edges, floor_mw, roof_mw]), axis=0)
             bends = prices[1, g] * (edges >= roof_mw) - prices[0, g] * (edges < floor_mw)
             self.curves.append(Curve(edges, _slopes_at(plain, edges) + bends))
-
-
-def _ramps(unit: Unit) -> tuple[float, ...]:
-    first_mw = min(unit.startup_limit_mw, unit.minimum_mw + unit.ramp_up_mw)
-    return unit.ramp_up_mw, unit.ramp_down_mw, first_mw, unit.shutdown_limit_mw, unit.initial_mw
 
 
 def _slopes_at(curve: Curve, mw: Floats) -> Floats:

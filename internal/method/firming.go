@@ -1,0 +1,147 @@
+package method
+
+import (
+	"math"
+	"slices"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
+)
+
+// firming ends an attempt where networks lie on loops. Many lines may hold those back at once, and ADMM finds a way between them in
+// quicker rounds than closing does. Little money is left at stake, so the weights of each open period grow in every round. Large
+// networks leave a margin on their lines, and once they are within that of their targets, they can meet them exactly.
+// journal/meshed-ending.md has the measurements.
+type firming struct {
+	// By period: how far the areas were from their targets at the last mark, and the marks in a row that have brought them little nearer.
+	MarkedMW []float64
+	Stalls   []int
+	// Confirming says that the areas have been asked for their plans.
+	Confirming, Agreed bool
+}
+
+// firmingSettings has the tuned numbers.
+type firmingSettings struct {
+	NearMW       float64 `is:"0.1"`  // to their targets, at which the areas confirm. It is half of their lines' margins
+	Step         float64 `is:"0.7"`  // of a curve toward its answer
+	Growth       float64 `is:"1.5"`  // of an open period's weights in a round
+	MostPrices   float64 `is:"2"`    // typical ones by which its multipliers may then move in a round, or they would overshoot
+	PricesGrowth float64 `is:"1.05"` // of that limit in a round
+	StalledShare float64 `is:"0.7"`  // of its distance that a period keeps from mark to mark
+	Stalls       int     `is:"2"`    // in a row, after which it may lack a unit
+	MostRounds   int     `is:"80"`   // in whose second half the areas may confirm from further away
+	Premium      float64 `is:"10"`   // usual prices, for a MW off target in their plans
+}
+
+func needsFirming(b *branch) bool {
+	m := b.Market
+	return m.some(func(a *area) bool { return called(a) && m.steers(a) }) && b.run.Budget.affords(m.settings.Settle.MostRounds) && !turnedSlow(b)
+}
+
+func startFirming(b *branch) stage {
+	return &firming{MarkedMW: b.Market.offMW(), Stalls: make([]int, b.run.Coupling.Periods)}
+}
+
+func (f *firming) step(b *branch) event {
+	if f.Confirming {
+		return f.judge(b)
+	}
+	m, s, offMW := b.Market, b.run.Settings.Firm, b.Market.offMW()
+	patience := max(2*float64(b.StageRounds)/float64(s.MostRounds), 1)
+	isNear := slices.Max(offMW) <= s.NearMW*patience*patience && !m.short() && (b.StageRounds > 0 || !b.descends())
+	switch {
+	case needsFirming(b) && !isNear && b.StageRounds < s.MostRounds:
+		f.ask(b, offMW)
+	case !isNear || !m.every(called) || b.run.usesTwins():
+		return finished
+	default:
+		f.Confirming = true
+		b.ask(func(a *area) *pb.Task { return firstPlanTask(b, a) })
+	}
+	return pending
+}
+
+func (f *firming) ask(b *branch, offMW []float64) {
+	m, s := b.Market, b.run.Settings.Firm
+	areas, isMark := m.chosen(called), b.StageRounds > 0 && b.StageRounds%roundsAMark == 0
+	for t := 0; isMark && t < len(offMW); t++ {
+		if f.Stalls[t]++; offMW[t] <= max(s.NearMW, s.StalledShare*f.MarkedMW[t]) {
+			f.Stalls[t] = 0
+		}
+		f.MarkedMW[t] = offMW[t]
+	}
+	growth, stalled := slices.Repeat([]float64{s.Growth}, len(offMW)), make([]bool, len(m.Areas))
+	mostMove := s.MostPrices * math.Pow(s.PricesGrowth, float64(b.StageRounds)) * m.TypicalPrice
+	for _, a := range areas {
+		off := a.Latest.minus(a.Terms)
+		for t, mw := range offMW {
+			if growth[t] = table.Clamp(mostMove/table.Table{off.Multipliers.Column(t)}.Largest(), 1, growth[t]); mw <= s.NearMW || math.IsNaN(growth[t]) {
+				growth[t] = 1
+			}
+			stalled[a.Index] = stalled[a.Index] || isMark && f.Stalls[t] >= s.Stalls && off.ExportsMW.Exceeds(t, mw/2)
+		}
+	}
+	for _, a := range areas {
+		m.rescale(a, func(t int) float64 { return growth[t] })
+	}
+	m.clear()
+	b.askOnly(called, func(a *area) *pb.Task {
+		return &pb.Task{Kind: &pb.Task_Settle{Settle: &pb.SettleTask{Terms: a.terms(), Stalled: stalled[a.Index]}}}
+	})
+}
+
+// offMW has, for each period, how far any area is from a target.
+func (m *market) offMW() []float64 {
+	offMW := make([]float64, m.coupling.Periods)
+	for _, a := range m.chosen(called) {
+		for i := range a.Ends {
+			for t, mw := range offMW {
+				offMW[t] = max(mw, math.Abs(a.offTargetMW(i, t)))
+			}
+		}
+	}
+	return offMW
+}
+
+// firstPlanTask holds the market flows as firmly as the exports, since the targets are within every area's reach.
+func firstPlanTask(b *branch, a *area) *pb.Task {
+	multipliers := b.tempered(a)
+	premiums := multipliers.Map(func(i, t int) float64 {
+		return b.run.Settings.Firm.Premium * (b.Market.TypicalPrice + math.Abs(multipliers[i][t]))
+	})
+	task := b.confirmTask(a, &pb.ConfirmTask{TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: multipliers.Flatten(), Premiums: premiums.Flatten()})
+	if b.descends() {
+		return withMoreDigits(a, task)
+	}
+	return task
+}
+
+// judge takes plans that meet for an agreement. If they miss, closing takes over.
+func (f *firming) judge(b *branch) event {
+	m := b.Market
+	if f.Agreed = f.Agreed || m.every(confirmed) && m.mismatchMW() <= closedMW && b.run.consider(b, m); f.Agreed {
+		return b.agreed(m)
+	} else if b.waiting() || b.Stage == nil { // The areas are checking their lines, or the run has started over.
+		return pending
+	}
+	return finished
+}
+
+func agreedByFirming(s stage) bool { return is[*firming](s) && s.(*firming).Agreed }
+
+func leftOpenByFirming(s stage) bool { return is[*firming](s) && !agreedByFirming(s) }
+
+func (f *firming) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
+	m := b.Market
+	if f.Confirming {
+		if a = m.Areas[a.Index]; len(answer.GetExportsMw()) > 0 { // An area may have no more digits to give in this run.
+			a.noteDigits(task, answer)
+			m.recordPlan(a, task, answer)
+		}
+		return
+	}
+	earlier, asked := a.Latest, m.asked(a, task.GetSettle().GetTerms())
+	m.record(a, answer)
+	a.Curve = asked.toward(a.Latest, m.settings.Firm.Step)
+	m.stiffenWhereStuck(a, earlier, asked, 1)
+}
