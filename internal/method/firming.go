@@ -38,6 +38,20 @@ func needsFirming(b *branch) bool {
 	return m.some(func(a *area) bool { return called(a) && m.steers(a) }) && b.run.Budget.affords(m.settings.Settle.MostRounds) && !turnedSlow(b)
 }
 
+// firmsToPlans is for large networks. A small one changes no unit in these rounds, and would shed load to end them. Closing searches it quickly.
+func (b *branch) firmsToPlans() bool {
+	return b.descends() || b.run.Budget.ManyTies && b.Market.every(called) && !b.run.usesTwins()
+}
+
+// firmingSettings leaves more to closing where that follows anyway, but less after each attempt that has failed.
+func (b *branch) firmingSettings() firmingSettings {
+	s := b.run.Settings.Firm
+	if !b.firmsToPlans() {
+		s.NearMW, s.MostRounds = b.run.Settings.Kirchhoff.StuckMW/math.Pow(4, float64(b.failedAttempts())), s.MostRounds/2
+	}
+	return s
+}
+
 func startFirming(b *branch) stage {
 	return &firming{MarkedMW: b.Market.offMW(), Stalls: make([]int, b.run.Coupling.Periods)}
 }
@@ -46,13 +60,13 @@ func (f *firming) step(b *branch) event {
 	if f.Confirming {
 		return f.judge(b)
 	}
-	m, s, offMW := b.Market, b.run.Settings.Firm, b.Market.offMW()
+	m, s, offMW := b.Market, b.firmingSettings(), b.Market.offMW()
 	patience := max(2*float64(b.StageRounds)/float64(s.MostRounds), 1)
-	isNear := slices.Max(offMW) <= s.NearMW*patience*patience && !m.short() && (b.StageRounds > 0 || !b.descends())
+	isNear := slices.Max(offMW) <= s.NearMW*patience*patience && (!b.firmsToPlans() || b.StageRounds > 0 && !m.short())
 	switch {
 	case needsFirming(b) && !isNear && b.StageRounds < s.MostRounds:
 		f.ask(b, offMW)
-	case !isNear || !m.every(called) || b.run.usesTwins():
+	case !isNear || !b.firmsToPlans():
 		return finished
 	default:
 		f.Confirming = true
@@ -62,7 +76,7 @@ func (f *firming) step(b *branch) event {
 }
 
 func (f *firming) ask(b *branch, offMW []float64) {
-	m, s := b.Market, b.run.Settings.Firm
+	m, s := b.Market, b.firmingSettings()
 	areas, isMark := m.chosen(called), b.StageRounds > 0 && b.StageRounds%roundsAMark == 0
 	for t := 0; isMark && t < len(offMW); t++ {
 		if f.Stalls[t]++; offMW[t] <= max(s.NearMW, s.StalledShare*f.MarkedMW[t]) {

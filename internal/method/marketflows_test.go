@@ -70,6 +70,21 @@ func TestTheHighPriceOfAFullLineIsBelievedWhileUnitsAreFixed(t *testing.T) {
 	}
 }
 
+func TestFirmingGoesOnUntilTheNetworksAreNearAndNearerAfterAFailedAttempt(t *testing.T) {
+	for _, c := range []struct {
+		offMW  float64
+		failed int
+		goesOn bool
+	}{{2, 0, true}, {0.5, 0, false}, {0.5, 1, true}} {
+		b, a := twoNetworks(t)
+		b.run.Tick(trialDeadline)
+		b.Attempt.Number, a.Latest.ExportsMW = c.failed, rows(0, 0, c.offMW, -c.offMW)
+		if goesOn := startFirming(b).step(b) == pending; goesOn != c.goesOn {
+			t.Errorf("%+v does not hold", c)
+		}
+	}
+}
+
 func TestAMarketFlowHasALowPremiumUntilItsPeriodIsClosed(t *testing.T) {
 	b, a := twoNetworks(t)
 	c := startConfirming(b).(*confirming)
