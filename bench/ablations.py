@@ -67,7 +67,7 @@ ABLATIONS: dict[str, dict[str, Any]] = {
     "proving-split": {"Kirchhoff.ProvingSplit": 1},
     "network-stiffness": {"Kirchhoff.FixStiffness": 1},
     "network-tempering": {"Kirchhoff.TemperedPrices": 4},
-    "longer-settling": {"Kirchhoff.SettleRounds": 0},
+    "longer-settling": {"Firm.MostRounds": 0},
     "market-premium": {"Kirchhoff.PremiumShare": 1},
     "size-classes": {"search.class_share": -1},
     "rounding-up": {"search.least_rounded_up": 0.5},

@@ -20,7 +20,7 @@ import (
 const checkpointFormat = "tieline method 11\n"
 
 func init() {
-	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &descending{}, &trading{}, &settling{}, &confirming{}, &probing{}, &closing{}, &twinClosing{}, &scouting{}, &anchoring{}, &proving{}, &appraising{}} {
+	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &descending{}, &trading{}, &settling{}, &firming{}, &confirming{}, &probing{}, &closing{}, &twinClosing{}, &scouting{}, &anchoring{}, &proving{}, &appraising{}} {
 		gob.Register(s)
 	}
 }
@@ -194,7 +194,7 @@ func withoutOpenRound(s stage) stage {
 	switch s := s.(type) {
 	case *pricing:
 		p := *s
-		p.Heard, p.Test, p.Highs = nil, nil, make(table.Table, len(p.Highs))
+		p.Heard, p.Test, p.Highs, p.Windows = nil, nil, make(table.Table, len(p.Highs)), nil
 		return &p
 	case *fixing:
 		f := *s
@@ -202,6 +202,8 @@ func withoutOpenRound(s stage) stage {
 			f.Rung = f.RungBelow // An area that has already taken a rung has nothing more to fix when it is asked again.
 		}
 		return &f
+	case *firming:
+		return &firming{MarkedMW: s.MarkedMW, Stalls: s.Stalls}
 	case *descending:
 		return s.withoutOpenRound()
 	case *closing:

@@ -66,7 +66,8 @@ func (b *branch) descends() bool {
 		fits := len(a.Ends)*len(a.Ends)/2*r.Coupling.Periods <= mostResponses
 		return called(a) && a.Descends != pb.Answer_DESCENDS_UNSPECIFIED && !r.isHeld(a.Index) && fits
 	}
-	return r.Coupling.Meshed() && m.every(able) && m.some(func(a *area) bool { return a.Descends == pb.Answer_DESCENDS_BY_CHOICE })
+	// Without the responses, a quick descent is dearer than a dive.
+	return r.Coupling.Meshed() && (!r.descendsQuickly() || len(r.KeepsEquivalent) == 0) && m.every(able) && m.some(func(a *area) bool { return a.Descends == pb.Answer_DESCENDS_BY_CHOICE })
 }
 
 // descendsQuickly is for a grid whose rounds are dear, and whose responses take the coordinator seconds.

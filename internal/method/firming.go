@@ -2,6 +2,7 @@ package method
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -13,7 +14,7 @@ import (
 // networks leave a margin on their lines, and once they are within that of their targets, they can meet them exactly.
 // journal/meshed-ending.md has the measurements.
 type firming struct {
-	// By period: how far the areas were from their targets at the last mark, and the marks in a row that have brought them little nearer.
+	// By period: how far the areas were from their targets at the last mark, and the marks in a row that have brought them little nearer, or left one short.
 	MarkedMW []float64
 	Stalls   []int
 	// Confirming says that the areas have been asked for their plans.
@@ -62,7 +63,7 @@ func (f *firming) step(b *branch) event {
 	}
 	m, s, offMW := b.Market, b.firmingSettings(), b.Market.offMW()
 	patience := max(2*float64(b.StageRounds)/float64(s.MostRounds), 1)
-	isNear := slices.Max(offMW) <= s.NearMW*patience*patience && (!b.firmsToPlans() || b.StageRounds > 0 && !m.short())
+	isNear := slices.Max(offMW) <= s.NearMW*patience*patience && (!b.firmsToPlans() || b.StageRounds > 0 && !f.mayMendShortfall(m))
 	switch {
 	case needsFirming(b) && !isNear && b.StageRounds < s.MostRounds:
 		f.ask(b, offMW)
@@ -75,11 +76,21 @@ func (f *firming) step(b *branch) event {
 	return pending
 }
 
+// mayMendShortfall is false for one that searches have not mended. It may be within the validator's tolerance.
+func (f *firming) mayMendShortfall(m *market) bool {
+	for t, stalls := range f.Stalls {
+		if m.shortIn(t) && stalls < m.settings.Firm.Stalls {
+			return true
+		}
+	}
+	return false
+}
+
 func (f *firming) ask(b *branch, offMW []float64) {
 	m, s := b.Market, b.firmingSettings()
 	areas, isMark := m.chosen(called), b.StageRounds > 0 && b.StageRounds%roundsAMark == 0
 	for t := 0; isMark && t < len(offMW); t++ {
-		if f.Stalls[t]++; offMW[t] <= max(s.NearMW, s.StalledShare*f.MarkedMW[t]) {
+		if f.Stalls[t]++; offMW[t] <= max(s.NearMW, s.StalledShare*f.MarkedMW[t]) && !m.shortIn(t) {
 			f.Stalls[t] = 0
 		}
 		f.MarkedMW[t] = offMW[t]
@@ -92,7 +103,9 @@ func (f *firming) ask(b *branch, offMW []float64) {
 			if growth[t] = table.Clamp(mostMove/table.Table{off.Multipliers.Column(t)}.Largest(), 1, growth[t]); mw <= s.NearMW || math.IsNaN(growth[t]) {
 				growth[t] = 1
 			}
-			stalled[a.Index] = stalled[a.Index] || isMark && f.Stalls[t] >= s.Stalls && off.ExportsMW.Exceeds(t, mw/2)
+			// A search is as dear as dozens of rounds, so the pauses between them double.
+			isDue := isMark && bits.OnesCount(uint(f.Stalls[t])) == 1
+			stalled[a.Index] = stalled[a.Index] || isDue && (a.shortIn(t) || f.Stalls[t] >= s.Stalls && off.ExportsMW.Exceeds(t, max(mw/2, s.NearMW)))
 		}
 	}
 	for _, a := range areas {

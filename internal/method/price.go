@@ -25,6 +25,8 @@ type pricing struct {
 	Highs table.Table
 	// Test is set while the areas are answering for it.
 	Test *stoppingTest
+	// Windows is set once the rounds come in those: see windows.go.
+	Windows *windows
 }
 
 func startPricing(b *branch) stage { return &pricing{Highs: make(table.Table, len(b.Market.Areas))} }
@@ -59,6 +61,7 @@ func (p *pricing) step(b *branch) event {
 			m.forgetQuotes()
 		}
 	case len(p.Heard) > 0:
+		p.steady(m)
 		if p.correctScale(b); knowsNoPrices(b) {
 			return started
 		}
@@ -86,7 +89,7 @@ func (p *pricing) step(b *branch) event {
 			return needsPlans
 		}
 	default:
-		if p.Rounds++; (p.Rounds%s.PatientRounds == 0 || priced && m.every(called) && p.Rounds > s.PatientRounds && p.looksConverged(b)) && !p.flowsMeet(b) {
+		if p.Rounds++; p.Windows == nil && (p.Rounds%s.PatientRounds == 0 || priced && m.every(called) && p.Rounds > s.PatientRounds && p.looksConverged(b)) && !p.flowsMeet(b) {
 			m.stiffen(s.Stiffening) // The answers move too little for a secant to be read from them.
 			m.clearWithin(m.pricingCurve, p.accuracy(b))
 		}
@@ -127,6 +130,9 @@ func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 		earlier, asked := a.Latest, m.asked(a, task.GetPrice().GetTerms())
 		m.record(a, answer)
 		p.Heard[a.Index] = true
+		if p.Windows != nil {
+			return
+		}
 		a.Curve, a.Known, a.Plan = asked.toward(a.Latest, p.relaxation(m.settings)), true, nil
 		m.followSecants(a, earlier, b.run.Solves[a.Index])
 		m.stiffenWhereStuck(a, earlier, asked, m.settings.Price.Softening)

@@ -91,6 +91,8 @@ type Settings struct {
 
 	// Descent takes the place of fixing and settling in congested networks: see descent.go.
 	Descent descentSettings
+	// Firm ends an attempt among networks on loops: see firming.go.
+	Firm firmingSettings
 
 	// Settle ends that stage.
 	Settle struct {
@@ -309,14 +311,13 @@ type Settings struct {
 		StuckGrowth       float64 `is:"1.5"`   // of its firmness then
 		MostFirmness      float64 `is:"1e4"`
 		StrainingFirmness float64 `is:"8"`    // beyond which a stuck row holds up the stopping test
-		StrainingRounds   int     `is:"160"`  // but for no longer
+		StrainingRounds   int     `is:"60"`   // but for no longer. Windows then take over: see windows.go
 		ProvingSplit      float64 `is:"1e-3"` // of the weights on the split, in the clearings that give a bound's prices
 		ProvingTies       float64 `is:"0.01"` // of that again, in an area that steers
 		ProvingClearings  int     `is:"3"`
 		ProofRounds       int     `is:"150"` // in which a proof's gap must narrow, or it gives way
 		FixStiffness      float64 `is:"5"`   // or an area that rounds counts on flows that the law does not allow
 		TemperedPrices    float64 `is:"30"`  // since a full line can have a very high true price
-		SettleRounds      int     `is:"30"`  // to come within StuckMW of all targets
 		PremiumShare      float64 `is:"0.1"` // of the premium on an export, on a market flow
 		PlanSplit         float64 `is:"5"`   // weights on net export, on each tie in a slow area's terms
 		PlanSteering      float64 `is:"0.1"` // of that, on each market flow

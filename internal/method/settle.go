@@ -66,7 +66,7 @@ func (s *settling) step(b *branch) event {
 		done = done && (r.Budget.roundsAreLong() || r.narrow(m.with(b.Attempt.Fixed).gap()))
 	}
 	done = done || rounds >= r.Settings.Close.SettleRounds && closes(b) // Walls take the flows further in a round.
-	if done && !m.stillSteering(rounds, b.failedAttempts()) || !r.Budget.affords(settings.MostRounds) || turnedSlow(b) || m.every(standIn) {
+	if done || !r.Budget.affords(settings.MostRounds) || turnedSlow(b) || m.every(standIn) {
 		return finished
 	}
 	b.ask(m.settleTask)

@@ -163,6 +163,9 @@ type equilibrium struct {
 	LooseBound bool
 	// Converged is false for an inherited market that has passed no stopping test on today's data.
 	Converged bool
+
+	// responses follow from its market: see descent.go.
+	responses [][]float32
 }
 
 func newEquilibrium(m *market, prices table.Table) *equilibrium {

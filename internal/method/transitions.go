@@ -25,7 +25,7 @@ func anyStage(stage) bool { return true }
 
 // confirms holds for the stages that end in an agreement.
 func confirms(s stage) bool {
-	return is[*confirming](s) || is[*closing](s) || is[*twinClosing](s) || is[*scouting](s) || agreedByDescent(s)
+	return is[*confirming](s) || is[*closing](s) || is[*twinClosing](s) || is[*scouting](s) || agreedByFirming(s)
 }
 
 type event int
@@ -82,12 +82,14 @@ var transitions = []transition{
 	{is[*fixing], finished, (*branch).descends, descendFromDive},
 	{is[*fixing], finished, always, startSettling},
 
-	{needsPump, finished, always, startPumping},
+	{is[*descending], finished, always, startFirming},
 
 	{is[*trading], declined, always, startDiving},
 	{is[*trading], finished, always, startConfirming}, // Offers respect the units' limits to the MW, which settling does not.
 
+	{is[*settling], finished, needsFirming, startFirming},
 	{is[*settling], finished, always, startConfirming},
+	{leftOpenByFirming, finished, always, startConfirming},
 
 	{is[*closing], unclosed, always, startPumping},
 
@@ -149,7 +151,7 @@ func public(s stage) pb.Progress_Stage {
 	switch s.(type) {
 	case *fixing, *descending, *trading:
 		return pb.Progress_STAGE_FIX
-	case *settling:
+	case *settling, *firming:
 		return pb.Progress_STAGE_SETTLE
 	case *confirming, *closing, *twinClosing, *scouting, *proving, *appraising:
 		return pb.Progress_STAGE_CONFIRM

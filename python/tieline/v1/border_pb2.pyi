@@ -808,36 +808,13 @@ class Descent(_message.Message):
 
     DESCRIPTOR: _descriptor.Descriptor
 
-    class _Ramps:
-        ValueType = _typing.NewType("ValueType", _builtins.int)
-        V: _TypeAlias = ValueType  # noqa: Y015
-
-    class _RampsEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[Descent._Ramps.ValueType], _builtins.type):
-        DESCRIPTOR: _descriptor.EnumDescriptor
-        RAMPS_UNSPECIFIED: Descent._Ramps.ValueType  # 0
-        RAMPS_PRICED: Descent._Ramps.ValueType  # 1
-        """Where one binds, a unit's cost rises beyond its output."""
-        RAMPS_KEPT: Descent._Ramps.ValueType  # 2
-        """Until a unit may next change, each stays so near to its output that it keeps them."""
-
-    class Ramps(_Ramps, metaclass=_RampsEnumTypeWrapper):
-        """An answer may break the ramps between running periods. Ramps says what the area first learns of them from an exact dispatch."""
-
-    RAMPS_UNSPECIFIED: Descent.Ramps.ValueType  # 0
-    RAMPS_PRICED: Descent.Ramps.ValueType  # 1
-    """Where one binds, a unit's cost rises beyond its output."""
-    RAMPS_KEPT: Descent.Ramps.ValueType  # 2
-    """Until a unit may next change, each stays so near to its output that it keeps them."""
-
     LEAST_GAIN_FIELD_NUMBER: _builtins.int
     CAUTION_FIELD_NUMBER: _builtins.int
     RESPONSE_FIELD_NUMBER: _builtins.int
     LEAN_FIELD_NUMBER: _builtins.int
     KEPT_SHARE_FIELD_NUMBER: _builtins.int
     KICKS_FIELD_NUMBER: _builtins.int
-    RAMPS_FIELD_NUMBER: _builtins.int
-    STRAIN_FIELD_NUMBER: _builtins.int
-    STRAIN_MW_FIELD_NUMBER: _builtins.int
+    PRICE_RAMPS_FIELD_NUMBER: _builtins.int
     least_gain: _builtins.float
     """The least gain, as a share of the area's cost. With 0 no unit changes."""
     caution: _builtins.float
@@ -848,18 +825,14 @@ class Descent(_message.Message):
     """With `release`: the latest commitment's share in the guide. Unless that is 0, its units stay on too."""
     kicks: _builtins.int
     """So many times the area forces a unit to change, lets the others answer, and keeps the outcome if it gains."""
-    ramps: Global___Descent.Ramps.ValueType
-    strain_mw: _builtins.float
+    price_ramps: _builtins.bool
+    """An answer may break the ramps between running periods. With this, the area first makes an exact dispatch, and wherever
+    a ramp binds in that, a unit's cost then rises beyond its output.
+    """
     @_builtins.property
     def response(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """If given, those weights are a full matrix between the rows of a table: its lower triangle, row by row, for one period after another.
         They are the other areas' weights as the loop law passes them on, so all of those must have set `share_equivalent`.
-        """
-
-    @_builtins.property
-    def strain(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
-        """A table, or empty: how far the multipliers have grown in the periods that do not close. The area adds it to them for only so
-        many MW in that direction. It then makes only changes that reach those periods, and keeps them until it is released or kicks.
         """
 
     def __init__(
@@ -871,13 +844,11 @@ class Descent(_message.Message):
         lean: _builtins.float = ...,
         kept_share: _builtins.float = ...,
         kicks: _builtins.int = ...,
-        ramps: Global___Descent.Ramps.ValueType = ...,
-        strain: _abc.Iterable[_builtins.float] | None = ...,
-        strain_mw: _builtins.float = ...,
+        price_ramps: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["caution", b"caution", "kept_share", b"kept_share", "kicks", b"kicks", "lean", b"lean", "least_gain", b"least_gain", "ramps", b"ramps", "response", b"response", "strain", b"strain", "strain_mw", b"strain_mw"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["caution", b"caution", "kept_share", b"kept_share", "kicks", b"kicks", "lean", b"lean", "least_gain", b"least_gain", "price_ramps", b"price_ramps", "response", b"response"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -966,16 +937,20 @@ class SettleTask(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     TERMS_FIELD_NUMBER: _builtins.int
+    STALLED_FIELD_NUMBER: _builtins.int
+    stalled: _builtins.bool
+    """The rounds no longer bring it nearer to its targets. A large network may then start or stop a few units."""
     @_builtins.property
     def terms(self) -> Global___Terms: ...
     def __init__(
         self,
         *,
         terms: Global___Terms | None = ...,
+        stalled: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["stalled", b"stalled", "terms", b"terms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1497,7 +1472,6 @@ class Answer(_message.Message):
     LEAST_CHANGE_FIELD_NUMBER: _builtins.int
     ALTERNATIVES_FIELD_NUMBER: _builtins.int
     DESCENDS_FIELD_NUMBER: _builtins.int
-    MENDED_FIELD_NUMBER: _builtins.int
     END_PRICES_FIELD_NUMBER: _builtins.int
     PRICES_KEPT_BACK_FIELD_NUMBER: _builtins.int
     SOURCE_FIELD_NUMBER: _builtins.int
@@ -1550,8 +1524,6 @@ class Answer(_message.Message):
     """For a PriceTask or a PlanTask."""
     descends: Global___Answer.Descends.ValueType
     """For a PriceTask."""
-    mended: _builtins.bool
-    """For a Descent with a strain: the area has changed some unit."""
     prices_kept_back: _builtins.bool
     """For a ConfirmTask with `afresh`: the gateway has rounded the end prices or left them out, and has the exact ones."""
     source: Global___Answer.Source.ValueType
@@ -1618,14 +1590,13 @@ class Answer(_message.Message):
         least_change: _builtins.float | None = ...,
         alternatives: Global___Answer.Alternatives.ValueType = ...,
         descends: Global___Answer.Descends.ValueType = ...,
-        mended: _builtins.bool = ...,
         end_prices: _abc.Iterable[_builtins.float] | None = ...,
         prices_kept_back: _builtins.bool = ...,
         source: Global___Answer.Source.ValueType = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_least_change", b"_least_change", "_residual_change", b"_residual_change", "base_mva", b"base_mva", "least_change", b"least_change", "residual_change", b"residual_change"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_least_change", b"_least_change", "_residual_change", b"_residual_change", "alternatives", b"alternatives", "base_mva", b"base_mva", "bounded", b"bounded", "descends", b"descends", "end_prices", b"end_prices", "estimated", b"estimated", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "has_band", b"has_band", "has_levels", b"has_levels", "least_change", b"least_change", "mended", b"mended", "multipliers", b"multipliers", "needs_outside", b"needs_outside", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "prices_kept_back", b"prices_kept_back", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shares_equivalent", b"shares_equivalent", "shortfall", b"shortfall", "source", b"source", "state", b"state", "status", b"status", "steps", b"steps", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_least_change", b"_least_change", "_residual_change", b"_residual_change", "alternatives", b"alternatives", "base_mva", b"base_mva", "bounded", b"bounded", "descends", b"descends", "end_prices", b"end_prices", "estimated", b"estimated", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "has_band", b"has_band", "has_levels", b"has_levels", "least_change", b"least_change", "multipliers", b"multipliers", "needs_outside", b"needs_outside", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "prices_kept_back", b"prices_kept_back", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shares_equivalent", b"shares_equivalent", "shortfall", b"shortfall", "source", b"source", "state", b"state", "status", b"status", "steps", b"steps", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__base_mva: _TypeAlias = _typing.Literal["base_mva"]  # noqa: Y015
     _WhichOneofArgType__base_mva: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva"]  # noqa: Y015

@@ -269,58 +269,6 @@ func (FixTask_Rounding) EnumDescriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{11, 0}
 }
 
-// An answer may break the ramps between running periods. Ramps says what the area first learns of them from an exact dispatch.
-type Descent_Ramps int32
-
-const (
-	Descent_RAMPS_UNSPECIFIED Descent_Ramps = 0
-	// Where one binds, a unit's cost rises beyond its output.
-	Descent_RAMPS_PRICED Descent_Ramps = 1
-	// Until a unit may next change, each stays so near to its output that it keeps them.
-	Descent_RAMPS_KEPT Descent_Ramps = 2
-)
-
-// Enum value maps for Descent_Ramps.
-var (
-	Descent_Ramps_name = map[int32]string{
-		0: "RAMPS_UNSPECIFIED",
-		1: "RAMPS_PRICED",
-		2: "RAMPS_KEPT",
-	}
-	Descent_Ramps_value = map[string]int32{
-		"RAMPS_UNSPECIFIED": 0,
-		"RAMPS_PRICED":      1,
-		"RAMPS_KEPT":        2,
-	}
-)
-
-func (x Descent_Ramps) Enum() *Descent_Ramps {
-	p := new(Descent_Ramps)
-	*p = x
-	return p
-}
-
-func (x Descent_Ramps) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Descent_Ramps) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[4].Descriptor()
-}
-
-func (Descent_Ramps) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[4]
-}
-
-func (x Descent_Ramps) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Descent_Ramps.Descriptor instead.
-func (Descent_Ramps) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{12, 0}
-}
-
 type Answer_Status int32
 
 const (
@@ -387,11 +335,11 @@ func (x Answer_Status) String() string {
 }
 
 func (Answer_Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[5].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[4].Descriptor()
 }
 
 func (Answer_Status) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[5]
+	return &file_tieline_v1_border_proto_enumTypes[4]
 }
 
 func (x Answer_Status) Number() protoreflect.EnumNumber {
@@ -438,11 +386,11 @@ func (x Answer_Alternatives) String() string {
 }
 
 func (Answer_Alternatives) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[6].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[5].Descriptor()
 }
 
 func (Answer_Alternatives) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[6]
+	return &file_tieline_v1_border_proto_enumTypes[5]
 }
 
 func (x Answer_Alternatives) Number() protoreflect.EnumNumber {
@@ -489,11 +437,11 @@ func (x Answer_Descends) String() string {
 }
 
 func (Answer_Descends) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[7].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[6].Descriptor()
 }
 
 func (Answer_Descends) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[7]
+	return &file_tieline_v1_border_proto_enumTypes[6]
 }
 
 func (x Answer_Descends) Number() protoreflect.EnumNumber {
@@ -544,11 +492,11 @@ func (x Answer_Source) String() string {
 }
 
 func (Answer_Source) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[8].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[7].Descriptor()
 }
 
 func (Answer_Source) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[8]
+	return &file_tieline_v1_border_proto_enumTypes[7]
 }
 
 func (x Answer_Source) Number() protoreflect.EnumNumber {
@@ -600,11 +548,11 @@ func (x Answer_Steps) String() string {
 }
 
 func (Answer_Steps) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[9].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[8].Descriptor()
 }
 
 func (Answer_Steps) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[9]
+	return &file_tieline_v1_border_proto_enumTypes[8]
 }
 
 func (x Answer_Steps) Number() protoreflect.EnumNumber {
@@ -690,11 +638,11 @@ func (x Decline_Cause) String() string {
 }
 
 func (Decline_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[10].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[9].Descriptor()
 }
 
 func (Decline_Cause) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[10]
+	return &file_tieline_v1_border_proto_enumTypes[9]
 }
 
 func (x Decline_Cause) Number() protoreflect.EnumNumber {
@@ -740,11 +688,11 @@ func (x Receipt_Upgrade) String() string {
 }
 
 func (Receipt_Upgrade) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[11].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[10].Descriptor()
 }
 
 func (Receipt_Upgrade) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[11]
+	return &file_tieline_v1_border_proto_enumTypes[10]
 }
 
 func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
@@ -790,11 +738,11 @@ func (x Inquiry_Archived) String() string {
 }
 
 func (Inquiry_Archived) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[12].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[11].Descriptor()
 }
 
 func (Inquiry_Archived) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[12]
+	return &file_tieline_v1_border_proto_enumTypes[11]
 }
 
 func (x Inquiry_Archived) Number() protoreflect.EnumNumber {
@@ -2188,12 +2136,10 @@ type Descent struct {
 	// With `release`: the latest commitment's share in the guide. Unless that is 0, its units stay on too.
 	KeptShare float64 `protobuf:"fixed64,5,opt,name=kept_share,json=keptShare,proto3" json:"kept_share,omitempty"`
 	// So many times the area forces a unit to change, lets the others answer, and keeps the outcome if it gains.
-	Kicks uint32        `protobuf:"varint,6,opt,name=kicks,proto3" json:"kicks,omitempty"`
-	Ramps Descent_Ramps `protobuf:"varint,7,opt,name=ramps,proto3,enum=tieline.v1.Descent_Ramps" json:"ramps,omitempty"`
-	// A table, or empty: how far the multipliers have grown in the periods that do not close. The area adds it to them for only so
-	// many MW in that direction. It then makes only changes that reach those periods, and keeps them until it is released or kicks.
-	Strain        []float64 `protobuf:"fixed64,8,rep,packed,name=strain,proto3" json:"strain,omitempty"`
-	StrainMw      float64   `protobuf:"fixed64,9,opt,name=strain_mw,json=strainMw,proto3" json:"strain_mw,omitempty"`
+	Kicks uint32 `protobuf:"varint,6,opt,name=kicks,proto3" json:"kicks,omitempty"`
+	// An answer may break the ramps between running periods. With this, the area first makes an exact dispatch, and wherever
+	// a ramp binds in that, a unit's cost then rises beyond its output.
+	PriceRamps    bool `protobuf:"varint,7,opt,name=price_ramps,json=priceRamps,proto3" json:"price_ramps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2270,25 +2216,11 @@ func (x *Descent) GetKicks() uint32 {
 	return 0
 }
 
-func (x *Descent) GetRamps() Descent_Ramps {
+func (x *Descent) GetPriceRamps() bool {
 	if x != nil {
-		return x.Ramps
+		return x.PriceRamps
 	}
-	return Descent_RAMPS_UNSPECIFIED
-}
-
-func (x *Descent) GetStrain() []float64 {
-	if x != nil {
-		return x.Strain
-	}
-	return nil
-}
-
-func (x *Descent) GetStrainMw() float64 {
-	if x != nil {
-		return x.StrainMw
-	}
-	return 0
+	return false
 }
 
 // OfferTask asks for the area's offer: its net export at each of several prices, in Answer.offered_mw. The area
@@ -2423,8 +2355,10 @@ func (x *NetBids) GetShifts() []float64 {
 
 // SettleTask has the area solve again with its latest integral unit commitment fixed.
 type SettleTask struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Terms         *Terms                 `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Terms *Terms                 `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
+	// The rounds no longer bring it nearer to its targets. A large network may then start or stop a few units.
+	Stalled       bool `protobuf:"varint,2,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2464,6 +2398,13 @@ func (x *SettleTask) GetTerms() *Terms {
 		return x.Terms
 	}
 	return nil
+}
+
+func (x *SettleTask) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 // ConfirmTask has the area meet its targets, unless that costs more than the premiums even with
@@ -3167,8 +3108,6 @@ type Answer struct {
 	Alternatives Answer_Alternatives `protobuf:"varint,921,opt,name=alternatives,proto3,enum=tieline.v1.Answer_Alternatives" json:"alternatives,omitempty"`
 	// For a PriceTask.
 	Descends Answer_Descends `protobuf:"varint,1260,opt,name=descends,proto3,enum=tieline.v1.Answer_Descends" json:"descends,omitempty"`
-	// For a Descent with a strain: the area has changed some unit.
-	Mended bool `protobuf:"varint,1261,opt,name=mended,proto3" json:"mended,omitempty"`
 	// With a validated plan, or for an AppraiseTask: the area's marginal costs at its ties, with that plan's unit
 	// commitment, at some exports within 1 MW of the plan's. A table, or empty. NaN stands for one that is not known.
 	// For a DispatchTask they are those of more demand, at the answer's exports.
@@ -3390,13 +3329,6 @@ func (x *Answer) GetDescends() Answer_Descends {
 		return x.Descends
 	}
 	return Answer_DESCENDS_UNSPECIFIED
-}
-
-func (x *Answer) GetMended() bool {
-	if x != nil {
-		return x.Mended
-	}
-	return false
 }
 
 func (x *Answer) GetEndPrices() []float64 {
@@ -6490,7 +6422,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\bRounding\x12\x18\n" +
 	"\x14ROUNDING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rROUNDING_DOWN\x10\x01\x12\x0f\n" +
-	"\vROUNDING_UP\x10\x02J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xcf\x02\n" +
+	"\vROUNDING_UP\x10\x02J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xc8\x01\n" +
 	"\aDescent\x12\x1d\n" +
 	"\n" +
 	"least_gain\x18\x01 \x01(\x01R\tleastGain\x12\x18\n" +
@@ -6499,15 +6431,9 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04lean\x18\x04 \x01(\x01R\x04lean\x12\x1d\n" +
 	"\n" +
 	"kept_share\x18\x05 \x01(\x01R\tkeptShare\x12\x14\n" +
-	"\x05kicks\x18\x06 \x01(\rR\x05kicks\x12/\n" +
-	"\x05ramps\x18\a \x01(\x0e2\x19.tieline.v1.Descent.RampsR\x05ramps\x12\x16\n" +
-	"\x06strain\x18\b \x03(\x01R\x06strain\x12\x1b\n" +
-	"\tstrain_mw\x18\t \x01(\x01R\bstrainMw\"@\n" +
-	"\x05Ramps\x12\x15\n" +
-	"\x11RAMPS_UNSPECIFIED\x10\x00\x12\x10\n" +
-	"\fRAMPS_PRICED\x10\x01\x12\x0e\n" +
-	"\n" +
-	"RAMPS_KEPT\x10\x02\"\x91\x01\n" +
+	"\x05kicks\x18\x06 \x01(\rR\x05kicks\x12\x1f\n" +
+	"\vprice_ramps\x18\a \x01(\bR\n" +
+	"priceRamps\"\x91\x01\n" +
 	"\tOfferTask\x12 \n" +
 	"\vmultipliers\x18\x01 \x03(\x01R\vmultipliers\x12\x16\n" +
 	"\x06shifts\x18\x02 \x03(\x01R\x06shifts\x12!\n" +
@@ -6515,10 +6441,11 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04bids\x18\x04 \x01(\v2\x13.tieline.v1.NetBidsR\x04bids\"<\n" +
 	"\aNetBids\x12\x19\n" +
 	"\bedges_mw\x18\x01 \x03(\x01R\aedgesMw\x12\x16\n" +
-	"\x06shifts\x18\x02 \x03(\x01R\x06shifts\"5\n" +
+	"\x06shifts\x18\x02 \x03(\x01R\x06shifts\"O\n" +
 	"\n" +
 	"SettleTask\x12'\n" +
-	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"\x93\x03\n" +
+	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12\x18\n" +
+	"\astalled\x18\x02 \x01(\bR\astalled\"\x93\x03\n" +
 	"\vConfirmTask\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
@@ -6567,7 +6494,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"exports_mw\x18\x01 \x03(\x01R\texportsMw\x12\x1d\n" +
 	"\n" +
-	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xa6\x0e\n" +
+	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\x8d\x0e\n" +
 	"\x06Answer\x12/\n" +
 	"\x05steps\x18\xb0\t \x01(\x0e2\x18.tieline.v1.Answer.StepsR\x05steps\x12\x1e\n" +
 	"\n" +
@@ -6599,8 +6526,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x0fresidual_change\x184 \x01(\x01H\x01R\x0eresidualChange\x88\x01\x01\x12'\n" +
 	"\fleast_change\x18\x98\a \x01(\x01H\x02R\vleastChange\x88\x01\x01\x12D\n" +
 	"\falternatives\x18\x99\a \x01(\x0e2\x1f.tieline.v1.Answer.AlternativesR\falternatives\x128\n" +
-	"\bdescends\x18\xec\t \x01(\x0e2\x1b.tieline.v1.Answer.DescendsR\bdescends\x12\x17\n" +
-	"\x06mended\x18\xed\t \x01(\bR\x06mended\x12\x1d\n" +
+	"\bdescends\x18\xec\t \x01(\x0e2\x1b.tieline.v1.Answer.DescendsR\bdescends\x12\x1d\n" +
 	"\n" +
 	"end_prices\x18< \x03(\x01R\tendPrices\x12(\n" +
 	"\x10prices_kept_back\x18= \x01(\bR\x0epricesKeptBack\x121\n" +
@@ -6933,193 +6859,191 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_border_proto_rawDescData
 }
 
-var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 13)
+var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
 var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                     // 0: tieline.v1.Vote
 	(Tie_Kind)(0),                 // 1: tieline.v1.Tie.Kind
 	(Task_Step)(0),                // 2: tieline.v1.Task.Step
 	(FixTask_Rounding)(0),         // 3: tieline.v1.FixTask.Rounding
-	(Descent_Ramps)(0),            // 4: tieline.v1.Descent.Ramps
-	(Answer_Status)(0),            // 5: tieline.v1.Answer.Status
-	(Answer_Alternatives)(0),      // 6: tieline.v1.Answer.Alternatives
-	(Answer_Descends)(0),          // 7: tieline.v1.Answer.Descends
-	(Answer_Source)(0),            // 8: tieline.v1.Answer.Source
-	(Answer_Steps)(0),             // 9: tieline.v1.Answer.Steps
-	(Decline_Cause)(0),            // 10: tieline.v1.Decline.Cause
-	(Receipt_Upgrade)(0),          // 11: tieline.v1.Receipt.Upgrade
-	(Inquiry_Archived)(0),         // 12: tieline.v1.Inquiry.Archived
-	(*Tie)(nil),                   // 13: tieline.v1.Tie
-	(*OutsideEquivalent)(nil),     // 14: tieline.v1.OutsideEquivalent
-	(*Flow)(nil),                  // 15: tieline.v1.Flow
-	(*EndPrices)(nil),             // 16: tieline.v1.EndPrices
-	(*Brief)(nil),                 // 17: tieline.v1.Brief
-	(*Task)(nil),                  // 18: tieline.v1.Task
-	(*Terms)(nil),                 // 19: tieline.v1.Terms
-	(*QuoteTask)(nil),             // 20: tieline.v1.QuoteTask
-	(*PriceTask)(nil),             // 21: tieline.v1.PriceTask
-	(*BoundTask)(nil),             // 22: tieline.v1.BoundTask
-	(*CertifyTask)(nil),           // 23: tieline.v1.CertifyTask
-	(*FixTask)(nil),               // 24: tieline.v1.FixTask
-	(*Descent)(nil),               // 25: tieline.v1.Descent
-	(*OfferTask)(nil),             // 26: tieline.v1.OfferTask
-	(*NetBids)(nil),               // 27: tieline.v1.NetBids
-	(*SettleTask)(nil),            // 28: tieline.v1.SettleTask
-	(*ConfirmTask)(nil),           // 29: tieline.v1.ConfirmTask
-	(*AlternativeTask)(nil),       // 30: tieline.v1.AlternativeTask
-	(*KeepTask)(nil),              // 31: tieline.v1.KeepTask
-	(*PlanTask)(nil),              // 32: tieline.v1.PlanTask
-	(*AppraiseTask)(nil),          // 33: tieline.v1.AppraiseTask
-	(*DispatchTask)(nil),          // 34: tieline.v1.DispatchTask
-	(*NoteTask)(nil),              // 35: tieline.v1.NoteTask
-	(*SurveyTask)(nil),            // 36: tieline.v1.SurveyTask
-	(*CheckTask)(nil),             // 37: tieline.v1.CheckTask
-	(*Answer)(nil),                // 38: tieline.v1.Answer
-	(*PlanKey)(nil),               // 39: tieline.v1.PlanKey
-	(*Instruction)(nil),           // 40: tieline.v1.Instruction
-	(*GridQuestion)(nil),          // 41: tieline.v1.GridQuestion
-	(*GridVerdict)(nil),           // 42: tieline.v1.GridVerdict
-	(*Agenda)(nil),                // 43: tieline.v1.Agenda
-	(*Order)(nil),                 // 44: tieline.v1.Order
-	(*HoldQuestion)(nil),          // 45: tieline.v1.HoldQuestion
-	(*Prepare)(nil),               // 46: tieline.v1.Prepare
-	(*Token)(nil),                 // 47: tieline.v1.Token
-	(*Report)(nil),                // 48: tieline.v1.Report
-	(*Decline)(nil),               // 49: tieline.v1.Decline
-	(*Receipt)(nil),               // 50: tieline.v1.Receipt
-	(*LocateRequest)(nil),         // 51: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),        // 52: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),               // 53: tieline.v1.Inquiry
-	(*Decisions)(nil),             // 54: tieline.v1.Decisions
-	(*VersionQuery)(nil),          // 55: tieline.v1.VersionQuery
-	(*Bulletin)(nil),              // 56: tieline.v1.Bulletin
-	(*ReachedLimits)(nil),         // 57: tieline.v1.ReachedLimits
-	(*Version)(nil),               // 58: tieline.v1.Version
-	(*Certificate)(nil),           // 59: tieline.v1.Certificate
-	(*Origin)(nil),                // 60: tieline.v1.Origin
-	(*Recall)(nil),                // 61: tieline.v1.Recall
-	(*Recollection)(nil),          // 62: tieline.v1.Recollection
-	(*Holding)(nil),               // 63: tieline.v1.Holding
-	(*Charge)(nil),                // 64: tieline.v1.Charge
-	(*Agenda_OpenOrder)(nil),      // 65: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil),      // 66: tieline.v1.Decisions.Ending
-	(*Decisions_WhatIf)(nil),      // 67: tieline.v1.Decisions.WhatIf
-	(*Bulletin_RefusedRun)(nil),   // 68: tieline.v1.Bulletin.RefusedRun
-	(*Bulletin_ChangedLimit)(nil), // 69: tieline.v1.Bulletin.ChangedLimit
-	(*ReachedLimits_Reached)(nil), // 70: tieline.v1.ReachedLimits.Reached
-	(*ReachedLimits_Period)(nil),  // 71: tieline.v1.ReachedLimits.Period
+	(Answer_Status)(0),            // 4: tieline.v1.Answer.Status
+	(Answer_Alternatives)(0),      // 5: tieline.v1.Answer.Alternatives
+	(Answer_Descends)(0),          // 6: tieline.v1.Answer.Descends
+	(Answer_Source)(0),            // 7: tieline.v1.Answer.Source
+	(Answer_Steps)(0),             // 8: tieline.v1.Answer.Steps
+	(Decline_Cause)(0),            // 9: tieline.v1.Decline.Cause
+	(Receipt_Upgrade)(0),          // 10: tieline.v1.Receipt.Upgrade
+	(Inquiry_Archived)(0),         // 11: tieline.v1.Inquiry.Archived
+	(*Tie)(nil),                   // 12: tieline.v1.Tie
+	(*OutsideEquivalent)(nil),     // 13: tieline.v1.OutsideEquivalent
+	(*Flow)(nil),                  // 14: tieline.v1.Flow
+	(*EndPrices)(nil),             // 15: tieline.v1.EndPrices
+	(*Brief)(nil),                 // 16: tieline.v1.Brief
+	(*Task)(nil),                  // 17: tieline.v1.Task
+	(*Terms)(nil),                 // 18: tieline.v1.Terms
+	(*QuoteTask)(nil),             // 19: tieline.v1.QuoteTask
+	(*PriceTask)(nil),             // 20: tieline.v1.PriceTask
+	(*BoundTask)(nil),             // 21: tieline.v1.BoundTask
+	(*CertifyTask)(nil),           // 22: tieline.v1.CertifyTask
+	(*FixTask)(nil),               // 23: tieline.v1.FixTask
+	(*Descent)(nil),               // 24: tieline.v1.Descent
+	(*OfferTask)(nil),             // 25: tieline.v1.OfferTask
+	(*NetBids)(nil),               // 26: tieline.v1.NetBids
+	(*SettleTask)(nil),            // 27: tieline.v1.SettleTask
+	(*ConfirmTask)(nil),           // 28: tieline.v1.ConfirmTask
+	(*AlternativeTask)(nil),       // 29: tieline.v1.AlternativeTask
+	(*KeepTask)(nil),              // 30: tieline.v1.KeepTask
+	(*PlanTask)(nil),              // 31: tieline.v1.PlanTask
+	(*AppraiseTask)(nil),          // 32: tieline.v1.AppraiseTask
+	(*DispatchTask)(nil),          // 33: tieline.v1.DispatchTask
+	(*NoteTask)(nil),              // 34: tieline.v1.NoteTask
+	(*SurveyTask)(nil),            // 35: tieline.v1.SurveyTask
+	(*CheckTask)(nil),             // 36: tieline.v1.CheckTask
+	(*Answer)(nil),                // 37: tieline.v1.Answer
+	(*PlanKey)(nil),               // 38: tieline.v1.PlanKey
+	(*Instruction)(nil),           // 39: tieline.v1.Instruction
+	(*GridQuestion)(nil),          // 40: tieline.v1.GridQuestion
+	(*GridVerdict)(nil),           // 41: tieline.v1.GridVerdict
+	(*Agenda)(nil),                // 42: tieline.v1.Agenda
+	(*Order)(nil),                 // 43: tieline.v1.Order
+	(*HoldQuestion)(nil),          // 44: tieline.v1.HoldQuestion
+	(*Prepare)(nil),               // 45: tieline.v1.Prepare
+	(*Token)(nil),                 // 46: tieline.v1.Token
+	(*Report)(nil),                // 47: tieline.v1.Report
+	(*Decline)(nil),               // 48: tieline.v1.Decline
+	(*Receipt)(nil),               // 49: tieline.v1.Receipt
+	(*LocateRequest)(nil),         // 50: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),        // 51: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),               // 52: tieline.v1.Inquiry
+	(*Decisions)(nil),             // 53: tieline.v1.Decisions
+	(*VersionQuery)(nil),          // 54: tieline.v1.VersionQuery
+	(*Bulletin)(nil),              // 55: tieline.v1.Bulletin
+	(*ReachedLimits)(nil),         // 56: tieline.v1.ReachedLimits
+	(*Version)(nil),               // 57: tieline.v1.Version
+	(*Certificate)(nil),           // 58: tieline.v1.Certificate
+	(*Origin)(nil),                // 59: tieline.v1.Origin
+	(*Recall)(nil),                // 60: tieline.v1.Recall
+	(*Recollection)(nil),          // 61: tieline.v1.Recollection
+	(*Holding)(nil),               // 62: tieline.v1.Holding
+	(*Charge)(nil),                // 63: tieline.v1.Charge
+	(*Agenda_OpenOrder)(nil),      // 64: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil),      // 65: tieline.v1.Decisions.Ending
+	(*Decisions_WhatIf)(nil),      // 66: tieline.v1.Decisions.WhatIf
+	(*Bulletin_RefusedRun)(nil),   // 67: tieline.v1.Bulletin.RefusedRun
+	(*Bulletin_ChangedLimit)(nil), // 68: tieline.v1.Bulletin.ChangedLimit
+	(*ReachedLimits_Reached)(nil), // 69: tieline.v1.ReachedLimits.Reached
+	(*ReachedLimits_Period)(nil),  // 70: tieline.v1.ReachedLimits.Period
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
-	16, // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
-	13, // 2: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
-	15, // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
-	64, // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
-	14, // 5: tieline.v1.Brief.outside:type_name -> tieline.v1.OutsideEquivalent
-	13, // 6: tieline.v1.Brief.rated_ties:type_name -> tieline.v1.Tie
+	15, // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
+	12, // 2: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
+	14, // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
+	63, // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
+	13, // 5: tieline.v1.Brief.outside:type_name -> tieline.v1.OutsideEquivalent
+	12, // 6: tieline.v1.Brief.rated_ties:type_name -> tieline.v1.Tie
 	2,  // 7: tieline.v1.Task.step:type_name -> tieline.v1.Task.Step
-	20, // 8: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
-	21, // 9: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
-	22, // 10: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
-	23, // 11: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
-	24, // 12: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
-	28, // 13: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
-	29, // 14: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
-	31, // 15: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
-	32, // 16: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
-	36, // 17: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
-	37, // 18: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
-	26, // 19: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
-	33, // 20: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
-	34, // 21: tieline.v1.Task.dispatch:type_name -> tieline.v1.DispatchTask
-	35, // 22: tieline.v1.Task.note:type_name -> tieline.v1.NoteTask
-	30, // 23: tieline.v1.Task.alternative:type_name -> tieline.v1.AlternativeTask
-	19, // 24: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	19, // 25: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	19, // 8: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
+	20, // 9: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
+	21, // 10: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
+	22, // 11: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
+	23, // 12: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
+	27, // 13: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
+	28, // 14: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
+	30, // 15: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
+	31, // 16: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
+	35, // 17: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
+	36, // 18: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
+	25, // 19: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
+	32, // 20: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
+	33, // 21: tieline.v1.Task.dispatch:type_name -> tieline.v1.DispatchTask
+	34, // 22: tieline.v1.Task.note:type_name -> tieline.v1.NoteTask
+	29, // 23: tieline.v1.Task.alternative:type_name -> tieline.v1.AlternativeTask
+	18, // 24: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	18, // 25: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
 	3,  // 26: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	25, // 27: tieline.v1.FixTask.descent:type_name -> tieline.v1.Descent
-	4,  // 28: tieline.v1.Descent.ramps:type_name -> tieline.v1.Descent.Ramps
-	27, // 29: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
-	19, // 30: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	19, // 31: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
-	19, // 32: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
-	19, // 33: tieline.v1.DispatchTask.terms:type_name -> tieline.v1.Terms
-	9,  // 34: tieline.v1.Answer.steps:type_name -> tieline.v1.Answer.Steps
-	5,  // 35: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	6,  // 36: tieline.v1.Answer.alternatives:type_name -> tieline.v1.Answer.Alternatives
-	7,  // 37: tieline.v1.Answer.descends:type_name -> tieline.v1.Answer.Descends
-	8,  // 38: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
-	43, // 39: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	44, // 40: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	54, // 41: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	61, // 42: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	41, // 43: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
-	13, // 44: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
-	49, // 45: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
-	65, // 46: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	47, // 47: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
-	17, // 48: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	18, // 49: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	46, // 50: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	45, // 51: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	39, // 52: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	15, // 53: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	47, // 54: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
-	50, // 55: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	38, // 56: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 57: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	62, // 58: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	49, // 59: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	42, // 60: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
-	10, // 61: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	11, // 62: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	12, // 63: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	58, // 64: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	66, // 65: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	47, // 66: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
-	67, // 67: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
-	13, // 68: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
-	68, // 69: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
-	41, // 70: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
-	69, // 71: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
-	71, // 72: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
-	39, // 73: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	15, // 74: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	60, // 75: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	13, // 76: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
-	47, // 77: tieline.v1.Version.salts:type_name -> tieline.v1.Token
-	59, // 78: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
-	47, // 79: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
-	47, // 80: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
-	47, // 81: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
-	47, // 82: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
-	63, // 83: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	63, // 84: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	58, // 85: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	47, // 86: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
-	58, // 87: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
-	64, // 88: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
-	58, // 89: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	13, // 90: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	39, // 91: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	70, // 92: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
-	48, // 93: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	48, // 94: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	51, // 95: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	53, // 96: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	55, // 97: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
-	55, // 98: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
-	40, // 99: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	40, // 100: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	52, // 101: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	54, // 102: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	56, // 103: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
-	57, // 104: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
-	99, // [99:105] is the sub-list for method output_type
-	93, // [93:99] is the sub-list for method input_type
-	93, // [93:93] is the sub-list for extension type_name
-	93, // [93:93] is the sub-list for extension extendee
-	0,  // [0:93] is the sub-list for field type_name
+	24, // 27: tieline.v1.FixTask.descent:type_name -> tieline.v1.Descent
+	26, // 28: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
+	18, // 29: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	18, // 30: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	18, // 31: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	18, // 32: tieline.v1.DispatchTask.terms:type_name -> tieline.v1.Terms
+	8,  // 33: tieline.v1.Answer.steps:type_name -> tieline.v1.Answer.Steps
+	4,  // 34: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	5,  // 35: tieline.v1.Answer.alternatives:type_name -> tieline.v1.Answer.Alternatives
+	6,  // 36: tieline.v1.Answer.descends:type_name -> tieline.v1.Answer.Descends
+	7,  // 37: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
+	42, // 38: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	43, // 39: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	53, // 40: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	60, // 41: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	40, // 42: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
+	12, // 43: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
+	48, // 44: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
+	64, // 45: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	46, // 46: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
+	16, // 47: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	17, // 48: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	45, // 49: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	44, // 50: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	38, // 51: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	14, // 52: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	46, // 53: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
+	49, // 54: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	37, // 55: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 56: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	61, // 57: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	48, // 58: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	41, // 59: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
+	9,  // 60: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	10, // 61: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	11, // 62: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	57, // 63: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	65, // 64: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	46, // 65: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
+	66, // 66: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
+	12, // 67: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
+	67, // 68: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
+	40, // 69: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
+	68, // 70: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
+	70, // 71: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
+	38, // 72: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	14, // 73: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	59, // 74: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	12, // 75: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
+	46, // 76: tieline.v1.Version.salts:type_name -> tieline.v1.Token
+	58, // 77: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
+	46, // 78: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
+	46, // 79: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
+	46, // 80: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
+	46, // 81: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
+	62, // 82: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	62, // 83: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	57, // 84: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	46, // 85: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
+	57, // 86: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
+	63, // 87: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
+	57, // 88: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	12, // 89: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	38, // 90: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	69, // 91: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
+	47, // 92: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	47, // 93: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	50, // 94: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	52, // 95: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	54, // 96: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
+	54, // 97: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
+	39, // 98: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	39, // 99: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	51, // 100: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	53, // 101: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	55, // 102: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
+	56, // 103: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
+	98, // [98:104] is the sub-list for method output_type
+	92, // [92:98] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -7172,7 +7096,7 @@ func file_tieline_v1_border_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
-			NumEnums:      13,
+			NumEnums:      12,
 			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,

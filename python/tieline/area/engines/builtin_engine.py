@@ -112,13 +112,14 @@ class BuiltinEngine:
     def redispatch(self, terms: Terms, on: Bools, plan_mw: Floats) -> Redispatch:
         return self._redispatcher.redispatch(terms, on, plan_mw)
 
-    def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:
+    def settle(self, terms: Terms, on: Bools, converged: Floats | None) -> Optimum:
         """Where the commitments on a loop do not fit together, the prices rise without end. They
         then show better than any later stage can which unit is lacking."""
         diver = self._diver(terms, 0, np.inf)
         node = diver.solve(on.astype(np.int8))
-        if terms.line_margin_mw and (hopeless := _hopeless(diver, node, converged)).any():
-            node = follow_prices(diver, node, hopeless, self._settings.regret_steps)
+        may_mend = terms.line_margin_mw > 0
+        if may_mend and converged is not None and (lack := _hopeless(diver, node, converged)).any():
+            node = follow_prices(diver, node, lack, self._settings.regret_steps)
         return self._optimum(terms, node.solution)
 
     def tangent(self) -> Tangent | None:

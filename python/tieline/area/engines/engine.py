@@ -100,9 +100,9 @@ class Engine(Protocol):
         """
         ...
 
-    def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:
+    def settle(self, terms: Terms, on: Bools, converged: Floats | None) -> Optimum:
         """Solve with this unit commitment, or one that differs only where its multipliers are
-        hopelessly far from those to which pricing `converged`."""
+        hopelessly far from those to which pricing `converged`, if they are given."""
         ...
 
     def tangent(self) -> Tangent | None:

@@ -125,7 +125,7 @@ class Twin:
     def redispatch(self, terms: Terms, on: Bools, plan_mw: Floats) -> Redispatch:
         return self._model.redispatch(terms, on, plan_mw)
 
-    def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:
+    def settle(self, terms: Terms, on: Bools, converged: Floats | None) -> Optimum:
         return self.relaxed(terms)
 
     def end_prices(

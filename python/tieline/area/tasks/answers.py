@@ -191,7 +191,8 @@ class Tasks:
 
     def _settle(self, task: Task, state: State) -> FinishJobRequest:
         terms = self._terms.quadratic(task, task.settle.terms)
-        optimum = self._engine.settle(terms, state.on, state.bound_multipliers)
+        converged = state.bound_multipliers if task.settle.stalled else None
+        optimum = self._engine.settle(terms, state.on, converged)
         return solved(_after(state, optimum), _answer(optimum))
 
     def _confirm(self, task: Task, state: State) -> FinishJobRequest:
@@ -363,7 +364,6 @@ def moved(state: State, optimum: Optimum, *, priced: bool = True) -> FinishJobRe
 def _descended(task: Task, state: State, optimum: Optimum) -> FinishJobRequest:
     after = _after(replace(state, fixings=optimum.on.astype(np.int8)), optimum)
     reply = moved(after, optimum, priced=not task.HasField("expected_residual"))
-    reply.answer.mended = bool(task.fix.descent.strain) and not np.array_equal(after.on, state.on)
     return with_change(reply, task, after)
 
 

@@ -80,7 +80,7 @@ class OwnEngine:
     def redispatch(self, terms: Terms, on: Bools, plan_mw: Floats) -> Redispatch:
         return redispatched(self._model, terms, on)
 
-    def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:
+    def settle(self, terms: Terms, on: Bools, converged: Floats | None) -> Optimum:
         return self.solve(terms, on.astype(np.int8))
 
     def tangent(self) -> None:
