@@ -10,7 +10,7 @@ BORDER = 7
 API = 4
 HEADER = "tieline-protocol"
 _NODE_OFFSET = 1000
-_BETWEEN_NODES = {"/tieline.v1.WorkerService": PROTOCOL, "/tieline.v1.BorderService": BORDER}
+_BETWEEN_NODES = {"tieline.v1.WorkerService": PROTOCOL, "tieline.v1.BorderService": BORDER}
 
 # Every mismatch says this.
 MUST_UPGRADE = "must be upgraded"
@@ -23,7 +23,7 @@ def stamped(channel: grpc.Channel) -> grpc.Channel:
 
 def number_for(method: str) -> int:
     """What the header of a call says."""
-    service = method.rpartition("/")[0]
+    service = method.split("/")[1]
     return _NODE_OFFSET + _BETWEEN_NODES[service] if service in _BETWEEN_NODES else API
 
 
