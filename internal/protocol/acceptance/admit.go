@@ -20,7 +20,7 @@ import (
 
 const whatIfStartsKey, operatorsStartsKey = participant.WhatIfStartsKey, participant.OperatorsStartsKey
 
-// limitsKeptFor is how long a run keeps the limits and the consent that it began with, whatever the operator withdraws
+// limitsKeptFor is how long a run keeps the limits that it began with, whatever the operator withdraws
 // meanwhile. It cannot be for ever, because it is the coordinator that says when a run is over.
 const limitsKeptFor = 15 * time.Minute
 

@@ -47,13 +47,10 @@ func (l *Leader) admit(r *run, b *branch) {
 			digest := sha256.Sum256(slices.Concat(departed.GetPlanGzip(), tail))
 			files = append(files, digest[:]...)
 		}
-		entry, objection, err := acceptance.Admit(ctx, l.Area, brief, given.marketFlows, now)
-		if err == nil && objection == nil && (entry.Calls == 0 || !acceptance.KeepsItsLimits(entry, now)) {
-			before := given
-			if given, err = given.stillGiven(ctx, l.Area.Store, brief.Scenario); err == nil && given.marketFlows != before.marketFlows {
-				entry, objection, err = acceptance.Admit(ctx, l.Area, brief, false, now)
-			}
+		if given, err = given.stillGiven(ctx, l.Area.Store, brief.Scenario); err != nil {
+			return nil, err
 		}
+		entry, objection, err := acceptance.Admit(ctx, l.Area, brief, given.marketFlows, now)
 		return func() {
 			repeated := entry.Declined == r.answered.GetDeclined()
 			r.answered = entry
@@ -134,7 +131,7 @@ func objectionOn(ctx context.Context, area participant.Area, question *pb.GridQu
 func ObjectionTo(ctx context.Context, area participant.Area, grid *pb.Grid, accepted *pb.Acceptance) (*acceptance.Objection, error) {
 	var given consent
 	var err error
-	if hasReactance := func(tie *pb.Tie) bool { return tie.Reactance != nil }; slices.ContainsFunc(publish.TiesOf(area.Name, grid), hasReactance) {
+	if slices.ContainsFunc(publish.TiesOf(area.Name, grid), hasReactance) {
 		if given, err = (consent{marketFlows: true}).stillGiven(ctx, area.Store, ""); err != nil {
 			return nil, err
 		}

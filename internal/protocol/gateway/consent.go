@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,17 +17,25 @@ import (
 )
 
 // consent is what an area's files allow to leave besides tie values, multipliers and residuals.
-type consent struct{ marketFlows, equivalent, offers, standingVote bool }
+type consent struct {
+	marketFlows, equivalent, offers, standingVote bool
+	// confirmedBy is the edition of the files in force that last gave as much.
+	confirmedBy areafiles.Edition
+}
 
-// stillGiven returns as much of a run's consent as the files in force give too.
+// stillGiven returns as much of a run's consent as the files in force give too. A standing vote is revoked instead.
 func (c consent) stillGiven(ctx context.Context, s store.Store, scenario string) (consent, error) {
 	if !c.marketFlows && !c.equivalent && !c.offers {
 		return c, nil
 	}
+	edition, err := areafiles.ReadEdition(ctx, s, scenario)
+	if err != nil || edition == c.confirmedBy {
+		return c, err
+	}
 	var inForce records.Inputs
-	err := areafiles.ReadFiles(ctx, s, scenario, &inForce)
+	err = areafiles.ReadFiles(ctx, s, scenario, &inForce)
 	today := consentOf(&inForce)
-	return consent{c.marketFlows && today.marketFlows, c.equivalent && today.equivalent, c.offers && today.offers, c.standingVote}, err // A vote is revoked instead.
+	return consent{c.marketFlows && today.marketFlows, c.equivalent && today.equivalent, c.offers && today.offers, c.standingVote, edition}, err
 }
 
 func consentOf(inputs *records.Inputs) (given consent) {
@@ -57,25 +66,36 @@ func consentOf(inputs *records.Inputs) (given consent) {
 	return given
 }
 
-// sendAnswer is the only way in which an answer leaves. A run can do without offers, so their consent is not kept for
-// it as that to market flows is: each offer needs that of the files in force.
+// sendAnswer is the only way in which an answer leaves. One that rests on a consent needs that of the files in force.
 func (l *Leader) sendAnswer(r *run, b *branch, answer *pb.Answer) {
-	instruction, given := b.order, r.consent
-	task := instruction.GetOrder().GetTask()
+	instruction, order, given := b.order, b.order.GetOrder(), r.consent
+	task := order.GetTask()
 	answer = acceptance.Blurred(task, answer)
-	send := func() {
-		l.respond(b, instruction, &pb.Report{Body: &pb.Report_Answer{Answer: given.allowed(task, answer)}})
+	send := func(c consent) {
+		l.respond(b, instruction, &pb.Report{Body: &pb.Report_Answer{Answer: c.allowed(task, answer)}})
 	}
-	if !given.offers || len(answer.OfferedMw) == 0 && answer.ResidualChange == nil {
-		send()
+	isMarketFlow := slices.ContainsFunc(order.Brief.Ties, hasReactance)
+	hasOffer := given.offers && (len(answer.OfferedMw) > 0 || answer.ResidualChange != nil)
+	if !isMarketFlow && !hasOffer && task.GetSurvey() == nil {
+		send(consent{})
 		return
 	}
 	l.effect(r, &b.busy, func(ctx context.Context) (func(), error) {
-		today, err := given.stillGiven(ctx, l.Area.Store, instruction.GetOrder().Brief.Scenario)
-		given.offers = today.offers
-		return send, err
+		today, err := given.stillGiven(ctx, l.Area.Store, order.Brief.Scenario)
+		return func() {
+			if r.consent == given {
+				r.consent = today
+			}
+			if isMarketFlow && !today.marketFlows {
+				r.admitted = nil // Its next admission declines it.
+			} else {
+				send(today)
+			}
+		}, err
 	})
 }
+
+func hasReactance(tie *pb.Tie) bool { return tie.Reactance != nil }
 
 // allowed returns as much of an answer as may leave the area, whatever build or solver its worker has.
 func (c consent) allowed(task *pb.Task, answer *pb.Answer) *pb.Answer {

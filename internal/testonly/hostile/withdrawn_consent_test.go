@@ -2,7 +2,6 @@ package hostile
 
 import (
 	"testing"
-	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/acceptance"
@@ -31,17 +30,14 @@ func TestAYoungRunLosesTheConsentThatWasWithdrawn(t *testing.T) {
 			sharesWith := func(document string) bool {
 				_, err := areafiles.LoadArea(t.Context(), k.area.Store, "north", &pb.LoadAreaRequest{Json: []byte(document)})
 				must(t, err)
-				k.now = k.now.Add(time.Minute)
 				return c.isShared(k)
 			}
 			if !sharesWith(`{"share_market_flows": true, "share_equivalent": true}`) {
 				t.Fatal("nothing was shared, despite the consent")
 			}
 			if sharesWith(c.withdrawn) {
-				t.Skip("known issue S1080: If you withdraw `share_market_flows` or `share_equivalent`, a run that is under way " +
-					"keeps that consent until it is 15 minutes old. Have the dispatcher cancel it, or stop your workers until then.")
+				t.Error("it was shared after the consent had been withdrawn")
 			}
-			t.Error("known issue S1080 is gone")
 		})
 	}
 }
