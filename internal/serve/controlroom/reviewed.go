@@ -75,6 +75,9 @@ var hidden = fieldsOf(map[string]string{
 	"Progress.Sample": `primal_residual dual_residual gap_bound net_weight tie_weight`,
 	// A patch need not name a tie's ends, so Redact cannot tell whose ramps it has.
 	"GetGridResponse": `patch`,
+	"GridPatch":       `ties listed_series start limits remove_limits`,
+	"LimitPatch":      `limit remove remove_ties remove_net_exports`,
+	"TiePatch":        `tie fields remove`,
 })
 
 const ownPackage = "tieline.v1"

@@ -32,7 +32,7 @@ var Policy = rpc.Policy{
 	api.CoordinatorServiceGetScheduleProcedure:    rpc.Allow(readers, rpc.WithMajority, rpc.AskedOrLatest, rpc.OwnParty),
 	api.CoordinatorServiceListAuditProcedure:      rpc.Allow(readers, rpc.WithMajority, rpc.NoVersion, rpc.OwnParty),
 	api.CoordinatorServiceGetStatusProcedure:      rpc.Allow(readers, rpc.WithMajority, rpc.LatestIfSure, rpc.OwnParty),
-	api.CoordinatorServiceGetGridProcedure:        rpc.Allow(viewers, rpc.WithMajority, rpc.NoVersion, rpc.Redacted),
+	api.CoordinatorServiceGetGridProcedure:        rpc.Allow(viewers, rpc.WithMajority, rpc.AskedVersion, rpc.Redacted),
 	api.CoordinatorServiceListScenariosProcedure:  rpc.Allow(viewers, rpc.WithMajority, rpc.NoVersion, rpc.Redacted),
 	api.CoordinatorServiceListTieOutagesProcedure: rpc.Allow(viewers, rpc.WithMajority, rpc.LatestIfSure, rpc.Redacted),
 	api.CoordinatorServiceListQuotasProcedure:     rpc.Allow(viewers, rpc.WithMajority, rpc.NoVersion, rpc.Redacted),

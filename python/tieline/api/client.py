@@ -32,8 +32,11 @@ from tieline.v1.coordinator_pb2 import Run
 from tieline.v1.gateway_pb2 import AdoptPlanResponse
 
 if TYPE_CHECKING:
+    from tieline.api.benefit import Benefit, Progress
     from tieline.api.explanations import Explanations
     from tieline.api.report import Report
+    from tieline.study.documents import Source
+    from tieline.study.forecast.sheet import Notation
 
 
 class RefusedError(Exception):
@@ -208,3 +211,29 @@ class Client:
             what_if_run = "" if schedule.version else schedule.run
             held = gateway.plan_with_inputs(schedule.version or 0, what_if_run)
         return Report(schedule, held)
+
+    def benefit(
+        self,
+        start: datetime,
+        end: datetime,
+        area: str | None = None,
+        *,
+        baseline: Path | str | Source | None = None,
+        notation: Notation | None = None,
+        shortage_per_mwh: float | None = None,
+        progress: Progress | None = None,
+    ) -> Benefit:
+        """What an area has gained between two times, against closed ties or a CSV file of flows.
+
+        It takes that area's keys, and plans the baseline in this process.
+        """
+        from tieline.api.benefit import Question
+        from tieline.study.documents import Source
+        from tieline.study.forecast.sheet import Notation
+
+        area = self.access.own_area(area)
+        table = Source.read(Path(baseline)) if isinstance(baseline, Path | str) else baseline
+        question = Question(area, start, end, table, notation or Notation(), shortage_per_mwh)
+        latest = self.schedule()
+        with self._versions_room() as room, Gateway(self.access.endpoint(area)) as gateway:
+            return question.answer(room, gateway, latest, progress)

@@ -21,7 +21,7 @@ def beginning_after(room: ControlRoom, newest: int | None, start: datetime) -> V
     ]
     found: Versions = {}
     for last in (number for number in (newest, *abandoned) if number not in found):
-        for number, run in _downwards(room, last):
+        for number, run in downwards(room, last):
             if run and run.HasField("start") and run.start.ToDatetime(UTC) <= start:
                 break
             found[number] = run
@@ -53,7 +53,7 @@ def revision(versions: Versions, plans_day: Callable[[Run], bool]) -> int:
     return last
 
 
-def _downwards(room: ControlRoom, newest: int | None) -> Iterator[tuple[int, Run | None]]:
+def downwards(room: ControlRoom, newest: int | None) -> Iterator[tuple[int, Run | None]]:
     """Each number up to one, newest first, but none from before there were times."""
     before, is_timed = newest + 1 if newest else 0, False
     while page := room.versions(before, _PAGE):

@@ -16,7 +16,7 @@ from tieline.area.explain.congestion import Congestion, congestion
 from tieline.area.explain.published import Published
 from tieline.area.validator.cost import shortage_cost
 from tieline.common.solver_interface import HISTORY
-from tieline.study import AreaFile, model_file, parse_area
+from tieline.study import AreaFile, model_file
 from tieline.study.own_file import ListsStores, OwnFile
 from tieline.v1.border_pb2 import EndPrices
 from tieline.v1.explanation_pb2 import OwnVersion
@@ -42,7 +42,7 @@ class Report(Account):
     """An area's account of a schedule, with its plan as tables."""
 
     def __init__(self, schedule: Schedule, held: GetPlanResponse) -> None:
-        self.schedule, self._sources = schedule.of_area(held.inputs.area), held.inputs
+        self.schedule = schedule.of_area(held.inputs.area)
         super().__init__(published_of(self.schedule, held), self.schedule.prices_per_mwh)
 
     @property
@@ -80,10 +80,7 @@ class Report(Account):
 
         For PyPSA it is the most by which a store misses a cyclic or set level, in either direction.
         """
-        sources = self._sources
-        file = parse_area(
-            self.area, sources.brief, sources.area_json, sources.patch_json, stored=True
-        )
+        file = self._published.file
         missed_mwh = {
             name: store.least_final_mwh - float(self.plan.storage[name].level_mwh[-1])
             for name, store in (file.storage if isinstance(file, AreaFile) else {}).items()

@@ -5,6 +5,7 @@ of the best plan found. Unserved load has no price but the file's own, since any
 the gain from trade. Nor does the price of a missed final level count.
 """
 
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from enum import StrEnum
 
@@ -14,18 +15,19 @@ from tieline.area.engines.dive import Diver
 from tieline.area.engines.engine import NOISE_MW
 from tieline.area.engines.own.model import NoSolutionError
 from tieline.area.engines.own.planner import OwnPlanner
-from tieline.area.engines.planner import Bids
+from tieline.area.engines.planner import Bids, WholePlan
 from tieline.area.engines.recommit import polish, recommit_exactly
 from tieline.area.engines.terms import least_shortfall_price
 from tieline.area.model.assemble import assemble_plan
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
 from tieline.area.validator import Verdict, validate
 from tieline.external.engine import NoProgramError
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.money import typical_price
 from tieline.solvers.problem import AreaProblem, without_costs
-from tieline.solvers.relaxation import FREE, Solution, prices_only
+from tieline.solvers.relaxation import FREE, ImpossibleFixingsError, Solution, prices_only
 from tieline.v1.border_pb2 import Brief
 
 _SHORTFALL_IN_TYPICAL_PRICES = 1000
@@ -83,11 +85,47 @@ def _possible(verdict: Verdict, bound: float | None, most_penalty: float) -> Alo
     return Alone(Finding.POSSIBLE, verdict.paid_cost, least_cost)
 
 
-def _ask_own_solver(inputs: AreaInputs, most_penalty: float) -> Alone:
+def ask_own_solver(inputs: AreaInputs) -> WholePlan:
+    """For ties whose limits leave no choice. It may raise NoSolutionError or NoProgramError."""
     planner = OwnPlanner(inputs)
-    zeros = np.zeros((*planner.terms.shape, 2))
+    mw = np.zeros(planner.terms.shape)
+    for row, tie in zip(mw, planner.ties, strict=False):
+        row[:] = tie.minimum_mw
+    return planner.plan(Bids(np.stack([mw, mw], axis=-1), np.zeros((*mw.shape, 1)), mw), np.inf)
+
+
+class Search:
+    """The built-in solver's, for ties whose limits leave no choice. Shortfall is a last resort."""
+
+    def __init__(self, inputs: AreaInputs) -> None:
+        self.problem = problem = build_problem(inputs)
+        self._start, self._solver = inputs.brief.from_period, ColumnRelaxation(problem)
+        price = _SHORTFALL_IN_TYPICAL_PRICES * (typical_price(problem.units) or 1)
+        no_prices = np.zeros((len(problem.ties), problem.periods))
+        self._terms = prices_only(no_prices, max(price, least_shortfall_price(problem)))
+        self._diver = Diver(self._solver, problem, self._terms, seed=0)
+        self.root = self._diver.solve(np.full((len(problem.units), problem.periods), FREE, np.int8))
+
+    def least_cost(self) -> float:
+        return self._solver.bound(self._terms.multipliers, self._terms.shortfall_price)
+
+    def best(self, like: Plan | None = None) -> Solution:
+        """No dearer than the commitment of another plan, if the units can follow that."""
+        diver, units = self._diver, self.problem.units
+        best = polish(diver, polish(diver, diver.advance(self.root)))
+        if best.has_shortfall:
+            on = recommit_exactly(diver, best.solution, np.ones(self.problem.periods, bool), seed=0)
+            best = diver.solve(on.astype(np.int8))
+        if like and units and all(unit.name in like.thermal for unit in units):
+            on = np.array([like.thermal[unit.name].on[self._start :] for unit in units])
+            with suppress(ImpossibleFixingsError):
+                best = min(best, diver.solve(on.astype(np.int8)))
+        return best.solution
+
+
+def _ask_own_solver(inputs: AreaInputs, most_penalty: float) -> Alone:
     try:
-        answer = planner.plan(Bids(zeros, zeros[..., 1:], zeros[..., 0]), np.inf)
+        answer = ask_own_solver(inputs)
     except NoSolutionError:
         return Alone(Finding.IMPOSSIBLE)
     except NoProgramError:  # only the area's workers know its command
@@ -100,24 +138,13 @@ def _ask_own_solver(inputs: AreaInputs, most_penalty: float) -> Alone:
 
 
 def _search(inputs: AreaInputs, most_penalty: float) -> Alone:
-    problem = build_problem(inputs)
-    no_prices = np.zeros((0, problem.periods))
-    shortfall_price = _SHORTFALL_IN_TYPICAL_PRICES * (typical_price(problem.units) or 1)
-    shortfall_price = max(shortfall_price, least_shortfall_price(problem))
-    solver = ColumnRelaxation(problem)
-    diver = Diver(solver, problem, prices_only(no_prices, shortfall_price), seed=0)
-    root = diver.solve(np.full((len(problem.units), problem.periods), FREE, np.int8))
-    if short := _short_periods(inputs, root.solution):
-        least_mw = _least_shortfall_mw(problem)
+    search = Search(inputs)
+    if short := _short_periods(inputs, search.root.solution):
+        least_mw = _least_shortfall_mw(search.problem)
         if least_mw > _PROVEN_SHORT_MW:
             return Alone(Finding.IMPOSSIBLE, least_shortfall_mw=least_mw, short_periods=short)
-    least_cost = solver.bound(no_prices, shortfall_price)
-
-    best = polish(diver, polish(diver, diver.advance(root))).solution
-    if _short_periods(inputs, best):
-        on = recommit_exactly(diver, best, np.ones(problem.periods, bool), seed=0)
-        best = diver.solve(on.astype(np.int8)).solution
-    verdict = validate(inputs, assemble_plan(inputs, problem, best))
+    least_cost, best = search.least_cost(), search.best()
+    verdict = validate(inputs, assemble_plan(inputs, search.problem, best))
     if verdict.cost is None or not _serves(verdict, most_penalty):
         return Alone(Finding.UNKNOWN, None, least_cost, short_periods=_short_periods(inputs, best))
     return _possible(verdict, min(least_cost, verdict.cost), most_penalty)

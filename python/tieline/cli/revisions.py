@@ -2,11 +2,11 @@
 
 from functools import partial
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 from typer import Argument, Option
 
-from tieline.cli import options
+from tieline.cli import options, tables
 from tieline.cli.exits import tell
 from tieline.client import Access, BadRequestError, Gateway
 
@@ -37,41 +37,12 @@ def revise(
     replace: Annotated[
         bool, Option("--replace", help="Load it even if it changes a day's demand tenfold.")
     ] = False,
-    zone: Annotated[
-        str,
-        Option(
-            metavar="NAME", help="The time zone of a CSV file's local times, such as Europe/Berlin."
-        ),
-    ] = "",
-    dates: Annotated[
-        Literal["dmy", "mdy"] | None,
-        Option(help="Whether its dates begin with the day or the month, if that is in doubt."),
-    ] = None,
-    decimal: Annotated[
-        Literal["point", "comma"] | None, Option(help="Its decimal mark, if that is in doubt.")
-    ] = None,
-    row_minutes: Annotated[
-        int | None,
-        Option(
-            metavar="N",
-            min=1,
-            max=527_040,
-            help="How long each of its rows lasts. The default is one period.",
-        ),
-    ] = None,
-    count_from: Annotated[
-        int | None,
-        Option(
-            metavar="N",
-            min=0,
-            max=1,
-            help="Whether its numbered hours or periods count from 0 or 1, if that is in doubt.",
-        ),
-    ] = None,
-    ignore_titles: Annotated[
-        bool,
-        Option("--ignore-titles", help="No line above or below its table changes what it means."),
-    ] = False,
+    zone: tables.Zone = "",
+    dates: tables.Dates = None,
+    decimal: tables.Decimal = None,
+    row_minutes: tables.RowMinutes = None,
+    count_from: tables.CountFrom = None,
+    ignore_titles: tables.IgnoreTitles = False,
     as_json: options.Json = False,
 ) -> None:
     """Load a new forecast or a scenario for your area, for the runs that start next."""
@@ -92,20 +63,14 @@ def revise(
     from tieline.client.reviewing import ReviewingGateway
     from tieline.study.documents import Source
     from tieline.study.forecast.patch import is_forecast
-    from tieline.study.forecast.sheet import Notation
     from tieline.study.model_file import read_area_source
 
     file = Source(f"revision {back_to}", b"")
     if path:
         file = read_area_source(path, is_patch=patch or bool(scenario))
-    notation = Notation(
-        options.zone(zone) if zone else None, dates, decimal, row_minutes, count_from, ignore_titles
+    notation = tables.notation(
+        zone, dates, decimal, row_minutes, count_from, ignore_titles, has_table=is_forecast(file)
     )
-    if notation != Notation() and not is_forecast(file):
-        raise BadRequestError(
-            "--zone, --dates, --decimal, --row-minutes, --count-from and --ignore-titles: "
-            "are for a CSV file"
-        )
     replace |= back_to is not None  # The tenfold change may be what is being undone.
     with ReviewingGateway(access.endpoint(area), file.name, replace=replace) as gateway:
         if back_to is not None:

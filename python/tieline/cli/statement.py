@@ -25,7 +25,7 @@ def show(report: Report, *, with_alone: bool) -> None:
         ["tie", "neighbour"],
         ["exported MWh", "imported MWh", "income"],
         [
-            (t.tie, t.neighbour, *map(_whole, (t.exported_mwh, t.imported_mwh, t.income)))
+            (t.tie, t.neighbour, *map(whole, (t.exported_mwh, t.imported_mwh, t.income)))
             for t in report.trades
         ],
     )
@@ -33,7 +33,7 @@ def show(report: Report, *, with_alone: bool) -> None:
         ["whole tie"],
         ["losses MWh", "cost of the losses", "congestion income after that"],
         [
-            (t.tie, *map(_whole, (t.loss_mwh, t.loss_cost, t.congestion_income)))
+            (t.tie, *map(whole, (t.loss_mwh, t.loss_cost, t.congestion_income)))
             for t in report.trades
         ],
     )
@@ -64,7 +64,7 @@ def _show_stores(report: Report) -> None:
     start, hours, rows = report.from_period, report.schedule.period_hours, []
     for name, store in report.plan.storage.items():
         moved_mwh = (hours * mw[start:].sum() for mw in (store.charge_mw, store.discharge_mw))
-        rows.append((name, *map(_whole, (*moved_mwh, store.level_mwh[-1]))))
+        rows.append((name, *map(whole, (*moved_mwh, store.level_mwh[-1]))))
     screen.show_figures(["store"], ["charged MWh", "discharged MWh", "final MWh"], rows)
     for name, mwh in report.missed_final_mwh.items():
         print(f"{name} cannot reach its final level, and ends {mwh:,.1f} MWh below it.")
@@ -90,8 +90,8 @@ def _show_gain(report: Report) -> None:
 
 
 def _line(label: str, money: float | None, least: float | None = None) -> None:
-    proof = "" if least is None else f"   (proven: at least {_whole(_rounded_down(least))})"
-    print(f"{label:<28}{_whole(money):>15}{proof}", flush=True)
+    proof = "" if least is None else f"   (proven: at least {whole(_rounded_down(least))})"
+    print(f"{label:<28}{whole(money):>15}{proof}", flush=True)
 
 
 def _rounded_down(least: float | None) -> float | None:
@@ -99,5 +99,5 @@ def _rounded_down(least: float | None) -> float | None:
     return math.floor(round(least, 6)) if least and math.isfinite(least) else least
 
 
-def _whole(amount: float | None) -> str:
+def whole(amount: float | None) -> str:
     return "unknown" if amount is None or math.isnan(amount) else f"{round(amount):,}"

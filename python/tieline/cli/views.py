@@ -7,6 +7,7 @@ import logging
 import math
 import os
 from dataclasses import asdict, replace
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -14,7 +15,7 @@ from typer import Argument, Option
 
 from tieline.api import Client, Schedule
 from tieline.api.difference import UNCHANGED_MW, compare
-from tieline.cli import options
+from tieline.cli import options, tables
 from tieline.cli.exits import tell
 from tieline.cli.reader import Reader
 from tieline.client import BadRequestError
@@ -143,8 +144,8 @@ def export(
     if day:
         facts |= {"day": str(schedule.day), "revision": schedule.revision or None}
     if out:
-        with replacing_output(out) as partial:
-            partial.write_text(text, encoding="utf-8")
+        with replacing_output(out) as unfinished:
+            unfinished.write_text(text, encoding="utf-8")
         tell(f"{out} has {schedule.name}.", {**facts, "file": str(out)}, as_json=as_json)
     else:
         tell(text.removesuffix("\n"), {**facts, "text": text}, as_json=as_json)
@@ -165,16 +166,59 @@ def report(
         bool,
         Option(help="Also solve the area without its ties, to calculate its gain from trading."),
     ] = True,
+    start: Annotated[
+        str | None,
+        Option("--from", metavar="TIME", help="Report on all versions from this time until --to."),
+    ] = None,
+    end: Annotated[
+        str | None, Option("--to", metavar="TIME", help="When the last of those periods ends.")
+    ] = None,
+    baseline: Annotated[
+        Path | None,
+        Option(metavar="CSV", help="Compare them with these flows, and not with closed ties."),
+    ] = None,
+    shortage_value: Annotated[
+        float | None,
+        Option(metavar="PRICE", help="What a MWh costs by which that baseline falls short."),
+    ] = None,
+    plot: Annotated[
+        Path | None, Option(metavar="FILE", help="Also draw their gain here, as PNG, SVG or PDF.")
+    ] = None,
+    zone: tables.Zone = "",
+    dates: tables.Dates = None,
+    decimal: tables.Decimal = None,
+    row_minutes: tables.RowMinutes = None,
+    count_from: tables.CountFrom = None,
+    ignore_titles: tables.IgnoreTitles = False,
     as_json: options.Json = False,
 ) -> None:
-    """Show your area's plan, its cost, and what it gained by trading."""
+    """Show your area's cost and what it gained by trading, in one version or over days."""
     client = Reader(folder)
     area = client.access.own_area(area)
+    of_table = dates, decimal, row_minutes, count_from, ignore_titles
+    notation = tables.notation(zone * bool(baseline), *of_table, has_table=bool(baseline))
+    if start is not None and end is not None:
+        if which or plan or congestion or not alone:
+            raise BadRequestError(
+                "VERSION, --plan, --congestion and --no-alone: are for one version, without --from"
+            )
+        from tieline.cli import benefit
+
+        times = options.time("--from", start), options.time("--to", end)
+        notation = notation._replace(zone=options.zone(zone) if zone else None)
+        os.nice(BACKGROUND_NICENESS)
+        ask = partial(client.benefit, *times, area, baseline=baseline, notation=notation)
+        benefit.report(partial(ask, shortage_per_mwh=shortage_value), plot, as_json=as_json)
+        return
+    if any(
+        given is not None for given in (start, end, baseline, shortage_value, plot, zone or None)
+    ):
+        raise BadRequestError("--from and --to: are both needed for a report over days")
     found = client.report(_fetch(client, which), area)
     for file, to_csv in (plan, found.to_csv), (congestion, found.congestion_to_csv):
         if file:
-            with replacing_output(file, private=True) as partial:
-                partial.write_text(to_csv(), encoding="utf-8")
+            with replacing_output(file, private=True) as unfinished:
+                unfinished.write_text(to_csv(), encoding="utf-8")
     if alone:
         os.nice(BACKGROUND_NICENESS)  # so as not to delay any workers on this machine
     if as_json:

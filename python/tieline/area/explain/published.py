@@ -1,6 +1,6 @@
 """A version or a what-if, as one area has it."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 from functools import cached_property
@@ -14,7 +14,7 @@ from tieline.area.model.joint_multipliers import noted_multipliers
 from tieline.area.model.plan import Plan
 from tieline.common.arrays import Floats
 from tieline.common.stated_prices import stated_prices
-from tieline.study import InputError
+from tieline.study import AreaFile, InputError, OwnFile, parse_area
 from tieline.v1.border_pb2 import Flow, Tie
 from tieline.v1.explanation_pb2 import OwnVersion
 
@@ -86,6 +86,18 @@ class Published:
             self._message.plan.inputs, self._only_solver, stored=True, plan=self.plan
         )
 
+    @property
+    def area(self) -> str:
+        return self._message.plan.inputs.area
+
+    @property
+    def file(self) -> AreaFile | OwnFile:
+        """As it was loaded, with the scenario's patch."""
+        held = self._message.plan.inputs
+        return parse_area(
+            held.area, held.brief, held.area_json, held.patch_json, self._only_solver, stored=True
+        )
+
     @cached_property
     def periods(self) -> int:
         lengths = (len(flow.mw) for flow in self._message.schedule.flows)
@@ -99,12 +111,15 @@ class Published:
 
     @cached_property
     def borders(self) -> Mapping[str, Border]:
-        area, flows = self.inputs.name, {flow.tie: flow for flow in self._message.schedule.flows}
-        ties, first = self.inputs.brief.ties, self.brief.from_period
-        borders = {tie.name: Border.of(area, tie, flows[tie.name]) for tie in ties}
+        borders, first = self.borders_at(self.inputs.brief.ties), self.brief.from_period
         for name, per_mwh in stated_prices(self._message.plan.json).items():
             borders[name].marginal_per_mwh[first:] = np.array(per_mwh[first:], float)
         return borders
+
+    def borders_at(self, ties: Iterable[Tie]) -> dict[str, Border]:
+        """With the published prices alone."""
+        flows = {flow.tie: flow for flow in self._message.schedule.flows}
+        return {tie.name: Border.of(self.area, tie, flows[tie.name]) for tie in ties}
 
     @cached_property
     def joint_multipliers(self) -> Floats | None:

@@ -10,46 +10,54 @@ import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import OVERLOAD, RESERVE_SHORT, SHED, Plan, UnitPlan
-from tieline.area.validator.stores import storage_cost
+from tieline.area.validator.stores import storage_costs
 from tieline.common.arrays import Floats
 from tieline.study.area_file import ThermalGenerator
 
 
 def plan_cost(inputs: AreaInputs, plan: Plan) -> float:
     """Production, start-ups, stores and priced shortages, from `from_period` on."""
-    return shortage_cost(inputs, plan) + storage_cost(inputs, plan) + _thermal_cost(inputs, plan)
+    return math.fsum(period_costs(inputs, plan))
+
+
+def period_costs(inputs: AreaInputs, plan: Plan) -> Floats:
+    """The same by period. It is 0 before `from_period`."""
+    costs: Floats = _shortage_costs(inputs, plan) + _thermal_costs(inputs, plan)
+    costs += storage_costs(inputs, plan)
+    costs[: inputs.brief.from_period] = 0
+    return costs
 
 
 def shortage_cost(inputs: AreaInputs, plan: Plan) -> float:
     """Load shedding and reserve shortfall at the file's prices, from `from_period` on."""
-    file, start = inputs.file, inputs.brief.from_period
+    return math.fsum(_shortage_costs(inputs, plan)[inputs.brief.from_period :])
+
+
+def _shortage_costs(inputs: AreaInputs, plan: Plan) -> Floats:
+    file = inputs.file
     prices = {SHED: file.shedding_price, RESERVE_SHORT: file.reserve_shortfall_price}
     prices[OVERLOAD] = file.network.overload_price if file.network else None
-    return math.fsum(
-        (prices[name] or 0) * mw[start:].clip(min=0).sum() for name, mw in plan.shortage_mw.items()
-    )
+    costs = ((prices[name] or 0) * mw.clip(min=0) for name, mw in plan.shortage_mw.items())
+    return sum(costs, np.zeros(inputs.brief.periods))
 
 
-def _thermal_cost(inputs: AreaInputs, plan: Plan) -> float:
+def _thermal_costs(inputs: AreaInputs, plan: Plan) -> Floats:
     start, generators = inputs.brief.from_period, list(inputs.file.thermal_generators.values())
     names = [*inputs.file.thermal_generators]
     plans = [inputs.as_it_was(name, plan.thermal[name]) for name in names]
     on = np.array([unit.on for unit in plans], bool).reshape(-1, inputs.brief.periods)
     was_on = np.column_stack([[g.unit_on_t0 for g in generators], on[:, :-1]]).astype(bool)
     running = np.flatnonzero(on[:, start:].any(axis=1)).tolist()
-    starting = np.flatnonzero((on & ~was_on)[:, start:].any(axis=1)).tolist()
     if not running:
-        return 0.0
+        return np.zeros(inputs.brief.periods)
     output_mw = np.array([plans[row].output_mw for row in running])
-    costs = _production([generators[row] for row in running], output_mw)
-    return float(costs[:, start:][on[running, start:]].sum()) + math.fsum(
-        sum(
-            _starts(
-                generators[row], plans[row], inputs.real_stops(names[row]), start, inputs.rolled
-            )
-        )
-        for row in starting
-    )
+    production = _production([generators[row] for row in running], output_mw)
+    costs: Floats = production.sum(axis=0, where=on[running])
+    for row in np.flatnonzero((on & ~was_on)[:, start:].any(axis=1)).tolist():
+        stops = inputs.real_stops(names[row])
+        for period, cost in _starts(generators[row], plans[row], stops, start, inputs.rolled):
+            costs[period] += cost
+    return costs
 
 
 def _production(generators: list[ThermalGenerator], output_mw: Floats) -> Floats:
@@ -92,13 +100,13 @@ def _envelope(points: tuple[tuple[float, float], ...]) -> _Curve:
 
 def _starts(
     generator: ThermalGenerator, plan: UnitPlan, stops: list[int], start: int, rolled: bool
-) -> Iterator[float]:
+) -> Iterator[tuple[int, float]]:
     states = [generator.unit_on_t0, *plan.on.tolist()]
     for period, (was_on, on) in enumerate(pairwise(states)):
         if was_on and not on:
             stops.append(period)
         elif on and not was_on and period >= start:
-            yield min(_open_categories(generator, period, stops, rolled))
+            yield period, min(_open_categories(generator, period, stops, rolled))
 
 
 def _open_categories(

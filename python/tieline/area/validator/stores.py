@@ -29,12 +29,13 @@ def missed_levels(inputs: AreaInputs, plan: Plan) -> dict[str, Miss]:
     return missed
 
 
-def storage_cost(inputs: AreaInputs, plan: Plan) -> float:
-    start = inputs.brief.from_period
-    return hours(inputs.brief) * sum(
-        store.cost_per_mwh * float(plan.storage[name].discharge_mw[start:].clip(min=0).sum())
+def storage_costs(inputs: AreaInputs, plan: Plan) -> Floats:
+    """By period."""
+    costs = (
+        store.cost_per_mwh * plan.storage[name].discharge_mw.clip(min=0)
         for name, store in inputs.file.storage.items()
     )
+    return hours(inputs.brief) * sum(costs, np.zeros(inputs.brief.periods))
 
 
 def _powers(store: Store, plan: StorePlan) -> list[tuple[str, Floats, str]]:

@@ -31,7 +31,7 @@ _SERIES: dict[Path, dict[str, float | None]] = {
     },
 }
 # What an item's bare name means. The second kind is PyPSA's.
-_USUAL = {("renewable_generators", "power_output_maximum"), ("loads", "p_set")}
+_USUAL = {("renewable_generators", "power_output_maximum"), ("loads", "p_set"), ("ties", "flow_mw")}
 _TO_SKIP = "to skip it, begin its name with x-"
 _UNIT = re.compile(r"\s*[(\[]([^()\[\]]*)[)\]]$")
 # The fields of pglib-uc and PyPSA whose names do not end in their unit.
@@ -86,7 +86,8 @@ def _check_unit(given: str, path: Path, field: str) -> None:
 class Names:
     """A column has a series' dotted path, or any end of that which no other series shares."""
 
-    def __init__(self, paths: Iterable[Path]) -> None:
+    def __init__(self, paths: Iterable[Path], file: str = "the area's file") -> None:
+        self._file = file
         self._exact: dict[str, list[Path]] = defaultdict(list)
         self._folded: dict[str, list[Path]] = defaultdict(list)
         for path in paths:
@@ -109,7 +110,7 @@ class Names:
                 # A name with fewer parts could be the same series of another item.
                 near = (name for name in self._exact if name.count(".") >= column.count("."))
                 like = [*map(".".join, paths[:3])] or get_close_matches(column, near, 1)
-                reason = "names several series" if paths else "is not a series of the area's file"
+                reason = "names several series" if paths else f"is not a series of {self._file}"
                 hint = f"did you mean {' or '.join(like)}?" if like else _TO_SKIP
                 raise FieldError(f"{reason}: {hint}", field)
             if (unit := self.unit_of(column)) is not None:

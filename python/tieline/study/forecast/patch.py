@@ -1,9 +1,10 @@
 """Splicing a forecast's numbers into the series of an area's file."""
 
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from tieline.study.documents import Source, not_utf8
 from tieline.study.errors import FieldError, InputError
@@ -24,6 +25,7 @@ _SUFFIXES = ".csv", ".tsv", ".txt"
 _SET_LEVELS = "e_set", "state_of_charge_set"
 _NO_DATE = datetime(2000, 1, 1, tzinfo=UTC)  # stands in for the start of a file without one
 _Spans = dict[int, Span]  # by line
+Changes = dict[Path, dict[int, float]]  # by series, and then by period
 
 
 def is_forecast(source: Source) -> bool:
@@ -41,29 +43,54 @@ def forecast_patch(
 
     `horizon_start` says when period 0 begins, if the study has times. Only numbered rows need it.
     """
-    try:
+    with _faults_of(forecast):
         document = file.decode()
         start = read_time(document["start"]) if document.get("start") else None
-        axis = _Axis(start, brief.period_ms * MS, brief.periods)
-        text, names = forecast.content.decode(), Names(series_of(document))
-        sheet = read_sheet(text, notation, names, axis.period)
-        is_numbered = any(isinstance(moment, int) for moment in sheet.moments.values())
-        origin = horizon_start() if is_numbered else None
-        patch = {"start": document["start"]} if start and (origin or not is_numbered) else {}
-        patch |= _patch(sheet, _spans(sheet, axis, notation, origin), document, axis)
-    except UnicodeDecodeError as error:
-        raise InputError(forecast.name, "", not_utf8(error)) from None
-    except FieldError as error:
-        raise InputError(forecast.name, "".join(map(str, error.path)), str(error)) from None
+        axis, series = Axis(start, brief.period_ms * MS, brief.periods), series_of(document)
+        known = _known_periods(document, series, axis)
+        changes, is_dated = read_changes(forecast, series, axis, notation, horizon_start, known)
+        patch = {"start": document["start"]} if start and is_dated else {}
+        patch |= _patch(changes, known, document, series, axis)
     return Source(forecast.name, json.dumps(patch).encode())
 
 
-class _Axis(NamedTuple):
-    """The periods of the area's file."""
+def read_changes(
+    table: Source,
+    paths: Iterable[Path],
+    axis: "Axis",
+    notation: Notation,
+    horizon_start: Callable[[], datetime | None],
+    known: int = MOST_PERIODS,
+) -> tuple[Changes, bool]:
+    """The numbers that a table has for some series, and whether its rows stand for times.
+
+    An axis without a start has only the `known` periods.
+    """
+    with _faults_of(table):
+        sheet = read_sheet(table.content.decode(), notation, Names(paths, axis.file), axis.period)
+        is_numbered = any(isinstance(moment, int) for moment in sheet.moments.values())
+        origin = horizon_start() if is_numbered else None
+        changes = _changes(sheet, _spans(sheet, axis, notation, origin), axis, known)
+    return changes, bool(origin or not is_numbered)
+
+
+@contextmanager
+def _faults_of(table: Source) -> Iterator[None]:
+    try:
+        yield
+    except UnicodeDecodeError as error:
+        raise InputError(table.name, "", not_utf8(error)) from None
+    except FieldError as error:
+        raise InputError(table.name, "".join(map(str, error.path)), str(error)) from None
+
+
+class Axis(NamedTuple):
+    """The periods of the file that a table is for."""
 
     start: datetime | None
     period: timedelta
     horizon_periods: int
+    file: str = "the area's file"  # as errors name it
 
     def span(self, numbers: range, origin: datetime | None, place: Cell) -> Span:
         """A number counts from the horizon's start, as it does in every command."""
@@ -74,20 +101,23 @@ class _Axis(NamedTuple):
             located = Timeline.of(None, self.horizon_periods, horizon).locate()
             index, found = (row[numbers.start : numbers.stop] for row in located)
             if len(index) < len(numbers) or not found.all() or index[-1] < index[0]:
-                raise FieldError("is beyond the periods of the area's file", str(place))
+                raise FieldError(f"is beyond the periods of {self.file}", str(place))
             first, start = int(index[0]), _NO_DATE
         return Span(start + first * self.period, start + (first + len(numbers)) * self.period)
 
 
-def _patch(sheet: Sheet, spans: _Spans, document: Document, axis: _Axis) -> Document:
-    series, is_pglib = series_of(document), "solver" not in document
+def _known_periods(document: Document, series: dict[Path, Any], axis: Axis) -> int:
+    if "solver" not in document:
+        return int(document["time_periods"])
+    lengths = (len(value) for value in series.values() if axis.start and isinstance(value, list))
+    return max(lengths, default=axis.horizon_periods)
+
+
+def _patch(
+    changes: Changes, known: int, document: Document, series: dict[Path, Any], axis: Axis
+) -> Document:
+    is_pglib = "solver" not in document
     lists = {path: value for path, value in series.items() if isinstance(value, list)}
-    known = axis.horizon_periods
-    if is_pglib:
-        known = int(document["time_periods"])
-    elif axis.start:
-        known = max(map(len, lists.values()), default=known)
-    changes = _changes(sheet, spans, axis, known)
     usual = usual_values(document) | {path: series[path] for path in changes if path not in lists}
     patch: Document = {}
     length = max(known, *(max(numbers) + 1 for numbers in changes.values()))
@@ -108,13 +138,13 @@ def _patch(sheet: Sheet, spans: _Spans, document: Document, axis: _Axis) -> Docu
             # Any other end may be meant to last, but a final level is for its own period.
             old = old + [None] * (length - len(old))
         own_length = length if fills_all else max(len(old), max(numbers, default=0) + 1)
-        put(patch, path, _spliced(path, old, numbers, own_length, axis))
+        put(patch, path, spliced(path, old, numbers, own_length, axis))
     if axis.start and (noted := {path: usual[path] for path in changes if path in usual}):
         patch[NOTE] = notes_on(patch, noted)
     return patch
 
 
-def _spans(sheet: Sheet, axis: _Axis, notation: Notation, origin: datetime | None) -> _Spans:
+def _spans(sheet: Sheet, axis: Axis, notation: Notation, origin: datetime | None) -> _Spans:
     numbers = {number for number in sheet.moments.values() if isinstance(number, int)}
     count = notation.row_minutes * MINUTE / axis.period if notation.row_minutes else 1
     if numbers and count % 1:
@@ -129,22 +159,22 @@ def _spans(sheet: Sheet, axis: _Axis, notation: Notation, origin: datetime | Non
     for place, at in sheet.moments.items():
         if isinstance(at, Span) and not axis.start:
             reason = "give that a start, or number the rows from 0 in a column `period`"
-            raise FieldError(f"has times, but the area's file has none: {reason}")
+            raise FieldError(f"has times, but {axis.file} has none: {reason}")
         if isinstance(at, int) and (at := at - (notation.count_from or 0)) < 0:
             raise FieldError("is 0, despite --count-from 1", str(place))
         span = at if isinstance(at, Span) else axis.span(range(at, at + int(count)), origin, place)
         if axis.start and span.begins < axis.start:
-            reason = f"is before the area's file begins, at {time_text(axis.start)}"
+            reason = f"is before {axis.file} begins, at {time_text(axis.start)}"
             raise FieldError(f"{time_text(span.begins)} {reason}", str(place))
         spans[place.line] = span
     return spans
 
 
-def _changes(sheet: Sheet, spans: _Spans, axis: _Axis, known: int) -> dict[Path, dict[int, float]]:
+def _changes(sheet: Sheet, spans: _Spans, axis: Axis, known: int) -> Changes:
     start, changes = axis.start or _NO_DATE, {}
     limit = start + (MOST_PERIODS if axis.start else known) * axis.period
     for line in (line for line, span in spans.items() if (span.ends or span.begins + MS) > limit):
-        raise FieldError(f"is beyond the {known} periods of the area's file", f"line {line}")
+        raise FieldError(f"is beyond the {known} periods of {axis.file}", f"line {line}")
     for column, path in sheet.paths.items():
         if rows := {at: spans[k] for k in spans if (at := Cell(k, column)) in sheet.numbers}:
             changes[path] = period_means(rows, sheet.numbers, start, axis.period)
@@ -154,8 +184,8 @@ def _changes(sheet: Sheet, spans: _Spans, axis: _Axis, known: int) -> dict[Path,
     return changes
 
 
-def _spliced(
-    path: Path, old: list[float | None], numbers: dict[int, float], length: int, axis: _Axis
+def spliced(
+    path: Path, old: list[float | None], numbers: dict[int, float], length: int, axis: Axis
 ) -> list[float | None]:
     values = dict(enumerate(old)) | numbers
     if (k := next((k for k in range(length) if k not in values), None)) is not None:

@@ -1,0 +1,205 @@
+"""`report --from --to`, against figures that are worked out by hand.
+
+North makes up to 300 MW at 20. South has 150 MW at 50, and a peaker of 100 MW at 90 that costs
+1,000 to start. The tie is always full, so the end prices are 20 and 50.
+"""
+
+import json
+import shutil
+
+import pytest
+
+from tests.cluster.rig import Rig, tieline, write_json
+
+HOURS, TIE_MW, START_COST = 6, 80, 1000
+DAYS = ["2030-01-01T00:00Z", "2030-01-02T00:00Z", "2030-01-03T00:00Z", "2030-01-04T00:00Z"]
+# What was in force in the twelve periods of the three days.
+SOUTH_MW = [200, 200, 210, 220, 220, 220, 220, 190, 190, 190, 190, 190]
+VERSIONS = [1, 1, 2, 3, 4, 4, 4, 5, 5, 5, 5, 5]
+
+pytestmark = pytest.mark.xdist_group("benefit")
+
+
+def unit(least_mw, most_mw, per_mwh, *, on):
+    ramps = ("ramp_up_limit", "ramp_down_limit", "ramp_startup_limit", "ramp_shutdown_limit")
+    return dict.fromkeys(ramps, most_mw) | {
+        "must_run": int(on),
+        "power_output_minimum": least_mw,
+        "power_output_maximum": most_mw,
+        "time_up_minimum": 1,
+        "time_down_minimum": 1,
+        "power_output_t0": 100 * on,
+        "unit_on_t0": int(on),
+        "time_up_t0": int(on),
+        "time_down_t0": int(not on),
+        "startup": [{"lag": 1, "cost": START_COST}],
+        "piecewise_production": [
+            {"mw": mw, "cost": HOURS * per_mwh * mw} for mw in (least_mw, most_mw)
+        ],
+    }
+
+
+def pglib_south(demand_mw):
+    units = {"base": unit(0, 150, 50, on=True), "peaker": unit(10, 100, 90, on=False)}
+    return {"time_periods": 8, "demand": demand_mw, "reserves": 0, "thermal_generators": units}
+
+
+def pypsa_south(demand_mw):
+    peaker: dict[str, object] = {
+        "p_nom": 100,
+        "marginal_cost": 90,
+        "committable": True,
+        "p_min_pu": 0.1,
+    }
+    peaker |= {"bus": "bus"}
+    peaker |= {"start_up_cost": START_COST, "up_time_before": 0, "down_time_before": 1}
+    generators = {"base": {"p_nom": 150, "marginal_cost": 50, "bus": "bus"}, "peaker": peaker}
+    return {
+        "solver": "pypsa",
+        "snapshot_hours": HOURS,
+        "tie_bus": {"link": "bus"},
+        "buses": {"bus": {}},
+        "loads": {"load": {"bus": "bus", "p_set": demand_mw}},
+        "generators": generators,
+    }
+
+
+def operate(scratch, south):
+    rig = Rig(scratch, 1, "--replicas", 1)
+    shutil.rmtree(rig.study)
+    ties = {"link": {"from": "north", "to": "south", "limit_mw": TIE_MW}}
+    grid = {"periods": 8, "period_minutes": 60 * HOURS, "start": DAYS[0], "ties": ties}
+    write_json(rig.study / "grid.json", grid | {"areas": ["north", "south"]})
+    north = {"demand": 100, "thermal_generators": {"hydro": unit(0, 300, 20, on=True)}}
+    write_json(rig.study / "areas/north.json", pglib_south(0) | north)
+    write_json(rig.study / "areas/south.json", south(200))
+
+    def run(demand_mw, *options):
+        write_json(file := scratch / "south.json", south(demand_mw))
+        assert rig("revise", file, "--area", "south").status == 0
+        rig.run(*options).json()
+
+    with rig.running():
+        rig.run().json()
+        run(210, "--from-period", 2)
+        run(220, "--from-period", 3)
+        run(220, "--start", DAYS[1], "--from-period", 0)
+        run(190, "--from-period", 3)
+        yield rig
+
+
+@pytest.fixture(scope="module")
+def rig(tmp_path_factory):
+    yield from operate(tmp_path_factory.mktemp("benefit"), pglib_south)
+
+
+@pytest.fixture(scope="module")
+def pypsa_rig(tmp_path_factory):
+    yield from operate(tmp_path_factory.mktemp("benefit-pypsa"), pypsa_south)
+
+
+def ask(rig, area, *options, start=DAYS[0], end=DAYS[3]):
+    return rig("report", "--area", area, "--from", start, "--to", end, *options)
+
+
+def report(rig, area, *options, **times):
+    return ask(rig, area, "--json", *options, **times).json()
+
+
+def table(rig, flows_mw):
+    path = rig.new_result().with_suffix(".csv")
+    rows = (f"2030-01-0{1 + k // 4} {HOURS * (k % 4):02}:00Z,{mw}" for k, mw in enumerate(flows_mw))
+    path.write_text("\n".join(["time,link", *rows]))
+    return path
+
+
+def costs(flows_mw, south_mw=SOUTH_MW):
+    """Of both areas, if the peaker is off at first."""
+    own_mw = [demand - mw for demand, mw in zip(south_mw, flows_mw, strict=True)]
+    starts = sum(now > 150 >= was for was, now in zip([0, *own_mw], own_mw, strict=False))
+    south = sum(50 * min(mw, 150) + 90 * max(mw - 150, 0) for mw in own_mw)
+    return HOURS * sum(20 * (100 + mw) for mw in flows_mw), HOURS * south + START_COST * starts
+
+
+def assert_adds_up(rig, flows_mw, *options):
+    real, baseline = costs([TIE_MW] * 12), costs(flows_mw)
+    found = [report(rig, area, *options) for area in ("north", "south")]
+    assert [each["cost"] for each in found] == pytest.approx(real, abs=20)
+    assert [each["baseline_cost"] for each in found] == pytest.approx(baseline, abs=1)
+    rent = HOURS * sum(TIE_MW - mw for mw in flows_mw) * (50 - 20)
+    assert [each["congestion_income"] for each in found] == pytest.approx([rent] * 2, rel=1e-3)
+    saving = sum(baseline) - sum(real)
+    assert sum(each["gain"] for each in found) + rent == pytest.approx(saving, rel=1e-3)
+    assert found[0]["gain"] == pytest.approx(0, abs=1e-3 * saving)  # It sells at its cost.
+    return found[1]
+
+
+@pytest.mark.parametrize("flows_mw", [None, [20, 20, 80, 80, 20, 20, 20, 20, 50, 50, -10, -10]])
+def test_the_gains_and_the_congestion_income_add_up_to_the_saving(rig, flows_mw):
+    options = ("--baseline", table(rig, flows_mw)) if flows_mw else ()
+    south = assert_adds_up(rig, flows_mw or [0] * 12, *options)
+    assert [period["version"] for period in south["periods"]] == VERSIONS
+    assert sum(day["gain"] for day in south["days"]) == pytest.approx(south["gain"])
+    assert (len(south["days"]), south["apart"]) == (3, [])
+
+
+def test_they_add_up_with_an_own_solver_too(pypsa_rig):
+    assert_adds_up(pypsa_rig, [0] * 12)
+    flows_mw = [20] * 5 + [80] * 5 + [-10] * 2
+    assert_adds_up(pypsa_rig, flows_mw, "--baseline", table(pypsa_rig, flows_mw))
+
+
+def test_the_baseline_begins_with_the_report(rig):
+    found = report(rig, "south", start="2030-01-01T07:00+01:00", end="2030-01-02T06:00Z")
+    assert found["baseline_cost"] == pytest.approx(costs([0] * 4, SOUTH_MW[1:5])[1], abs=1)
+
+
+def test_the_last_versions_time_in_force_has_the_figures_of_its_own_report(rig):
+    one = rig("report", "--area", "south", "--json").json()
+    found = report(rig, "south", start="2030-01-02T18:00Z")
+    assert (found["cost"], found["baseline_cost"]) == pytest.approx(
+        (one["cost"], one["alone"]["cost"])
+    )
+    assert found["gain"] + found["congestion_income"] / 2 == pytest.approx(one["gain"])
+
+
+def test_a_shortage_counts_only_at_a_stated_value(rig):
+    flows_mw = [0] * 4 + [-40] + [0] * 7  # South can make 250 MW, and then needs 260.
+    baseline = "--baseline", table(rig, flows_mw)
+    found = report(rig, "south", *baseline, "--shortage-value", 3000)
+    assert found["baseline_shortage_mwh"] == pytest.approx(10 * HOURS)
+    assert found["baseline_cost"] == pytest.approx(costs(flows_mw)[1] + 10 * HOURS * (3000 - 90))
+
+    unpriced = report(rig, "south", *baseline)
+    ((apart,), lost) = unpriced["apart"], found["periods"][4]
+    assert (apart["start"], apart["end"], apart["gain"]) == (lost["start"], lost["end"], None)
+    assert unpriced["gain"] == pytest.approx(found["gain"] - lost["gain"])
+    assert "--shortage-value" in ask(rig, "south", *baseline).stdout
+
+
+def test_a_person_gets_a_table_and_a_plot_and_is_told_what_is_left_out(rig, tmp_path):
+    own = "--dir", rig.folder / "credentials/areas/south"
+    times = "--from", "2029-12-31T00:00Z", "--to", "2199-01-01T00:00Z"
+    done = tieline("report", *own, *times, "--plot", plot := tmp_path / "gain.png")
+    (total,) = (line for line in done.stdout.splitlines() if "total" in line)
+    assert f"{round(report(rig, 'south')['gain']):,}" in total
+    assert done.stdout.count("no version was in force") == 2
+    assert "1 of 5" in done.stderr
+    assert plot.read_bytes().startswith(b"\x89PNG")
+
+
+def test_bad_input_is_named(rig):
+    short = table(rig, [0] * 11)
+    ask(rig, "south", "--baseline", short).assert_bad_input(str(short), "link", "01-03T18:00")
+    ask(rig, "south", start="2030-01-01T01:00Z").assert_bad_input("--from", "within a period")
+    ask(rig, "south", end=DAYS[0]).assert_bad_input("--to")
+    ask(rig, "south", "--shortage-value", "nan").assert_bad_input("--shortage-value")
+    rig("report", "--area", "south", "--from", DAYS[0]).assert_bad_input("--to")
+    ask(rig, "south", start=DAYS[3], end="2031-01-01T00:00Z").assert_bad_input("no version")
+
+
+def test_versions_that_were_gone_back_from_do_not_count(rig):
+    """It comes last, since it adds a version."""
+    rig.run("--back-to", 3, "--from-period", 5).json()
+    found = json.loads(ask(rig, "south", "--json", end=DAYS[2]).stdout)
+    assert [period["version"] for period in found["periods"]] == [1, 1, 2, 3, 3, 6, 6, 6]
