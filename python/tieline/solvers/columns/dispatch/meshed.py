@@ -1,9 +1,9 @@
 """The exact dispatch of a large area with market flows. See journal/meshed-dispatch.md."""
 
 from tieline.solvers.columns.coupling import Coupling
+from tieline.solvers.columns.dispatch.dense_programme import minimise
 from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
 from tieline.solvers.columns.first_order.dense_coupling import DenseCoupling
-from tieline.solvers.columns.interior.dense_programme import minimise
 from tieline.solvers.columns.predictor import first_prices
 from tieline.solvers.columns.separable import Vertex
 from tieline.solvers.money import money_unit
