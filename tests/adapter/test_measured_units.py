@@ -56,14 +56,11 @@ def at_full_output(write):
 
 
 @pytest.mark.parametrize(("write", "solve"), ROUTES[::2])
-def test_a_unit_that_is_starting_ramps_from_under_its_minimum(write, solve):
-    file = write({"units": {"coal": [unit(4, 20, 1)]}}, {})
-    assert coal_mw(solve(inputs(file, at_full_output(write), 4, 0, 500), 50))[4:] == [
-        120,
-        220,
-        320,
-        400,
-    ]
+@pytest.mark.parametrize("mw", [20, 96])
+def test_a_unit_that_is_starting_ramps_from_under_its_minimum(write, solve, mw):
+    file = write({"units": {"coal": [unit(4, mw, 1)]}}, {})
+    plan = solve(inputs(file, at_full_output(write), 4, 0, 500), 50)
+    assert coal_mw(plan)[4:] == [mw + 100, mw + 200, mw + 300, 400]
 
 
 @pytest.mark.parametrize(("write", "solve"), ROUTES)

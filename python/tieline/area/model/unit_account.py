@@ -273,11 +273,10 @@ def _as_measured(placed: Placed, unit: Unit) -> UnitState:
 
 
 def _metered(state: State, limits: Limits) -> State:
-    """An output that a meter's error explains lies within the unit's range."""
-    low, high = limits.minimum_mw, max(limits.maximum_mw, limits.minimum_mw)
-    within_mw = min(max(state.mw, low), high)
-    is_error = state.on and abs(state.mw - within_mw) <= (METER_ERROR + 1e-9) * high
-    return state._replace(mw=within_mw) if is_error else state
+    """Only a meter's error explains an output above the maximum. One under the minimum is real."""
+    high = max(limits.maximum_mw, limits.minimum_mw)
+    is_error = 0 < state.mw - high <= (METER_ERROR + 1e-9) * high
+    return state._replace(mw=high) if is_error else state
 
 
 def _followed(
