@@ -81,3 +81,5 @@ count a measurement at period 2, so `adopt --from-period 2` put 300 MW in force 
 the same. Both now ask whether a measurement lies between the two periods. A hold still keeps a plan that is
 already in force, since refusing that would stop everybody and change nothing, as a chain showed. Planning again for every later period would be simpler, but
 an area that needs longer than a period would then never finish. Such a measurement can still cost the tail, which is known issue H1012.
+
+A tail was lost in the same case. It was planned from the measurement that the run had gone back behind, and judged from the plan, which had not counted it. It is now planned without.

@@ -105,6 +105,15 @@ def test_a_tail_starts_from_the_planned_level_and_ends_at_the_final_one(measured
     assert levels_mwh[DAY - 1] == levels_mwh[-1] == pytest.approx(20)
 
 
+def test_a_tail_starts_from_the_planned_output_after_a_run_has_gone_back_behind_a_measurement():
+    base = json.loads(confirmed())
+    expected = plan_of(tail(FILE, json.dumps(base).encode()))["thermal"]
+    off = {"on": False, "periods": 0, "mw": 0, "reserve_mw": 0}
+    reading = {"period": PERIODS - 1, "state": off, "counted_from": PERIODS - 1}
+    base["initial"]["x-units"] = {name: {"replaced": [reading]} for name in base["thermal"]}
+    assert plan_of(tail(FILE, json.dumps(base).encode()))["thermal"] == expected
+
+
 @pytest.mark.parametrize("own", [PYPSA, HARBOUR], ids=lambda own: own["solver"])
 def test_an_operators_own_solver_plans_a_tail_and_plans_again(own, monkeypatch):
     monkeypatch.syspath_prepend(ENGINES)

@@ -198,7 +198,7 @@ def ledgers(record: Initial, plan: Plan | None, periods: int) -> dict[str, Ledge
 
 
 def without_waiting_readings(plan: Plan) -> Plan:
-    """Leave out those that the plan's levels do not follow from."""
+    """Leave out those that the plan's levels and outputs do not follow from."""
     if not plan.initial:
         return plan
     accounts = {
@@ -207,4 +207,9 @@ def without_waiting_readings(plan: Plan) -> Plan:
         )
         for name, account in plan.initial.accounts.items()
     }
-    return replace(plan, initial=plan.initial.model_copy(update={"accounts": accounts}))
+    units = {
+        name: account.model_copy(update={"replaced": []})
+        for name, account in plan.initial.units.items()
+    }
+    entries = {"accounts": accounts, "units": units}
+    return replace(plan, initial=plan.initial.model_copy(update=entries))
