@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from scipy.optimize import Bounds, LinearConstraint, milp
@@ -132,7 +132,11 @@ def wrong_prices(
         for name, each in problem.units.items()
         if each.unit.area == area
     }
-    stores = [_add_store(program, s) for s in problem.stores.values() if s.store.area == area]
+    stores = [
+        _add_store_to_price(program, each, planned[-1].levels_mwh[name], problem)
+        for name, each in problem.stores.items()
+        if each.store.area == area
+    ]
     further = {}
     for t, (period, plan) in enumerate(zip(problem.periods, planned, strict=True)):
         mw, supply = own.demand_mw[period], [(1.0, steps[t].mw) for steps in units.values()]
@@ -197,6 +201,24 @@ def _add_store(program: _Program, each: OpenStore) -> list[tuple[int, int, int, 
         program.require([(drain, reserve), (-1, level)], high=0)
         steps.append((charge, discharge, reserve, level))
         before = level
+    return steps
+
+
+def _add_store_to_price(
+    program: _Program, each: OpenStore, planned_mwh: float, problem: Problem
+) -> list[tuple[int, int, int, int]]:
+    """A final level that is missed costs 90% of shedding. Caps may have kept the plan from all that
+    this would pay for, and prices know of none. Without shedding, the price is whichever makes the
+    planned level the best."""
+    *earlier, end = each.limits
+    if not problem.periods.start or planned_mwh >= end.least_mwh:
+        return _add_store(program, each)
+    can_shed = problem.system.areas[each.store.area].prices_shortage
+    least = replace(end, least_mwh=0 if can_shed else max(planned_mwh, 0))
+    steps = _add_store(program, replace(each, limits=[*earlier, least]))
+    if can_shed:
+        miss = program.variable(0, end.least_mwh, 0.9 * SHEDDING_PRICE / PERIOD_HOURS * EFFICIENCY)
+        program.require([(1, steps[-1][3]), (1, miss)], low=end.least_mwh)
     return steps
 
 

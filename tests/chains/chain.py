@@ -330,7 +330,6 @@ class Chain:
     def _judge_prices(
         self, request: Request, problem: Problem, planned: list[Period], result: Path
     ) -> None:
-        problem, _ = giving_way(problem, planned[-1], problem.system.areas)
         end_prices = json.loads((result / "schedule.json").read_bytes())["end_prices"]
         for area in problem.system.areas:
             prices = {
