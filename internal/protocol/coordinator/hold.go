@@ -140,7 +140,7 @@ func (l *Leader) areasToHold(r *run, down []downArea) (areas []downArea) {
 	}
 	if d := down[0]; canSettle && !d.silent {
 		// Its worker may only be restarting. To hold it could shed more than either agreement, as when its store is to pump.
-		if !d.final && !IsLateness(d.cause) && settler.OwesSteps() {
+		if d.restarts && settler.OwesSteps() {
 			r.stuck = d.cause + CannotHoldClause + ": the run is checking that no load is shed for a store's level, and waits for it"
 			return nil
 		}

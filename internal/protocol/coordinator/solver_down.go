@@ -30,6 +30,8 @@ type downArea struct {
 	cause string
 	// final says that the run is not to wait for it any longer, even if it cannot be held.
 	final bool
+	// restarts says that it has lost its worker in this run, and that the run has longer left than it has waited for another.
+	restarts bool
 	// silent says that its gateway is out of reach too, or cannot serve.
 	silent bool
 }
@@ -120,7 +122,9 @@ func (l *Leader) downAreas(r *run, failure *method.Failure) (down []downArea) {
 		switch {
 		case calls.open == nil || l.isAway(r, area):
 		case lacksWorkers && now.Sub(since) >= noWorkerDown:
-			down = append(down, downArea{area: area, cause: lacksWorker(area), final: r.Slot == nil && now.Sub(since) >= noWorkerRefused})
+			final := r.Slot == nil && now.Sub(since) >= noWorkerRefused
+			restarts := !final && r.progress.GetSolves()[area] > 0 && now.Sub(since) < l.left(r)
+			down = append(down, downArea{area: area, cause: lacksWorker(area), final: final, restarts: restarts})
 		case calls.last > max(l.left(r), leastLateCall) && calls.last/lateFactor > quickest:
 			down = append(down, downArea{area: area, cause: tooLate(area)})
 		}
