@@ -33,6 +33,9 @@ type closing struct {
 func closes(b *branch) bool {
 	m := b.Market
 	rows := m.sum(func(a *area) float64 { return float64(len(a.Ends)) })
+	if m.some(banded) && b.run.isSpike(b.run.Equilibrium.Market.largestPrice()) { // What the pump loses there would take minutes to win back.
+		rows *= 2
+	}
 	return int(rows)*m.coupling.Periods >= m.settings.Close.LeastCells && m.every(called) && !b.run.usesTwins() && !m.coupling.Meshed() &&
 		b.Attempt.FromBase == nil
 }

@@ -99,7 +99,7 @@ func (f *fixing) worthRepricing(b *branch, unrest float64) bool {
 	r, s := b.run, b.run.Settings.Fix
 	tolerance, most := s.CalmTolerance*r.Budget.haste(), s.MostRepricing
 	if b.Attempt.Number > 0 { // Haste may be why the first attempt was not good enough.
-		tolerance = s.CalmTolerance / r.Settings.Price.MostLeniency
+		tolerance = max(s.CalmTolerance/r.Settings.Price.MostLeniency, r.idleUnrest()*float64(1+f.Repriced))
 	}
 	if hasRoom(b) {
 		const imbalanceShare = 0.3 // Roughly so much of it is lost if it is left to confirming.

@@ -84,6 +84,14 @@ func (r *Run) stake() float64 {
 	return r.openGap() - min(r.Equilibrium.SlowGap, r.Settings.SlowAreas.ExcusedGap*r.Equilibrium.ValueTraded)
 }
 
+// idleUnrest is an estimated gap that is too small beside the stake for a later attempt to spend a dear round on.
+func (r *Run) idleUnrest() float64 {
+	if s := r.Settings.Improve; r.Best != nil && r.Budget.dear() {
+		return s.IdleShare * min(r.stake()/r.Equilibrium.ValueTraded, s.DoubtfulGap)
+	}
+	return 0
+}
+
 // doubtful reports whether the best agreement may be far too dear. A few MW of shed load need not make its gap gross, but they
 // show in an area's marginal cost. So does any scarce hour, which is why that counts only while much is at stake.
 func (r *Run) doubtful() bool {

@@ -152,7 +152,8 @@ type Settings struct {
 		DoubtfulGap      float64       `is:"0.015"` // from which a price spike may be shed load
 		DoubtfulAttempts int           `is:"24"`    // that gain nothing, after which other kinds of attempt take over
 		SideAttempts     int           `is:"5"`     // beside the main one, on spare workers
-		Patience         float64       `is:"20"`    // rounds without a gain, times a power of the gap in good-enough ones, less one
+		Patience         float64       `is:"10"`    // rounds without a gain, times a power of the gap in good-enough ones, less one
+		IdleShare        float64       `is:"5e-3"`  // of the stake, below which unrest is not worth a dear round
 		PatiencePower    float64       `is:"1.5"`
 		MostRounds       float64       `is:"1500"` // without a gain, however wide the gap
 		MostFailures     int           `is:"400"`  // attempts likewise
