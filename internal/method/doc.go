@@ -15,7 +15,7 @@
 //
 // The stages of an ordinary run, in order:
 //
-//	price.go, stopping.go            ADMM on the relaxations, and its stopping test
+//	price.go, stopping.go, slides.go ADMM on the relaxations, its stopping test, and days with spikes
 //	fix.go, spikes.go                the dive by rungs, and roundings whose errors cancel
 //	settle.go                        ADMM with the units fixed
 //	closing.go, walls.go, bids.go    the last MW of a large study, with conflicts.go

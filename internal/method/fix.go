@@ -26,17 +26,17 @@ type fixing struct {
 	Cancelling cancelling
 }
 
+// startFixing takes half of the rungs at once on a day without spikes, since smaller units then make up for any rounding. Firm
+// ties keep that from counting on splits which the neighbours cannot take. In a spike they would make it far dearer.
 func startFixing(b *branch) stage {
-	m, s, f := b.Market, b.run.Settings.Fix, &fixing{Stride: 1}
-	if fixesBriskly(b) {
-		for _, a := range m.Areas { // Or a rounding counts on splits that the neighbours cannot take.
-			m.firmTies(a, s.Stiffness)
-		}
-		if !b.run.isSpike(m.largestPrice()) { // Smaller units will make up for any rounding, so half of the rungs are taken at once.
-			f.Stride = len(s.RungsMW)/2 - 1
-		}
+	m, s := b.Market, b.run.Settings.Fix
+	if !fixesBriskly(b) || b.run.isSpike(m.largestPrice()) {
+		return &fixing{Stride: 1}
 	}
-	return f
+	for _, a := range m.Areas {
+		m.firmTies(a, s.Stiffness)
+	}
+	return &fixing{Stride: len(s.RungsMW)/2 - 1}
 }
 
 func (f *fixing) step(b *branch) event {

@@ -1,6 +1,8 @@
 package method
 
 import (
+	"math"
+
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/table"
 )
@@ -55,7 +57,8 @@ func (p *pricing) step(b *branch) event {
 		p.Test = askForBounds(b, p.FailedTests, test)
 		return pending
 	case test != nil:
-		p.soften(m, s.Softening)
+		m.stiffen(s.Softening)
+		p.Softened -= math.Log(s.Softening)
 		p.NextTest, p.FailedTests = p.Rounds+s.TestPause+p.FailedTests, p.FailedTests+1
 		if p.FailedTests%s.TestsForABound == s.TestsForABound-1 { // A solver's quotes may be what misleads.
 			m.forgetQuotes()
@@ -94,7 +97,7 @@ func (p *pricing) step(b *branch) event {
 			m.clearWithin(m.pricingCurve, p.accuracy(b))
 		}
 		if priced && m.Sliding && m.primalResidual() < m.settings.Slide.Mismatch*m.pricingScale() {
-			p.soften(m, m.settings.Slide.Softening)
+			p.softenTies(m)
 		}
 		p.Heard = map[int]bool{}
 		b.ask(b.pricingTask)

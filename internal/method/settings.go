@@ -52,7 +52,7 @@ type Settings struct {
 		FlatShare      float64 `is:"0.02"`  // of the weight on a tie that the clearings take, except along ridges
 		FlattestMW     float64 `is:"1e6"`   // over which a price doubles even so, or its noise would move the flows
 		RidgePrice     float64 `is:"0.007"` // typical prices by which quotes must differ for half a ridge; it grows as the root of the price
-		Softening      float64 `is:"0.6"`   // of the weights in each round whose primal residual
+		Softening      float64 `is:"0.6"`   // of the ties' weights in each round whose primal residual
 		Mismatch       float64 `is:"0.035"` // is below this
 		EstimateGrowth float64 `is:"4e-5"`  // with each round, of the estimate at which a test is worth its call, since soft weights hide less
 	}
@@ -61,7 +61,7 @@ type Settings struct {
 	Fix struct {
 		RungsMW            []float64 `is:"[1000,600,400,250,150,100,50,25]"` // each fixes the units of at least its size, and a last one all
 		MostRepricing      int       `is:"6"`                                // rounds after a rung
-		BriskRepricing     int       `is:"2"`                                // in a large study that loses little by rounding
+		BriskRepricing     int       `is:"3"`                                // in a large study that loses little by rounding
 		CalmTolerance      float64   `is:"1e-4"`                             // the estimated gap that ends them
 		ClashTolerance     float64   `is:"0.01"`                             // the gap that shows after them that roundings clash
 		RoundsPerRepricing int       `is:"20"`                               // for which there must be time before each

@@ -40,9 +40,13 @@ func (m *market) firmTies(a *area, share float64) {
 	})
 }
 
-// soften is residual balancing (He et al. 2000). Stiff weights bring the flows together, and soft ones get the prices right.
-func (p *pricing) soften(m *market, factor float64) {
-	m.stiffen(factor)
+// softenTies is residual balancing (He et al. 2000). Stiff weights bring the flows together, and soft ones get the prices right.
+// Those on the net exports stay, or a spike's price would stop short while hundreds of MW were still unbalanced.
+func (p *pricing) softenTies(m *market) {
+	factor := m.settings.Slide.Softening
+	for _, a := range m.Areas {
+		m.setPenalty(a, func(t int) (net, split float64) { return a.Penalty.Net[t], factor * a.Penalty.Split[t] })
+	}
 	p.Softened -= math.Log(factor)
 }
 
