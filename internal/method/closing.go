@@ -130,17 +130,28 @@ func (c *closing) task(b *branch, a *area) *pb.Task {
 	task.Premiums = multipliers.Map(func(_, t int) float64 { // A miss that lasts may be only a dear choice.
 		return (s.Premium*typical + 2*spikes[t]) * math.Exp2(float64(min(max(c.Misses[t]-s.PatientMisses, 0), s.MostDoublings)))
 	}).Flatten()
-	// Switches that cost next to nothing need no bid, and an area that is short has only itself to ask.
-	if a.short() || b.StageRounds == 0 && !b.run.slowToDecide(a) {
-		mended := c.Mended[a.Index]
+	if a.short() || c.switchesFreely(b, a) { // An area that is short has only itself to ask.
+		mended, free := c.Mended[a.Index], s.FreePremiums[min(b.StageRounds, len(s.FreePremiums)-1)]
 		task.MarginPeriods, task.Seed, task.Thorough = 2<<mended, uint32(mended), mended > 1
-		task.TrialPremiums = multipliers.Map(func(i, t int) float64 { return s.FreePremium*typical + math.Abs(multipliers[i][t]) + spikes[t]/2 }).Flatten()
+		task.TrialPremiums = multipliers.Map(func(i, t int) float64 { return free*typical + math.Abs(multipliers[i][t]) + spikes[t]/2 }).Flatten()
 	}
 	if a.short() {
 		c.Mended[a.Index]++
 		c.Walls = slices.DeleteFunc(c.Walls, func(w wall) bool { return w.Area == a.Index })
 	}
 	return b.confirmTask(a, task)
+}
+
+// switchesFreely reports whether the area may change its units without a bid, where that costs little. Among many walls it would search for
+// long and gain nothing. A probe is no reason for any switch.
+func (c *closing) switchesFreely(b *branch, a *area) bool {
+	own := 0
+	for _, w := range c.Walls {
+		if w.Area == a.Index && !w.Hint {
+			own++
+		}
+	}
+	return own <= b.run.Settings.Close.FewWalls && floats.Norm(c.ProbesMW, 1) == 0 && !b.run.slowToDecide(a)
 }
 
 func (c *closing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {

@@ -109,8 +109,9 @@ type Settings struct {
 		Premium       float64   `is:"60"`   // for a MW off target, besides twice the spike
 		PatientMisses int       `is:"3"`    // after which it doubles in a period that stays open
 		MostDoublings int       `is:"2"`
-		FreePremium   float64   `is:"1"`    // for which an area changes its units without a bid, at first
-		DetourMW      float64   `is:"1000"` // how far the flows go to keep a MW inside a wall
+		FreePremiums  []float64 `is:"[2,9,27]"` // for which an area changes its units without a bid, by round
+		FewWalls      int       `is:"12"`       // beyond which it no longer does
+		DetourMW      float64   `is:"1000"`     // how far the flows go to keep a MW inside a wall
 		HintMW        float64   `is:"30"`
 		Offer         float64   `is:"80"`           // for a MW of room at first, besides twice the spike
 		OfferGrowth   float64   `is:"3"`            // where bids leave much of a conflict

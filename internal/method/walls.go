@@ -150,10 +150,10 @@ func (c *closing) clear(b *branch) {
 	}
 }
 
-// probe has all the areas show their walls at once in a period in which many have shown one on the same side. Each is asked for all
+// probe has all the areas show their walls at once in a period in which most have shown one on the same side. Each is asked for all
 // that was missed there. The clearings would share that out, and so would take several rounds to find how little room is left.
 func (c *closing) probe(m *market, missedMW []float64) {
-	const crowdShare, leastMW, mostMW = 0.3, 3, 200
+	const crowdShare, leastMW, mostMW = 0.5, 3, 200
 	sides := table.Zeros(len(m.Areas), len(missedMW))
 	for _, w := range c.Walls {
 		for t := w.First; t < w.end(); t++ {
