@@ -32,6 +32,9 @@ type bidding struct {
 func (c *closing) worthBidding(b *branch, missedMW float64) bool {
 	shares := []float64{0.5, 0.3, 0.15, 0} // by the rounds since the last bids
 	share := shares[min(max(b.StageRounds-c.Bidding.Last-1, 0), len(shares)-1)]
+	if b.StageRounds == 2 { // The first walls are the most often false.
+		share = shares[0]
+	}
 	return b.StageRounds >= 2 && floats.Sum(c.ConflictsMW) > max(share*missedMW, closedMW)
 }
 
@@ -120,12 +123,8 @@ func (d *bidding) learn(b *branch, a *area, task *pb.ConfirmTask, answer *pb.Ans
 	d.Bids = append(d.Bids, alternative{a, max(cost, 0) + nuisance})
 }
 
-// leftShare of a conflict calls for more bids at once, at a higher offer.
-const leftShare = 0.1
-
-// award takes the cheapest bids, clears again, and reports whether much is left. The walls that are yet unknown will need more room,
-// so some to spare is worth a little.
-func (c *closing) award(b *branch) (again bool) {
+// award takes the cheapest bids, and clears again. The walls that are yet unknown will need more room, so some to spare is worth a little.
+func (c *closing) award(b *branch) {
 	m, s, d, beforeMW := b.Market, b.run.Settings.Close, &c.Bidding, c.ConflictsMW
 	spikes := table.Each(m.Areas, func(a *area) []float64 { _, spikes := calmPrices(b, a); return spikes })
 	var needs []need
@@ -152,14 +151,13 @@ func (c *closing) award(b *branch) (again bool) {
 	d.Conflicts, d.FromMW, d.Bids = nil, nil, nil
 	c.clear(b)
 	d.noteOutcome(conflicts, beforeMW, c.ConflictsMW)
-	return floats.Sum(c.ConflictsMW) > max(leftShare*floats.Sum(beforeMW), closedMW)
 }
 
 func (d *bidding) noteOutcome(conflicts []conflict, beforeMW, afterMW []float64) {
-	const vainShare, nearPeriods = 0.7, 4
+	const risingShare, vainShare, nearPeriods = 0.4, 0.7, 4
 	for t := range d.Rises {
 		around := func(mw []float64) float64 { return floats.Sum(mw[max(t-nearPeriods, 0):min(t+nearPeriods+1, len(mw))]) }
-		if around(afterMW) > leftShare*around(beforeMW) && slices.ContainsFunc(conflicts, func(k conflict) bool { return k.Period == t }) {
+		if around(afterMW) > risingShare*around(beforeMW) && slices.ContainsFunc(conflicts, func(k conflict) bool { return k.Period == t }) {
 			d.Rises[t]++
 		}
 	}

@@ -54,7 +54,8 @@ func (c *closing) step(b *branch) event {
 	switch {
 	case b.StageRounds == 0:
 	case c.Bidding.Conflicts != nil:
-		if c.award(b) && c.Bidding.Vain < s.MostVainBids && c.askForBids(b) {
+		// Bids that have made little room leave nothing new to confirm.
+		if c.award(b); c.Bidding.Vain > 0 && c.Bidding.Vain < s.MostVainBids && c.askForBids(b) {
 			return pending
 		}
 	case m.every(confirmed) && m.mismatchMW() <= closedMW && b.run.consider(b, m):

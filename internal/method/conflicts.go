@@ -22,7 +22,7 @@ type conflict struct {
 // area makes up for all of it, no conflict remains. That is not so for one that only passes the walls with the highest multipliers,
 // since it may take from one period what it gives in the next. It also returns the areas' exports without that change.
 func (c *closing) conflicts(m *market) (conflicts []conflict, exportsMW []table.Table) {
-	const give, hardMW, leastShare = 1e-3, 1e5, 0.1
+	const give, hardMW, leastShare = 0.01, 1e5, 0.1
 	walls := slices.DeleteFunc(slices.Clone(c.Walls), func(w wall) bool { return w.Hint })
 	flowsMW, priced := m.coupling.Inside(m.FlowsMW, table.Each(walls, func(w wall) coupling.Cut {
 		cut := w.cut(m, hardMW)

@@ -113,9 +113,9 @@ type Settings struct {
 		FewWalls      int       `is:"12"`       // beyond which it no longer does
 		DetourMW      float64   `is:"1000"`     // how far the flows go to keep a MW inside a wall
 		HintMW        float64   `is:"30"`
-		Offer         float64   `is:"80"`           // for a MW of room at first, besides twice the spike
+		Offer         float64   `is:"40"`           // for a MW of room at first, besides twice the spike
 		OfferGrowth   float64   `is:"3"`            // where bids leave much of a conflict
-		Cover         float64   `is:"1.2"`          // of a conflict, for which room is bought, since its walls are not all known
+		Cover         float64   `is:"1.1"`          // of a conflict, for which room is bought, since its walls are not all known
 		Shares        []float64 `is:"[1,0.5,0.25]"` // of that, for which areas bid in turn
 		SpareMW       float64   `is:"3"`            // that they are asked for besides
 		SparePrice    float64   `is:"10"`           // of room for as much again
