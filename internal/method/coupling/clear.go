@@ -74,7 +74,7 @@ func (c *Coupling) ClearWithin(curves []Curve, startMW, startRents table.Table, 
 		if accuracy != nil && len(c.Limits) > 0 {
 			return h.refine(curves, accuracy)
 		}
-		if !c.Meshed() && len(c.Ties)*c.Periods >= LargeCells {
+		if h.largeWithoutLoops() {
 			h.unpin()
 		}
 	}

@@ -102,7 +102,7 @@ func (h *horizon) startRamps(startMW, startRents table.Table) {
 	h.pin(1, h.LimitPrices(startRents))
 	for _, tie := range h.ramped {
 		for t, p := range h.periods {
-			if h.Ties[tie.k].Reactance == 0 {
+			if h.Ties[tie.k].Reactance == 0 && !h.hasRoom(tie, t, -p.gradient[tie.k]) {
 				tie.pullsMW[t] = -p.gradient[tie.k] / tie.weights[t]
 			}
 		}
@@ -215,6 +215,16 @@ func (tie *rampedTie) draw(p *period, t int, lowMW, highMW float64) {
 
 // LargeCells is the least product of ties and periods in a large study.
 const LargeCells = 2000
+
+func (h *horizon) largeWithoutLoops() bool { return !h.Meshed() && len(h.Ties)*h.Periods >= LargeCells }
+
+// hasRoom reports whether a flow can follow a pull, which is then no multiplier. In a spike it would throw the flow hundreds of MW.
+func (h *horizon) hasRoom(tie rampedTie, t int, pull float64) bool {
+	const roomMW = 1
+	lowMW, highMW := h.Ties[tie.k].roomAround(tie.allowedMW, t)
+	mw := tie.allowedMW[t] + math.Copysign(roomMW, pull)
+	return h.largeWithoutLoops() && lowMW < mw && mw < highMW
+}
 
 // unpin clears the periods again, with each ramped tie free within its share of the ramps' slack. The steps over the ramps end
 // some MW short in a long horizon, and in a price spike each of those would move the price by hundreds of typical ones.
