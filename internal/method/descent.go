@@ -33,6 +33,7 @@ type descentStep struct {
 // descentSettings has the tuned numbers. A gain is a share of an area's cost.
 type descentSettings struct {
 	MostTies    int     `is:"80"`   // with more, it descends quickly
+	OwnShare    float64 `is:"0.05"` // of an area's weights, which a quick descent adds to its response
 	RoundsAStep int     `is:"8"`    // which are two marks
 	SplitShare  float64 `is:"0.3"`  // of pricing's weights on each tie, since no ridges soften them here
 	Step        float64 `is:"0.7"`  // of a curve toward its answer
@@ -225,7 +226,24 @@ func (b *branch) responses() [][]float32 {
 		m.takeDescentsWeights(r.Equilibrium.Market)
 		r.Equilibrium.responses = m.responses(r.KeepsEquivalent)
 	}
-	return r.Equilibrium.responses
+	return table.Each(b.Market.Areas, func(a *area) []float32 {
+		return a.withOwnWeights(r.Equilibrium.responses[a.Index], r.Settings.Descent.OwnShare)
+	})
+}
+
+// withOwnWeights adds a share of them to a response. Many areas would otherwise all count on the same flat directions at once.
+func (a *area) withOwnWeights(response []float32, share float64) []float32 {
+	sum, weights, n := slices.Clone(response), a.weights(), 0
+	for t := 0; n < len(sum); t++ {
+		for i := range a.Ends {
+			for j := 0; j <= i && i < a.Ties; j++ {
+				sum[n+j] += single(share * a.Penalty.Net[t])
+			}
+			sum[n+i] += single(share * weights[i][t])
+			n += i + 1
+		}
+	}
+	return sum
 }
 
 func (m *market) responses(private []int) [][]float32 {

@@ -29,7 +29,6 @@ log = logging.getLogger(__name__)
 _ROUND_STEPS_MW, _TRIAL_STEPS_MW = steps_mw(0.01, 2.2), steps_mw(4, 4)
 _LEAST_USED = 0.05  # of a unit in the relaxation, for which it is switched on
 _MOST_UNIT_PERIODS = 24_000
-_OWN_SHARE = 0.05  # of its weights beside the others' response, on which they all count at once
 
 
 def descends(problem: AreaProblem, settings: SearchSettings) -> Answer.Descends.ValueType:
@@ -89,11 +88,11 @@ class Descender:
     def _searched(self, terms: Terms, on: Bools, asked: Descent, random: Generator) -> Bools:
         units, trials, (rows, periods) = self._units, self._trials, terms.targets_mw.shape
         matrices, ties = np.zeros((periods, rows, rows)), len(self._grid.ties)
-        matrices[:, :ties, :ties] = terms.net_weights[:, None, None]
-        matrices[:, np.arange(rows), np.arange(rows)] += terms.tie_weights.T
         if asked.response:
-            matrices *= _OWN_SHARE
-            matrices[:, *np.tril_indices(rows)] += np.reshape(asked.response, (periods, -1))
+            matrices[:, *np.tril_indices(rows)] = np.reshape(asked.response, (periods, -1))
+        else:
+            matrices[:, :ties, :ties] = terms.net_weights[:, None, None]
+            matrices[:, np.arange(rows), np.arange(rows)] += terms.tie_weights.T
         units.lean_toward(self._guide, asked.lean)
         trials.solve(terms, Charges.full(terms, asked.caution * matrices, _TRIAL_STEPS_MW), on)
         if not self._has_outlets:
