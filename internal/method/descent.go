@@ -51,7 +51,7 @@ type descentSettings struct {
 	AgainGain   float64 `is:"2e-3"`
 	Kicks       int     `is:"24"` // of each area, in a step of the attempts between those
 	KickGain    float64 `is:"3e-6"`
-	VainRounds  float64 `is:"500"` // after which the main branch tries a dive
+	VainRounds  float64 `is:"500"` // that end the search, however wide the gap. It is mostly the bound's
 }
 
 // The weights adapt at every mark.
@@ -61,15 +61,18 @@ const roundsAMark = 4
 const mostResponses = 2_000_000
 
 // descends reports whether the run decides its units by descents. Every area must be able to, and one must want to.
-func (b *branch) descends() bool {
-	r, m := b.run, b.run.Equilibrium.Market
+func (r *Run) descends() bool {
+	m := r.Equilibrium.Market
 	able := func(a *area) bool {
 		fits := len(a.Ends)*len(a.Ends)/2*r.Coupling.Periods <= mostResponses
 		return called(a) && a.Descends != pb.Answer_DESCENDS_UNSPECIFIED && !r.isHeld(a.Index) && fits
 	}
 	// Without the responses, a quick descent is dearer than a dive.
-	return r.Coupling.Meshed() && (!r.descendsQuickly() || len(r.KeepsEquivalent) == 0) && m.every(able) && m.some(func(a *area) bool { return a.Descends == pb.Answer_DESCENDS_BY_CHOICE })
+	return r.Coupling.Meshed() && (!r.descendsQuickly() || len(r.KeepsEquivalent) == 0) &&
+		m.every(able) && m.some(func(a *area) bool { return a.Descends == pb.Answer_DESCENDS_BY_CHOICE })
 }
+
+func (b *branch) descends() bool { return b.run.descends() }
 
 // descendsQuickly is for a grid whose rounds are dear, and whose responses take the coordinator seconds.
 func (r *Run) descendsQuickly() bool { return len(r.Coupling.RealTies()) > r.Settings.Descent.MostTies }
@@ -85,12 +88,11 @@ func (r *Run) descentSettings() descentSettings {
 }
 
 // startDescent chooses the kind of attempt. A dive takes several times as long, but is sometimes cheaper. So one spare
-// worker dives, and the main branch does once descents have failed.
+// worker dives, and the main branch does after a descent that has found no agreement.
 func startDescent(b *branch) stage {
 	r, s, number := b.run, b.run.descentSettings(), b.Attempt.Number
 	r.Attempts, b.Attempt.SettledAgain = r.Attempts+1, true
-	vain := b.isMain() && !r.Search.Dived && r.Search.VainRounds > s.VainRounds
-	if r.Search.Dived = r.Search.Dived || vain; vain || b.Number == 1 || r.Best == nil && number%2 == 1 {
+	if b.Number == 1 || r.Best == nil && number%2 == 1 {
 		return startDiving(b)
 	}
 	if !b.departs() || r.Best.Held {

@@ -71,6 +71,9 @@ func (f *firming) step(b *branch) event {
 		return finished
 	default:
 		f.Confirming = true
+		for i, a := range m.Areas { // Later attempts start from these areas.
+			a.Firmness = b.Attempt.Fixed[i].Firmness
+		}
 		b.ask(func(a *area) *pb.Task { return firstPlanTask(b, a) })
 	}
 	return pending

@@ -24,8 +24,6 @@ type search struct {
 	Gained bool
 	// VainRounds counts the work of all branches since the last gain.
 	VainRounds float64
-	// Dived says that the main branch has tried a dive between its descents.
-	Dived bool
 	// Scouts counts the attempts of that kind: in all, since the last of another kind, and since the last gain.
 	Scouts, ScoutsInARow, VainScouts int
 	// ScoutingDrags says that they have proved slow while the run had not converged.
@@ -140,6 +138,9 @@ func (r *Run) patience() float64 {
 		if width = max(width, s.UnknownWidth); r.doubtful() {
 			width *= 2
 		}
+	}
+	if r.descends() {
+		s.MostRounds = r.Settings.Descent.VainRounds
 	}
 	// A move changes every area at once. Among very many, one area's luck is lost in the others' bad luck.
 	crowd := max(float64(len(r.Names))/float64(r.Settings.Offers.MostAreas), 1)
