@@ -6,8 +6,11 @@ North makes up to 300 MW at 20. South has 150 MW at 50, and a peaker of 100 MW a
 
 import json
 import shutil
+from datetime import datetime
 
 import pytest
+from tieline import Client
+from tieline.client import Gateway
 
 from tests.cluster.rig import Rig, tieline, write_json
 
@@ -64,15 +67,19 @@ def pypsa_south(demand_mw):
     }
 
 
-def operate(scratch, south):
-    rig = Rig(scratch, 1, "--replicas", 1)
-    shutil.rmtree(rig.study)
+def write_study(study, south):
+    shutil.rmtree(study)
     ties = {"link": {"from": "north", "to": "south", "limit_mw": TIE_MW}}
     grid = {"periods": 8, "period_minutes": 60 * HOURS, "start": DAYS[0], "ties": ties}
-    write_json(rig.study / "grid.json", grid | {"areas": ["north", "south"]})
+    write_json(study / "grid.json", grid | {"areas": ["north", "south"]})
     north = {"demand": 100, "thermal_generators": {"hydro": unit(0, 300, 20, on=True)}}
-    write_json(rig.study / "areas/north.json", pglib_south(0) | north)
-    write_json(rig.study / "areas/south.json", south(200))
+    write_json(study / "areas/north.json", pglib_south(0) | north)
+    write_json(study / "areas/south.json", south(200))
+
+
+def operate(scratch, south):
+    rig = Rig(scratch, 1, "--replicas", 1)
+    write_study(rig.study, south)
 
     def run(demand_mw, *options):
         write_json(file := scratch / "south.json", south(demand_mw))
@@ -177,6 +184,31 @@ def test_a_shortage_counts_only_at_a_stated_value(rig):
     assert "--shortage-value" in ask(rig, "south", *baseline).stdout
 
 
+def test_a_period_without_a_price_is_listed_apart_unless_its_flow_is_the_baselines(
+    rig, monkeypatch
+):
+    def without_prices(gateway, version):
+        schedule = read(gateway, version)
+        if version == 2:
+            schedule.flows[0].ClearField("prices")
+        return schedule
+
+    read, times = Gateway.schedule, [datetime.fromisoformat(DAYS[k]) for k in (0, 3)]
+    whole = Client(rig.folder).benefit(*times, "south")
+    monkeypatch.setattr(Gateway, "schedule", without_prices)
+    found = Client(rig.folder).benefit(*times, "south")
+    ((apart,), third) = found.apart, whole.entries[2]
+    assert (apart.start, apart.end, apart.cost) == (third.start, third.end, third.cost)
+    assert found.gain == pytest.approx(whole.gain - third.gain)
+    assert found.table["gain"].isna().sum() == 1
+    same = table(rig, [0, 0, read_flow_mw(rig, 2), *[0] * 9])
+    assert not Client(rig.folder).benefit(*times, "south", baseline=same).apart
+
+
+def read_flow_mw(rig, period):
+    return rig.schedule("--version", VERSIONS[period])["flows"]["link"][period]
+
+
 def test_a_person_gets_a_table_and_a_plot_and_is_told_what_is_left_out(rig, tmp_path):
     own = "--dir", rig.folder / "credentials/areas/south"
     times = "--from", "2029-12-31T00:00Z", "--to", "2199-01-01T00:00Z"
@@ -203,3 +235,31 @@ def test_versions_that_were_gone_back_from_do_not_count(rig):
     rig.run("--back-to", 3, "--from-period", 5).json()
     found = json.loads(ask(rig, "south", "--json", end=DAYS[2]).stdout)
     assert [period["version"] for period in found["periods"]] == [1, 1, 2, 3, 3, 6, 6, 6]
+
+
+def test_the_baseline_meets_the_same_trip_and_finds_the_same_water(tmp_path):
+    """South gains a lake that may give 60 MWh, and a gauge then finds 120 more. Its peaker trips."""
+
+    def south(demand_mw):
+        lake = {"discharge_mw": 50, "capacity_mwh": 900, "initial_mwh": 60, "final_mwh": 0}
+        return pglib_south(demand_mw) | {"storage": {"lake": lake | {"inflow_mw": 0}}}
+
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    write_study(rig.study, south)
+    with rig.running():
+        rig.run("--out", first := rig.new_result()).json()
+        lake = json.loads((first / "dispatch/south.json").read_text())["storage"]["lake"]
+        measured = {"at": "2030-01-01T06:00Z", "level_mwh": lake["level_mwh"][0] + 120}
+        write_json(patch := tmp_path / "patch.json", {"storage": {"lake": {"measured": measured}}})
+        assert rig("revise", patch, "--patch", "--area", "south").status == 0
+        assert rig("outage", "peaker", "--area", "south", "--from", 1, "--until", 2).status == 0
+        rig.run("--from-period", 1).json()
+        rig.run("--start", DAYS[1], "--from-period", 0).json()
+        found = report(rig, "south", "--shortage-value", 1000)
+    # It spends the 60 MWh on the outage, and the 120 in place of the peaker.
+    short_mwh = HOURS * 50 - 60
+    assert found["baseline_shortage_mwh"] == pytest.approx(short_mwh)
+    assert found["extra_stored_mwh"] == {"lake": pytest.approx(0, abs=0.1)}
+    peaker_mwh = 11 * HOURS * 50 - 120
+    expected = 12 * HOURS * 150 * 50 + 90 * peaker_mwh + 2 * START_COST + 1000 * short_mwh
+    assert found["baseline_cost"] == pytest.approx(expected)

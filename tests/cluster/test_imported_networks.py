@@ -1,12 +1,16 @@
 """docs/pilot.md, from two operators' grid models to a schedule, and then a refresh."""
 
 import json
+import os
 import shlex
 import shutil
+import subprocess
 from itertools import takewhile
 
 import numpy as np
 import pytest
+from tieline.operations.programs import program
+from tieline.study import load_study
 
 from tests.cluster.rig import Rig, tieline
 from tests.docs.markdown import ROOT, blocks
@@ -44,3 +48,37 @@ def test_the_pilots_page_leads_to_a_schedule(tmp_path, monkeypatch):
         assert rig("load").status == 0
         assert rig("revise", "be-demand.csv", "--area", "BE").status == 0
         assert generation_mw()[1][6:9] == pytest.approx([850, 970, 1060], abs=1)
+
+        # A folder from `files` has no record of an import, and here only one operator refreshes it.
+        assert rig("files", "--out", held := tmp_path / "held").status == 0
+        before = load_study(held)
+        (file := tmp_path / "be.uct").write_text(file.read_text().replace("   2000", "   2200"))
+        assert tieline("import-network", file, held).status == 0
+        after = load_study(held)
+        assert after.grid.message() == before.grid.message()
+        old, new = (json.loads(study.area_json["BE"]) for study in (before, after))
+        assert new.pop("network")["lines"] != old.pop("network")["lines"]
+        assert new == old
+
+
+def test_the_whole_page_leads_to_a_weeks_benefit(tmp_path):
+    shutil.copytree(ROOT / "tests/generate/models", tmp_path, dirs_exist_ok=True)
+    names = "study/units", "study/units-2", "be-demand", "limits", "week"
+    tables, printed = (tmp_path / f"{name}.csv" for name in names), ""
+    path = {"PATH": f"{program('tieline').parent}:{os.environ['PATH']}"}
+    try:
+        for kind, text in blocks("docs/pilot.md"):
+            if kind == "csv":
+                next(tables).write_text(text)
+            elif kind == "sh":
+                script = ["bash", "-ec", text.replace("tieline up", "tieline up --replicas 1")]
+                printed = subprocess.check_output(
+                    script, cwd=tmp_path, env=os.environ | path, text=True
+                )
+    finally:
+        tieline("down", "--dir", tmp_path / "cluster")
+    (total,) = (line.split() for line in printed.splitlines() if line.split()[:1] == ["total"])
+    assert "Not counted" not in printed
+    baseline, cost, _, income, gain = (int(figure.replace(",", "")) for figure in total[1:])
+    assert baseline == 55 * (167 * 600 + 450)  # Alone, France's one unit meets all its demand.
+    assert gain == pytest.approx(baseline - cost + income, abs=2)

@@ -107,6 +107,15 @@ def test_going_back_undoes_a_mistake_and_keeps_outages_and_measurements(rig):
     assert tieline("check", files(rig)[0], second).status == 1
 
 
+def test_a_folder_that_has_been_loaded_once_can_be_edited_and_loaded(rig):
+    out, facts = files(rig, party=(party := f"areas/{BASIN}"))
+    load = "load", out, "--dir", rig.folder / "credentials" / party
+    assert (done := tieline(*load)).status == 0, done.stderr
+    write_json(path := out / f"areas/{BASIN}.json", read(path) | {"reserves": 1})
+    assert (done := tieline(*load)).status == 0, done.stderr
+    assert files(rig)[1]["revisions"][BASIN] == facts["revisions"][BASIN] + 1
+
+
 def test_what_does_not_exist_is_bad_input(rig):
     for number in (0, 99, -1, 2**64):
         rig("revise", "--back-to", number, "--area", NORTH).assert_bad_input(f"revision {number}")

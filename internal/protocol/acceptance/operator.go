@@ -90,7 +90,7 @@ func limitsIn(grid *pb.Grid, area, scenario string) (*pb.TieLimits, error) {
 	}
 	limits := &pb.TieLimits{Scenario: scenario, Periods: grid.Periods, PeriodMs: publish.HorizonOf(grid, nil).Period.Milliseconds()}
 	for _, tie := range publish.TiesOf(area, grid) {
-		if tie = evened(tie, int(grid.Periods)); !wellFormed(tie, max(int(grid.Periods), len(tie.LimitMw))) {
+		if tie = evened(publish.WithUsualNumbers(grid, tie), int(grid.Periods)); !wellFormed(tie, max(int(grid.Periods), len(tie.LimitMw))) {
 			return nil, machine.InputErrorf("%s: ties.%s: must have a range of flows, in finite numbers, for each period", file, tie.Name)
 		}
 		limits.Ties = append(limits.Ties, widest(tie, 0))

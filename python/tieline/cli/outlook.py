@@ -111,7 +111,7 @@ class Outlook:
 
     def _add_lists(self, grid: GridFile, file: str, lists: list[TieSeries]) -> None:
         assert grid.start
-        for series in lists:
+        for series in (series for series in lists if not series.HasField("usual")):
             end = grid.start + grid.series_periods * grid.period_ms * MS
             self._add_end(end, _name(file, series))
 

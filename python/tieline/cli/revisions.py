@@ -2,13 +2,16 @@
 
 from functools import partial
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 from typer import Argument, Option
 
 from tieline.cli import options, tables
 from tieline.cli.exits import tell
-from tieline.client import Access, BadRequestError, Gateway
+from tieline.client import Access, BadRequestError, Coordinator, Gateway
+
+if TYPE_CHECKING:
+    from tieline.study.forecast.sheet import Notation
 
 
 def revise(
@@ -17,7 +20,8 @@ def revise(
         Path | None,
         Argument(
             metavar="[FILE]",
-            help="The area's file, a patch on it, or a forecast or a table of units in CSV.",
+            help="The area's file, a patch on it, or in CSV a forecast, a table of units or "
+            "the ties' limits.",
         ),
     ] = None,
     area: options.Area = None,
@@ -28,6 +32,12 @@ def revise(
             help="Instead of a FILE, load this earlier revision. Outages and measurements stay.",
         ),
     ] = None,
+    grid: Annotated[
+        bool,
+        Option(
+            "--grid", help="FILE has the ties' limits. A dispatcher's credentials alone imply this."
+        ),
+    ] = False,
     patch: Annotated[
         bool, Option("--patch", help="FILE is a JSON Merge Patch, such as a new wind forecast.")
     ] = False,
@@ -45,7 +55,7 @@ def revise(
     ignore_titles: tables.IgnoreTitles = False,
     as_json: options.Json = False,
 ) -> None:
-    """Load a new forecast or a scenario for your area, for the runs that start next."""
+    """Load a new forecast, a scenario or the ties' limits, for the runs that start next."""
     access = Access.open(folder)
     if (path is None) == (back_to is None):
         raise BadRequestError("give either a FILE or --back-to REVISION")
@@ -53,6 +63,12 @@ def revise(
         path.stat()  # A mistyped name need not wait for the gateway.
     elif patch or scenario:
         raise BadRequestError("--back-to: is for the area's whole file, not a patch or a scenario")
+    of_table = zone, dates, decimal, row_minutes, count_from, ignore_titles
+    if grid or (path and path.suffix.lower() == ".csv" and not (area or access.gateways)):
+        if not path or area or patch or scenario:
+            raise BadRequestError("--grid: takes a CSV file, and no --area, --patch or --scenario")
+        _revise_grid(access, path, tables.notation(*of_table, has_table=True), as_json=as_json)
+        return
     area, before = access.own_area(area), None
     if scenario or not patch:  # All that is slow comes after this, so that a rival is noticed.
         with Gateway(access.endpoint(area)) as gateway:
@@ -68,9 +84,7 @@ def revise(
     file = Source(f"revision {back_to}", b"")
     if path:
         file = read_area_source(path, is_patch=patch or bool(scenario))
-    notation = tables.notation(
-        zone, dates, decimal, row_minutes, count_from, ignore_titles, has_table=is_forecast(file)
-    )
+    notation = tables.notation(*of_table, has_table=is_forecast(file))
     replace |= back_to is not None  # The tenfold change may be what is being undone.
     with ReviewingGateway(access.endpoint(area), file.name, replace=replace) as gateway:
         if back_to is not None:
@@ -94,3 +108,16 @@ def revise(
         [f"{area} now has {loaded} {revision}.", *events, *(changes.lines() if changes else ())]
     )
     tell(text, report | {"changes": changes and changes.facts(), "events": events}, as_json=as_json)
+
+
+def _revise_grid(access: Access, path: Path, notation: "Notation", *, as_json: bool) -> None:
+    from tieline.client.tie_limits import load_limits
+    from tieline.study.documents import Source
+    from tieline.study.forecast.patch import is_forecast
+
+    if not is_forecast(table := Source.read(path)):
+        raise BadRequestError(f"{path}: is no CSV file. A whole grid.json goes by `tieline load`")
+    with Coordinator(access.endpoint()) as coordinator:
+        loaded = load_limits(coordinator, table, notation)
+    text = f"The grid now has revision {loaded.revision}, with {', '.join(loaded.series)}."
+    tell(text, {"grid_revision": loaded.revision, "series": loaded.series}, as_json=as_json)

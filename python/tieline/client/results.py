@@ -17,7 +17,7 @@ from tieline.client.coordinator import Coordinator
 from tieline.client.errors import BadRequestError, UnavailableError
 from tieline.client.gateway import Gateway
 from tieline.v1.border_pb2 import Flow
-from tieline.v1.coordinator_pb2 import Run, Schedule
+from tieline.v1.coordinator_pb2 import ListTieOutagesResponse, Run, Schedule
 from tieline.v1.gateway_pb2 import GetPlanResponse
 
 log = logging.getLogger(__name__)
@@ -70,7 +70,7 @@ def known_prices(prices: Iterable[float]) -> list[float | None]:
     return [None if math.isnan(price) else price for price in prices]
 
 
-def start_of(horizon: Run | Schedule) -> datetime | None:
+def start_of(horizon: Run | Schedule | ListTieOutagesResponse) -> datetime | None:
     """When period 0 begins, unless the study has no times."""
     return horizon.start.ToDatetime(UTC) if horizon.HasField("start") else None
 

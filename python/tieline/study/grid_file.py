@@ -30,6 +30,7 @@ from tieline.study.network import SMALLEST_REACTANCE
 from tieline.study.shared_limit import Limit
 from tieline.study.timeline import Timeline
 from tieline.study.times import DAY_MS, unix_ms
+from tieline.study.usual_values import usual_values
 from tieline.v1 import border_pb2, coordinator_pb2
 
 _SERIES = ("limit_mw", "reverse_limit_mw", "ramp_mw", "emergency_limit_mw", "shift_degrees")
@@ -163,6 +164,8 @@ class GridFile(Frame):
     limits: dict[Name, Limit] = Field(default_factory=dict)
     _longer_ties: dict[str, Tie] = PrivateAttr(default_factory=dict)
     _longer_limits: dict[str, Limit] = PrivateAttr(default_factory=dict)
+    # By tie and field: what holds wherever a list has no number. See usual_values.py.
+    _usual: dict[tuple[str, str], float] = PrivateAttr(default_factory=dict)
 
     @model_validator(mode="after")
     def _check(self) -> Self:
@@ -227,7 +230,7 @@ class GridFile(Frame):
     def lists(self) -> list[coordinator_pb2.TieSeries]:
         """The series that the file gives as lists."""
         return [
-            coordinator_pb2.TieSeries(tie=name, field=field)
+            coordinator_pb2.TieSeries(tie=name, field=field, usual=self._usual.get((name, field)))
             for name in sorted(self.ties)
             for field in self.ties[name].lists
         ] + [
@@ -267,9 +270,16 @@ class GridFile(Frame):
         )
         timeline = Timeline.of(self.start, self.series_periods, horizon)
         for listed in self.lists() if (gap := timeline.gap()) else ():
-            if self.start or np.ptp(self._numbers(listed)):
+            if not listed.HasField("usual") and (self.start or np.ptp(self._numbers(listed))):
                 raise InputError("grid.json", path_of(listed), gap)
-        return self._over(timeline.locate()[0]).model_copy(update={"start": start})
+        periods, found = timeline.locate()
+        grid = self._over(periods).model_copy(update={"start": start})
+        for (name, field), usual in self._usual.items():
+            tie = grid.ties[name]
+            getattr(tie, field)[~found] = usual
+            if field == "limit_mw" and not tie.states_reverse_limit:
+                tie.reverse_limit_mw[~found] = usual
+        return grid
 
     def with_first_horizon(self) -> Self:
         """The grid with one number a period. Its message still has the whole of each series."""
@@ -378,7 +388,11 @@ def parse_grid(source: Source, patch: Source | None = None) -> GridFile:
             if value != getattr(frame, field):
                 raise FieldError("cannot be changed by a scenario", field)
         periods = _dated_length(document, frame.periods) if frame.start else frame.periods
-        return GridFile.model_validate(document, context={"periods": periods}).with_first_horizon()
+        grid = GridFile.model_validate(document, context={"periods": periods})
+        for path, usual in usual_values(document).items() if frame.start else ():
+            if len(path) == 3 and path[0] == "ties" and isinstance(usual, int | float):
+                grid._usual[path[1], path[2]] = usual
+        return grid.with_first_horizon()
 
     grid = parse(validate, source, patch)
     if patch:

@@ -62,7 +62,7 @@ func CheckGrid(grid *pb.Grid) error {
 		if !ValidName(tie.Name) || i > 0 && grid.Ties[i-1].Name == tie.Name {
 			return fmt.Errorf("ties: %q is repeated, or is not a usable name", tie.Name)
 		}
-		if err := checkTie(tie, grid); err != nil {
+		if err := checkTie(publish.WithUsualNumbers(grid, tie), grid); err != nil {
 			return fmt.Errorf("ties.%s.%w", tie.Name, err)
 		}
 	}

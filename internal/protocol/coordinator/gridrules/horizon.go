@@ -67,7 +67,7 @@ func gridOver(grid *pb.Grid, start *timestamppb.Timestamp) *pb.Grid {
 	for _, limit := range placed.Limits {
 		for _, s := range SeriesOfLimit(limit) {
 			if len(*s.Mw) > 1 {
-				s.place(grid, start.AsTime(), int(grid.Periods))
+				s.place(grid, start.AsTime(), int(grid.Periods), nil)
 			}
 		}
 	}

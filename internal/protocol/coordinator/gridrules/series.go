@@ -60,7 +60,7 @@ func ListsOf(grid *pb.Grid) (lists []list) {
 	for _, tie := range grid.Ties {
 		for _, s := range SeriesOf(tie) {
 			mirrors := s.Mw == &tie.ReverseLimitMw && slices.Equal(tie.LimitMw, tie.ReverseLimitMw) && !isListed(grid, tie.Name, s)
-			if isList(grid, tie.Name, s) && !mirrors {
+			if isList(grid, tie, s) && !mirrors {
 				lists = append(lists, list{s, &pb.TieSeries{Tie: tie.Name, Field: s.field}})
 			}
 		}
@@ -76,9 +76,9 @@ func ListsOf(grid *pb.Grid) (lists []list) {
 }
 
 // isList reports whether a series is more than a single number that has been written out. A list of equal numbers
-// is that too if it is dated, since the next day's may differ.
-func isList(grid *pb.Grid, tie string, s Series) bool {
-	return s.Varies() || grid.Start != nil && isListed(grid, tie, s)
+// is that too if it is dated, since the next day's may differ. One that has a usual number does not end.
+func isList(grid *pb.Grid, tie *pb.Tie, s Series) bool {
+	return publish.UsualNumber(grid, tie, s.field) == nil && (s.Varies() || grid.Start != nil && isListed(grid, tie.Name, s))
 }
 
 func isListed(grid *pb.Grid, tie string, s Series) bool {
@@ -110,20 +110,22 @@ func locate(grid *pb.Grid, length int, start time.Time, period int) (index int, 
 
 // tieOver returns a tie of a grid over some periods. The numbers that its series lack only fill the periods that a run keeps.
 func tieOver(grid *pb.Grid, tie *pb.Tie, start time.Time, periods int) *pb.Tie {
-	tie = proto.CloneOf(tie)
-	for _, s := range SeriesOf(tie) {
-		s.place(grid, start, periods)
+	placed := proto.CloneOf(tie)
+	for _, s := range SeriesOf(placed) {
+		s.place(grid, start, periods, publish.UsualNumber(grid, tie, s.field))
 	}
-	return tie
+	return placed
 }
 
-// place replaces a series by its numbers for some periods.
-func (s Series) place(grid *pb.Grid, start time.Time, periods int) {
+// place replaces a series by its numbers for some periods. `usual` may be nil.
+func (s Series) place(grid *pb.Grid, start time.Time, periods int, usual *float64) {
 	stated := *s.Mw
 	*s.Mw = make([]float64, periods)
 	for period := range periods {
-		index, _ := locate(grid, len(stated), start, period)
-		(*s.Mw)[period] = stated[index]
+		index, found := locate(grid, len(stated), start, period)
+		if (*s.Mw)[period] = stated[index]; !found && usual != nil {
+			(*s.Mw)[period] = *usual
+		}
 	}
 }
 
@@ -140,7 +142,7 @@ func (s Series) gap(grid *pb.Grid, start time.Time, from, end int) int {
 // firstGap returns the first of some periods for which one of a tie's lists has no number, and that list. It is nil if there is none.
 func firstGap(grid *pb.Grid, tie *pb.Tie, start time.Time, from, end int) (*Series, int) {
 	for _, s := range SeriesOf(tie) {
-		if period := s.gap(grid, start, from, end); period >= 0 && isList(grid, tie.Name, s) {
+		if period := s.gap(grid, start, from, end); period >= 0 && isList(grid, tie, s) {
 			return &s, period
 		}
 	}

@@ -47,4 +47,8 @@ def merged_grid(last: Document, edited: Document, new: Document, kept: list[str]
         last = {"ties": {n: {f: t[f] for f in t if f in new["ties"][n]} for n, t in own.items()}}
     imported = {*last.get("areas", ()), *new["areas"], OUTSIDE}
     added = [area for area in edited.get("areas", ()) if area not in imported]
-    return merged(comparable(last), comparable(edited), new, kept) | {"areas": new["areas"] + added}
+    grid = merged(comparable(last), comparable(edited), new, kept)
+    if any(tie.get("to") == OUTSIDE for tie in grid["ties"].values()):
+        added.append(OUTSIDE)
+    areas = [*dict.fromkeys(new["areas"] + added)]
+    return grid | {"areas": edited["areas"] if {*areas} == {*edited.get("areas", ())} else areas}

@@ -242,7 +242,9 @@ def _check_operators(folder: _Folder, areas: list[Area], borders: dict[str, Bord
 def _add_grid(
     folder: _Folder, borders: dict[str, Border], frame: Frame, remarks: Remarks
 ) -> Document:
-    made, edited = joined(borders, remarks), folder.read("grid.json")
+    edited = folder.read("grid.json")
+    borders = _without_ties_to_others(borders, folder.last("grid.json"), edited, remarks)
+    made = joined(borders, remarks)
     if edited.get("base_mva", made["base_mva"]) != made["base_mva"]:
         reason = f"must be {made['base_mva']}, on which imported reactances are per unit"
         raise InputError(str(folder.path / "grid.json"), "base_mva", reason)
@@ -255,6 +257,25 @@ def _add_grid(
         # Without a start it serves for every day, and needs no forecasts.
         folder.put(path, file | {"time_periods": frame.periods}, outside)
     return grid
+
+
+def _without_ties_to_others(
+    borders: dict[str, Border], last: Document, grid: Document, remarks: Remarks
+) -> dict[str, Border]:
+    """An area that no import has made, as in a folder from `tieline files`, has no halves here.
+    It takes part all the same, so its ties must not become fixed flows to the outside."""
+    imported = {area for border in borders.values() for area in border.areas}
+    others = {*grid.get("areas", ())} - {*imported, *last.get("areas", ()), OUTSIDE}
+    ends = {name: {tie.get("from"), tie.get("to")} for name, tie in grid.get("ties", {}).items()}
+    left = {}
+    for file, border in borders.items():
+        kept = {half.tie for half in border.halves if ends.get(half.tie, set()) & others}
+        remarks["Ties that stay as they are, since their other ends were not imported"] += sorted(
+            kept
+        )
+        halves = [half for half in border.halves if half.tie not in kept]
+        left[file] = border.model_copy(update={"halves": halves})
+    return left
 
 
 def _add_template(folder: _Folder, areas: list[Area], listed: set[str]) -> Path | None:

@@ -31,7 +31,8 @@ _SERIES: dict[Path, dict[str, float | None]] = {
     },
 }
 # What an item's bare name means. The second kind is PyPSA's.
-_USUAL = {("renewable_generators", "power_output_maximum"), ("loads", "p_set"), ("ties", "flow_mw")}
+_USUAL = {("renewable_generators", "power_output_maximum"), ("loads", "p_set")}
+_USUAL |= {("ties", "limit_mw"), ("ties", "flow_mw")}  # in the grid, and in a report's baseline
 _TO_SKIP = "to skip it, begin its name with x-"
 _UNIT = re.compile(r"\s*[(\[]([^()\[\]]*)[)\]]$")
 # The fields of pglib-uc and PyPSA whose names do not end in their unit.

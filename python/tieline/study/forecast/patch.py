@@ -43,7 +43,7 @@ def forecast_patch(
 
     `horizon_start` says when period 0 begins, if the study has times. Only numbered rows need it.
     """
-    with _faults_of(forecast):
+    with faults_of(forecast):
         document = file.decode()
         start = read_time(document["start"]) if document.get("start") else None
         axis, series = Axis(start, brief.period_ms * MS, brief.periods), series_of(document)
@@ -66,7 +66,7 @@ def read_changes(
 
     An axis without a start has only the `known` periods.
     """
-    with _faults_of(table):
+    with faults_of(table):
         sheet = read_sheet(table.content.decode(), notation, Names(paths, axis.file), axis.period)
         is_numbered = any(isinstance(moment, int) for moment in sheet.moments.values())
         origin = horizon_start() if is_numbered else None
@@ -75,7 +75,7 @@ def read_changes(
 
 
 @contextmanager
-def _faults_of(table: Source) -> Iterator[None]:
+def faults_of(table: Source) -> Iterator[None]:
     try:
         yield
     except UnicodeDecodeError as error:
