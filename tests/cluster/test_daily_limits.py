@@ -26,7 +26,8 @@ def load(rig, text, *options):
 def flows_mw(rig, day):
     """The tie is full whatever its limit. The files in force must agree with the result."""
     rig.run("--start", DAYS[day], "--from-period", 0, "--out", out := rig.new_result()).json()
-    assert rig("files", "--out", study := rig.new_result()).status == 0
+    study = rig.new_result()
+    assert rig("files", "--out", study).status == 0
     assert tieline("check", study, out, "--json").json()["valid"]
     return pytest.approx(json.loads((out / "schedule.json").read_text())["flows"]["link"], abs=0.5)
 
@@ -39,7 +40,8 @@ def test_a_table_narrows_its_periods_and_the_usual_limit_holds_in_all_others(rig
     assert load(rig, "period,link.limit_mw [MW],link.reverse_limit_mw\n6,65,0").status == 0
     assert flows_mw(rig, 2) == [TIE_MW, TIE_MW, 65, *[TIE_MW] * 5]
 
-    assert rig("files", "--out", study := rig.new_result()).status == 0
+    study = rig.new_result()
+    assert rig("files", "--out", study).status == 0
     audit = rig("audit", "--json").json()
     for party in ("coordination", "areas/north"):
         assert tieline("load", study, "--dir", rig.folder / "credentials" / party).status == 0

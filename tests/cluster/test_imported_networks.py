@@ -49,8 +49,9 @@ def test_the_pilots_page_leads_to_a_schedule(tmp_path, monkeypatch):
         assert rig("revise", "be-demand.csv", "--area", "BE").status == 0
         assert generation_mw()[1][6:9] == pytest.approx([850, 970, 1060], abs=1)
 
-        # A folder from `files` has no record of an import, and here only one operator refreshes it.
-        assert rig("files", "--out", held := tmp_path / "held").status == 0
+        # A folder from `files` has no record of an import. Only one operator refreshes it.
+        held = tmp_path / "held"
+        assert rig("files", "--out", held).status == 0
         before = load_study(held)
         (file := tmp_path / "be.uct").write_text(file.read_text().replace("   2000", "   2200"))
         assert tieline("import-network", file, held).status == 0

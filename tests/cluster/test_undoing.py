@@ -110,9 +110,9 @@ def test_going_back_undoes_a_mistake_and_keeps_outages_and_measurements(rig):
 def test_a_folder_that_has_been_loaded_once_can_be_edited_and_loaded(rig):
     out, facts = files(rig, party=(party := f"areas/{BASIN}"))
     load = "load", out, "--dir", rig.folder / "credentials" / party
-    assert (done := tieline(*load)).status == 0, done.stderr
+    assert tieline(*load).status == 0
     write_json(path := out / f"areas/{BASIN}.json", read(path) | {"reserves": 1})
-    assert (done := tieline(*load)).status == 0, done.stderr
+    assert tieline(*load).status == 0
     assert files(rig)[1]["revisions"][BASIN] == facts["revisions"][BASIN] + 1
 
 

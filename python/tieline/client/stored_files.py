@@ -36,7 +36,8 @@ class StoredFiles:
         with suppress(FileNotFoundError, ValueError):
             written = dict(json.loads((out / _DIGESTS).read_bytes()))
         old = {path.relative_to(out).as_posix(): path for p in _PARTS for path in out.glob(p)}
-        old = {n: path for n, path in old.items() if path.stem not in self.missing_areas}
+        others = {("areas", area) for area in self.missing_areas}
+        old = {n: path for n, path in old.items() if (path.parent.name, path.stem) not in others}
         for name, path in () if overwrite else old.items():
             content = path.read_bytes()
             if content != self.contents.get(name) and _digest(content) != written.get(name):
