@@ -238,7 +238,7 @@ def test_versions_that_were_gone_back_from_do_not_count(rig):
 
 
 def test_the_baseline_meets_the_same_trip_and_finds_the_same_water(tmp_path):
-    """South gains a lake that may give 60 MWh, and a gauge then finds 120 more. Its peaker trips."""
+    """South has a lake with 60 MWh, and a gauge then finds 120 more. Its peaker trips."""
 
     def south(demand_mw):
         lake = {"discharge_mw": 50, "capacity_mwh": 900, "initial_mwh": 60, "final_mwh": 0}
