@@ -193,16 +193,16 @@ def test_a_period_without_a_price_is_listed_apart_unless_its_flow_is_the_baselin
             schedule.flows[0].ClearField("prices")
         return schedule
 
-    read, times = Gateway.schedule, [datetime.fromisoformat(DAYS[k]) for k in (0, 3)]
-    whole = Client(rig.folder).benefit(*times, "south")
+    read, (start, end) = Gateway.schedule, map(datetime.fromisoformat, DAYS[::3])
+    whole = Client(rig.folder).benefit(start, end, "south")
     monkeypatch.setattr(Gateway, "schedule", without_prices)
-    found = Client(rig.folder).benefit(*times, "south")
+    found = Client(rig.folder).benefit(start, end, "south")
     ((apart,), third) = found.apart, whole.entries[2]
     assert (apart.start, apart.end, apart.cost) == (third.start, third.end, third.cost)
     assert found.gain == pytest.approx(whole.gain - third.gain)
     assert found.table["gain"].isna().sum() == 1
     same = table(rig, [0, 0, read_flow_mw(rig, 2), *[0] * 9])
-    assert not Client(rig.folder).benefit(*times, "south", baseline=same).apart
+    assert not Client(rig.folder).benefit(start, end, "south", baseline=same).apart
 
 
 def read_flow_mw(rig, period):

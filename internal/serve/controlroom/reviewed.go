@@ -64,7 +64,7 @@ var shown = fieldsOf(map[string]string{
 	"TieLimits":         `scenario periods period_ms ties`,
 	"TieLimits.Tie":     `name from_area to_area limit_mw reverse_limit_mw forced_mw has_reactance loss_factor`,
 	"TieOutage":         `tie from until from_period until_period booked`,
-	"TieSeries":         `tie field limit`,
+	"TieSeries":         `tie field limit usual`,
 	"Timetable":         `day_ahead_closes day_ahead_takes intraday_every day improvement allow_hold day_ahead_zone`,
 })
 

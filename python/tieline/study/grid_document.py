@@ -6,7 +6,7 @@ from datetime import UTC
 from tieline.study.fields import LARGEST_NUMBER
 from tieline.study.shared_limit import KINDS
 from tieline.study.times import time_text
-from tieline.study.usual_values import NOTE, Document, notes_on
+from tieline.study.usual_values import NOTE, Document, Path, Usual, notes_on
 from tieline.v1.border_pb2 import Tie
 from tieline.v1.coordinator_pb2 import Grid, GridPatch, Limit, LimitPatch, TieSeries
 
@@ -36,12 +36,12 @@ def grid_document(grid: Grid) -> Document:
         }
     if grid.limits:
         document["limits"] = {limit.name: _limit(limit) for limit in grid.limits}
-    usual = {
+    usual: dict[Path, Usual] = {
         ("ties", each.tie, each.field): _plain(each.usual)
         for each in grid.listed_series
         if each.HasField("usual") and each.field in document["ties"].get(each.tie, ())
     }
-    return document | ({NOTE: notes_on(document, {**usual})} if usual else {})
+    return document | ({NOTE: notes_on(document, usual)} if usual else {})
 
 
 def patch_document(patch: GridPatch) -> Document:

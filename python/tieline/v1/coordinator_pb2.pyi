@@ -243,23 +243,29 @@ class TieSeries(_message.Message):
     TIE_FIELD_NUMBER: _builtins.int
     FIELD_FIELD_NUMBER: _builtins.int
     LIMIT_FIELD_NUMBER: _builtins.int
+    USUAL_FIELD_NUMBER: _builtins.int
     tie: _builtins.str
     field: _builtins.str
     """`limit_mw`, `reverse_limit_mw` or `ramp_mw`."""
     limit: _builtins.str
     """In place of `tie`, for a series of a Limit. `field` may then also be `ties.<tie>` or `net_exports.<area>`."""
+    usual: _builtins.float
+    """Only in a dated grid's `listed_series`: the number that holds wherever this list has none, so that it never ends."""
     def __init__(
         self,
         *,
         tie: _builtins.str = ...,
         field: _builtins.str = ...,
         limit: _builtins.str = ...,
+        usual: _builtins.float | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_usual", b"_usual", "usual", b"usual"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["field", b"field", "limit", b"limit", "tie", b"tie"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_usual", b"_usual", "field", b"field", "limit", b"limit", "tie", b"tie", "usual", b"usual"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__usual: _TypeAlias = _typing.Literal["usual"]  # noqa: Y015
+    _WhichOneofArgType__usual: _TypeAlias = _typing.Literal["_usual", b"_usual"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__usual) -> _WhichOneofReturnType__usual | None: ...
 
 Global___TieSeries: _TypeAlias = TieSeries  # noqa: Y015
 

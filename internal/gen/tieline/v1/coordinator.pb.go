@@ -665,7 +665,9 @@ type TieSeries struct {
 	// `limit_mw`, `reverse_limit_mw` or `ramp_mw`.
 	Field string `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"`
 	// In place of `tie`, for a series of a Limit. `field` may then also be `ties.<tie>` or `net_exports.<area>`.
-	Limit         string `protobuf:"bytes,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit string `protobuf:"bytes,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Only in a dated grid's `listed_series`: the number that holds wherever this list has none, so that it never ends.
+	Usual         *float64 `protobuf:"fixed64,4,opt,name=usual,proto3,oneof" json:"usual,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -719,6 +721,13 @@ func (x *TieSeries) GetLimit() string {
 		return x.Limit
 	}
 	return ""
+}
+
+func (x *TieSeries) GetUsual() float64 {
+	if x != nil && x.Usual != nil {
+		return *x.Usual
+	}
+	return 0
 }
 
 // SeriesEnd says when a public series runs out.
@@ -4959,11 +4968,13 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x06series\x18\x02 \x03(\x01R\x06series\"<\n" +
 	"\vShadowPrice\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\tR\x05limit\x12\x17\n" +
-	"\aper_mwh\x18\x02 \x03(\x01R\x06perMwh\"I\n" +
+	"\aper_mwh\x18\x02 \x03(\x01R\x06perMwh\"n\n" +
 	"\tTieSeries\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\tR\x05limit\"\x84\x01\n" +
+	"\x05limit\x18\x03 \x01(\tR\x05limit\x12\x19\n" +
+	"\x05usual\x18\x04 \x01(\x01H\x00R\x05usual\x88\x01\x01B\b\n" +
+	"\x06_usual\"\x84\x01\n" +
 	"\tSeriesEnd\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12-\n" +
 	"\x06series\x18\x02 \x01(\v2\x15.tieline.v1.TieSeriesR\x06series\x12,\n" +
@@ -5612,6 +5623,7 @@ func file_tieline_v1_coordinator_proto_init() {
 	file_tieline_v1_border_proto_init()
 	file_tieline_v1_ticket_proto_init()
 	file_tieline_v1_trust_proto_init()
+	file_tieline_v1_coordinator_proto_msgTypes[3].OneofWrappers = []any{}
 	file_tieline_v1_coordinator_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tieline_v1_coordinator_proto_msgTypes[12].OneofWrappers = []any{}
 	file_tieline_v1_coordinator_proto_msgTypes[13].OneofWrappers = []any{

@@ -61,7 +61,8 @@ def _series_of(grid: Document) -> Iterator[tuple[Path, Any]]:
         yield ("ties", name, _REVERSE), tie.get(_REVERSE, tie[_LIMIT])
         yield from ((("ties", name, field), tie[field]) for field in _OPTIONAL if field in tie)
     for name, limit in grid.get("limits", {}).items():
-        own = {(kind, key): value for kind in KINDS for key, value in limit.get(kind, {}).items()}
-        for path, value in {(_LIMIT,): limit[_LIMIT], **own}.items():
+        own: dict[Path, Any] = {(_LIMIT,): limit[_LIMIT]}
+        own |= {(kind, key): each for kind in KINDS for key, each in limit.get(kind, {}).items()}
+        for path, value in own.items():
             if isinstance(value, list):
                 yield ("limits", name, *path), value
