@@ -31,6 +31,18 @@ In one more study the areas proved that no agreement exists, since the frozen fl
 neighbour, as a double circuit does, so no dispatch could change that. The run now negotiates with market flows that even out the gap which the version before had in such
 loops, and checks the physical flows with the true ones. To even out every gap would keep the area at the flows of its last check, where it may have nothing to spare.
 
+## On generated grids
+
+With the design as it stands, on real processes, every network secure against any one loss, and a neighbour's demand 4% lower. An independent referee accepted each schedule, and `check --prices` its prices.
+
+| Seed | Areas, ties | The frozen area's AC ties | Rounds, without and with it frozen | Largest physical error, MW |
+|---|---|---|---|---|
+| 71, held | 4, 9 | 2 | 110, 99 | 0.15 |
+| 72, absent | 4, 9 | 3 | 150, 200 | 0.51 |
+| 73, held, with the coordinator's leader killed | 5, 24 | 7 | 165, 751 | 0.09 |
+
+Where the last one's rounds went has not been measured, and no public grid has been tried.
+
 ## What is left
 
 - **A roll, and new files.** A tail needs market flows for the new periods that obey the law with neighbours who have yet to plan them. A new plan
