@@ -15,9 +15,8 @@ that from the rest of the group.`
 	backupHelp = `Write a backup of the running group to a file, and keep the earlier ones beside it.
 
 It has every acknowledged write and every archived version. Without a leader it
-says so, and takes the latest state among the replicas that answer. It is not
-encrypted: a gateway's has the area's private data, and the coordinator's has
-the key that signs versions.
+says so, and takes the latest state among the replicas that answer. It is
+encrypted to the keys of the group's replicas, and to the party's ca.key.
 
 FILE is always the newest, and may be a link but not a pipe or a device. If it
 exists, it must be a backup of the same group. The earlier ones are named by
@@ -28,6 +27,9 @@ a plan that the archive has lost. The command fails if it would take the space
 that the store needs.`
 
 	restoreHelp = `Restore a stopped group from a backup. Do this on one replica only.
+
+A replica that has got a new key since the backup, as on a new machine, needs
+the party's: cat party/ca*.key | tielined restore --key - CONFIG FILE
 
 It refuses a backup of another party or another founding, and one that
 contradicts the archive. If a message asks for one of the options, restore the

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"crypto"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +20,7 @@ import (
 	"tieline/internal/platform/replica"
 	"tieline/internal/platform/replica/disk"
 	"tieline/internal/platform/replica/rejoin"
+	"tieline/internal/platform/sealed"
 	"tieline/internal/platform/shelf"
 )
 
@@ -101,22 +104,27 @@ func backup(command *cobra.Command, node *config.Node, args []string) error {
 	for _, other := range []string{node.DataDir, path} { // A killed backup may have been checked beside either.
 		disk.RemoveAbandoned(filepath.Dir(other))
 	}
-	previous, err := generations.Add(node.DataDir, func(file *os.File) (err error) {
-		source, err = replica.Backup(command.Context(), node, file, generations.Scratch(node.DataDir), func(copied store.Store, members replica.Members) error {
+	previous, err := generations.Add(node.DataDir, func(file *os.File) error {
+		encrypted, err := own.Seal(file)
+		if err != nil {
+			return err
+		}
+		source, err = replica.Backup(command.Context(), node, encrypted, generations.Scratch(node.DataDir), func(copied store.Store, members replica.Members) error {
 			if !includesArchive(command) {
 				return nil
 			}
-			if err := shelf.Pack(command.Context(), shelf.ForBackup(command.Context(), copied, node, members), file); err != nil {
+			if err := shelf.Pack(command.Context(), shelf.ForBackup(command.Context(), copied, node, members), encrypted); err != nil {
 				return fmt.Errorf("the archive: %w. To back up the store alone, add --%s", err, withoutArchive)
 			}
 			return nil
 		})
-		return err
+		return cmp.Or(err, encrypted.Close())
 	})
 	if err != nil {
 		return err
 	}
 	command.Printf("Wrote %s from %s.\n", path, source.Member)
+	command.Println("It is encrypted. If the replicas' folders are lost, only the present party/ca.key opens it, so keep a copy of party/ on another machine.")
 	if source.State != rejoin.Leading {
 		command.Println("The group has no leader, so this may lack its latest writes.")
 	}
@@ -153,18 +161,56 @@ func fileToReplace(path string) (string, error) {
 func restoreCommand() *cobra.Command {
 	orders := &records.RestoreOrders{}
 	var giveUp uint64
+	var keyFile string
 	command := nodeCommand("restore CONFIG FILE", restoreHelp,
 		func(command *cobra.Command, node *config.Node, args []string) error {
 			if command.Flags().Changed("give-up") {
 				orders.GiveUpThrough = &giveUp
 			}
-			return restore(command, node, args, orders)
+			keys, err := readKeys(command, keyFile)
+			if err != nil {
+				return fmt.Errorf("--key: %w", err)
+			}
+			return restore(command, node, args, orders, append(keys, node.Credentials.Certificate().PrivateKey))
 		})
+	command.Flags().StringVar(&keyFile, "key", "", "open the backup with a key in this `FILE`, or - for standard input, if the replica has got a new key since")
 	command.Flags().BoolVar(&orders.Refounded, "refounded", false, "this is the right backup, although the group has been founded again since, by a mistaken init or with all new authorities")
 	command.Flags().Uint64Var(&giveUp, "give-up", 0, "make the versions up to `N` void for good if they cannot be rebuilt (coordinator only)")
 	command.Flags().StringVar(&orders.BelievedArea, "believe", "", "take the word of `AREA` for versions that the backup cannot verify (coordinator only)")
 	command.Flags().BoolVar(&orders.Ahead, "ahead", false, "the backup's versions were published, although areas that were not restored lack them (coordinator only)")
 	return command
+}
+
+func readKeys(command *cobra.Command, path string) (keys []crypto.PrivateKey, err error) {
+	var text []byte
+	switch path {
+	case "":
+		return nil, nil
+	case "-":
+		text, err = io.ReadAll(command.InOrStdin())
+	default:
+		text, err = os.ReadFile(path)
+	}
+	if keys = sealed.ParseKeys(text); err == nil && keys == nil {
+		err = fmt.Errorf("%s has no private key in PEM", path)
+	}
+	return keys, err
+}
+
+// openBackup returns the two parts of a backup.
+func openBackup(file *os.File, keys []crypto.PrivateKey) (state, archived *io.SectionReader, err error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, nil, err
+	}
+	content, err := sealed.Open(file, info.Size(), keys)
+	if errors.Is(err, sealed.ErrNoKey) {
+		return nil, nil, errors.New("it is encrypted to other keys. It belongs to another group, or this replica has got a new key since. " +
+			"If so, give its party's keys: cat party/ca*.key | tielined restore --key - CONFIG FILE")
+	} else if err != nil {
+		return nil, nil, err
+	}
+	return shelf.Split(content)
 }
 
 func checkOrders(node *config.Node, orders *records.RestoreOrders) error {
@@ -177,7 +223,7 @@ func checkOrders(node *config.Node, orders *records.RestoreOrders) error {
 	return nil
 }
 
-func restore(command *cobra.Command, node *config.Node, args []string, orders *records.RestoreOrders) error {
+func restore(command *cobra.Command, node *config.Node, args []string, orders *records.RestoreOrders, keys []crypto.PrivateKey) error {
 	if err := checkOrders(node, orders); err != nil {
 		return err
 	}
@@ -186,7 +232,7 @@ func restore(command *cobra.Command, node *config.Node, args []string, orders *r
 		return err
 	}
 	defer file.Close()
-	state, archived, err := shelf.Split(file)
+	state, archived, err := openBackup(file, keys)
 	if err != nil {
 		return fmt.Errorf("restoring %s: the backup cannot be read: %w", args[0], err)
 	}

@@ -1,4 +1,4 @@
-# KS5: stores and backups are not encrypted (open)
+# KS5: stores are not encrypted (open)
 
 **Found by** a review of the limits that the manual only stated.
 
@@ -16,6 +16,6 @@
 | Another party's | That party could read it, and a cut-off area could not restart. | That party could read it, or refuse. |
 
 So it takes a further secret that the operator keeps, and gives at each restore or start. That is a new feature, and as a default it would break every unattended backup and restart.
-Until then, encrypt the volumes and the backup's file.
+Backups have since been [encrypted to several of these keys at once](../backup-keys.md). For stores, encrypt the volumes.
 
-**Test.** `TestABackupCannotBeReadWithoutAKey` is expected to fail.
+**Test.** `TestAStoreCannotBeReadWithoutAKey` is expected to fail.

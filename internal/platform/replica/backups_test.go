@@ -3,6 +3,7 @@ package replica_test
 import (
 	"bytes"
 	"compress/gzip"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -28,6 +29,16 @@ func TestOnlyTheGroupsOwnBackupsMayBeDeleted(t *testing.T) {
 
 	backups, err := replica.BackupsOf(t.Context(), g.members[0].Node)
 	must(t, err)
+	seal := func(of *group) []byte {
+		var file bytes.Buffer
+		own, err := replica.BackupsOf(t.Context(), of.members[0].Node)
+		must(t, err)
+		encrypted, err := own.Seal(&file)
+		must(t, err)
+		_, err = encrypted.Write(of.backup())
+		must(t, errors.Join(err, encrypted.Close()))
+		return file.Bytes()
+	}
 	for name, c := range map[string]struct {
 		content           []byte
 		setAside, deleted bool
@@ -35,6 +46,9 @@ func TestOnlyTheGroupsOwnBackupsMayBeDeleted(t *testing.T) {
 		"its own":                 {ours, true, true},
 		"its own, cut short":      {ours[:len(ours)-9], true, true},
 		"one without an identity": {unled.backup(), true, false},
+		"its own, encrypted":      {seal(g), true, true},
+		"no identity, encrypted":  {seal(unled), true, false},
+		"a trial's, encrypted":    {seal(trial), false, false},
 		"an empty file":           {nil, true, false},
 		"a trial's":               {trial.backup(), false, false},
 		"a key":                   {[]byte("-----BEGIN"), false, false},

@@ -3,6 +3,7 @@
 trust.json          whom the party trusts, and where its replicas are. Every change is a new one.
 card.json           the part of that to send to other parties
 ca.key              the authority's key; ca.next.key is its successor's, during a rotation
+ca.retired.key      the keys of its former authorities, which open the backups of their time
 issued/             every certificate that the party has issued
 <role>.pem, .key    a dispatcher's and a reader's credentials, or an operator's
 """
@@ -447,6 +448,11 @@ class Party:
         return asked
 
     def _keep_only(self, current: Authority) -> None:
+        former, retired = self.folder / "ca.key", self.folder / "ca.retired.key"
+        kept = retired.read_bytes() if retired.exists() else b""
+        is_former = former.exists() and not authority.key_of(current.certificate, former)
+        if is_former and (key := former.read_bytes()) not in kept:
+            files.write(retired, kept + key, mode=0o600)
         authority.write_key(self.folder / "ca.key", current.key)
         (self.folder / "ca.next.key").unlink(missing_ok=True)
 
