@@ -1,6 +1,6 @@
 # S548: a revocation that a partner's later cards omit is forgotten for room
 
-**State:** open. No fix was built.
+**State:** fixed, by [a union that fails closed](../revocations-only-accumulate.md). The rest is the earlier record.
 
 **Found by** a review of the limits of [S484's](s484-a-followed-revocation-is-taken-back.md) and [S439's](s439-a-later-card-takes-a-revocation-back.md) fixes.
 
@@ -22,4 +22,4 @@ To rank whole cards by their latest expiry is not enough either: many cards that
 
 A rotation ends every certificate that the old copy does not know of, and the runbook asks for one after `party/` has been lost.
 
-**Tests.** `TestARevocationOutlastsAnyNumberOfCardsThatOmitIt` and `test_an_admitted_revocation_outlasts_any_number_of_cards_that_omit_it` are expected to fail.
+**Tests.** `TestARevocationOutlastsAnyNumberOfCardsThatOmitIt` and `test_an_admitted_revocation_outlasts_any_number_of_cards_that_omit_it` show it.

@@ -185,7 +185,6 @@ def test_a_followed_retirement_outlasts_the_admission_of_a_card_from_an_old_copy
     assert not is_let_in(unrenewed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue S548: the oldest go")
 def test_an_admitted_revocation_outlasts_any_number_of_cards_that_omit_it(tmp_path):
     service = Party.found(tmp_path / "service", None, ["a.example"])
     north = Party.found(tmp_path / "north", "north", ["b.example"])
@@ -195,3 +194,18 @@ def test_an_admitted_revocation_outlasts_any_number_of_cards_that_omit_it(tmp_pa
         cards.write_card(tmp_path / "card.json", card, signer)
         service.admit(card, cards.read_signatures(tmp_path / "card.json"))
     assert "5ea1ed" in service.trust.still_revoked["north"]
+
+
+def test_a_full_list_of_revocations_keeps_the_latest_expiries_and_stays_full(tmp_path):
+    service = Party.found(tmp_path / "service", None, ["a.example"])
+    north = Party.found(tmp_path / "north", "north", ["b.example"])
+    for days in (300, 3, 30):
+        service.enrol(tmp_path / f"{days}", "reader", f"{days}", days)
+    soon, later, last = (service.register.of(f"{days}")[0].serial for days in (3, 30, 300))
+    earlier = [f"{int(soon, 16) - i:x}" for i in range(1, 9999)]
+    signer = service._authorities(service.trust.own)
+    for serial, revoked in enumerate([[last, soon], earlier, [later], [last]], 2):
+        card = replace(service.card, serial=serial, revoked=tuple(revoked))
+        cards.write_card(tmp_path / "card.json", card, signer)
+        north.admit(card, cards.read_signatures(tmp_path / "card.json"))
+    assert north.trust.still_revoked[""] == (*earlier[-2::-1], soon, later, last)

@@ -27,7 +27,7 @@ func TestARivalFileCoversAnotherOnlyIfItUndoesNothing(t *testing.T) {
 		}
 	}
 	keeping := file(own, north)
-	keeping.StillRevoked = map[string][]string{"north": {"ef"}}
+	keeping.StillRevoked = map[string]Revocations{"north": {"ef"}}
 	if file(own, north).Covers(keeping) || !keeping.Covers(keeping) || !file(own, card("north", 4, "theirs", "cd", "ef")).Covers(keeping) {
 		t.Error("a revocation from a partner's other card must count like any")
 	}

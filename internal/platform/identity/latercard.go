@@ -23,8 +23,12 @@ type SignedCard struct {
 	card       *Card
 	signed     []byte
 	signatures [][]byte
-	// earlier has the cards whose revocations this one omits, as one from an old copy of the party's folder may.
+	// earlier has the card that retires an authority, and the latest that the other authority has signed, if this is neither.
 	earlier []*SignedCard
+	// revoked is what this card and all before it have revoked.
+	revoked Revocations
+	// alone is set for a card as its owner sends it. The rest of a group's document is not signed.
+	alone bool
 }
 
 type cardEnvelope struct {
@@ -35,14 +39,13 @@ type cardEnvelope struct {
 type cardDocument struct {
 	cardEnvelope
 	Earlier []cardEnvelope `json:"earlier,omitempty"`
+	Revoked []string       `json:"revoked,omitempty"`
 }
 
 const (
 	// mostAuthorities is how many a party has while one replaces the other.
 	mostAuthorities    = 2
 	mostSignatureBytes = 256
-	// Only a card's owner can see which revoked certificates have expired, so the oldest cards go for room.
-	mostEarlierBytes = 128 << 10
 )
 
 // ParseSignedCard returns nil if the document is not one. It does not check the signatures.
@@ -52,14 +55,16 @@ func ParseSignedCard(document []byte) *SignedCard {
 		return nil
 	}
 	var cards []*SignedCard
+	lists := [][]string{parts.Revoked}
 	for _, envelope := range slices.Insert(parts.Earlier, 0, parts.cardEnvelope) {
 		card := envelope.open()
 		if card == nil {
 			return nil
 		}
-		cards = append(cards, card)
+		cards, lists = append(cards, card), append(lists, card.card.Revoked)
 	}
 	cards[0].Document, cards[0].earlier = document, cards[1:]
+	cards[0].revoked, cards[0].alone = accumulate(lists...), len(cards) == 1 && len(parts.Revoked) == 0
 	return cards[0]
 }
 
@@ -76,19 +81,16 @@ func (e cardEnvelope) open() *SignedCard {
 }
 
 // bundle returns the first of the cards, with the others as its earlier ones.
-func bundle(cards []*SignedCard) *SignedCard {
+func bundle(cards []*SignedCard, revoked Revocations) *SignedCard {
 	var envelopes []cardEnvelope
-	var alone []*SignedCard // Or each bundle would keep all that came before it in memory.
 	for _, s := range cards {
 		envelopes = append(envelopes, cardEnvelope{s.signed, s.signatures})
-		alone = append(alone, &SignedCard{card: s.card, signed: s.signed, signatures: s.signatures})
 	}
 	var document bytes.Buffer
 	encoder := json.NewEncoder(&document)
-	encoder.SetEscapeHTML(false)                                  // That would change what is signed.
-	_ = encoder.Encode(cardDocument{envelopes[0], envelopes[1:]}) // Each part has been parsed.
-	alone[0].Document, alone[0].earlier = document.Bytes(), alone[1:]
-	return alone[0]
+	encoder.SetEscapeHTML(false)                                           // That would change what is signed.
+	_ = encoder.Encode(cardDocument{envelopes[0], envelopes[1:], revoked}) // Each part has been parsed.
+	return ParseSignedCard(document.Bytes())
 }
 
 func (s *SignedCard) all() []*SignedCard {
@@ -102,13 +104,20 @@ func (s *SignedCard) has(card *SignedCard) bool {
 	return slices.ContainsFunc(s.all(), func(own *SignedCard) bool { return bytes.Equal(own.signed, card.signed) })
 }
 
-// Includes reports whether another card, and each of its earlier ones, is among these.
-func (s *SignedCard) Includes(other *SignedCard) bool {
-	return !slices.ContainsFunc(other.all(), func(card *SignedCard) bool { return !s.has(card) })
+func (s *SignedCard) revocations() Revocations {
+	if s == nil {
+		return nil
+	}
+	return s.revoked
 }
 
-// IsAlone reports whether a card has no earlier ones with it, as when its owner sends it.
-func (s *SignedCard) IsAlone() bool { return len(s.all()) == 1 }
+// Includes reports whether another card, its earlier ones and its revocations are all among these.
+func (s *SignedCard) Includes(other *SignedCard) bool {
+	return !slices.ContainsFunc(other.all(), func(card *SignedCard) bool { return !s.has(card) }) && s.revocations().coversAll(other.revocations())
+}
+
+// IsAlone reports whether a card has nothing with it, as when its owner sends it.
+func (s *SignedCard) IsAlone() bool { return s != nil && s.alone }
 
 // Serial is 0 for nil.
 func (s *SignedCard) Serial() uint64 {
@@ -134,10 +143,10 @@ func (c *Card) digest() uint64 {
 // IsOf reports whether this is an area's card, or for "" the coordination service's.
 func (s *SignedCard) IsOf(area string) bool { return s != nil && s.card.Area == area }
 
-// isFrom reports whether the party that was admitted has signed the card as its own.
-func (s *SignedCard) isFrom(admitted *Card) bool {
-	return s.IsOf(admitted.Area) &&
-		slices.ContainsFunc(s.signatures, func(signature []byte) bool { return admitted.hasSigned(s.signed, signature) })
+// isFrom reports whether one of a party's authorities has signed the card as that party's own.
+func (s *SignedCard) isFrom(area string, authorities ...*x509.Certificate) bool {
+	signer := Card{authorities: authorities}
+	return s.IsOf(area) && slices.ContainsFunc(s.signatures, func(signature []byte) bool { return signer.hasSigned(s.signed, signature) })
 }
 
 func (c *Card) hasSigned(message, signature []byte) bool {
@@ -153,37 +162,23 @@ func (s *SignedCard) retires(admitted *Card) bool {
 		!slices.Contains(s.card.Authorities, admitted.Authorities[0]) && slices.Contains(s.card.Authorities, admitted.Authorities[1])
 }
 
-// worthKeeping returns, newest first, the latest of a party's cards if it is later than the admitted one, and each other
-// that revokes or retires something more. Replicas that have seen the same cards in any order keep the same ones.
-func worthKeeping(admitted *Card, known, offered *SignedCard) (kept []*SignedCard, revoked map[string]bool) {
-	cards := slices.Concat(known.all(), offered.all())
+// worthKeeping returns, newest first, the latest card that each admitted authority has signed, and the latest that retires one.
+func worthKeeping(admitted *Card, cards []*SignedCard) (kept []*SignedCard) {
 	slices.SortStableFunc(cards, func(a, b *SignedCard) int {
 		return cmp.Or(cmp.Compare(b.Serial(), a.Serial()), bytes.Compare(a.signed, b.signed))
 	})
-	revoked = map[string]bool{}
-	note := func(card *Card) {
-		for _, serial := range card.Revoked {
-			revoked[serial] = true
+	places := []int{slices.IndexFunc(cards, func(s *SignedCard) bool {
+		return s.retires(admitted) && s.isFrom(admitted.Area, admitted.authorities...)
+	})}
+	for _, authority := range admitted.authorities {
+		places = append(places, slices.IndexFunc(cards, func(s *SignedCard) bool { return s.isFrom(admitted.Area, authority) }))
+	}
+	for i, card := range cards {
+		if slices.Contains(places, i) {
+			kept = append(kept, card)
 		}
 	}
-	note(admitted)
-	room, isRetired := mostEarlierBytes, false
-	for _, s := range cards {
-		isLatest := kept == nil && s.Serial() > admitted.Serial
-		revokesMore := slices.ContainsFunc(s.card.Revoked, func(serial string) bool { return !revoked[serial] })
-		retiresMore := !isRetired && s.retires(admitted)
-		if !isLatest && !revokesMore && !retiresMore || !slices.Contains(known.all(), s) && !s.isFrom(admitted) {
-			continue
-		}
-		if kept != nil && !retiresMore {
-			if room -= len(s.signed) + mostAuthorities*mostSignatureBytes; room < 0 {
-				continue
-			}
-		}
-		kept, isRetired = append(kept, s), isRetired || retiresMore
-		note(s.card)
-	}
-	return kept, revoked
+	return kept
 }
 
 // with returns a trust in which a partner has the addresses of its latest card, and the revocations and the retirement of them all.
@@ -194,12 +189,17 @@ func (t *Trust) with(offered *SignedCard) *Trust {
 		return t
 	}
 	next, card, known := *t, *t.admitted[i], t.later[offered.card.Area]
-	kept, revoked := worthKeeping(&card, known, offered)
-	if !slices.ContainsFunc(kept, func(s *SignedCard) bool { return !known.has(s) }) {
+	if !slices.ContainsFunc(offered.all(), func(s *SignedCard) bool { return s.isFrom(card.Area, card.authorities...) }) {
 		return t
 	}
-	later := bundle(kept)
-	card.Revoked = slices.Sorted(maps.Keys(revoked))
+	kept := worthKeeping(&card, slices.Concat(known.all(), offered.all()))
+	later := bundle(kept, accumulate(known.revocations(), offered.revoked))
+	isNews := known != nil || later.Serial() > card.Serial || !accumulate(card.Revoked).coversAll(later.revoked) ||
+		slices.ContainsFunc(kept, func(s *SignedCard) bool { return s.retires(&card) })
+	if !isNews || known.Includes(later) {
+		return t
+	}
+	card.Revoked = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(card.Revoked, later.revoked)), bySerial))
 	if !card.moveOnTo(kept) {
 		return t
 	}

@@ -1,8 +1,11 @@
 package identity_test
 
 import (
+	"bytes"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
+	"math/big"
 	"slices"
 	"strings"
 	"testing"
@@ -72,10 +75,56 @@ func TestARevocationOutlastsAnyNumberOfCardsThatOmitIt(t *testing.T) {
 		gateway.Follow(identity.ParseSignedCard(authorities.PublicCard("", card)))
 	}
 	if !slices.Contains(gateway.Trust().Card("").Revoked, "0") {
-		t.Skip("known issue S548: If a party goes on from an old copy of `party/`, a partner forgets a revocation that its cards omit once about " +
-			"150 more have dropped off them, or 128 KiB of cards.")
+		t.Error("the first revocation has been forgotten")
 	}
-	t.Error("known issue S548 is gone, if that goes for the party's own folder too")
+}
+
+func TestACertificateWhoseRevocationHadNoRoomIsRefusedAllTheSame(t *testing.T) {
+	authorities := identitytest.New(t, "north")
+	self := identity.Identity{Area: "north", Role: identity.Gateway, Name: "g"}
+	coordinator := authorities.Credentials(identity.Identity{Role: identity.Coordinator, Name: "c"})
+	chain := []*x509.Certificate{coordinator.Certificate().Leaf}
+	card := func(serial uint64, from *big.Int, count int64) *identity.SignedCard {
+		content := identity.Card{Serial: serial}
+		for i := range count {
+			content.Revoked = append(content.Revoked, new(big.Int).Add(from, big.NewInt(i)).Text(16))
+		}
+		return identity.ParseSignedCard(authorities.PublicCard("", content))
+	}
+	above := func(by int64) *big.Int { return new(big.Int).Add(chain[0].SerialNumber, big.NewInt(by)) }
+	for name, c := range map[string]struct {
+		cards   []*identity.SignedCard
+		trusted bool
+	}{
+		"crowded out by later expiries": {[]*identity.SignedCard{card(2, above(0), 1), card(3, above(1), 6000), card(4, above(7000), 6000), card(5, nil, 0)}, false},
+		"many that expire before it":    {[]*identity.SignedCard{card(2, above(-20_000), 6000), card(3, above(-10_000), 6000), card(4, nil, 0)}, true},
+		"room for all":                  {[]*identity.SignedCard{card(2, above(1), 9999), card(3, nil, 0)}, true},
+	} {
+		gateway, backwards, restarted := authorities.Credentials(self), authorities.Credentials(self), authorities.Credentials(self)
+		for i := range c.cards {
+			gateway.Follow(c.cards[i])
+			backwards.Follow(c.cards[len(c.cards)-1-i])
+		}
+		kept := gateway.Trust().LaterCard("").Document
+		if !bytes.Equal(kept, backwards.Trust().LaterCard("").Document) || len(kept) > 450_000 {
+			t.Errorf("%s: what is kept depends on the order, or is too large at %d bytes", name, len(kept))
+		}
+		restarted.Follow(identity.ParseSignedCard(kept))
+		if _, err := restarted.Trust().Verify(chain, x509.ExtKeyUsageClientAuth); (err == nil) != c.trusted {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestTheRevocationsInAnEarlierReleasesBundleAreKept(t *testing.T) {
+	authorities := identitytest.New(t, "north")
+	gateway := authorities.Credentials(identity.Identity{Area: "north", Role: identity.Gateway, Name: "g"})
+	latest := bytes.TrimSpace(authorities.PublicCard("", identity.Card{Serial: 3, Revoked: []string{"cd"}}))
+	earlier := authorities.PublicCard("", identity.Card{Serial: 2, Revoked: []string{"ab"}})
+	gateway.Follow(identity.ParseSignedCard(fmt.Appendf(nil, `%s,"earlier":[%s]}`, latest[:len(latest)-1], earlier)))
+	if revoked := gateway.Trust().Card("").Revoked; !slices.Equal(revoked, []string{"ab", "cd"}) {
+		t.Errorf("it has the revocations %v", revoked)
+	}
 }
 
 func TestAFollowedRetirementOutlastsACardThatOmitsIt(t *testing.T) {

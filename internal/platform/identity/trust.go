@@ -39,7 +39,7 @@ type Trust struct {
 	Own      *Card   `json:"own"`
 	Partners []*Card `json:"partners"`
 	// StillRevoked has, by partner, what its other cards revoked and its latest omits.
-	StillRevoked map[string][]string `json:"still_revoked,omitempty"`
+	StillRevoked map[string]Revocations `json:"still_revoked,omitempty"`
 	// Renewals are the party's own, oldest first.
 	Renewals []Renewal `json:"renewals"`
 	// Ancestors are the digests of the files that led to this one, oldest first.
@@ -81,6 +81,9 @@ func ParseTrust(document []byte) (*Trust, error) {
 		if err := card.parseAuthorities(); err != nil && card == t.Own {
 			return nil, fmt.Errorf("the authorities of %q: %w", card.Area, err)
 		}
+	}
+	for area, serials := range t.StillRevoked {
+		t.StillRevoked[area] = accumulate(serials)
 	}
 	for i := range t.Renewals {
 		if err := t.Renewals[i].parse(); err != nil {
@@ -173,7 +176,7 @@ func (t *Trust) verifyAt(now time.Time, chain []*x509.Certificate, usage x509.Ex
 }
 
 func (t *Trust) revokes(card *Card, serial string) bool {
-	return slices.Contains(card.Revoked, serial) || slices.Contains(t.StillRevoked[card.Area], serial)
+	return slices.Contains(card.Revoked, serial) || t.StillRevoked[card.Area].covers(serial) || t.later[card.Area].revocations().covers(serial)
 }
 
 func checkSize(chain []*x509.Certificate) error {

@@ -2,6 +2,7 @@
 
 import base64
 import json
+import secrets
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -28,6 +29,7 @@ Key = ec.EllipticCurvePrivateKey
 PEM = serialization.Encoding.PEM
 
 _AUTHORITY_DAYS = 3650
+_RANDOM_BITS = 96
 _CLOCK_SLACK = timedelta(days=1)
 
 
@@ -86,7 +88,9 @@ class Authority:
         granted: Granted | None = None,
     ) -> x509.Certificate:
         """For a holder named by its `uri`. Only a replica has `hosts`, and may serve on them."""
-        serial = x509.random_serial_number()
+        # It begins with the expiry, since a partner that lacks room lets the lowest go first.
+        expiry = int((datetime.now(UTC) + timedelta(days)).timestamp())
+        serial = expiry << _RANDOM_BITS | secrets.randbits(_RANDOM_BITS)
         exact = [serial_name(host, f"{serial:x}") for host in hosts if generation_in(host)]
         names = [x509.UniformResourceIdentifier(holder), *map(_host, (*hosts, *exact[-1:]))]
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]

@@ -23,7 +23,8 @@ T = TypeVar("T")
 # Every admitted card is copied into the trust file, which must fit in one record of the store.
 # This is room for about 350 revoked certificates that are still valid, at each of 60 areas.
 _MOST_BYTES = 16 << 10
-_MOST_OMITTED = 150
+_MOST_REVOKED = 10_000  # See identity/revocations.go, whose rule this is.
+_MOST_SERIAL_DIGITS = 40
 
 
 @dataclass(frozen=True)
@@ -99,11 +100,6 @@ def _retires(card: Card, rotating: Card) -> bool:
 def revokes_more(card: Card, known: Card, trust: Trust) -> bool:
     """Whether a card revokes something that neither the admitted one nor another has."""
     omitted = {*card.revoked} - {*known.revoked}
-    if len(omitted) > _MOST_OMITTED:
-        raise BadRequestError(
-            f"{why_not_later(card, known)}. It revokes over {_MOST_OMITTED} certificates more: "
-            "ask for a later one"
-        )
     asked = {r.name: r.generation for r in trust.as_dialled(known).replicas}
     if any(r.generation > asked.get(r.name, r.generation) for r in card.replicas):
         return True
@@ -115,17 +111,21 @@ def still_revoked(
 ) -> dict[str, list[str]]:
     """What the partners' other cards revoked, and theirs now omit, as one from a backup may.
 
-    Only their owner can see which have expired, so they go with their authority, or for room.
+    If there is no room, the lowest serial numbers go, and nodes refuse all below a full list.
     """
     kept = {}
     for card in partners:
-        name, serials = card.area or "", list[str]()
+        name, serials = card.area or "", {*card.revoked}
         for trust, known in _of_its_party(card, earlier):
-            serials += (*trust.still_revoked.get(name, ()), *known.revoked)
-        if outranked and outranked.area == card.area:  # These come last, and so are kept.
-            serials = [*(s for s in serials if s not in outranked.revoked), *outranked.revoked]
-        if omitted := [serial for serial in dict.fromkeys(serials) if serial not in card.revoked]:
-            kept[name] = omitted[-_MOST_OMITTED:]
+            serials |= {*trust.still_revoked.get(name, ()), *known.revoked}
+        if outranked and outranked.area == card.area:
+            serials |= {*outranked.revoked}
+        possible = (serial for serial in serials if len(serial) <= _MOST_SERIAL_DIGITS)
+        ranked = sorted(possible, key=lambda serial: (len(serial), serial))
+        if len(ranked) >= _MOST_REVOKED:
+            kept[name] = ranked[-_MOST_REVOKED:]
+        elif omitted := [serial for serial in ranked if serial not in card.revoked]:
+            kept[name] = omitted
     return kept
 
 
