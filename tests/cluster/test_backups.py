@@ -186,11 +186,13 @@ def test_a_system_without_versions_refuses_another_systems_backups(
             command = [
                 str(program("tielined")),
                 "restore",
+                f"--key={Cluster.open(rig.folder).organisation(area) / 'ca.key'}",
                 str(replica.config),
                 str(backup),
             ]
             done = subprocess.run(command, capture_output=True, check=False)
             assert done.returncode
+            assert b"encrypted" not in done.stderr
             assert b"belongs to another group" in done.stderr
             assert not list(replica.data_dir.iterdir())
             assert not list(new.folder.rglob("*.gz"))
