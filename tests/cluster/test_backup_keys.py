@@ -29,7 +29,7 @@ def stopped(tmp_path_factory):
 
 def restore(replica, backup, *options, keys=b""):
     shutil.rmtree(replica.data_dir, ignore_errors=True)
-    command = [program("tielined"), "restore", *options, replica.config, backup]
+    command = [*map(str, (program("tielined"), "restore", *options, replica.config, backup))]
     return subprocess.run(command, input=keys, capture_output=True, check=False)
 
 
