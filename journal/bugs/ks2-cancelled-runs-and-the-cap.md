@@ -1,4 +1,4 @@
-# KS2: cancelled publishing runs get round a cap on what-ifs (open)
+# KS2: cancelled publishing runs get round a cap on what-ifs
 
 **Found by** a review of the limits that the manual only stated.
 
@@ -12,4 +12,7 @@ The dispatcher gets the areas' processor time and the run's trace, with its mism
 
 Nor does it help to slow or count cancellations. A short deadline ends a run just as well, and a dispatcher may instead let it commit, and so see all that a what-if shows.
 
-**Test.** `TestCancelledRunsDoNotGetRoundACapOnWhatIfs` is expected to fail.
+**Since built** as that option, `tieline what-ifs --unpublished`. A run counts from its admission, and installing its version takes that back. To count it only when it ends would trust the coordinator's word that it has.
+A restore keeps the backup's cap, since refusing would stop publishing, and does not count the runs since.
+
+**Test.** `TestAnAreaCanCapTheRunsThatEndWithoutAVersion`.

@@ -100,6 +100,8 @@ func (a *admission) decide(ctx context.Context) (*Objection, error) {
 	objection, err := a.checkBrief(ctx)
 	if objection == nil && a.brief.WhatIf {
 		objection = a.countWhatIf()
+	} else if objection == nil && err == nil {
+		objection, err = a.countUnpublished(ctx)
 	}
 	if objection != nil {
 		a.entry.Declined = objection.Text
@@ -200,7 +202,7 @@ func (a *admission) write(ctx context.Context) (bool, error) {
 			change.Put = append(change.Put, participant.KeepingCharge(a.charges, a.brief.Charge)...)
 		}
 		if number > RunsKept {
-			change.Delete = []store.Span{store.Key(answeredKey(number - RunsKept))}
+			change.Delete = append(change.Delete, store.Key(answeredKey(number-RunsKept)))
 		}
 	}
 	return a.area.Store.Write(ctx, change)

@@ -35,10 +35,14 @@ func CheckLimit(limit WhatIfLimit) error {
 	return nil
 }
 
-// RecentStarts returns the starts that still count. One far ahead was read from a wrong clock, and must not hold a place until it comes.
+// stillCounts is false for a start far ahead too. That was read from a wrong clock, and must not hold a place until it comes.
+func stillCounts(limit WhatIfLimit, start, now time.Time) bool {
+	return now.Sub(start).Abs() < limit.GetPer().AsDuration()
+}
+
+// RecentStarts returns the starts that still count.
 func RecentStarts(limit WhatIfLimit, starts *records.WhatIfStarts, now time.Time) []int64 {
-	per := limit.GetPer().AsDuration()
-	return slices.DeleteFunc(slices.Clone(starts.GetUnixMs()), func(ms int64) bool { return now.Sub(time.UnixMilli(ms)).Abs() >= per })
+	return slices.DeleteFunc(slices.Clone(starts.GetUnixMs()), func(ms int64) bool { return !stillCounts(limit, time.UnixMilli(ms), now) })
 }
 
 // TakeStart returns the starts that count once one more has begun, and whether the limit has room for it.

@@ -7,6 +7,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
+	"tieline/internal/host/machine"
 	"tieline/internal/host/once"
 	"tieline/internal/protocol/acceptance"
 	"tieline/internal/protocol/gateway"
@@ -66,8 +67,13 @@ func (s *Service) AcceptTies(ctx context.Context, request *pb.AcceptTiesRequest)
 
 func (s *Service) CapWhatIfs(ctx context.Context, request *pb.CapWhatIfsRequest) (*pb.CapWhatIfsResponse, error) {
 	thing, set := "the cap on what-ifs", acceptance.CapWhatIfs
-	if request.OfOperators {
+	switch {
+	case request.OfOperators && request.Unpublished:
+		return nil, machine.InputErrorf("of_operators and unpublished: give only one")
+	case request.OfOperators:
 		thing, set = "the cap on other operators' what-ifs", acceptance.CapOperators
+	case request.Unpublished:
+		thing, set = "the cap on runs without a version", acceptance.CapUnpublished
 	}
 	accepted, err := s.changeAcceptance(ctx, request, []string{thing}, func(ctx context.Context) (*pb.Acceptance, error) {
 		return set(ctx, s.area.Store, request.Cap)

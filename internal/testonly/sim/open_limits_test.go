@@ -7,29 +7,7 @@ import (
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/protocol/acceptance"
 )
-
-func TestCancelledRunsDoNotGetRoundACapOnWhatIfs(t *testing.T) {
-	const probes = 50
-	s := newStory(t, 1000)
-	s.must(func() error {
-		_, err := acceptance.CapWhatIfs(ctx, s.anyReplica(s.west), &pb.WhatIfCap{})
-		return err
-	})
-	solver := s.workersOf(s.west)[0]
-	for probe := range probes {
-		solves, submitted := len(solver.started), s.submit(dayAhead(time.Minute))
-		s.runFor(time.Second)
-		s.do(func() { s.cancel(submitted) })
-		s.await(submitted)
-		if s.runFor(time.Second); len(solver.started) == solves {
-			t.Fatalf("known issue KS2 is gone: the area answered only %d runs", probe)
-		}
-	}
-	t.Logf("an area that declines all what-ifs answered %d runs that were cancelled", probes)
-	t.Skip("known issue KS2: A dispatcher can get round an area's cap on what-ifs by starting and cancelling publishing runs.")
-}
 
 // The areas' files have no times, and so have data for any day.
 func TestAStandingVoteCoversASecondRoll(t *testing.T) {

@@ -5,14 +5,21 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 from typer import Option
 
 from tieline.cli import options
 from tieline.cli.exits import tell
 from tieline.client import Access, BadRequestError, Gateway, shortages
-from tieline.v1.acceptance_pb2 import AnsweredRun, Shortage, TieLimits, WhatIfCap
+from tieline.v1.acceptance_pb2 import Acceptance, AnsweredRun, Shortage, TieLimits, WhatIfCap
+
+_Cap = Literal["what_if_cap", "operators_cap", "unpublished_cap"]
+_CAPPED: dict[_Cap, tuple[str, str]] = {
+    "what_if_cap": ("what-if", ""),
+    "operators_cap": ("what-if", " of other operators"),
+    "unpublished_cap": ("run", " without a version"),
+}
 
 Per = Annotated[
     str,
@@ -72,25 +79,40 @@ def what_ifs(
         bool,
         Option("--of-operators", help="Mean only the what-ifs that other areas' operators submit."),
     ] = False,
+    unpublished: Annotated[
+        bool,
+        Option(
+            "--unpublished",
+            help="Mean the publishing runs that have no version instead, such as cancelled ones. "
+            "At this cap, your area declines every publishing run.",
+        ),
+    ] = False,
     as_json: options.Json = False,
 ) -> None:
     """Limit how many what-ifs your area answers. With no option, show the limit."""
     if (choices := (most is not None) + refuse + allow) > 1:
         raise BadRequestError("--most, --refuse and --allow: give only one")
+    if unpublished and (of_operators or refuse):
+        raise BadRequestError("--unpublished: goes with neither --of-operators nor --refuse")
     if per and most is None:
         raise BadRequestError("--per: needs --most")
     cap = WhatIfCap(most=most or 0)
     cap.per.FromTimedelta(timedelta(seconds=options.seconds("--per", per or "24h")))
     with _own_gateway(folder, area) as gateway:
         if choices:
-            now = gateway.cap_what_ifs(None if allow else cap, of_operators=of_operators)
+            now = gateway.cap_what_ifs(
+                None if allow else cap, of_operators=of_operators, unpublished=unpublished
+            )
         else:
             now = gateway.acceptance()
-    on_all = _cap(now.what_if_cap if now.HasField("what_if_cap") else None, "")
-    whose, is_capped = " of other operators", now.HasField("operators_cap")
-    on_operators = _cap(now.operators_cap if is_capped else None, whose)
-    text = on_all[0] + f"\nBut: {on_operators[0]}" * is_capped
-    tell(text, (on_operators if of_operators else on_all)[1], as_json=as_json)
+    kind: _Cap = (
+        "unpublished_cap" if unpublished else "operators_cap" if of_operators else "what_if_cap"
+    )
+    text = _cap(now, "what_if_cap")[0]
+    for other in list(_CAPPED)[1:]:
+        if now.HasField(other) or (unpublished and other == kind):
+            text += f"\n{'But: ' * now.HasField(other)}{_cap(now, other)[0]}"
+    tell(text, _cap(now, kind)[1], as_json=as_json)
 
 
 @contextmanager
@@ -100,13 +122,15 @@ def _own_gateway(folder: Path, area: str | None) -> Iterator[Gateway]:
         yield gateway
 
 
-def _cap(cap: WhatIfCap | None, whose: str) -> tuple[str, dict[str, object]]:
-    if cap is None:
-        return f"Every what-if{whose} is answered.", {"most": None, "per_s": None}
+def _cap(accepted: Acceptance, kind: _Cap) -> tuple[str, dict[str, object]]:
+    one, whose = _CAPPED[kind]
+    cap: WhatIfCap = getattr(accepted, kind)
+    if not accepted.HasField(kind):
+        return f"Every {one}{whose} is answered.", {"most": None, "per_s": None}
     if not cap.most:
-        return f"No what-if{whose} is answered.", {"most": 0, "per_s": None}
+        return f"No {one}{whose} is answered.", {"most": 0, "per_s": None}
     per = cap.per.ToTimedelta()
-    text = f"The cap on what-ifs{whose} is {cap.most} in any {per}."
+    text = f"The cap on {one}s{whose} is {cap.most} in any {per}."
     return text, {"most": cap.most, "per_s": per.total_seconds()}
 
 

@@ -135,10 +135,14 @@ class Gateway(Replicas[GatewayServiceStub]):
         self.change(lambda stub: stub.AcceptTies, request, self._patience_s)
 
     def cap_what_ifs(
-        self, cap: acceptance_pb2.WhatIfCap | None, *, of_operators: bool = False
+        self,
+        cap: acceptance_pb2.WhatIfCap | None,
+        *,
+        of_operators: bool = False,
+        unpublished: bool = False,
     ) -> acceptance_pb2.Acceptance:
         request = acceptance_pb2.CapWhatIfsRequest(
-            cap=cap, of_operators=of_operators, ticket=self._ticket()
+            cap=cap, of_operators=of_operators, unpublished=unpublished, ticket=self._ticket()
         )
         return self.change(lambda stub: stub.CapWhatIfs, request, self._patience_s).acceptance
 

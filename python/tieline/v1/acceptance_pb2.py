@@ -28,7 +28,7 @@ from tieline.v1 import coordinator_pb2 as tieline_dot_v1_dot_coordinator__pb2
 from tieline.v1 import ticket_pb2 as tieline_dot_v1_dot_ticket__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1btieline/v1/acceptance.proto\x12\ntieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\"\x8f\x02\n\tTieLimits\x12\x10\n\x08scenario\x18\x01 \x01(\t\x12\x0f\n\x07periods\x18\x02 \x01(\r\x12\x11\n\tperiod_ms\x18\x03 \x01(\x03\x12\'\n\x04ties\x18\x04 \x03(\x0b\x32\x19.tieline.v1.TieLimits.Tie\x1a\xa2\x01\n\x03Tie\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x11\n\tfrom_area\x18\x02 \x01(\t\x12\x0f\n\x07to_area\x18\x03 \x01(\t\x12\x10\n\x08limit_mw\x18\x04 \x01(\x01\x12\x18\n\x10reverse_limit_mw\x18\x05 \x01(\x01\x12\x11\n\tforced_mw\x18\x06 \x01(\x01\x12\x15\n\rhas_reactance\x18\x07 \x01(\x08\x12\x13\n\x0bloss_factor\x18\x08 \x01(\x01\"A\n\tWhatIfCap\x12\x0c\n\x04most\x18\x01 \x01(\r\x12&\n\x03per\x18\x02 \x01(\x0b\x32\x19.google.protobuf.Duration\"\x8c\x01\n\nAcceptance\x12$\n\x05\x66iles\x18\x01 \x03(\x0b\x32\x15.tieline.v1.TieLimits\x12*\n\x0bwhat_if_cap\x18\x02 \x01(\x0b\x32\x15.tieline.v1.WhatIfCap\x12,\n\roperators_cap\x18\n \x01(\x0b\x32\x15.tieline.v1.WhatIfCap\"\xe3\x03\n\x0b\x41nsweredRun\x12\x0e\n\x06number\x18\x01 \x01(\x04\x12\x0b\n\x03run\x18\x02 \x01(\t\x12,\n\x08received\x18\x03 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x10\n\x08scenario\x18\x04 \x01(\t\x12\x0f\n\x07what_if\x18\x05 \x01(\x08\x12\x13\n\x0b\x66rom_period\x18\x06 \x01(\r\x12%\n\x06limits\x18\x07 \x01(\x0b\x32\x15.tieline.v1.TieLimits\x12\r\n\x05\x63\x61lls\x18\x08 \x01(\r\x12\x15\n\x0c\x61lternatives\x18\x98\x07 \x01(\r\x12\x18\n\x10\x63\x61lls_in_advance\x18\x0f \x01(\r\x12\x15\n\rshort_periods\x18\t \x03(\r\x12\x13\n\x0bno_schedule\x18\n \x01(\x08\x12\x10\n\x08\x64\x65\x63lined\x18\x0b \x01(\t\x12\"\n\x04shed\x18\x0c \x01(\x0b\x32\x14.tieline.v1.Shortage\x12+\n\rreserve_short\x18\r \x01(\x0b\x32\x14.tieline.v1.Shortage\x12&\n\x08overload\x18\x0e \x01(\x0b\x32\x14.tieline.v1.Shortage\x12\x15\n\rarea_revision\x18\x1e \x01(\x04\x12\x1c\n\x14\x66or_another_operator\x18n \x01(\x08\",\n\x08Shortage\x12\x0f\n\x07periods\x18\x01 \x03(\r\x12\x0f\n\x07peak_mw\x18\x02 \x01(\x01\"\xc6\x01\n\x11\x41\x63\x63\x65ptTiesRequest\x12\x37\n\x05grids\x18\x01 \x03(\x0b\x32(.tieline.v1.AcceptTiesRequest.GridsEntry\x12\x14\n\x0ckeep_earlier\x18\x02 \x01(\x08\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\x1a>\n\nGridsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x1f\n\x05value\x18\x02 \x01(\x0b\x32\x10.tieline.v1.Grid:\x02\x38\x01\"@\n\x12\x41\x63\x63\x65ptTiesResponse\x12*\n\nacceptance\x18\x01 \x01(\x0b\x32\x16.tieline.v1.Acceptance\"q\n\x11\x43\x61pWhatIfsRequest\x12\"\n\x03\x63\x61p\x18\x01 \x01(\x0b\x32\x15.tieline.v1.WhatIfCap\x12\x14\n\x0cof_operators\x18\x02 \x01(\x08\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"@\n\x12\x43\x61pWhatIfsResponse\x12*\n\nacceptance\x18\x01 \x01(\x0b\x32\x16.tieline.v1.Acceptance\"6\n\x14GetAcceptanceRequest\x12\x1e\n\x04grid\x18\x01 \x01(\x0b\x32\x10.tieline.v1.Grid\"V\n\x15GetAcceptanceResponse\x12*\n\nacceptance\x18\x01 \x01(\x0b\x32\x16.tieline.v1.Acceptance\x12\x11\n\tobjection\x18\x02 \x01(\t\"$\n\x13ListAnsweredRequest\x12\r\n\x05limit\x18\x01 \x01(\r\"=\n\x14ListAnsweredResponse\x12%\n\x04runs\x18\x01 \x03(\x0b\x32\x17.tieline.v1.AnsweredRunb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1btieline/v1/acceptance.proto\x12\ntieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\"\x8f\x02\n\tTieLimits\x12\x10\n\x08scenario\x18\x01 \x01(\t\x12\x0f\n\x07periods\x18\x02 \x01(\r\x12\x11\n\tperiod_ms\x18\x03 \x01(\x03\x12\'\n\x04ties\x18\x04 \x03(\x0b\x32\x19.tieline.v1.TieLimits.Tie\x1a\xa2\x01\n\x03Tie\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x11\n\tfrom_area\x18\x02 \x01(\t\x12\x0f\n\x07to_area\x18\x03 \x01(\t\x12\x10\n\x08limit_mw\x18\x04 \x01(\x01\x12\x18\n\x10reverse_limit_mw\x18\x05 \x01(\x01\x12\x11\n\tforced_mw\x18\x06 \x01(\x01\x12\x15\n\rhas_reactance\x18\x07 \x01(\x08\x12\x13\n\x0bloss_factor\x18\x08 \x01(\x01\"A\n\tWhatIfCap\x12\x0c\n\x04most\x18\x01 \x01(\r\x12&\n\x03per\x18\x02 \x01(\x0b\x32\x19.google.protobuf.Duration\"\xbc\x01\n\nAcceptance\x12$\n\x05\x66iles\x18\x01 \x03(\x0b\x32\x15.tieline.v1.TieLimits\x12*\n\x0bwhat_if_cap\x18\x02 \x01(\x0b\x32\x15.tieline.v1.WhatIfCap\x12,\n\roperators_cap\x18\n \x01(\x0b\x32\x15.tieline.v1.WhatIfCap\x12.\n\x0funpublished_cap\x18\x0b \x01(\x0b\x32\x15.tieline.v1.WhatIfCap\"\xe3\x03\n\x0b\x41nsweredRun\x12\x0e\n\x06number\x18\x01 \x01(\x04\x12\x0b\n\x03run\x18\x02 \x01(\t\x12,\n\x08received\x18\x03 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x10\n\x08scenario\x18\x04 \x01(\t\x12\x0f\n\x07what_if\x18\x05 \x01(\x08\x12\x13\n\x0b\x66rom_period\x18\x06 \x01(\r\x12%\n\x06limits\x18\x07 \x01(\x0b\x32\x15.tieline.v1.TieLimits\x12\r\n\x05\x63\x61lls\x18\x08 \x01(\r\x12\x15\n\x0c\x61lternatives\x18\x98\x07 \x01(\r\x12\x18\n\x10\x63\x61lls_in_advance\x18\x0f \x01(\r\x12\x15\n\rshort_periods\x18\t \x03(\r\x12\x13\n\x0bno_schedule\x18\n \x01(\x08\x12\x10\n\x08\x64\x65\x63lined\x18\x0b \x01(\t\x12\"\n\x04shed\x18\x0c \x01(\x0b\x32\x14.tieline.v1.Shortage\x12+\n\rreserve_short\x18\r \x01(\x0b\x32\x14.tieline.v1.Shortage\x12&\n\x08overload\x18\x0e \x01(\x0b\x32\x14.tieline.v1.Shortage\x12\x15\n\rarea_revision\x18\x1e \x01(\x04\x12\x1c\n\x14\x66or_another_operator\x18n \x01(\x08\",\n\x08Shortage\x12\x0f\n\x07periods\x18\x01 \x03(\r\x12\x0f\n\x07peak_mw\x18\x02 \x01(\x01\"\xc6\x01\n\x11\x41\x63\x63\x65ptTiesRequest\x12\x37\n\x05grids\x18\x01 \x03(\x0b\x32(.tieline.v1.AcceptTiesRequest.GridsEntry\x12\x14\n\x0ckeep_earlier\x18\x02 \x01(\x08\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\x1a>\n\nGridsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x1f\n\x05value\x18\x02 \x01(\x0b\x32\x10.tieline.v1.Grid:\x02\x38\x01\"@\n\x12\x41\x63\x63\x65ptTiesResponse\x12*\n\nacceptance\x18\x01 \x01(\x0b\x32\x16.tieline.v1.Acceptance\"\x86\x01\n\x11\x43\x61pWhatIfsRequest\x12\"\n\x03\x63\x61p\x18\x01 \x01(\x0b\x32\x15.tieline.v1.WhatIfCap\x12\x14\n\x0cof_operators\x18\x02 \x01(\x08\x12\x13\n\x0bunpublished\x18\x03 \x01(\x08\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"@\n\x12\x43\x61pWhatIfsResponse\x12*\n\nacceptance\x18\x01 \x01(\x0b\x32\x16.tieline.v1.Acceptance\"6\n\x14GetAcceptanceRequest\x12\x1e\n\x04grid\x18\x01 \x01(\x0b\x32\x10.tieline.v1.Grid\"V\n\x15GetAcceptanceResponse\x12*\n\nacceptance\x18\x01 \x01(\x0b\x32\x16.tieline.v1.Acceptance\x12\x11\n\tobjection\x18\x02 \x01(\t\"$\n\x13ListAnsweredRequest\x12\r\n\x05limit\x18\x01 \x01(\r\"=\n\x14ListAnsweredResponse\x12%\n\x04runs\x18\x01 \x03(\x0b\x32\x17.tieline.v1.AnsweredRunb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -44,27 +44,27 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_WHATIFCAP']._serialized_start=437
   _globals['_WHATIFCAP']._serialized_end=502
   _globals['_ACCEPTANCE']._serialized_start=505
-  _globals['_ACCEPTANCE']._serialized_end=645
-  _globals['_ANSWEREDRUN']._serialized_start=648
-  _globals['_ANSWEREDRUN']._serialized_end=1131
-  _globals['_SHORTAGE']._serialized_start=1133
-  _globals['_SHORTAGE']._serialized_end=1177
-  _globals['_ACCEPTTIESREQUEST']._serialized_start=1180
-  _globals['_ACCEPTTIESREQUEST']._serialized_end=1378
-  _globals['_ACCEPTTIESREQUEST_GRIDSENTRY']._serialized_start=1316
-  _globals['_ACCEPTTIESREQUEST_GRIDSENTRY']._serialized_end=1378
-  _globals['_ACCEPTTIESRESPONSE']._serialized_start=1380
-  _globals['_ACCEPTTIESRESPONSE']._serialized_end=1444
-  _globals['_CAPWHATIFSREQUEST']._serialized_start=1446
-  _globals['_CAPWHATIFSREQUEST']._serialized_end=1559
-  _globals['_CAPWHATIFSRESPONSE']._serialized_start=1561
-  _globals['_CAPWHATIFSRESPONSE']._serialized_end=1625
-  _globals['_GETACCEPTANCEREQUEST']._serialized_start=1627
-  _globals['_GETACCEPTANCEREQUEST']._serialized_end=1681
-  _globals['_GETACCEPTANCERESPONSE']._serialized_start=1683
-  _globals['_GETACCEPTANCERESPONSE']._serialized_end=1769
-  _globals['_LISTANSWEREDREQUEST']._serialized_start=1771
-  _globals['_LISTANSWEREDREQUEST']._serialized_end=1807
-  _globals['_LISTANSWEREDRESPONSE']._serialized_start=1809
-  _globals['_LISTANSWEREDRESPONSE']._serialized_end=1870
+  _globals['_ACCEPTANCE']._serialized_end=693
+  _globals['_ANSWEREDRUN']._serialized_start=696
+  _globals['_ANSWEREDRUN']._serialized_end=1179
+  _globals['_SHORTAGE']._serialized_start=1181
+  _globals['_SHORTAGE']._serialized_end=1225
+  _globals['_ACCEPTTIESREQUEST']._serialized_start=1228
+  _globals['_ACCEPTTIESREQUEST']._serialized_end=1426
+  _globals['_ACCEPTTIESREQUEST_GRIDSENTRY']._serialized_start=1364
+  _globals['_ACCEPTTIESREQUEST_GRIDSENTRY']._serialized_end=1426
+  _globals['_ACCEPTTIESRESPONSE']._serialized_start=1428
+  _globals['_ACCEPTTIESRESPONSE']._serialized_end=1492
+  _globals['_CAPWHATIFSREQUEST']._serialized_start=1495
+  _globals['_CAPWHATIFSREQUEST']._serialized_end=1629
+  _globals['_CAPWHATIFSRESPONSE']._serialized_start=1631
+  _globals['_CAPWHATIFSRESPONSE']._serialized_end=1695
+  _globals['_GETACCEPTANCEREQUEST']._serialized_start=1697
+  _globals['_GETACCEPTANCEREQUEST']._serialized_end=1751
+  _globals['_GETACCEPTANCERESPONSE']._serialized_start=1753
+  _globals['_GETACCEPTANCERESPONSE']._serialized_end=1839
+  _globals['_LISTANSWEREDREQUEST']._serialized_start=1841
+  _globals['_LISTANSWEREDREQUEST']._serialized_end=1877
+  _globals['_LISTANSWEREDRESPONSE']._serialized_start=1879
+  _globals['_LISTANSWEREDRESPONSE']._serialized_end=1940
 # @@protoc_insertion_point(module_scope)

@@ -135,6 +135,7 @@ class Acceptance(_message.Message):
     FILES_FIELD_NUMBER: _builtins.int
     WHAT_IF_CAP_FIELD_NUMBER: _builtins.int
     OPERATORS_CAP_FIELD_NUMBER: _builtins.int
+    UNPUBLISHED_CAP_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def files(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieLimits]: ...
     @_builtins.property
@@ -152,16 +153,25 @@ class Acceptance(_message.Message):
         can submit none without a quota. Set it if the dispatcher grants them more than this area wants to answer.
         """
 
+    @_builtins.property
+    def unpublished_cap(self) -> Global___WhatIfCap:
+        """A cap on the publishing runs that have no version, such as cancelled, refused and open ones. Unset if there is none.
+        It bounds what a dispatcher gains by starting runs in place of what-ifs. It is off because it can decline the run
+        that the grid needs after many honest attempts. Set it if `answered` shows many such runs. See
+        journal/bugs/ks2-cancelled-runs-and-the-cap.md.
+        """
+
     def __init__(
         self,
         *,
         files: _abc.Iterable[Global___TieLimits] | None = ...,
         what_if_cap: Global___WhatIfCap | None = ...,
         operators_cap: Global___WhatIfCap | None = ...,
+        unpublished_cap: Global___WhatIfCap | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["operators_cap", b"operators_cap", "what_if_cap", b"what_if_cap"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["operators_cap", b"operators_cap", "unpublished_cap", b"unpublished_cap", "what_if_cap", b"what_if_cap"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["files", b"files", "operators_cap", b"operators_cap", "what_if_cap", b"what_if_cap"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["files", b"files", "operators_cap", b"operators_cap", "unpublished_cap", b"unpublished_cap", "what_if_cap", b"what_if_cap"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -375,9 +385,12 @@ class CapWhatIfsRequest(_message.Message):
 
     CAP_FIELD_NUMBER: _builtins.int
     OF_OPERATORS_FIELD_NUMBER: _builtins.int
+    UNPUBLISHED_FIELD_NUMBER: _builtins.int
     TICKET_FIELD_NUMBER: _builtins.int
     of_operators: _builtins.bool
     """Set `operators_cap` instead of `what_if_cap`."""
+    unpublished: _builtins.bool
+    """Set `unpublished_cap` instead."""
     @_builtins.property
     def cap(self) -> Global___WhatIfCap:
         """Unset to lift the cap."""
@@ -389,11 +402,12 @@ class CapWhatIfsRequest(_message.Message):
         *,
         cap: Global___WhatIfCap | None = ...,
         of_operators: _builtins.bool = ...,
+        unpublished: _builtins.bool = ...,
         ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["cap", b"cap", "ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cap", b"cap", "of_operators", b"of_operators", "ticket", b"ticket"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cap", b"cap", "of_operators", b"of_operators", "ticket", b"ticket", "unpublished", b"unpublished"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

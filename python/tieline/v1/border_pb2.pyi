@@ -2116,6 +2116,8 @@ class Decline(_message.Message):
         """As CAUSE_WHAT_IF_CAP, for the cap on other operators' what-ifs."""
         CAUSE_NO_PATCH: Decline._Cause.ValueType  # 111
         """The Brief needs a patch that the area does not have."""
+        CAUSE_UNPUBLISHED_CAP: Decline._Cause.ValueType  # 112
+        """The area has answered as many publishing runs without a version as its cap allows."""
         CAUSE_NO_PAST: Decline._Cause.ValueType  # 130
         """Only in a GridVerdict: the area lacks its plan of `kept_version`, as after a restore."""
 
@@ -2142,6 +2144,8 @@ class Decline(_message.Message):
     """As CAUSE_WHAT_IF_CAP, for the cap on other operators' what-ifs."""
     CAUSE_NO_PATCH: Decline.Cause.ValueType  # 111
     """The Brief needs a patch that the area does not have."""
+    CAUSE_UNPUBLISHED_CAP: Decline.Cause.ValueType  # 112
+    """The area has answered as many publishing runs without a version as its cap allows."""
     CAUSE_NO_PAST: Decline.Cause.ValueType  # 130
     """Only in a GridVerdict: the area lacks its plan of `kept_version`, as after a restore."""
 

@@ -163,9 +163,14 @@ type Acceptance struct {
 	WhatIfCap *WhatIfCap `protobuf:"bytes,2,opt,name=what_if_cap,json=whatIfCap,proto3" json:"what_if_cap,omitempty"`
 	// A further cap on the what-ifs that other areas' operators submit. Unset if there is none, since they
 	// can submit none without a quota. Set it if the dispatcher grants them more than this area wants to answer.
-	OperatorsCap  *WhatIfCap `protobuf:"bytes,10,opt,name=operators_cap,json=operatorsCap,proto3" json:"operators_cap,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OperatorsCap *WhatIfCap `protobuf:"bytes,10,opt,name=operators_cap,json=operatorsCap,proto3" json:"operators_cap,omitempty"`
+	// A cap on the publishing runs that have no version, such as cancelled, refused and open ones. Unset if there is none.
+	// It bounds what a dispatcher gains by starting runs in place of what-ifs. It is off because it can decline the run
+	// that the grid needs after many honest attempts. Set it if `answered` shows many such runs. See
+	// journal/bugs/ks2-cancelled-runs-and-the-cap.md.
+	UnpublishedCap *WhatIfCap `protobuf:"bytes,11,opt,name=unpublished_cap,json=unpublishedCap,proto3" json:"unpublished_cap,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Acceptance) Reset() {
@@ -215,6 +220,13 @@ func (x *Acceptance) GetWhatIfCap() *WhatIfCap {
 func (x *Acceptance) GetOperatorsCap() *WhatIfCap {
 	if x != nil {
 		return x.OperatorsCap
+	}
+	return nil
+}
+
+func (x *Acceptance) GetUnpublishedCap() *WhatIfCap {
+	if x != nil {
+		return x.UnpublishedCap
 	}
 	return nil
 }
@@ -584,7 +596,9 @@ type CapWhatIfsRequest struct {
 	// Unset to lift the cap.
 	Cap *WhatIfCap `protobuf:"bytes,1,opt,name=cap,proto3" json:"cap,omitempty"`
 	// Set `operators_cap` instead of `what_if_cap`.
-	OfOperators   bool    `protobuf:"varint,2,opt,name=of_operators,json=ofOperators,proto3" json:"of_operators,omitempty"`
+	OfOperators bool `protobuf:"varint,2,opt,name=of_operators,json=ofOperators,proto3" json:"of_operators,omitempty"`
+	// Set `unpublished_cap` instead.
+	Unpublished   bool    `protobuf:"varint,3,opt,name=unpublished,proto3" json:"unpublished,omitempty"`
 	Ticket        *Ticket `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -630,6 +644,13 @@ func (x *CapWhatIfsRequest) GetCap() *WhatIfCap {
 func (x *CapWhatIfsRequest) GetOfOperators() bool {
 	if x != nil {
 		return x.OfOperators
+	}
+	return false
+}
+
+func (x *CapWhatIfsRequest) GetUnpublished() bool {
+	if x != nil {
+		return x.Unpublished
 	}
 	return false
 }
@@ -1000,13 +1021,14 @@ const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"lossFactor\"L\n" +
 	"\tWhatIfCap\x12\x12\n" +
 	"\x04most\x18\x01 \x01(\rR\x04most\x12+\n" +
-	"\x03per\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03per\"\xac\x01\n" +
+	"\x03per\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03per\"\xec\x01\n" +
 	"\n" +
 	"Acceptance\x12+\n" +
 	"\x05files\x18\x01 \x03(\v2\x15.tieline.v1.TieLimitsR\x05files\x125\n" +
 	"\vwhat_if_cap\x18\x02 \x01(\v2\x15.tieline.v1.WhatIfCapR\twhatIfCap\x12:\n" +
 	"\roperators_cap\x18\n" +
-	" \x01(\v2\x15.tieline.v1.WhatIfCapR\foperatorsCap\"\xa9\x05\n" +
+	" \x01(\v2\x15.tieline.v1.WhatIfCapR\foperatorsCap\x12>\n" +
+	"\x0funpublished_cap\x18\v \x01(\v2\x15.tieline.v1.WhatIfCapR\x0eunpublishedCap\"\xa9\x05\n" +
 	"\vAnsweredRun\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x126\n" +
@@ -1043,10 +1065,11 @@ const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"\x12AcceptTiesResponse\x126\n" +
 	"\n" +
 	"acceptance\x18\x01 \x01(\v2\x16.tieline.v1.AcceptanceR\n" +
-	"acceptance\"\x8b\x01\n" +
+	"acceptance\"\xad\x01\n" +
 	"\x11CapWhatIfsRequest\x12'\n" +
 	"\x03cap\x18\x01 \x01(\v2\x15.tieline.v1.WhatIfCapR\x03cap\x12!\n" +
-	"\fof_operators\x18\x02 \x01(\bR\vofOperators\x12*\n" +
+	"\fof_operators\x18\x02 \x01(\bR\vofOperators\x12 \n" +
+	"\vunpublished\x18\x03 \x01(\bR\vunpublished\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"L\n" +
 	"\x12CapWhatIfsResponse\x126\n" +
 	"\n" +
@@ -1107,26 +1130,27 @@ var file_tieline_v1_acceptance_proto_depIdxs = []int32{
 	0,  // 2: tieline.v1.Acceptance.files:type_name -> tieline.v1.TieLimits
 	1,  // 3: tieline.v1.Acceptance.what_if_cap:type_name -> tieline.v1.WhatIfCap
 	1,  // 4: tieline.v1.Acceptance.operators_cap:type_name -> tieline.v1.WhatIfCap
-	16, // 5: tieline.v1.AnsweredRun.received:type_name -> google.protobuf.Timestamp
-	0,  // 6: tieline.v1.AnsweredRun.limits:type_name -> tieline.v1.TieLimits
-	4,  // 7: tieline.v1.AnsweredRun.shed:type_name -> tieline.v1.Shortage
-	4,  // 8: tieline.v1.AnsweredRun.reserve_short:type_name -> tieline.v1.Shortage
-	4,  // 9: tieline.v1.AnsweredRun.overload:type_name -> tieline.v1.Shortage
-	14, // 10: tieline.v1.AcceptTiesRequest.grids:type_name -> tieline.v1.AcceptTiesRequest.GridsEntry
-	17, // 11: tieline.v1.AcceptTiesRequest.ticket:type_name -> tieline.v1.Ticket
-	2,  // 12: tieline.v1.AcceptTiesResponse.acceptance:type_name -> tieline.v1.Acceptance
-	1,  // 13: tieline.v1.CapWhatIfsRequest.cap:type_name -> tieline.v1.WhatIfCap
-	17, // 14: tieline.v1.CapWhatIfsRequest.ticket:type_name -> tieline.v1.Ticket
-	2,  // 15: tieline.v1.CapWhatIfsResponse.acceptance:type_name -> tieline.v1.Acceptance
-	18, // 16: tieline.v1.GetAcceptanceRequest.grid:type_name -> tieline.v1.Grid
-	2,  // 17: tieline.v1.GetAcceptanceResponse.acceptance:type_name -> tieline.v1.Acceptance
-	3,  // 18: tieline.v1.ListAnsweredResponse.runs:type_name -> tieline.v1.AnsweredRun
-	18, // 19: tieline.v1.AcceptTiesRequest.GridsEntry.value:type_name -> tieline.v1.Grid
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	1,  // 5: tieline.v1.Acceptance.unpublished_cap:type_name -> tieline.v1.WhatIfCap
+	16, // 6: tieline.v1.AnsweredRun.received:type_name -> google.protobuf.Timestamp
+	0,  // 7: tieline.v1.AnsweredRun.limits:type_name -> tieline.v1.TieLimits
+	4,  // 8: tieline.v1.AnsweredRun.shed:type_name -> tieline.v1.Shortage
+	4,  // 9: tieline.v1.AnsweredRun.reserve_short:type_name -> tieline.v1.Shortage
+	4,  // 10: tieline.v1.AnsweredRun.overload:type_name -> tieline.v1.Shortage
+	14, // 11: tieline.v1.AcceptTiesRequest.grids:type_name -> tieline.v1.AcceptTiesRequest.GridsEntry
+	17, // 12: tieline.v1.AcceptTiesRequest.ticket:type_name -> tieline.v1.Ticket
+	2,  // 13: tieline.v1.AcceptTiesResponse.acceptance:type_name -> tieline.v1.Acceptance
+	1,  // 14: tieline.v1.CapWhatIfsRequest.cap:type_name -> tieline.v1.WhatIfCap
+	17, // 15: tieline.v1.CapWhatIfsRequest.ticket:type_name -> tieline.v1.Ticket
+	2,  // 16: tieline.v1.CapWhatIfsResponse.acceptance:type_name -> tieline.v1.Acceptance
+	18, // 17: tieline.v1.GetAcceptanceRequest.grid:type_name -> tieline.v1.Grid
+	2,  // 18: tieline.v1.GetAcceptanceResponse.acceptance:type_name -> tieline.v1.Acceptance
+	3,  // 19: tieline.v1.ListAnsweredResponse.runs:type_name -> tieline.v1.AnsweredRun
+	18, // 20: tieline.v1.AcceptTiesRequest.GridsEntry.value:type_name -> tieline.v1.Grid
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_acceptance_proto_init() }

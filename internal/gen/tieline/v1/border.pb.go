@@ -589,6 +589,8 @@ const (
 	Decline_CAUSE_OPERATORS_CAP Decline_Cause = 110
 	// The Brief needs a patch that the area does not have.
 	Decline_CAUSE_NO_PATCH Decline_Cause = 111
+	// The area has answered as many publishing runs without a version as its cap allows.
+	Decline_CAUSE_UNPUBLISHED_CAP Decline_Cause = 112
 	// Only in a GridVerdict: the area lacks its plan of `kept_version`, as after a restore.
 	Decline_CAUSE_NO_PAST Decline_Cause = 130
 )
@@ -608,6 +610,7 @@ var (
 		30:  "CAUSE_NO_CONSENT",
 		110: "CAUSE_OPERATORS_CAP",
 		111: "CAUSE_NO_PATCH",
+		112: "CAUSE_UNPUBLISHED_CAP",
 		130: "CAUSE_NO_PAST",
 	}
 	Decline_Cause_value = map[string]int32{
@@ -623,6 +626,7 @@ var (
 		"CAUSE_NO_CONSENT":        30,
 		"CAUSE_OPERATORS_CAP":     110,
 		"CAUSE_NO_PATCH":          111,
+		"CAUSE_UNPUBLISHED_CAP":   112,
 		"CAUSE_NO_PAST":           130,
 	}
 )
@@ -6644,10 +6648,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"heldPerMwh\x12\x1e\n" +
 	"\n" +
 	"covers_eve\x18\x8d\x01 \x01(\bR\tcoversEveB\x06\n" +
-	"\x04body\"\x86\x03\n" +
+	"\x04body\"\xa1\x03\n" +
 	"\aDecline\x12/\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x19.tieline.v1.Decline.CauseR\x05cause\x12\x10\n" +
-	"\x03tie\x18\x02 \x01(\rR\x03tie\"\xb7\x02\n" +
+	"\x03tie\x18\x02 \x01(\rR\x03tie\"\xd2\x02\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16CAUSE_NOTHING_ACCEPTED\x10\x01\x12\x13\n" +
@@ -6661,7 +6665,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x12\x14\n" +
 	"\x10CAUSE_NO_CONSENT\x10\x1e\x12\x17\n" +
 	"\x13CAUSE_OPERATORS_CAP\x10n\x12\x12\n" +
-	"\x0eCAUSE_NO_PATCH\x10o\x12\x12\n" +
+	"\x0eCAUSE_NO_PATCH\x10o\x12\x19\n" +
+	"\x15CAUSE_UNPUBLISHED_CAP\x10p\x12\x12\n" +
 	"\rCAUSE_NO_PAST\x10\x82\x01\"\xde\x03\n" +
 	"\aReceipt\x12$\n" +
 	"\x0eorders_in_hand\x18\x01 \x03(\x04R\fordersInHand\x12\x14\n" +

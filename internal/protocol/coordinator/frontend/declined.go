@@ -39,6 +39,8 @@ func DeclineReason(area string, brief *pb.Brief, decline *pb.Decline) string {
 		return area + " has no patch for the run's scenario: its operator must load one with `tieline revise --scenario`"
 	case pb.Decline_CAUSE_OPERATORS_CAP:
 		return area + " answers no more of other operators' what-ifs for now: try later, or ask a dispatcher to submit it" + afterRestore
+	case pb.Decline_CAUSE_UNPUBLISHED_CAP:
+		return area + " has answered too many runs that gave no version: try later, or ask its operator to raise its cap with `tieline what-ifs --unpublished`"
 	case pb.Decline_CAUSE_WHAT_IF_CAP:
 		return area + " answers no more what-ifs for now: try later, or ask its operator to raise its cap with `tieline what-ifs`" + afterRestore
 	}

@@ -185,7 +185,7 @@ func (a Area) Install(ctx context.Context, version *pb.Version, latest uint64) e
 	change := store.Change{
 		If:     []store.Condition{store.CounterAt(publish.InstalledKey, installed)},
 		Put:    []store.Entry{store.Counter(publish.InstalledKey, version.Number), store.Record(publish.VersionKey(version.Number), version)},
-		Delete: []store.Span{store.Under(publish.PreparedPrefix)},
+		Delete: []store.Span{store.Under(publish.PreparedPrefix), store.Key(UnpublishedPrefix + version.Key.GetRun())},
 	}
 	abandoned, err := a.abandoningInstalled(ctx, version)
 	if err != nil {

@@ -16,6 +16,8 @@ import (
 const (
 	// WhatIfStartsKey and OperatorsStartsKey have what counts against an area's two caps.
 	WhatIfStartsKey, OperatorsStartsKey = "what-if-starts", "operators-what-if-starts"
+	// UnpublishedPrefix has, by run, what counts against its cap on runs without a version.
+	UnpublishedPrefix = "unpublished/"
 	// recountedKey has the newest run that any restore has added to those.
 	recountedKey = "what-ifs-recounted"
 
