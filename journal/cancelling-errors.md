@@ -43,4 +43,4 @@ Neither these nor the bids have prices. In four areas of one solar day, sizes ma
 
 In ten tiny studies, [branch and price](branch-and-price.md) shows 38 sizes beyond chance, against 21 without it. Confining a node's first multipliers to a fifth of a typical price, and widening that threefold and not tenfold, made it 35.
 On ten other studies it made 34 of 41, in as many calls. But that is still over half as many again, and one study beside a twin was then 29% too dear. So it was not adopted.
-Nearly all of the excess comes from the inquiries: the other answers show 17. Blurring their exports by a few kW would fool the measure, and hide nothing.
+Nearly all of the excess comes from the inquiries: the other answers show 17. Blurring their exports by a few kW would fool the measure, and hide nothing. [Plans that stop short of the best](hiding-sizes.md) mended it later.

@@ -71,7 +71,7 @@ func (q *inquiry) ask(b *branch, chosen func(*area) bool) {
 	})
 }
 
-// learn takes an engine's plan to be its best, unless it has shown a better one before. Any other area's bound is exact,
+// learn takes an engine's or a twin's plan to be its best, unless it has shown a better one before. Any other area's bound is exact,
 // while its plan stops short of the best so as to hide its units' sizes.
 func (q *inquiry) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer, column branchprice.Column) {
 	if column.MW == nil {
@@ -82,7 +82,7 @@ func (q *inquiry) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer, co
 	value := column.Cost + q.Multipliers[a.Index].Dot(column.MW) + q.Node.Premium*column.OutsideMW(q.Node.Ranges(b.run.Coupling, a.Index))
 	bound, estimate := math.Inf(-1), value-lastDigit(1.001*answer.GetResidualChange()) // -1,050 comes as -1,000.
 	if answer.LeastChange != nil {
-		if bound = expected + answer.GetLeastChange(); !a.IntegerOnly {
+		if bound = expected + answer.GetLeastChange(); !a.IntegerOnly && !b.run.twinned(a) {
 			estimate = bound
 		}
 	} else if b.run.isHeld(a.Index) {

@@ -1,19 +1,35 @@
 """The inquiries of a proof do not give away the sizes of a tiny area's units."""
 
 from collections import Counter
+from dataclasses import replace
 
+from tieline.area.engines.solver_choice import BIDS_ONLY_MILP
 from tieline.area.model.build import study_problem
 from tieline.study import load_study
 
 from bench.disclosure_of_tiny_areas import record, revealed
 from bench.rehearsal import Setting
 from tests.differential.lumpy import LumpyDraw
+from tests.negotiation.test_open_issues import known_issue
 
 
 def test_the_first_inquiries_show_at_most_a_quarter_of_the_sizes(tmp_path, negotiator):
-    """Later ones must come near the limits that the cheapest schedule is at."""
-    setting, seen = Setting(negotiator, floor=lambda *_: 0.25, floors_only=True), Counter[str]()
-    for seed in 1, 6, 7:
+    assert_few_sizes_show(Setting(negotiator), (1, 6, 7), tmp_path)
+
+
+@known_issue(
+    "known issue S1350: In a tiny study, the alternatives of an engine or a twin show the sizes of"
+    " most of its units to the coordinator. Use the built-in solver if those must stay private."
+)
+def test_an_engine_shows_no_more(tmp_path, negotiator):
+    setting = Setting(negotiator, bids_only=("a", "b"), engine=BIDS_ONLY_MILP)
+    assert_few_sizes_show(setting, (1,), tmp_path)
+
+
+def assert_few_sizes_show(setting, seeds, tmp_path):
+    """Later inquiries must come near the limits that the cheapest schedule is at."""
+    setting, seen = replace(setting, floor=lambda *_: 0.25, floors_only=True), Counter[str]()
+    for seed in seeds:
         LumpyDraw(seed).write(folder := tmp_path / str(seed))
         study = load_study(folder)
         for area, calls in record(study, setting, tmp_path).items():
@@ -23,5 +39,5 @@ def test_the_first_inquiries_show_at_most_a_quarter_of_the_sizes(tmp_path, negot
                 if task.alternative.low_mw != task.alternative.high_mw
             ]
             seen += revealed(study_problem(study, area), inquiries[:10])
-    assert seen["units"] >= 12
+    assert seen["units"] >= 4 * len(seeds)
     assert seen["rough size"] <= seen["units"] / 4, seen

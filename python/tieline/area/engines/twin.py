@@ -149,7 +149,8 @@ class Twin:
         return Offer(np.empty(0), on)
 
     def alternative(self, task: Task, to_beat: float) -> Alternative | None:
-        return None if self._is_approximate else self._model.alternative(task, to_beat)
+        """Its best plan, as its engine gives. A search beside one has no rounds to spare."""
+        return None if self._is_approximate else self._model.alternative(task, None)
 
     def nearest_plan(self, terms: Terms, on: Bools, task: ConfirmTask, search_s: float) -> Optimum:
         raise AssertionError("only the engine's plan is ever confirmed")

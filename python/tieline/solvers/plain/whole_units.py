@@ -86,8 +86,11 @@ class WholeUnitModel:
         for name, value in _OPTIONS.items():
             self._program.highs.setOptionValue(name, value)
 
-    def solve(self, ranges: Ranges, price: float, time_limit_s: float, to_beat: float) -> Cheapest:
-        """Raise InfeasibleError, TimeLimitError or SolverError. The price is a typical one."""
+    def solve(
+        self, ranges: Ranges, price: float, time_limit_s: float, to_beat: float | None
+    ) -> Cheapest:
+        """Raise InfeasibleError, TimeLimitError or SolverError. The price is a typical one.
+        Given the value of a plan to beat, it may return one that is only nearly the cheapest."""
         program = self._program
         if self._own_price is None:
             program.set_money_unit(money_unit(price))
@@ -98,7 +101,7 @@ class WholeUnitModel:
         optimum = program.solve(time_limit_s)
         proven = program.highs.getInfo().mip_dual_bound * program.money_unit
         values = optimum.values
-        if (ranges.low_mw < ranges.high_mw)[:-1].any():
+        if to_beat is not None and (ranges.low_mw < ranges.high_mw)[:-1].any():
             values = self._off_the_limits(ranges, price, values, to_beat - optimum.objective)
         return Cheapest(
             exports_mw=values[self._rows[:-1]],
