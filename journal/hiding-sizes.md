@@ -36,3 +36,7 @@ Twelve unseen trials of costs, from seed 810000, had no finding.
 
 - An engine that only takes bids still gives its best plan. To move it would take two more calls to the engine.
 - A coordinator that asks again and again for one plan comes within 30 kW of its limits. This hides sizes from an ordinary run, and not from an attack.
+- A twin gives its best plan too. With nearly best ones, [W471](bugs/w471-an-engine-beside-a-twin.md)'s study was 35% too dear after its 220 s. That search needs about 800 rounds as it is.
+  Such a scarce study with the built-in solvers must take longer too.
+
+The slower columns happen to solve seed 7161 beside a black box, and 7302. That is luck, since 7701 is still refused and 7774 is 5% too dear. So W920's test now has seed 7701.

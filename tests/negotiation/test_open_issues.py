@@ -24,7 +24,7 @@ def known_issue(reason):
     " Give that area a twin, more workers or a later deadline."
 )
 def test_a_tiny_study_beside_a_slow_black_box_is_nearly_the_cheapest(tmp_path, negotiator):
-    assert dict(cost_trial(7161, tmp_path, negotiator)).keys() <= HARMLESS
+    assert dict(cost_trial(7701, tmp_path, negotiator)).keys() <= HARMLESS
 
 
 def test_a_small_study_beside_a_slow_area_is_priced_in_time(negotiator):
