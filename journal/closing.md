@@ -75,9 +75,64 @@ On seed 9111 an area was short six times, and the pump finished in four rounds. 
   A higher premium made the flows swing, and shorter moves turned every wall into a conflict. So a mismatch of up to 0.25 MW is still tolerated there.
 - **Twins, pinned areas and held flows** were not tried. Twins still have their own closing, with walls for single periods.
 
+## Fewer rounds
+
+These trials replay one recorded run up to the end of fixing, so a change of gap is a change of cost. They have 14 to 20 areas unless stated. Rounds include those of bids.
+
+### Why it was erratic
+
+- **Bids passed one certificate and left the conflict.** A bid was asked to go along the walls' multipliers, which weigh several periods. So it could give in one what it took in the next. On solar 503, bids that relieved 79 MW on
+  paper took a conflict from 41 to 37 MW, and it lasted for five rounds of bids.
+- **Room was found one area at a time.** A clearing shares a noon's surplus among the areas that have shown no wall yet. Only those with less room than their share then show one. So a conflict grew for three or four rounds, and again after each purchase.
+- **An ordinary day's last misses are a few pockets' own.** Each took a round of bids and two more, although a small unit of that area would do.
+- **Everybody was asked in every round,** since a wall's margin of 0.01 MW moved some flow of each area.
+
+The 26 rounds of ordinary seed 140000 on a real cluster did not recur in a rehearsal, which took 7. So which of these made that run long is not known.
+
+### What was kept
+
+| Change | Its gain |
+|---|---|
+| Bids are asked for the least lack by squares, in each period | On solar 503, alone: 0.148% against 0.157%, in as many rounds. |
+| A probe where most areas are walled in | Solar 503's conflict of 77 MW showed whole in round 2, against half of it in round 3. With it and without: 16 and 13 rounds on solar 701, 9 and 12 on 702, and 8 and 11 on 704. |
+| An area with at most 12 walls may switch units for 2, 9 and then 27 typical prices | Three ordinary days: 5, 4 and 4 rounds, against 8, 4 and 5. Gaps were up to 0.001 points higher. |
+| Targets that move by under 0.02 MW need no call, and such an excess starts no clearing | With the row above, 199 calls on those days against 324. The coordinator took 0.5 s against 1.1. |
+| A plan that misses by over 1 MW is not validated or sent | Not timed by itself. |
+
+### What failed
+
+| Trial | Result |
+|---|---|
+| A first offer of 400 typical prices, or 80 | At 400, solar 503 took 12 rounds against 19, but ended at 0.175% against 0.148%. Forced to cover its share, an area makes a dear switch. |
+| Bidding again at once wherever a tenth was left, with a lack that counted on detours of any length | It won on the tuning seeds and at sixty areas (14 rounds against 18). On unseen seed 702 it took 30 rounds against 17, of which 16 were bids for a lack that never covered the conflict. That is commit 13429e1a. |
+| Bids in the second round, after a probe | Solar 702: 0.33 to 0.38% against 0.20%. Early walls are often false. They now wait unless conflicts are half of all misses. |
+| Free switches in every round of a solar day | No fewer rounds, and up to 40% more processor time. |
+| A reward for going beyond the asked room | The bids showed all their room, but dragged the neighbouring periods along: 18 and 14 rounds against 15 and 11. |
+| Holding the net export of every area that touches a wall | 9, 12 and 12 rounds against 11, 15 and 11, but up to 0.008 points dearer and with clearings twice as long. |
+| Asking for four times each move, to show walls early | 19 to 57 rounds. Every further pull is split into walls, and some of those are false. |
+| One round of settling, or none, or ten | One was 0.002 to 0.004 points dearer on ordinary days, and none 0.007. Ten gained 0.003 to 0.006. Two stay. |
+
+### Results
+
+Pairs are the closing before these changes, and after them. The second group was run once, after the last change, and an independent checker accepted its schedules.
+
+| Study | Rounds | Calls | Core-seconds | Gap, % |
+|---|---|---|---|---|
+| Ordinary 602, 603 and 604 together, tuned on, before the last change to bids | 20, 13 | 324, 199 | 36, 29 | 0.068, 0.069 |
+| Solar 701, tuned on | 20, 17 | 277, 235 | 57, 54 | 0.133, 0.135 |
+| Solar 702, tuned on | 17, 13 | 207, 160 | 25, 23 | 0.226, 0.195 |
+| Solar 704, tuned on | 11, 8 | 176, 118 | 24, 20 | 0.304, 0.304 |
+| Solar 705, unseen, with stores, N-1, losses and shared limits | 10, 11 | 135, 139 | 38, 39 | 0.121, 0.121 |
+| Solar 707, unseen | 24, 13 | 331, 181 | 72, 54 | 0.136, **0.163** |
+| Solar 709, unseen | 13, 13 | 182, 165 | 34, 41 | 0.168, **0.179** |
+| Scarce 708, unseen | 4, 4 | 54, 49 | 8, 9 | 0.051, 0.050 |
+
+So unseen solar days took a fifth fewer rounds in all, but that is one study's gain, and two were dearer. One study's figures vary about as much: a second rehearsal of solar 707, a few commits later, took 17 rounds.
+
 ## What stands in the way
 
-- **Time.** At sixty areas on 32 cores, solar seed 140002 took 89 s with the first version of this: 27 s for pricing and its bounds, 28 s for fixing and 27 s for closing, of which 8 s were the coordinator's.
-  A dive waits 3 to 4 s for its slowest area, whose mean is about 1 s. Closing takes a round of bids for each layer of walls that it uncovers.
-- **The gap.** Fixing leaves 0.06 to 0.13%, and [hides 100 to 250 MW at noon](cancelling-errors.md). A bid for those costs two to four times the relaxed price, since its area must make up for the unit alone for two days.
-  Bids that dive afresh, followed by a few rounds of settling, should be far cheaper. They were not tried.
+- **Time.** After any large change, the misses among ramps fall only three to five times a round, so a purchase costs about four rounds. A wall over two periods is a guess, since each unit's ramps split a pull in another way.
+  True walls would have to come from the area, and would show more of its fleet. A round of bids costs five to eight rounds of dispatch, and half of a solar day's closing.
+- **The gap.** Solar 140002 left fixing at 0.088%, and 704 at 0.30%, to which closing added nothing. But on 702 and 707 closing doubled or tripled it. Fixing leaves 10 to 300 MW of surplus at a noon of 14 areas, and about 1,000 MW at sixty.
+  Each costs 1,000 to 4,000 to remove, several times the relaxed price, since its area must make up for the unit alone for two days. That margin is cheaper bought in fixing.
+- **The pump** cannot go yet. Only its jumps take a target across a small area's hole, and only it serves held flows, relief, the proof that no agreement exists, and loops. Walls were not made to do any of that.

@@ -213,7 +213,7 @@ class BuiltinEngine:
             fixings = on.astype(np.int8)
         return Offer(net_exports_mw(self._searcher, self.terms, task, fixings), on)
 
-    def alternative(self, task: Task, to_beat: float) -> Alternative | None:
+    def alternative(self, task: Task, to_beat: float | None) -> Alternative | None:
         if not self.alternatives:
             return None
         ranges, limit_s = (

@@ -135,7 +135,7 @@ class Engine(Protocol):
         """Answer an OfferTask, starting from the unit commitment `on`."""
         ...
 
-    def alternative(self, task: Task, to_beat: float) -> Alternative | None:
+    def alternative(self, task: Task, to_beat: float | None) -> Alternative | None:
         """Answer an AlternativeTask, if that can be done. The coordinator knows a plan to beat."""
         ...
 

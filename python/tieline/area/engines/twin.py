@@ -148,7 +148,7 @@ class Twin:
     def offer(self, task: Task, on: Bools) -> Offer:
         return Offer(np.empty(0), on)
 
-    def alternative(self, task: Task, to_beat: float) -> Alternative | None:
+    def alternative(self, task: Task, to_beat: float | None) -> Alternative | None:
         """Its best plan, as its engine gives. A search beside one has no rounds to spare."""
         return None if self._is_approximate else self._model.alternative(task, None)
 

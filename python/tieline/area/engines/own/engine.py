@@ -143,7 +143,7 @@ class OwnEngine:
         """An offer takes dozens of solves, which an operator's solver is spared."""
         return Offer(np.empty(0), on)
 
-    def alternative(self, task: Task, to_beat: float) -> None:
+    def alternative(self, task: Task, to_beat: float | None) -> None:
         """It gives none."""
 
     def nearest_plan(
