@@ -7,6 +7,15 @@ All figures are single rehearsals on four cores of a shared machine. *Seconds* a
 *Gaps* are against one bound for each study, so their differences are those of the costs. *Thin* studies have every sixth hour.
 We tuned on the two grids above, and on `case9241_pegase`, `case10000_goc` and `case3022_goc`.
 
+| Study | Before: seconds, rounds | After | Cost before | After |
+|---|---|---|---|---|
+| `case20758_epigrids` | 102 and 357, on a cluster | 37 and 323 | 55,777,376, by the dive | 55,718,065 |
+| `case13659_pegase` with N-1 | 78 and 182 | 66 and 202 | 238,929,590 | 238,907,417 |
+| Its update | 79 and 150, on a cluster | 45 and 183 | | |
+| `case3022_goc`, with its search | 288 and 1,398, on a cluster | 141 and 1,509 | | 7,886,690, against a best known of 7,910,877 |
+
+The later figures include the [quicker dispatch](bold-steps.md) in large areas. Between 0.1 and 2.8% of the prices were unknown.
+
 ## One stage for settling and prices: tried, and not kept
 
 The joint dispatch and settling solve nearly the same linear programme. So we settled in the joint dispatch's windows, and let that go on from there after confirming.
@@ -62,10 +71,22 @@ and 48 periods, on up to 24 cores. Such a grid takes six steps of four rounds.
 Each of 24 areas counts on the same flat directions of the others, so at low thresholds all their marginal units flap together. The window between that and too much caution is narrow, and is the weakest part of this.
 On `case3022_goc`, in three areas, the 5% made the first agreement 1% dearer, so small grids do without. Without every area's consent a large grid still dives.
 
+Nothing was tuned on these, which have March's load and other weather.
+
+| Thin study | Ties | Dive: gap, and seconds to fix | Descent |
+|---|---|---|---|
+| `case5658_epigrids` | 167 | 14,236 and 1.8 | 9,569 and 0.7 |
+| `case9591_goc` | 313 | 1,729 and 1.0 | 1,212 and 0.8 |
+
+Two imports of `case2869_pegase` went through repeated failovers, and all their 1,086 prices were known and passed the central check. No larger grid's prices were checked.
+
 An area now searches from its own latest answer, and not from its targets. That gave 1,171,000 against 1,186,000 on `case3022_goc`, which is within the noise of seeds.
 `case13659_pegase` has areas that are too large for the tableaux. Its thin copy was dearer by a descent without the response: 53,800 against 41,100.
 
-The central solver's best schedule for `case20758_epigrids` costs 55,795,956, and its bound is 55,608,565. Ours cost 55,726,159. So a proven gap of 0.25% there is mostly the bound's.
+The central solver's best schedule for `case20758_epigrids` costs 55,795,956, and its bound is 55,608,565. Two runs of ours cost 55,726,159 and 55,718,065. So a proven gap of 0.25% there is mostly the bound's.
+
+A search by descents now ends after 500 rounds without a gain, in place of 1,500, and the main branch no longer tries a dive meanwhile. On `case3022_goc` the last gain came at 69 s, and the search ended
+at 120 s. Another run was still gaining 0.25% at 123 s, so the limit can cost that much. First agreements there varied by 1.3% between runs.
 
 ## Pricing that never ended (H1301)
 
@@ -95,5 +116,7 @@ Only the test that their periods are at rest holds those back.
 ## What stands in the way
 
 - A run is 300 rounds or more, and each costs the service about 0.1 s at this size. The joint dispatch is the longest part, and neither extrapolation nor other weights shortened it. A faster method would need each area's binding rows.
+- In `case13659_pegase`, the dive's last rung takes one area 15 s. Its update spends 14 s on holding the old flows in vain, since the estimate for that leaves out the market flows.
 - An update repeats the descent, firming and the joint dispatch, so it saves only most of pricing. Stored multipliers would hardly help, since other units give other prices.
+- Tiny studies can still be dear after their whole search (W1180). Seed 1006 no longer is. Seed 7038 is 27% dear where it was 91%, and seed 7018's update is 2.8% dear where it was 2.7%.
 - `tieline check --prices` builds one programme with every bus of every period (B1410). A quick one needs shift factors for the few full lines, and most units held at their plans until their reduced costs object.
