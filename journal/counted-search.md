@@ -10,7 +10,7 @@ Unless it says otherwise, each figure is one rehearsal without side attempts, wh
 
 ## The rule
 
-The patience is 20 × (w^1.5 − 1) rounds without a gain, for a gap of w good-enough ones. The numbers were set by reading ten traces, and were not fitted.
+The patience is 20 × (w^1.5 − 1) rounds without a gain, for a gap of w good-enough ones. The numbers were set by reading ten traces, and were not fitted. [It was later halved](the-slowest-runs.md).
 
 | Unit of work | Why it was or was not taken |
 |---|---|
