@@ -126,8 +126,11 @@ Pairs are the closing before these changes, and after them. The second group was
 | Solar 707, unseen | 24, 13 | 331, 181 | 72, 54 | 0.136, **0.163** |
 | Solar 709, unseen | 13, 13 | 182, 165 | 34, 41 | 0.168, **0.179** |
 | Scarce 708, unseen | 4, 4 | 54, 49 | 8, 9 | 0.051, 0.050 |
+| Solar 707 again, after changes to pricing and fixing | 22, 17 | 298, 227 | 80, 62 | 0.255, 0.167 |
+| Solar 709 again | 22, 12 | 307, 168 | 60, 55 | 0.169, **0.208** |
 
-So unseen solar days took a fifth fewer rounds in all, but that is one study's gain, and two were dearer. One study's figures vary about as much: a second rehearsal of solar 707, a few commits later, took 17 rounds.
+So the five unseen solar runs took 66 rounds against 91. Their mean gap is the same, 0.17%, and a single one moves by up to 0.09 points with the luck of its bids.
+Buying 70% of a lack and not 110%, or a first offer of 15, gave 0.29 to 0.30% on the second run of 707, and 0.16 to 0.18% on 709. The final version was not run at sixty areas.
 
 ## What stands in the way
 
