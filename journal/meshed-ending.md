@@ -117,6 +117,7 @@ Only the test that their periods are at rest holds those back.
 
 - A run is 300 rounds or more, and each costs the service about 0.1 s at this size. The joint dispatch is the longest part, and neither extrapolation nor other weights shortened it. A faster method would need each area's binding rows.
 - In `case13659_pegase`, the dive's last rung takes one area 15 s. Its update spends 14 s on holding the old flows in vain, since the estimate for that leaves out the market flows.
+- One cold run of that grid on a cluster (`europe-n1`, seed 150104) took 123 s, of which 44 were 166 calls to confirm. A rehearsal of the same commit and seed confirmed in one round, so the cause is not known. The pump is still slow and erratic whenever firming leaves it work.
 - An update repeats the descent, firming and the joint dispatch, so it saves only most of pricing. Stored multipliers would hardly help, since other units give other prices.
 - Tiny studies can still be dear after their whole search (W1180). Seed 1006 no longer is. Seed 7038 is 27% dear where it was 91%, and seed 7018's update is 2.8% dear where it was 2.7%.
 - `tieline check --prices` builds one programme with every bus of every period (B1410). A quick one needs shift factors for the few full lines, and most units held at their plans until their reduced costs object.
