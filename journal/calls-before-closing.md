@@ -2,7 +2,7 @@
 
 Figures are single rehearsals on four shared cores, with pglib fleets and 100 buses an area. *Long* studies have 16 or 18 areas and 192 quarter-hours, and *hourly*
 ones 14 areas and 48 hours. A wait is estimated from the calls' processor times, for 32 cores to 60 areas. Money is in thousands.
-Tuning used seeds 140000 to 140003, 150000 to 150002 and 150006. Every change here applies only to a large study, except the dive's and the proof's.
+Tuning used seeds 140000 to 140003, 150000 to 150002 and 150006. Every change here applies only to a large study, except those to the dive, the proofs, the tolerances and the warm start.
 
 ## The problem
 
@@ -65,9 +65,22 @@ Pairs are before and after, at 16 areas that search as little as sixty do. An in
 The waits leave out the quotes, and count all bounds. Scarce 141006 and solar 141007 were unseen at first, and were then used to mend the rules.
 The scarce one went from 41 to 30 s at the same cost. The solar one's gap was between 0.14 and 0.22% under six variants, against 0.145% before.
 
+## A noon whose large units do not fit
+
+Solar 150102 has sixty areas, and prices in 32 rounds. After its second rung the noon price rises without end: the large units leave a surplus in one zone.
+The last rung then added 500 MW more, since it rounded all the small units before that price had risen. These are single trials from one pricing, so luck has a part.
+
+| Rungs | Rounds of fixing | Wait for fixing and closing, s | Gap, % |
+|---|---|---|---|
+| Three | 13 | 38 | 0.71 |
+| Two at a time wherever repricing reached its limit | 39 | 44 | 0.23 |
+| **Two at a time once a spike has risen by a tenth** | 29 | 41 | 0.28 |
+
+The second rule would slow nearly every hard day. Neither undoes the first rung, which is what is wrong, and the third has met no other study that sets it off.
+
 ## What stands in the way
 
-- **Pricing's tail is a linear programme's.** No rule for the weights got a hard day under 20 rounds. The areas would have to state their curvature.
+- **Pricing's tail is a linear programme's.** No rule that was safe got a long hard day under 20 rounds. The areas would have to state their curvature.
 - **Closing decides a solar day's cost,** and no figure of fixing predicts it. Fixings of one day whose residuals were within 90 of each other took 45 to over 340 core-seconds to close, and lost 120 to 480 more.
 - **A barrier still waits for one dive,** of 3 to 5 s where an area has a pocket or a large unit at noon. The median is 0.5 s. Areas do not go on meanwhile.
 - **An update's first call is 30% of its work.** It reads the files and solves from nothing, in 45 passes on a scarce day. It still fixes from nothing, too.

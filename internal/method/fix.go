@@ -137,6 +137,11 @@ func (f *fixing) climb(b *branch) {
 		f.Stride = 1
 	}
 	s := b.run.Settings.Fix
+	// A spike that rises shows that the large units do not fit. The smaller ones must meet its full price before they are fixed.
+	const risenShare = 1.1
+	if top := b.Market.largestPrice(); fixesBriskly(b) && f.Rung > 0 && b.run.isSpike(top) && top > risenShare*b.run.Equilibrium.Market.largestPrice() {
+		f.Stride = min(f.Stride, 2)
+	}
 	remaining := len(s.RungsMW) + 1 - f.Rung
 	stride := max(f.Stride, remaining/max(b.run.Budget.rounds()/s.RoundsPerRung, 1))
 	f.Below, f.RungBelow = b.Market.copy().Areas, f.Rung
