@@ -21,7 +21,7 @@ func TestSecantFactors(t *testing.T) {
 		{"a move within the noise teaches nothing", table.Table{{0}, {0}}, table.Table{{-0.001}, {-0.001}}, 1, 1},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			m := &market{coupling: &coupling.Coupling{Periods: 1}, settings: DefaultSettings(), TypicalPrice: 200}
+			m := &market{coupling: &coupling.Coupling{Periods: 1, Meshes: make([]coupling.Mesh, 1)}, settings: DefaultSettings(), TypicalPrice: 200}
 			m.settings.Penalty.Trust = 1
 			a := &area{Ends: make([]coupling.End, 2), Ties: 2, CapacityMW: 1000, Latest: point{c.exportsMW, c.prices}}
 			a.Penalty = penalty{Net: []float64{0.1}, Split: []float64{0.1}}
