@@ -75,8 +75,7 @@ func (l *Leader) sendAnswer(r *run, b *branch, answer *pb.Answer) {
 		l.respond(b, instruction, &pb.Report{Body: &pb.Report_Answer{Answer: c.allowed(task, answer)}})
 	}
 	isMarketFlow := slices.ContainsFunc(order.Brief.Ties, hasReactance)
-	hasOffer := given.offers && (len(answer.OfferedMw) > 0 || answer.ResidualChange != nil)
-	if !isMarketFlow && !hasOffer && task.GetSurvey() == nil {
+	if !isMarketFlow && proto.Equal(given.allowed(task, answer), consent{}.allowed(task, answer)) {
 		send(consent{})
 		return
 	}

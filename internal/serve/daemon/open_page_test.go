@@ -32,7 +32,7 @@ func TestTheCoordinatorCannotTellThatAnAreasPageIsOpen(t *testing.T) {
 	closed := callsServed(t, "BorderService/Review")
 	must(call(t.Context(), c.gateways["north"], api.GatewayServiceClient.GetBulletin, &pb.GetBulletinRequest{Version: 1}))(t)
 	if closed == before && callsServed(t, "BorderService/Review") > closed {
-		t.Skip("known issue S498: The coordinator can tell when an area's page is open, and on which version.")
+		t.Skip("known issue S498: The coordinator can tell when an area's page is open, and on which version, and when an area with a standing vote reads its schedule.")
 	}
 	t.Error("known issue S498 is gone, if that goes for the reached limits too")
 }
