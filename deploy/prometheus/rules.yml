@@ -42,6 +42,11 @@ groups:
         for: 10s
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.area }} cannot take part in a run."}
+      - alert: TielineRunWouldFail
+        expr: tieline_run_obstacles > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A run ({{ $labels.run }}) would not work. `tieline status` says why."}
       - alert: TielineCoordinatorUnheard
         expr: tieline_coordinator_heard == 0
         for: 10s

@@ -42,6 +42,7 @@ nav:
       - docs/pilot.md
   - Use it:
       - docs/daily-use.md
+      - docs/readiness.md
       - docs/absence.md
       - docs/real-state.md
       - docs/prices.md

@@ -2,12 +2,13 @@
 
 import json
 from datetime import UTC, datetime
-from unittest.mock import Mock
 
 import pytest
-from tieline.cli.outlook import Outlook
+from tieline.cli.outlook import check_statements
+from tieline.study import InputError
 from tieline.study.model_file import read_area_source
-from tieline.v1.coordinator_pb2 import ListTieOutagesResponse
+from tieline.v1.border_pb2 import Brief, Tie
+from tieline.v1.gateway_pb2 import GetAreaResponse
 
 from tests.cli.test_outlook import EXAMPLE
 
@@ -17,16 +18,17 @@ PROGRAM = {"solver": "program", "typical_price": 50, "standing_vote": True}
 @pytest.mark.parametrize("key", ["stores", "shedding"])
 def test_it_gives_the_line_to_add(key):
     file = read_area_source(EXAMPLE / "areas/valley.json").decode() if key == "stores" else PROGRAM
-    listed = ListTieOutagesResponse(periods=4, period_minutes=60)
-    listed.start.FromDatetime(datetime(2090, 1, 1, tzinfo=UTC))
-    listed.next_grid.ties.add(name="pass", from_area="valley", to_area="town")
+    start_ms = int(datetime(2090, 1, 1, tzinfo=UTC).timestamp()) * 1000
+    horizon = Brief(periods=4, period_ms=3_600_000, start_unix_ms=start_ms)
+    ties = [Tie(name="pass", from_area="valley", to_area="town")]
 
     def obstacles(**stated):
-        gateway = Mock()
-        gateway.area().json = json.dumps(file | {"start": "2090-01-01T00:00Z"} | stated).encode()
-        gateway.scenarios().scenarios = []
-        (outlook := Outlook()).add_gateway("valley", gateway, listed)
-        return "".join(outlook.obstacles)
+        content = json.dumps(file | {"start": "2090-01-01T00:00Z"} | stated).encode()
+        try:
+            check_statements("valley", GetAreaResponse(json=content), horizon, ties)
+        except InputError as error:
+            return str(error)
+        return ""
 
     assert f'"{key}": {{}}' in obstacles()
     assert not obstacles(**{key: {}})

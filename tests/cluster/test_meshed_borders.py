@@ -74,13 +74,6 @@ def test_a_run_is_refused_once_a_neighbour_withdraws_its_consent(tmp_path):
         assert rig.schedule()["version"] == 1
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="known issue B1042: After an area withdraws `share_equivalent`, `status` still says that"
-    " the cluster can take a run, although every run is refused. The refusal names the area, so"
-    " make a what-if after such a revision.",
-)
 def test_status_foresees_a_missing_consent(tmp_path):
     rig = rig_of(tmp_path, detour(), "--replicas", 1)
     with rig.running():

@@ -21,6 +21,7 @@ FAULTS = {
     'tieline_area_relayed{area="a",': (0, "1x20", "AreaRelayed"),
     'tieline_area_attending{area="a",': (1, "0x20", "AreaCutOff"),
     'tieline_area_can_answer{area="a",': (1, "0x20", "AreaCannotAnswer"),
+    'tieline_run_obstacles{run="slot",': (0, "1x20", "RunWouldFail"),
     'tieline_area_held{area="a",': (0, "1x20", "AreaHeld"),
     'tieline_area_absent{area="a",': (0, "1x20", "AreaAbsent"),
     'tieline_standing_vote_versions_left{area="a",': (96, "0x20", "StandingVoteEnding"),

@@ -51,13 +51,15 @@ def area(**per_mwh):
 
 
 @contextmanager
-def running_pair(scratch, own=None):
-    """With one version. `own` replaces the file of `a`."""
+def running_pair(scratch, own=None, write=None):
+    """With one version. `own` replaces the file of `a`, and `write` may change any in the study."""
     room = Room(scratch, 1, "--replicas", 1)
     room.study = room.study.with_name("pair")
     write_json(room.study / "grid.json", grid())
     write_json(room.study / "areas/a.json", own or area(coal=20, peak=300))
     write_json(room.study / "areas/b.json", area(oil=90))
+    if write:
+        write(room.study)
     with room.running():
         room.run().json()
         yield room

@@ -60,6 +60,7 @@ def status_of(room, party, status):
 
 def test_an_area_is_told_nothing_of_anothers_tie(row, page):
     assert row("outage", "far", "--from", 1).status == 0
+    assert status_of(row, None, 0)["obstacles"] == []  # So every worker has judged its file.
     news = {
         name: ask(
             row.link("--gateway", "--area", name),

@@ -68,6 +68,7 @@ AT_COORDINATOR = {
     "ControlRoomService/GetChanges": VIEWERS,
     "ControlRoomService/CreateLogin": VIEWERS,
     "ControlRoomService/GetHealth": VIEWERS | {"coordination/coordinator"},
+    "ControlRoomService/GetReadiness": VIEWERS | {"coordination/coordinator"},
     "FolderService/LoadFolder": DISPATCHERS,
     "TrustService/ExchangeTrust": READERS,
     "TrustService/ExchangeCards": GATEWAYS,

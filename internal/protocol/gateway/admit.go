@@ -91,25 +91,8 @@ func (l *Leader) declineTask(r *run, b *branch, objection *acceptance.Objection)
 	})
 }
 
-// VerdictOn answers the coordinator's question. The objection's text stays in the area.
-func VerdictOn(ctx context.Context, area participant.Area, question *pb.GridQuestion) (*pb.GridVerdict, error) {
-	objection, err := objectionOn(ctx, area, question)
-	if objection == nil {
-		return &pb.GridVerdict{}, err
-	}
-	return &pb.GridVerdict{Decline: objection.Decline}, err
-}
-
-// WhyDecline returns that text, or "" if the area has no objection.
-func WhyDecline(ctx context.Context, area participant.Area, question *pb.GridQuestion) (string, error) {
-	objection, err := objectionOn(ctx, area, question)
-	if objection == nil {
-		return "", err
-	}
-	return objection.Text, err
-}
-
-func objectionOn(ctx context.Context, area participant.Area, question *pb.GridQuestion) (*acceptance.Objection, error) {
+// ObjectionOn says why the area would decline a run on the grid of the coordinator's question, or returns nil.
+func ObjectionOn(ctx context.Context, area participant.Area, question *pb.GridQuestion) (*acceptance.Objection, error) {
 	grid := &pb.Grid{Periods: question.Periods, PeriodMinutes: question.PeriodMinutes, Areas: []string{area.Name}, Ties: question.Ties, KeptVersion: question.KeptVersion}
 	for _, i := range question.KeptTies {
 		if int(i) < len(grid.Ties) {

@@ -59,6 +59,9 @@ func Redact(area string, response proto.Message) {
 				m.Uncovered = gridrules.BeyondRamp
 			}
 			maps.DeleteFunc(m.UnfitVotes, func(name, _ string) bool { return isOther(name) })
+		case *pb.GetReadinessResponse:
+			m.Findings = frontend.FindingsFor(area, m.Findings)
+			maps.DeleteFunc(m.UnfitVotes, func(name, _ string) bool { return isOther(name) })
 		case *pb.ListQuotasResponse:
 			m.Quotas = slices.DeleteFunc(m.Quotas, func(quota *pb.Quota) bool { return isOther(quota.Area) })
 		case *pb.Slot:

@@ -21,6 +21,7 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -47,6 +48,13 @@ type Service struct {
 	*Group
 	Ledger   ledger.Ledger
 	Frontend Frontend
+	// Readiness returns the leader's answer, which callers must not change.
+	Readiness func(ctx context.Context, fresh bool) (*pb.GetReadinessResponse, error)
+}
+
+func (s *Service) GetReadiness(ctx context.Context, request *pb.GetReadinessRequest) (*pb.GetReadinessResponse, error) {
+	readiness, err := s.Readiness(ctx, request.Fresh)
+	return proto.CloneOf(readiness), err
 }
 
 func (s *Service) GetOverview(ctx context.Context, _ *pb.GetOverviewRequest) (*pb.GetOverviewResponse, error) {

@@ -54,8 +54,9 @@ type border struct {
 	doubt            doubt
 	filesUnconfirmed atomic.Bool
 	// These serve the areas' own pages.
-	news *sharedRead[frontend.News]
-	room *controlroom.Service
+	news    *sharedRead[frontend.News]
+	room    *controlroom.Service
+	lookout *lookout
 
 	mu      sync.Mutex
 	current *session

@@ -6,6 +6,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
 	"tieline/internal/platform/identity"
+	"tieline/internal/protocol/coordinator/frontend"
 	"tieline/internal/serve/rpc"
 )
 
@@ -17,7 +18,14 @@ func (b *border) Review(ctx context.Context, query *pb.VersionQuery) (*pb.Bullet
 	if err != nil {
 		return nil, err
 	}
-	return news.Bulletin(identity.FromContext(ctx).Area, query.Version), nil
+	area := identity.FromContext(ctx).Area
+	bulletin := news.Bulletin(area, query.Version)
+	if !bulletin.Superseded {
+		readiness, err := b.lookout.get(ctx, false)
+		bulletin.ObstaclesUnknown = err != nil
+		frontend.AddReadiness(bulletin, area, readiness)
+	}
+	return bulletin, nil
 }
 
 func (b *border) ListReached(ctx context.Context, query *pb.VersionQuery) (*pb.ReachedLimits, error) {

@@ -73,6 +73,9 @@ func (s *Service) Gauges(gauge monitor.Gauge) {
 		leads = true
 		current.gauges(gauge, current.areas(s.node.Credentials.Areas()))
 	})
+	if leads {
+		s.readinessGauges(gauge)
+	}
 	gauge("leader", "Whether this replica leads its group.", monitor.Flag(leads))
 	gauge("clock_disputed", "Whether other replicas' clocks disagree with this one's, and no majority agrees.", monitor.Flag(s.clock.Disputed() != nil))
 	gauge("clock_ahead_seconds", "How far a disputed clock is ahead of those that disagree.", s.clock.Ahead().Seconds())

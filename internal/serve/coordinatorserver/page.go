@@ -20,6 +20,7 @@ func (s *Service) Page() http.Handler {
 			api.ControlRoomServiceGetDetailProcedure,
 			api.ControlRoomServiceGetChangesProcedure,
 			api.ControlRoomServiceGetHealthProcedure,
+			api.ControlRoomServiceGetReadinessProcedure,
 			api.CoordinatorServiceGetTraceProcedure,
 			api.CoordinatorServiceListScenariosProcedure,
 			api.CoordinatorServiceListTieOutagesProcedure,

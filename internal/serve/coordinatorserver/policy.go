@@ -46,6 +46,7 @@ var Policy = rpc.Policy{
 	api.ControlRoomServiceGetChangesProcedure:     rpc.Allow(viewers, rpc.WithMajority, rpc.LatestVersion, rpc.Redacted),
 	api.ControlRoomServiceCreateLoginProcedure:    rpc.Allow(viewers, rpc.WithMajority, rpc.NoVersion, rpc.Redacted),
 	api.ControlRoomServiceGetHealthProcedure:      rpc.Allow(append(viewers, identity.Coordinator), rpc.EvenAlone, rpc.LatestIfSure, rpc.Redacted),
+	api.ControlRoomServiceGetReadinessProcedure:   rpc.Allow(append(viewers, identity.Coordinator), rpc.WithMajority, rpc.LatestIfSure, rpc.Redacted),
 	api.TrustServiceExchangeTrustProcedure:        rpc.Allow(readers, rpc.EvenAlone, rpc.NoVersion, rpc.OwnParty),
 
 	api.BorderServiceInquireProcedure:      rpc.Allow(gateways, rpc.WithMajority, rpc.AreasVersions, rpc.AcrossBorder),

@@ -52,8 +52,6 @@ type Service struct {
 	border   *border
 	room     *controlroom.Service
 	gate     rpc.Gate
-	// operatorsVerdicts keeps one area's people from flooding the others' gateways with questions.
-	operatorsVerdicts *sharedRead[verdicts]
 	// heard is a version that an area is known to have.
 	heard atomic.Uint64
 	// Submissions of each kind have their own lane, so that none waits for another kind.
@@ -85,7 +83,9 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 		Node: node, Store: ledger.Store, Ready: r.Ready, Hung: r.Hung, Clock: s.clock, Attendance: s.border.attendance,
 		StoreHealth: func() *pb.StoreHealth { return presence.StoreHealth(r, s.border.keeper) },
 	})
-	s.border.news, s.border.room, s.operatorsVerdicts = share(s.frontend.News), s.room, share(s.verdictsOnNextGrid)
+	s.border.news, s.border.room = share(s.frontend.News), s.room
+	s.border.lookout = s.newLookout()
+	s.room.Readiness = s.border.lookout.get
 	return s
 }
 

@@ -55,6 +55,10 @@ func leaveOutVersion(response any, version uint64) {
 				area.StandingVote = nil
 			}
 		}
+	case *pb.GetReadinessResponse:
+		if r.KeptVersion != 0 {
+			r.KeptVersion, r.UnfitVotes = 0, nil
+		}
 	case *pb.ListTieOutagesResponse:
 		if r.NextGrid.GetKeptVersion() != 0 {
 			r.NextGrid.KeptVersion, r.UnfitVotes = 0, nil
@@ -85,6 +89,8 @@ func newestVersionIn(response any) (newest uint64) {
 		return r.Grid.GetKeptVersion()
 	case *pb.ListTieOutagesResponse:
 		return r.NextGrid.GetKeptVersion()
+	case *pb.GetReadinessResponse:
+		return r.KeptVersion
 	case *pb.GetTimetableResponse:
 		for _, slot := range r.Slots {
 			if slot.State == pb.Slot_STATE_COMMITTED {

@@ -50,6 +50,10 @@ func remarksIn(response any) (texts []*string) {
 		runs = r.GetRuns()
 	case *pb.ListTieOutagesResponse:
 		texts = []*string{&r.Uncovered}
+	case *pb.GetReadinessResponse:
+		for _, finding := range r.Findings {
+			texts = append(texts, &finding.Reason)
+		}
 	case *pb.GetTimetableResponse:
 		for _, slot := range r.Slots {
 			if slot.State != pb.Slot_STATE_REFUSED {

@@ -32,7 +32,7 @@ func (s *Service) ListAnswered(ctx context.Context, request *pb.ListAnsweredRequ
 const mostQuestions = 8
 
 // questioned returns a receiver that answers the questions about the grid, and passes on every other instruction.
-func questioned(ctx context.Context, area participant.Area, send func(*pb.Report), receive func(*pb.Instruction)) func(*pb.Instruction) {
+func (ls *leadership) questioned(ctx context.Context, area participant.Area, send func(*pb.Report), receive func(*pb.Instruction)) func(*pb.Instruction) {
 	answering := make(chan struct{}, mostQuestions)
 	return func(instruction *pb.Instruction) {
 		if instruction.GetGridQuestion() == nil {
@@ -48,7 +48,7 @@ func questioned(ctx context.Context, area participant.Area, send func(*pb.Report
 			defer func() { <-answering }()
 			ctx, cancel := context.WithTimeout(ctx, machine.EffectTimeout)
 			defer cancel()
-			if verdict, err := gateway.VerdictOn(ctx, area, instruction.GetGridQuestion()); err == nil {
+			if verdict, _, err := ls.verdictOn(ctx, area, instruction.GetGridQuestion()); err == nil {
 				send(&pb.Report{Epoch: instruction.Epoch, Sequence: instruction.Sequence, Body: &pb.Report_GridVerdict{GridVerdict: verdict}})
 			}
 		}()

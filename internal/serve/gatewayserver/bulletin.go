@@ -13,7 +13,6 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/host/machine"
-	"tieline/internal/protocol/gateway"
 	"tieline/internal/protocol/publish"
 )
 
@@ -23,11 +22,7 @@ func (s *Service) GetBulletin(ctx context.Context, request *pb.GetBulletinReques
 		return nil, err
 	}
 	response := &pb.GetBulletinResponse{Bulletin: bulletin}
-	if question := bulletin.NextGrid; question != nil {
-		bulletin.NextGrid = nil
-		response.Objection, err = gateway.WhyDecline(ctx, s.area, question)
-	}
-	return response, err
+	return response, s.explain(ctx, response)
 }
 
 func (s *Service) GetReachedLimits(ctx context.Context, request *pb.GetReachedLimitsRequest) (*pb.GetReachedLimitsResponse, error) {

@@ -83,7 +83,7 @@ func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
 	go ls.keeper.Keep(ctx, term)
 	go uplink.heedRefusals(ctx, leader.Area)
 	receive := func(instruction *pb.Instruction) { loop.Do(func() { leader.Receive(instruction) }) }
-	wait := uplink.attend(ctx, questioned(ctx, leader.Area, uplink.send, receive))
+	wait := uplink.attend(ctx, ls.questioned(ctx, leader.Area, uplink.send, receive))
 	present := presence.Register{Host: loop, Store: term, Epoch: term.Epoch}
 	err = loop.Run(func() {
 		if leader.Tick(); !leader.IsIdle() {

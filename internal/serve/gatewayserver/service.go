@@ -71,6 +71,7 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 	s.gate = rpc.Gate{Policy: Policy, Area: node.Area, Mismatches: &s.leadership.mismatches, Store: r}
 	s.leadership.clock, s.leadership.hung = clock.NewKeeper(r.Clocks()), r.Hung
 	s.room, s.leadership.questions.Versions = room{s.newRoom(log), s.area}, s
+	s.leadership.questions.Area = node.Area
 	r.LocateBy(func(own *placement.Position) {
 		own.Coordinator = coordinator.distance(coordinator.routes())
 		own.Workers = placement.ToWorkers(workerLinks.Distances())

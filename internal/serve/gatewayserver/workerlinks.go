@@ -17,7 +17,9 @@ func (ls *leadership) Probe(ctx context.Context, request *pb.ProbeRequest) (*pb.
 	ls.noteProbe(worker, true) // Also after a call that timed out, as all may on an overloaded machine.
 	if request.FollowsReply {
 		ls.workerLinks.Answered(worker, request.HasProgram)
-		if ls.workerLinks.Rest(ctx, worker, placement.Links.WorkerPause); ctx.Err() != nil {
+		resting, stop := ls.questions.UntilAsked(ctx)
+		defer stop()
+		if ls.workerLinks.Rest(resting, worker, placement.Links.WorkerPause); ctx.Err() != nil {
 			ls.noteProbe(worker, false)
 		}
 	}

@@ -1,6 +1,7 @@
 package questions
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -45,6 +46,18 @@ type desk struct {
 	mu sync.Mutex
 	// entries begins with the one that was asked last.
 	entries []*entry
+	// quiet ends when the next question comes.
+	quiet    context.Context
+	announce context.CancelFunc
+}
+
+func (d *desk) untilNext() context.Context {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.quiet == nil || d.quiet.Err() != nil {
+		d.quiet, d.announce = context.WithCancel(context.Background())
+	}
+	return d.quiet
 }
 
 func (d *desk) ask(q question, now time.Time) (*pb.GetExplanationResponse, error) {
@@ -56,6 +69,8 @@ func (d *desk) ask(q question, now time.Time) (*pb.GetExplanationResponse, error
 		d.entries = slices.Delete(d.entries, i, i+1)
 	} else if open >= mostOpen {
 		return nil, errBusy
+	} else if d.announce != nil {
+		d.announce()
 	}
 	e.asked, d.entries = now, slices.Insert(d.entries, 0, e)
 	return &pb.GetExplanationResponse{Working: e.isOpen() && !e.needsWorker(now), Json: e.json, Failure: e.failure}, nil
@@ -114,4 +129,11 @@ func (d *desk) tidy(now time.Time) (open int) {
 	}
 	d.entries = kept
 	return open
+}
+
+// dropOpen forgets the unanswered questions on a topic that a newer one replaces, so that they cannot fill the desk.
+func (d *desk) dropOpen(newer question) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.entries = slices.DeleteFunc(d.entries, func(e *entry) bool { return e.topic == newer.topic && e.question != newer && e.isOpen() })
 }

@@ -17,6 +17,7 @@ import (
 // Versions is the part of a gateway's API that reads versions.
 type Versions interface {
 	GetSchedule(context.Context, *pb.GetScheduleRequest) (*pb.GetScheduleResponse, error)
+	GetArea(context.Context, *pb.GetAreaRequest) (*pb.GetAreaResponse, error)
 	GetPlan(context.Context, *pb.GetPlanRequest) (*pb.GetPlanResponse, error)
 	// UseFilesInForce replaces the files in a plan's inputs, unless those in force have another name by now.
 	UseFilesInForce(ctx context.Context, inputs *pb.GetInputsResponse, name string) error
@@ -24,12 +25,21 @@ type Versions interface {
 
 // Service implements ExplanationService at one replica of a gateway.
 type Service struct {
+	Area     string
 	Versions Versions
 	desk     desk
+	fitness  lastFitness
 }
 
 // NeedsWorker reports whether TakeQuestion has anything to give.
 func (s *Service) NeedsWorker() bool { return s.desk.needsWorker(time.Now()) }
+
+// UntilAsked returns a context that ends when a new question comes.
+func (s *Service) UntilAsked(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(s.desk.untilNext(), cancel)
+	return ctx, func() { stop(); cancel() }
+}
 
 func (s *Service) GetExplanation(ctx context.Context, request *pb.GetExplanationRequest) (*pb.GetExplanationResponse, error) {
 	if request.Topic < pb.Topic_TOPIC_DISPATCH || request.Topic > pb.Topic_TOPIC_LIMITS {
@@ -60,6 +70,9 @@ func (s *Service) TakeQuestion(ctx context.Context, request *pb.TakeQuestionRequ
 	q, found := s.desk.take(request.Topic, worker, time.Now())
 	if !found {
 		return &pb.TakeQuestionResponse{}, nil
+	}
+	if q.topic == pb.Topic_TOPIC_FITNESS {
+		return s.takeFitness(ctx, q)
 	}
 	version, err := s.read(ctx, q.version)
 	if inputs := version.GetPlan().GetInputs(); err == nil && q.topic == pb.Topic_TOPIC_LIMITS && inputs != nil {

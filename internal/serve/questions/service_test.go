@@ -22,6 +22,10 @@ func (installed) GetPlan(context.Context, *pb.GetPlanRequest) (*pb.GetPlanRespon
 	return &pb.GetPlanResponse{}, nil
 }
 
+func (installed) GetArea(context.Context, *pb.GetAreaRequest) (*pb.GetAreaResponse, error) {
+	return &pb.GetAreaResponse{}, nil
+}
+
 func (installed) UseFilesInForce(context.Context, *pb.GetInputsResponse, string) error { return nil }
 
 func TestAVersionThatWasAskedForTooEarlyIsExplainedOnceItExists(t *testing.T) {

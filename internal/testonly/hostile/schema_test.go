@@ -18,7 +18,7 @@ const reviewedFields = "testdata/border_fields.txt"
 var identifiers = []string{
 	"Agenda.OpenOrder.run", "Agenda.open_runs", "Brief.held", "Brief.run", "Brief.scenario", "Certificate.scenario",
 	"Decisions.Ending.run", "Decisions.WhatIf.run", "Decisions.open_runs", "Flow.tie", "Inquiry.runs", "PlanKey.absent", "PlanKey.held", "PlanKey.run", "Receipt.revoked_runs",
-	"Bulletin.ChangedLimit.limit", "Bulletin.RefusedRun.run", "Bulletin.ties_changed_otherwise", "ReachedLimits.Reached.limit", "Tie.from_area", "Tie.name", "Tie.to_area",
+	"Bulletin.ChangedLimit.limit", "Bulletin.RefusedRun.run", "Bulletin.ties_changed_otherwise", "Obstacle.area", "ReachedLimits.Reached.limit", "Tie.from_area", "Tie.name", "Tie.to_area",
 }
 
 // crossing returns every field that a call of the border can carry, whichever file defines it, by

@@ -121,39 +121,13 @@ class Health:
             )
 
     def review_grid(self, coordinator: Endpoint, gateways: Mapping[str, Endpoint]) -> None:
-        """An area's own gateway gives the fuller reason, so the coordinator asks only the rest."""
-        from tieline.cli.outlook import Outlook
+        from tieline.cli.readiness import review
 
-        with Coordinator(coordinator, _PATIENCE_S) as client:
-            listed = client.tie_outages(with_next_grid=True)
-        self.warnings += [
-            f"runs cannot go on without {area}: {why}"
-            for area, why in sorted(listed.unfit_votes.items())
-        ]
-        if not listed.period_minutes:
-            self.obstacles.append("the coordinator has no grid: a dispatcher must load one")
-        outlook = Outlook()
-        outlook.add_grid(listed)
-        for area, endpoint in gateways.items():
-            with Gateway(endpoint, _PATIENCE_S) as gateway:
-                if objection := gateway.objection_to(listed.next_grid):
-                    self.obstacles.append(f"{area} would decline a run: {objection}")
-                if listed.period_minutes:
-                    outlook.add_gateway(area, gateway, listed)
-        if not self.obstacles and {*listed.next_grid.areas} - gateways.keys():
-            self._ask_areas(coordinator)
-        self.obstacles += outlook.obstacles
-        self.warnings += outlook.warnings
-        self.notes += outlook.notes()
-        self.series_ends = outlook.series_ends()
-
-    def _ask_areas(self, coordinator: Endpoint) -> None:
-        with Coordinator(coordinator, _PATIENCE_S) as client:
-            asked = client.tie_outages(with_next_grid=True, with_objections=True)
-        self.obstacles += asked.objections
-        self.warnings += [
-            f"{area} did not say whether it accepts the grid" for area in asked.silent_areas
-        ]
+        found = review(coordinator, gateways, _PATIENCE_S, with_areas=not self.obstacles)
+        self.obstacles += found.obstacles
+        self.warnings += found.warnings
+        self.notes += found.notes
+        self.series_ends = found.series_ends
 
     def warn_of_expiries(self, reported: Iterable[Expiry]) -> None:
         self.warnings += expiries.warnings(reported)

@@ -48,6 +48,11 @@ class ControlRoom(Replicas[ControlRoomServiceStub]):
         """Every replica group, as the coordinator's own connections see it."""
         return self.call(lambda stub: stub.GetHealth, pb.GetHealthRequest(), self._patience_s)
 
+    def readiness(self) -> pb.GetReadinessResponse:
+        """What stands in the way of a run now, of the next slot and of the next day-ahead slot."""
+        request = pb.GetReadinessRequest(fresh=True)
+        return self.call(lambda stub: stub.GetReadiness, request, self._patience_s)
+
     def login(
         self, lifetime: timedelta = timedelta(hours=12), *, read_only: bool = False
     ) -> pb.CreateLoginResponse:

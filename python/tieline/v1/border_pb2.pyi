@@ -1738,10 +1738,13 @@ class GridQuestion(_message.Message):
     TIES_FIELD_NUMBER: _builtins.int
     KEPT_TIES_FIELD_NUMBER: _builtins.int
     KEPT_VERSION_FIELD_NUMBER: _builtins.int
+    RUNS_FIELD_NUMBER: _builtins.int
+    DAY_MS_FIELD_NUMBER: _builtins.int
     periods: _builtins.int
     period_minutes: _builtins.float
     kept_version: _builtins.int
     """The version of which the run would keep some periods, or 0."""
+    day_ms: _builtins.int
     @_builtins.property
     def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]:
         """The area's own, sorted by name."""
@@ -1749,6 +1752,10 @@ class GridQuestion(_message.Message):
     @_builtins.property
     def kept_ties(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """The positions of those that the run lists only for the periods that it keeps."""
+
+    @_builtins.property
+    def runs(self) -> _containers.RepeatedCompositeFieldContainer[Global___UpcomingRun]:
+        """The runs that the area's file should cover, and the length of a day."""
 
     def __init__(
         self,
@@ -1758,14 +1765,139 @@ class GridQuestion(_message.Message):
         ties: _abc.Iterable[Global___Tie] | None = ...,
         kept_ties: _abc.Iterable[_builtins.int] | None = ...,
         kept_version: _builtins.int = ...,
+        runs: _abc.Iterable[Global___UpcomingRun] | None = ...,
+        day_ms: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["kept_ties", b"kept_ties", "kept_version", b"kept_version", "period_minutes", b"period_minutes", "periods", b"periods", "ties", b"ties"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["day_ms", b"day_ms", "kept_ties", b"kept_ties", "kept_version", b"kept_version", "period_minutes", b"period_minutes", "periods", b"periods", "runs", b"runs", "ties", b"ties"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___GridQuestion: _TypeAlias = GridQuestion  # noqa: Y015
+
+@_typing.final
+class UpcomingRun(_message.Message):
+    """UpcomingRun is a run that could start now, or that the timetable will start."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    class _Kind:
+        ValueType = _typing.NewType("ValueType", _builtins.int)
+        V: _TypeAlias = ValueType  # noqa: Y015
+
+    class _KindEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[UpcomingRun._Kind.ValueType], _builtins.type):
+        DESCRIPTOR: _descriptor.EnumDescriptor
+        KIND_UNSPECIFIED: UpcomingRun._Kind.ValueType  # 0
+        """A run without options, if it were started now."""
+        KIND_DAY_AHEAD: UpcomingRun._Kind.ValueType  # 1
+        KIND_INTRADAY: UpcomingRun._Kind.ValueType  # 2
+
+    class Kind(_Kind, metaclass=_KindEnumTypeWrapper): ...
+    KIND_UNSPECIFIED: UpcomingRun.Kind.ValueType  # 0
+    """A run without options, if it were started now."""
+    KIND_DAY_AHEAD: UpcomingRun.Kind.ValueType  # 1
+    KIND_INTRADAY: UpcomingRun.Kind.ValueType  # 2
+
+    KIND_FIELD_NUMBER: _builtins.int
+    OPENS_UNIX_MS_FIELD_NUMBER: _builtins.int
+    START_UNIX_MS_FIELD_NUMBER: _builtins.int
+    FROM_PERIOD_FIELD_NUMBER: _builtins.int
+    kind: Global___UpcomingRun.Kind.ValueType
+    opens_unix_ms: _builtins.int
+    """When its slot opens."""
+    start_unix_ms: _builtins.int
+    """Its horizon's start, or 0 without times, and the first period that it may change."""
+    from_period: _builtins.int
+    def __init__(
+        self,
+        *,
+        kind: Global___UpcomingRun.Kind.ValueType = ...,
+        opens_unix_ms: _builtins.int = ...,
+        start_unix_ms: _builtins.int = ...,
+        from_period: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["from_period", b"from_period", "kind", b"kind", "opens_unix_ms", b"opens_unix_ms", "start_unix_ms", b"start_unix_ms"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___UpcomingRun: _TypeAlias = UpcomingRun  # noqa: Y015
+
+@_typing.final
+class Obstacle(_message.Message):
+    """Obstacle is why an upcoming run would not work."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    class _Cause:
+        ValueType = _typing.NewType("ValueType", _builtins.int)
+        V: _TypeAlias = ValueType  # noqa: Y015
+
+    class _CauseEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[Obstacle._Cause.ValueType], _builtins.type):
+        DESCRIPTOR: _descriptor.EnumDescriptor
+        CAUSE_UNSPECIFIED: Obstacle._Cause.ValueType  # 0
+        CAUSE_REJECTED: Obstacle._Cause.ValueType  # 1
+        """The coordinator would reject the run, or refuse it before its first round."""
+        CAUSE_ENDED: Obstacle._Cause.ValueType  # 2
+        """Every period of the latest version has begun, and no timetable will roll the horizon."""
+        CAUSE_AWAY: Obstacle._Cause.ValueType  # 3
+        """The area is not connected, has no worker, or waits for its files to be confirmed."""
+        CAUSE_DECLINED: Obstacle._Cause.ValueType  # 4
+        """The area would decline the run. Another area is told this in place of the next two."""
+        CAUSE_UNFIT_FILE: Obstacle._Cause.ValueType  # 5
+        """The area's file does not cover the run, or cannot be planned."""
+        CAUSE_NO_EQUIVALENT: Obstacle._Cause.ValueType  # 6
+        """The area's file must set `share_equivalent`."""
+        CAUSE_UNCHECKED: Obstacle._Cause.ValueType  # 7
+        """No worker has judged the area's file yet, so the run may work."""
+        CAUSE_SILENT: Obstacle._Cause.ValueType  # 8
+        """Likewise, but the area's gateway did not answer the question in time."""
+
+    class Cause(_Cause, metaclass=_CauseEnumTypeWrapper): ...
+    CAUSE_UNSPECIFIED: Obstacle.Cause.ValueType  # 0
+    CAUSE_REJECTED: Obstacle.Cause.ValueType  # 1
+    """The coordinator would reject the run, or refuse it before its first round."""
+    CAUSE_ENDED: Obstacle.Cause.ValueType  # 2
+    """Every period of the latest version has begun, and no timetable will roll the horizon."""
+    CAUSE_AWAY: Obstacle.Cause.ValueType  # 3
+    """The area is not connected, has no worker, or waits for its files to be confirmed."""
+    CAUSE_DECLINED: Obstacle.Cause.ValueType  # 4
+    """The area would decline the run. Another area is told this in place of the next two."""
+    CAUSE_UNFIT_FILE: Obstacle.Cause.ValueType  # 5
+    """The area's file does not cover the run, or cannot be planned."""
+    CAUSE_NO_EQUIVALENT: Obstacle.Cause.ValueType  # 6
+    """The area's file must set `share_equivalent`."""
+    CAUSE_UNCHECKED: Obstacle.Cause.ValueType  # 7
+    """No worker has judged the area's file yet, so the run may work."""
+    CAUSE_SILENT: Obstacle.Cause.ValueType  # 8
+    """Likewise, but the area's gateway did not answer the question in time."""
+
+    CAUSE_FIELD_NUMBER: _builtins.int
+    RUN_FIELD_NUMBER: _builtins.int
+    AREA_FIELD_NUMBER: _builtins.int
+    cause: Global___Obstacle.Cause.ValueType
+    area: _builtins.str
+    """Empty if the cause is at the coordinator."""
+    @_builtins.property
+    def run(self) -> Global___UpcomingRun:
+        """Unset if it stands in the way of any run."""
+
+    def __init__(
+        self,
+        *,
+        cause: Global___Obstacle.Cause.ValueType = ...,
+        run: Global___UpcomingRun | None = ...,
+        area: _builtins.str = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["run", b"run"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area", b"area", "cause", b"cause", "run", b"run"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Obstacle: _TypeAlias = Obstacle  # noqa: Y015
 
 @_typing.final
 class GridVerdict(_message.Message):
@@ -1774,18 +1906,35 @@ class GridVerdict(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     DECLINE_FIELD_NUMBER: _builtins.int
+    UNCHECKED_FIELD_NUMBER: _builtins.int
+    UNFIT_FOR_FIELD_NUMBER: _builtins.int
+    NEEDS_OUTSIDE_FIELD_NUMBER: _builtins.int
+    SHARES_EQUIVALENT_FIELD_NUMBER: _builtins.int
+    unchecked: _builtins.bool
+    """No worker has judged the area's file yet, so nothing else is set."""
+    needs_outside: _builtins.bool
+    """As in the Answer to a SurveyTask. They are set only if the area has a tie with a reactance."""
+    shares_equivalent: _builtins.bool
     @_builtins.property
     def decline(self) -> Global___Decline:
-        """Unset if the area would answer."""
+        """Unset if the area would answer. Otherwise nothing else is set."""
+
+    @_builtins.property
+    def unfit_for(self) -> _containers.RepeatedScalarFieldContainer[Global___UpcomingRun.Kind.ValueType]:
+        """The kinds of the question's runs that the file would have refused."""
 
     def __init__(
         self,
         *,
         decline: Global___Decline | None = ...,
+        unchecked: _builtins.bool = ...,
+        unfit_for: _abc.Iterable[Global___UpcomingRun.Kind.ValueType] | None = ...,
+        needs_outside: _builtins.bool = ...,
+        shares_equivalent: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["decline", b"decline"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["decline", b"decline"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["decline", b"decline", "needs_outside", b"needs_outside", "shares_equivalent", b"shares_equivalent", "unchecked", b"unchecked", "unfit_for", b"unfit_for"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -2605,12 +2754,16 @@ class Bulletin(_message.Message):
     NEXT_RUN_REJECTED_FIELD_NUMBER: _builtins.int
     NEXT_GRID_FIELD_NUMBER: _builtins.int
     CHANGED_LIMITS_FIELD_NUMBER: _builtins.int
+    OBSTACLES_FIELD_NUMBER: _builtins.int
+    OBSTACLES_UNKNOWN_FIELD_NUMBER: _builtins.int
     superseded: _builtins.bool
     """There is a later version, so nothing else is set."""
     incomparable: _builtins.bool
     """Today's public files cannot be compared with the version's."""
     next_run_rejected: _builtins.bool
     """A run without options would be rejected, or refused before its first round."""
+    obstacles_unknown: _builtins.bool
+    """The coordinator has no leader that could list them."""
     @_builtins.property
     def changed_ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]:
         """The area's own among the `ties` of a GetChangesResponse."""
@@ -2629,6 +2782,10 @@ class Bulletin(_message.Message):
 
     @_builtins.property
     def changed_limits(self) -> _containers.RepeatedCompositeFieldContainer[Global___Bulletin.ChangedLimit]: ...
+    @_builtins.property
+    def obstacles(self) -> _containers.RepeatedCompositeFieldContainer[Global___Obstacle]:
+        """Those of a GetReadinessResponse, as the area may know them."""
+
     def __init__(
         self,
         *,
@@ -2640,10 +2797,12 @@ class Bulletin(_message.Message):
         next_run_rejected: _builtins.bool = ...,
         next_grid: Global___GridQuestion | None = ...,
         changed_limits: _abc.Iterable[Global___Bulletin.ChangedLimit] | None = ...,
+        obstacles: _abc.Iterable[Global___Obstacle] | None = ...,
+        obstacles_unknown: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["next_grid", b"next_grid"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["changed_limits", b"changed_limits", "changed_ties", b"changed_ties", "incomparable", b"incomparable", "next_grid", b"next_grid", "next_run_rejected", b"next_run_rejected", "refused_runs", b"refused_runs", "superseded", b"superseded", "ties_changed_otherwise", b"ties_changed_otherwise"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["changed_limits", b"changed_limits", "changed_ties", b"changed_ties", "incomparable", b"incomparable", "next_grid", b"next_grid", "next_run_rejected", b"next_run_rejected", "obstacles", b"obstacles", "obstacles_unknown", b"obstacles_unknown", "refused_runs", b"refused_runs", "superseded", b"superseded", "ties_changed_otherwise", b"ties_changed_otherwise"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

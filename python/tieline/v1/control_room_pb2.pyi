@@ -449,6 +449,84 @@ class GetChangesResponse(_message.Message):
 Global___GetChangesResponse: _TypeAlias = GetChangesResponse  # noqa: Y015
 
 @_typing.final
+class GetReadinessRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    FRESH_FIELD_NUMBER: _builtins.int
+    fresh: _builtins.bool
+    """Work it out after this call has come. Otherwise it may be two seconds old."""
+    def __init__(
+        self,
+        *,
+        fresh: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["fresh", b"fresh"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GetReadinessRequest: _TypeAlias = GetReadinessRequest  # noqa: Y015
+
+@_typing.final
+class GetReadinessResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    @_typing.final
+    class UnfitVotesEntry(_message.Message):
+        DESCRIPTOR: _descriptor.Descriptor
+
+        KEY_FIELD_NUMBER: _builtins.int
+        VALUE_FIELD_NUMBER: _builtins.int
+        key: _builtins.str
+        value: _builtins.str
+        def __init__(
+            self,
+            *,
+            key: _builtins.str = ...,
+            value: _builtins.str = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "value", b"value"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+    FINDINGS_FIELD_NUMBER: _builtins.int
+    RUNS_FIELD_NUMBER: _builtins.int
+    UNFIT_VOTES_FIELD_NUMBER: _builtins.int
+    KEPT_VERSION_FIELD_NUMBER: _builtins.int
+    kept_version: _builtins.int
+    """The version of which a run now would keep some periods, or 0."""
+    @_builtins.property
+    def findings(self) -> _containers.RepeatedCompositeFieldContainer[_coordinator_pb2.Finding]:
+        """Empty if all the runs can be expected to work. An operator is given no other area's reason."""
+
+    @_builtins.property
+    def runs(self) -> _containers.RepeatedCompositeFieldContainer[_border_pb2.UpcomingRun]:
+        """Those that the coordinator would start, and so has asked the areas about."""
+
+    @_builtins.property
+    def unfit_votes(self) -> _containers.ScalarMap[_builtins.str, _builtins.str]:
+        """By area: why its standing vote does not cover a run now. An operator gets only its own."""
+
+    def __init__(
+        self,
+        *,
+        findings: _abc.Iterable[_coordinator_pb2.Finding] | None = ...,
+        runs: _abc.Iterable[_border_pb2.UpcomingRun] | None = ...,
+        unfit_votes: _abc.Mapping[_builtins.str, _builtins.str] | None = ...,
+        kept_version: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["findings", b"findings", "kept_version", b"kept_version", "runs", b"runs", "unfit_votes", b"unfit_votes"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GetReadinessResponse: _TypeAlias = GetReadinessResponse  # noqa: Y015
+
+@_typing.final
 class GetHealthRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 

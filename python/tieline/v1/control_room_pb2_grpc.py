@@ -63,6 +63,11 @@ class ControlRoomServiceStub:
                 request_serializer=tieline_dot_v1_dot_control__room__pb2.GetHealthRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_control__room__pb2.GetHealthResponse.FromString,
                 _registered_method=True)
+        self.GetReadiness = channel.unary_unary(
+                '/tieline.v1.ControlRoomService/GetReadiness',
+                request_serializer=tieline_dot_v1_dot_control__room__pb2.GetReadinessRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_control__room__pb2.GetReadinessResponse.FromString,
+                _registered_method=True)
         self.CreateLogin = channel.unary_unary(
                 '/tieline.v1.ControlRoomService/CreateLogin',
                 request_serializer=tieline_dot_v1_dot_control__room__pb2.CreateLoginRequest.SerializeToString,
@@ -112,6 +117,13 @@ class ControlRoomServiceServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def GetReadiness(self, request, context):
+        """GetReadiness says what stands in the way of a run now, of the next slot and of the next day-ahead slot.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def CreateLogin(self, request, context):
         """CreateLogin lets a browser act with the caller's certificate's rights. It takes a certificate.
         """
@@ -146,6 +158,11 @@ def add_ControlRoomServiceServicer_to_server(servicer, server):
                     servicer.GetHealth,
                     request_deserializer=tieline_dot_v1_dot_control__room__pb2.GetHealthRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_control__room__pb2.GetHealthResponse.SerializeToString,
+            ),
+            'GetReadiness': grpc.unary_unary_rpc_method_handler(
+                    servicer.GetReadiness,
+                    request_deserializer=tieline_dot_v1_dot_control__room__pb2.GetReadinessRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_control__room__pb2.GetReadinessResponse.SerializeToString,
             ),
             'CreateLogin': grpc.unary_unary_rpc_method_handler(
                     servicer.CreateLogin,
@@ -292,6 +309,33 @@ class ControlRoomService:
             '/tieline.v1.ControlRoomService/GetHealth',
             tieline_dot_v1_dot_control__room__pb2.GetHealthRequest.SerializeToString,
             tieline_dot_v1_dot_control__room__pb2.GetHealthResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def GetReadiness(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.ControlRoomService/GetReadiness',
+            tieline_dot_v1_dot_control__room__pb2.GetReadinessRequest.SerializeToString,
+            tieline_dot_v1_dot_control__room__pb2.GetReadinessResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -49,6 +49,8 @@ class ControlRoomServiceStub:
     """GetChanges says what the latest version does not take into account, as far as this group knows."""
     GetHealth: _grpc.UnaryUnaryMultiCallable[_control_room_pb2.GetHealthRequest, _control_room_pb2.GetHealthResponse]
     """GetHealth reports the coordinator's own connections. It needs no majority."""
+    GetReadiness: _grpc.UnaryUnaryMultiCallable[_control_room_pb2.GetReadinessRequest, _control_room_pb2.GetReadinessResponse]
+    """GetReadiness says what stands in the way of a run now, of the next slot and of the next day-ahead slot."""
     CreateLogin: _grpc.UnaryUnaryMultiCallable[_control_room_pb2.CreateLoginRequest, _control_room_pb2.CreateLoginResponse]
     """CreateLogin lets a browser act with the caller's certificate's rights. It takes a certificate."""
 
@@ -71,6 +73,8 @@ class ControlRoomServiceAsyncStub(ControlRoomServiceStub):
     """GetChanges says what the latest version does not take into account, as far as this group knows."""
     GetHealth: _aio.UnaryUnaryMultiCallable[_control_room_pb2.GetHealthRequest, _control_room_pb2.GetHealthResponse]  # type: ignore[assignment]
     """GetHealth reports the coordinator's own connections. It needs no majority."""
+    GetReadiness: _aio.UnaryUnaryMultiCallable[_control_room_pb2.GetReadinessRequest, _control_room_pb2.GetReadinessResponse]  # type: ignore[assignment]
+    """GetReadiness says what stands in the way of a run now, of the next slot and of the next day-ahead slot."""
     CreateLogin: _aio.UnaryUnaryMultiCallable[_control_room_pb2.CreateLoginRequest, _control_room_pb2.CreateLoginResponse]  # type: ignore[assignment]
     """CreateLogin lets a browser act with the caller's certificate's rights. It takes a certificate."""
 
@@ -120,6 +124,14 @@ class ControlRoomServiceServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_control_room_pb2.GetHealthResponse, _abc.Awaitable[_control_room_pb2.GetHealthResponse]]:
         """GetHealth reports the coordinator's own connections. It needs no majority."""
+
+    @_abc_1.abstractmethod
+    def GetReadiness(
+        self,
+        request: _control_room_pb2.GetReadinessRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_control_room_pb2.GetReadinessResponse, _abc.Awaitable[_control_room_pb2.GetReadinessResponse]]:
+        """GetReadiness says what stands in the way of a run now, of the next slot and of the next day-ahead slot."""
 
     @_abc_1.abstractmethod
     def CreateLogin(

@@ -1526,7 +1526,7 @@ class ListTieOutagesRequest(_message.Message):
     with_next_grid: _builtins.bool
     """Also return `next_grid`."""
     with_objections: _builtins.bool
-    """With it, also ask each area whether it would decline that run. Only the leader can. An operator is given no other area's reason."""
+    """With it, also say which areas would decline that run, as GetReadiness does. An operator is given no other area's reason."""
     def __init__(
         self,
         *,
@@ -2452,3 +2452,28 @@ class StoreHealth(_message.Message):
     def WhichOneof(self, oneof_group: _WhichOneofArgType__days_left) -> _WhichOneofReturnType__days_left | None: ...
 
 Global___StoreHealth: _TypeAlias = StoreHealth  # noqa: Y015
+
+@_typing.final
+class Finding(_message.Message):
+    """Finding is an obstacle to an upcoming run, with as much of its reason as the caller may know."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    OBSTACLE_FIELD_NUMBER: _builtins.int
+    REASON_FIELD_NUMBER: _builtins.int
+    reason: _builtins.str
+    @_builtins.property
+    def obstacle(self) -> _border_pb2.Obstacle: ...
+    def __init__(
+        self,
+        *,
+        obstacle: _border_pb2.Obstacle | None = ...,
+        reason: _builtins.str = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["obstacle", b"obstacle"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["obstacle", b"obstacle", "reason", b"reason"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Finding: _TypeAlias = Finding  # noqa: Y015

@@ -22,33 +22,34 @@ _runtime_version.ValidateProtobufRuntimeVersion(
 _sym_db = _symbol_database.Default()
 
 
+from tieline.v1 import border_pb2 as tieline_dot_v1_dot_border__pb2
 from tieline.v1 import coordinator_pb2 as tieline_dot_v1_dot_coordinator__pb2
 from tieline.v1 import gateway_pb2 as tieline_dot_v1_dot_gateway__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1ctieline/v1/explanation.proto\x12\ntieline.v1\x1a\x1ctieline/v1/coordinator.proto\x1a\x18tieline/v1/gateway.proto\"p\n\x15GetExplanationRequest\x12 \n\x05topic\x18\x01 \x01(\x0e\x32\x11.tieline.v1.Topic\x12\x0f\n\x07version\x18\x02 \x01(\x04\x12\x15\n\rsince_version\x18\x03 \x01(\x04\x12\r\n\x05\x66iles\x18\x04 \x01(\t\"H\n\x16GetExplanationResponse\x12\x0f\n\x07working\x18\x01 \x01(\x08\x12\x0c\n\x04json\x18\x02 \x01(\t\x12\x0f\n\x07\x66\x61ilure\x18\x03 \x01(\t\"7\n\x13TakeQuestionRequest\x12 \n\x05topic\x18\x01 \x01(\x0e\x32\x11.tieline.v1.Topic\"_\n\nOwnVersion\x12&\n\x08schedule\x18\x01 \x01(\x0b\x32\x14.tieline.v1.Schedule\x12)\n\x04plan\x18\x02 \x01(\x0b\x32\x1b.tieline.v1.GetPlanResponse\"\x9b\x01\n\x14TakeQuestionResponse\x12\x33\n\x08question\x18\x01 \x01(\x0b\x32!.tieline.v1.GetExplanationRequest\x12\'\n\x07version\x18\x02 \x01(\x0b\x32\x16.tieline.v1.OwnVersion\x12%\n\x05since\x18\x03 \x01(\x0b\x32\x16.tieline.v1.OwnVersion\"k\n\x15\x41nswerQuestionRequest\x12\x33\n\x08question\x18\x01 \x01(\x0b\x32!.tieline.v1.GetExplanationRequest\x12\x0c\n\x04json\x18\x02 \x01(\t\x12\x0f\n\x07\x66\x61ilure\x18\x03 \x01(\t\"(\n\x16\x41nswerQuestionResponse\x12\x0e\n\x06wanted\x18\x01 \x01(\x08*T\n\x05Topic\x12\x15\n\x11TOPIC_UNSPECIFIED\x10\x00\x12\x12\n\x0eTOPIC_DISPATCH\x10\x01\x12\x0e\n\nTOPIC_GAIN\x10\x02\x12\x10\n\x0cTOPIC_LIMITS\x10\x03\x32\x99\x02\n\x12\x45xplanationService\x12W\n\x0eGetExplanation\x12!.tieline.v1.GetExplanationRequest\x1a\".tieline.v1.GetExplanationResponse\x12Q\n\x0cTakeQuestion\x12\x1f.tieline.v1.TakeQuestionRequest\x1a .tieline.v1.TakeQuestionResponse\x12W\n\x0e\x41nswerQuestion\x12!.tieline.v1.AnswerQuestionRequest\x1a\".tieline.v1.AnswerQuestionResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1ctieline/v1/explanation.proto\x12\ntieline.v1\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x18tieline/v1/gateway.proto\"p\n\x15GetExplanationRequest\x12 \n\x05topic\x18\x01 \x01(\x0e\x32\x11.tieline.v1.Topic\x12\x0f\n\x07version\x18\x02 \x01(\x04\x12\x15\n\rsince_version\x18\x03 \x01(\x04\x12\r\n\x05\x66iles\x18\x04 \x01(\t\"H\n\x16GetExplanationResponse\x12\x0f\n\x07working\x18\x01 \x01(\x08\x12\x0c\n\x04json\x18\x02 \x01(\t\x12\x0f\n\x07\x66\x61ilure\x18\x03 \x01(\t\"7\n\x13TakeQuestionRequest\x12 \n\x05topic\x18\x01 \x01(\x0e\x32\x11.tieline.v1.Topic\"_\n\nOwnVersion\x12&\n\x08schedule\x18\x01 \x01(\x0b\x32\x14.tieline.v1.Schedule\x12)\n\x04plan\x18\x02 \x01(\x0b\x32\x1b.tieline.v1.GetPlanResponse\"\x80\x02\n\x14TakeQuestionResponse\x12\x33\n\x08question\x18\x01 \x01(\x0b\x32!.tieline.v1.GetExplanationRequest\x12\'\n\x07version\x18\x02 \x01(\x0b\x32\x16.tieline.v1.OwnVersion\x12%\n\x05since\x18\x03 \x01(\x0b\x32\x16.tieline.v1.OwnVersion\x12\x0c\n\x04\x61rea\x18\x04 \x01(\t\x12)\n\x04\x66ile\x18\x05 \x01(\x0b\x32\x1b.tieline.v1.GetAreaResponse\x12*\n\x08upcoming\x18\x06 \x01(\x0b\x32\x18.tieline.v1.GridQuestion\"k\n\x15\x41nswerQuestionRequest\x12\x33\n\x08question\x18\x01 \x01(\x0b\x32!.tieline.v1.GetExplanationRequest\x12\x0c\n\x04json\x18\x02 \x01(\t\x12\x0f\n\x07\x66\x61ilure\x18\x03 \x01(\t\"(\n\x16\x41nswerQuestionResponse\x12\x0e\n\x06wanted\x18\x01 \x01(\x08*g\n\x05Topic\x12\x15\n\x11TOPIC_UNSPECIFIED\x10\x00\x12\x12\n\x0eTOPIC_DISPATCH\x10\x01\x12\x0e\n\nTOPIC_GAIN\x10\x02\x12\x10\n\x0cTOPIC_LIMITS\x10\x03\x12\x11\n\rTOPIC_FITNESS\x10\x04\x32\x99\x02\n\x12\x45xplanationService\x12W\n\x0eGetExplanation\x12!.tieline.v1.GetExplanationRequest\x1a\".tieline.v1.GetExplanationResponse\x12Q\n\x0cTakeQuestion\x12\x1f.tieline.v1.TakeQuestionRequest\x1a .tieline.v1.TakeQuestionResponse\x12W\n\x0e\x41nswerQuestion\x12!.tieline.v1.AnswerQuestionRequest\x1a\".tieline.v1.AnswerQuestionResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'tieline.v1.explanation_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
-  _globals['_TOPIC']._serialized_start=751
-  _globals['_TOPIC']._serialized_end=835
-  _globals['_GETEXPLANATIONREQUEST']._serialized_start=100
-  _globals['_GETEXPLANATIONREQUEST']._serialized_end=212
-  _globals['_GETEXPLANATIONRESPONSE']._serialized_start=214
-  _globals['_GETEXPLANATIONRESPONSE']._serialized_end=286
-  _globals['_TAKEQUESTIONREQUEST']._serialized_start=288
-  _globals['_TAKEQUESTIONREQUEST']._serialized_end=343
-  _globals['_OWNVERSION']._serialized_start=345
-  _globals['_OWNVERSION']._serialized_end=440
-  _globals['_TAKEQUESTIONRESPONSE']._serialized_start=443
-  _globals['_TAKEQUESTIONRESPONSE']._serialized_end=598
-  _globals['_ANSWERQUESTIONREQUEST']._serialized_start=600
-  _globals['_ANSWERQUESTIONREQUEST']._serialized_end=707
-  _globals['_ANSWERQUESTIONRESPONSE']._serialized_start=709
-  _globals['_ANSWERQUESTIONRESPONSE']._serialized_end=749
-  _globals['_EXPLANATIONSERVICE']._serialized_start=838
-  _globals['_EXPLANATIONSERVICE']._serialized_end=1119
+  _globals['_TOPIC']._serialized_start=877
+  _globals['_TOPIC']._serialized_end=980
+  _globals['_GETEXPLANATIONREQUEST']._serialized_start=125
+  _globals['_GETEXPLANATIONREQUEST']._serialized_end=237
+  _globals['_GETEXPLANATIONRESPONSE']._serialized_start=239
+  _globals['_GETEXPLANATIONRESPONSE']._serialized_end=311
+  _globals['_TAKEQUESTIONREQUEST']._serialized_start=313
+  _globals['_TAKEQUESTIONREQUEST']._serialized_end=368
+  _globals['_OWNVERSION']._serialized_start=370
+  _globals['_OWNVERSION']._serialized_end=465
+  _globals['_TAKEQUESTIONRESPONSE']._serialized_start=468
+  _globals['_TAKEQUESTIONRESPONSE']._serialized_end=724
+  _globals['_ANSWERQUESTIONREQUEST']._serialized_start=726
+  _globals['_ANSWERQUESTIONREQUEST']._serialized_end=833
+  _globals['_ANSWERQUESTIONRESPONSE']._serialized_start=835
+  _globals['_ANSWERQUESTIONRESPONSE']._serialized_end=875
+  _globals['_EXPLANATIONSERVICE']._serialized_start=983
+  _globals['_EXPLANATIONSERVICE']._serialized_end=1264
 # @@protoc_insertion_point(module_scope)

@@ -6,6 +6,7 @@ How an area's own page learns why its plan is as it is. None of this leaves the 
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from tieline.v1 import border_pb2 as _border_pb2
 from tieline.v1 import coordinator_pb2 as _coordinator_pb2
 from tieline.v1 import gateway_pb2 as _gateway_pb2
 import builtins as _builtins
@@ -32,6 +33,8 @@ class _TopicEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[_Topic.ValueType
     """The cost, and the gain against going alone. That takes a unit commitment of its own."""
     TOPIC_LIMITS: _Topic.ValueType  # 3
     """The units' limits over the version's horizon, by the files now in force."""
+    TOPIC_FITNESS: _Topic.ValueType  # 4
+    """Whether the file in force fits the upcoming runs. Only the gateway itself asks this."""
 
 class Topic(_Topic, metaclass=_TopicEnumTypeWrapper): ...
 
@@ -42,6 +45,8 @@ TOPIC_GAIN: Topic.ValueType  # 2
 """The cost, and the gain against going alone. That takes a unit commitment of its own."""
 TOPIC_LIMITS: Topic.ValueType  # 3
 """The units' limits over the version's horizon, by the files now in force."""
+TOPIC_FITNESS: Topic.ValueType  # 4
+"""Whether the file in force fits the upcoming runs. Only the gateway itself asks this."""
 Global___Topic: _TypeAlias = Topic  # noqa: Y015
 
 @_typing.final
@@ -155,6 +160,11 @@ class TakeQuestionResponse(_message.Message):
     QUESTION_FIELD_NUMBER: _builtins.int
     VERSION_FIELD_NUMBER: _builtins.int
     SINCE_FIELD_NUMBER: _builtins.int
+    AREA_FIELD_NUMBER: _builtins.int
+    FILE_FIELD_NUMBER: _builtins.int
+    UPCOMING_FIELD_NUMBER: _builtins.int
+    area: _builtins.str
+    """For TOPIC_FITNESS, in place of the versions."""
     @_builtins.property
     def question(self) -> Global___GetExplanationRequest:
         """Unset if there is none."""
@@ -165,16 +175,23 @@ class TakeQuestionResponse(_message.Message):
     def since(self) -> Global___OwnVersion:
         """Unset if the area has no plan for that version."""
 
+    @_builtins.property
+    def file(self) -> _gateway_pb2.GetAreaResponse: ...
+    @_builtins.property
+    def upcoming(self) -> _border_pb2.GridQuestion: ...
     def __init__(
         self,
         *,
         question: Global___GetExplanationRequest | None = ...,
         version: Global___OwnVersion | None = ...,
         since: Global___OwnVersion | None = ...,
+        area: _builtins.str = ...,
+        file: _gateway_pb2.GetAreaResponse | None = ...,
+        upcoming: _border_pb2.GridQuestion | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["question", b"question", "since", b"since", "version", b"version"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["file", b"file", "question", b"question", "since", b"since", "upcoming", b"upcoming", "version", b"version"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["question", b"question", "since", b"since", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area", b"area", "file", b"file", "question", b"question", "since", b"since", "upcoming", b"upcoming", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -3,10 +3,13 @@
 isort:skip_file
 A gateway's API for its own area's operator. None of this leaves the area."""
 
+from collections import abc as _abc
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
 from google.protobuf import timestamp_pb2 as _timestamp_pb2
+from google.protobuf.internal import containers as _containers
 from tieline.v1 import border_pb2 as _border_pb2
+from tieline.v1 import coordinator_pb2 as _coordinator_pb2
 from tieline.v1 import ticket_pb2 as _ticket_pb2
 from tieline.v1 import worker_pb2 as _worker_pb2
 import builtins as _builtins
@@ -337,21 +340,27 @@ class GetBulletinResponse(_message.Message):
 
     BULLETIN_FIELD_NUMBER: _builtins.int
     OBJECTION_FIELD_NUMBER: _builtins.int
+    FINDINGS_FIELD_NUMBER: _builtins.int
     objection: _builtins.str
     """Why the area would decline a run on that grid. Empty if it would not."""
     @_builtins.property
     def bulletin(self) -> _border_pb2.Bulletin:
         """Without its `next_grid`."""
 
+    @_builtins.property
+    def findings(self) -> _containers.RepeatedCompositeFieldContainer[_coordinator_pb2.Finding]:
+        """The bulletin's obstacles, with the area's own reasons for those that it causes."""
+
     def __init__(
         self,
         *,
         bulletin: _border_pb2.Bulletin | None = ...,
         objection: _builtins.str = ...,
+        findings: _abc.Iterable[_coordinator_pb2.Finding] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["bulletin", b"bulletin"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bulletin", b"bulletin", "objection", b"objection"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bulletin", b"bulletin", "findings", b"findings", "objection", b"objection"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -564,6 +564,131 @@ func (Answer_Steps) EnumDescriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 4}
 }
 
+type UpcomingRun_Kind int32
+
+const (
+	// A run without options, if it were started now.
+	UpcomingRun_KIND_UNSPECIFIED UpcomingRun_Kind = 0
+	UpcomingRun_KIND_DAY_AHEAD   UpcomingRun_Kind = 1
+	UpcomingRun_KIND_INTRADAY    UpcomingRun_Kind = 2
+)
+
+// Enum value maps for UpcomingRun_Kind.
+var (
+	UpcomingRun_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_DAY_AHEAD",
+		2: "KIND_INTRADAY",
+	}
+	UpcomingRun_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_DAY_AHEAD":   1,
+		"KIND_INTRADAY":    2,
+	}
+)
+
+func (x UpcomingRun_Kind) Enum() *UpcomingRun_Kind {
+	p := new(UpcomingRun_Kind)
+	*p = x
+	return p
+}
+
+func (x UpcomingRun_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (UpcomingRun_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_tieline_v1_border_proto_enumTypes[9].Descriptor()
+}
+
+func (UpcomingRun_Kind) Type() protoreflect.EnumType {
+	return &file_tieline_v1_border_proto_enumTypes[9]
+}
+
+func (x UpcomingRun_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use UpcomingRun_Kind.Descriptor instead.
+func (UpcomingRun_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29, 0}
+}
+
+type Obstacle_Cause int32
+
+const (
+	Obstacle_CAUSE_UNSPECIFIED Obstacle_Cause = 0
+	// The coordinator would reject the run, or refuse it before its first round.
+	Obstacle_CAUSE_REJECTED Obstacle_Cause = 1
+	// Every period of the latest version has begun, and no timetable will roll the horizon.
+	Obstacle_CAUSE_ENDED Obstacle_Cause = 2
+	// The area is not connected, has no worker, or waits for its files to be confirmed.
+	Obstacle_CAUSE_AWAY Obstacle_Cause = 3
+	// The area would decline the run. Another area is told this in place of the next two.
+	Obstacle_CAUSE_DECLINED Obstacle_Cause = 4
+	// The area's file does not cover the run, or cannot be planned.
+	Obstacle_CAUSE_UNFIT_FILE Obstacle_Cause = 5
+	// The area's file must set `share_equivalent`.
+	Obstacle_CAUSE_NO_EQUIVALENT Obstacle_Cause = 6
+	// No worker has judged the area's file yet, so the run may work.
+	Obstacle_CAUSE_UNCHECKED Obstacle_Cause = 7
+	// Likewise, but the area's gateway did not answer the question in time.
+	Obstacle_CAUSE_SILENT Obstacle_Cause = 8
+)
+
+// Enum value maps for Obstacle_Cause.
+var (
+	Obstacle_Cause_name = map[int32]string{
+		0: "CAUSE_UNSPECIFIED",
+		1: "CAUSE_REJECTED",
+		2: "CAUSE_ENDED",
+		3: "CAUSE_AWAY",
+		4: "CAUSE_DECLINED",
+		5: "CAUSE_UNFIT_FILE",
+		6: "CAUSE_NO_EQUIVALENT",
+		7: "CAUSE_UNCHECKED",
+		8: "CAUSE_SILENT",
+	}
+	Obstacle_Cause_value = map[string]int32{
+		"CAUSE_UNSPECIFIED":   0,
+		"CAUSE_REJECTED":      1,
+		"CAUSE_ENDED":         2,
+		"CAUSE_AWAY":          3,
+		"CAUSE_DECLINED":      4,
+		"CAUSE_UNFIT_FILE":    5,
+		"CAUSE_NO_EQUIVALENT": 6,
+		"CAUSE_UNCHECKED":     7,
+		"CAUSE_SILENT":        8,
+	}
+)
+
+func (x Obstacle_Cause) Enum() *Obstacle_Cause {
+	p := new(Obstacle_Cause)
+	*p = x
+	return p
+}
+
+func (x Obstacle_Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Obstacle_Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_tieline_v1_border_proto_enumTypes[10].Descriptor()
+}
+
+func (Obstacle_Cause) Type() protoreflect.EnumType {
+	return &file_tieline_v1_border_proto_enumTypes[10]
+}
+
+func (x Obstacle_Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Obstacle_Cause.Descriptor instead.
+func (Obstacle_Cause) EnumDescriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30, 0}
+}
+
 type Decline_Cause int32
 
 const (
@@ -642,11 +767,11 @@ func (x Decline_Cause) String() string {
 }
 
 func (Decline_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[9].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[11].Descriptor()
 }
 
 func (Decline_Cause) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[9]
+	return &file_tieline_v1_border_proto_enumTypes[11]
 }
 
 func (x Decline_Cause) Number() protoreflect.EnumNumber {
@@ -655,7 +780,7 @@ func (x Decline_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decline_Cause.Descriptor instead.
 func (Decline_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // Upgrade names the older of two builds that cannot work together.
@@ -692,11 +817,11 @@ func (x Receipt_Upgrade) String() string {
 }
 
 func (Receipt_Upgrade) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[10].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[12].Descriptor()
 }
 
 func (Receipt_Upgrade) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[10]
+	return &file_tieline_v1_border_proto_enumTypes[12]
 }
 
 func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
@@ -705,7 +830,7 @@ func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Upgrade.Descriptor instead.
 func (Receipt_Upgrade) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // Archived says which of the versions in the coordinator's archive the area can do without.
@@ -742,11 +867,11 @@ func (x Inquiry_Archived) String() string {
 }
 
 func (Inquiry_Archived) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[11].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[13].Descriptor()
 }
 
 func (Inquiry_Archived) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[11]
+	return &file_tieline_v1_border_proto_enumTypes[13]
 }
 
 func (x Inquiry_Archived) Number() protoreflect.EnumNumber {
@@ -755,7 +880,7 @@ func (x Inquiry_Archived) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Inquiry_Archived.Descriptor instead.
 func (Inquiry_Archived) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42, 0}
 }
 
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
@@ -3642,7 +3767,10 @@ type GridQuestion struct {
 	// The positions of those that the run lists only for the periods that it keeps.
 	KeptTies []uint32 `protobuf:"varint,4,rep,packed,name=kept_ties,json=keptTies,proto3" json:"kept_ties,omitempty"`
 	// The version of which the run would keep some periods, or 0.
-	KeptVersion   uint64 `protobuf:"varint,30,opt,name=kept_version,json=keptVersion,proto3" json:"kept_version,omitempty"`
+	KeptVersion uint64 `protobuf:"varint,30,opt,name=kept_version,json=keptVersion,proto3" json:"kept_version,omitempty"`
+	// The runs that the area's file should cover, and the length of a day.
+	Runs          []*UpcomingRun `protobuf:"bytes,1570,rep,name=runs,proto3" json:"runs,omitempty"`
+	DayMs         int64          `protobuf:"varint,1571,opt,name=day_ms,json=dayMs,proto3" json:"day_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3712,18 +3840,173 @@ func (x *GridQuestion) GetKeptVersion() uint64 {
 	return 0
 }
 
-// GridVerdict says no more than the reply to that run's first Order would.
-type GridVerdict struct {
+func (x *GridQuestion) GetRuns() []*UpcomingRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *GridQuestion) GetDayMs() int64 {
+	if x != nil {
+		return x.DayMs
+	}
+	return 0
+}
+
+// UpcomingRun is a run that could start now, or that the timetable will start.
+type UpcomingRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unset if the area would answer.
-	Decline       *Decline `protobuf:"bytes,1,opt,name=decline,proto3" json:"decline,omitempty"`
+	Kind  UpcomingRun_Kind       `protobuf:"varint,1,opt,name=kind,proto3,enum=tieline.v1.UpcomingRun_Kind" json:"kind,omitempty"`
+	// When its slot opens.
+	OpensUnixMs int64 `protobuf:"varint,2,opt,name=opens_unix_ms,json=opensUnixMs,proto3" json:"opens_unix_ms,omitempty"`
+	// Its horizon's start, or 0 without times, and the first period that it may change.
+	StartUnixMs   int64  `protobuf:"varint,3,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	FromPeriod    uint32 `protobuf:"varint,4,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *UpcomingRun) Reset() {
+	*x = UpcomingRun{}
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpcomingRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpcomingRun) ProtoMessage() {}
+
+func (x *UpcomingRun) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpcomingRun.ProtoReflect.Descriptor instead.
+func (*UpcomingRun) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *UpcomingRun) GetKind() UpcomingRun_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return UpcomingRun_KIND_UNSPECIFIED
+}
+
+func (x *UpcomingRun) GetOpensUnixMs() int64 {
+	if x != nil {
+		return x.OpensUnixMs
+	}
+	return 0
+}
+
+func (x *UpcomingRun) GetStartUnixMs() int64 {
+	if x != nil {
+		return x.StartUnixMs
+	}
+	return 0
+}
+
+func (x *UpcomingRun) GetFromPeriod() uint32 {
+	if x != nil {
+		return x.FromPeriod
+	}
+	return 0
+}
+
+// Obstacle is why an upcoming run would not work.
+type Obstacle struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cause Obstacle_Cause         `protobuf:"varint,1,opt,name=cause,proto3,enum=tieline.v1.Obstacle_Cause" json:"cause,omitempty"`
+	// Unset if it stands in the way of any run.
+	Run *UpcomingRun `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
+	// Empty if the cause is at the coordinator.
+	Area          string `protobuf:"bytes,3,opt,name=area,proto3" json:"area,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Obstacle) Reset() {
+	*x = Obstacle{}
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Obstacle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Obstacle) ProtoMessage() {}
+
+func (x *Obstacle) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Obstacle.ProtoReflect.Descriptor instead.
+func (*Obstacle) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Obstacle) GetCause() Obstacle_Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Obstacle_CAUSE_UNSPECIFIED
+}
+
+func (x *Obstacle) GetRun() *UpcomingRun {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *Obstacle) GetArea() string {
+	if x != nil {
+		return x.Area
+	}
+	return ""
+}
+
+// GridVerdict says no more than the reply to that run's first Order would.
+type GridVerdict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset if the area would answer. Otherwise nothing else is set.
+	Decline *Decline `protobuf:"bytes,1,opt,name=decline,proto3" json:"decline,omitempty"`
+	// No worker has judged the area's file yet, so nothing else is set.
+	Unchecked bool `protobuf:"varint,1570,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	// The kinds of the question's runs that the file would have refused.
+	UnfitFor []UpcomingRun_Kind `protobuf:"varint,1571,rep,packed,name=unfit_for,json=unfitFor,proto3,enum=tieline.v1.UpcomingRun_Kind" json:"unfit_for,omitempty"`
+	// As in the Answer to a SurveyTask. They are set only if the area has a tie with a reactance.
+	NeedsOutside     bool `protobuf:"varint,1572,opt,name=needs_outside,json=needsOutside,proto3" json:"needs_outside,omitempty"`
+	SharesEquivalent bool `protobuf:"varint,1573,opt,name=shares_equivalent,json=sharesEquivalent,proto3" json:"shares_equivalent,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
 func (x *GridVerdict) Reset() {
 	*x = GridVerdict{}
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3735,7 +4018,7 @@ func (x *GridVerdict) String() string {
 func (*GridVerdict) ProtoMessage() {}
 
 func (x *GridVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3748,7 +4031,7 @@ func (x *GridVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridVerdict.ProtoReflect.Descriptor instead.
 func (*GridVerdict) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GridVerdict) GetDecline() *Decline {
@@ -3756,6 +4039,34 @@ func (x *GridVerdict) GetDecline() *Decline {
 		return x.Decline
 	}
 	return nil
+}
+
+func (x *GridVerdict) GetUnchecked() bool {
+	if x != nil {
+		return x.Unchecked
+	}
+	return false
+}
+
+func (x *GridVerdict) GetUnfitFor() []UpcomingRun_Kind {
+	if x != nil {
+		return x.UnfitFor
+	}
+	return nil
+}
+
+func (x *GridVerdict) GetNeedsOutside() bool {
+	if x != nil {
+		return x.NeedsOutside
+	}
+	return false
+}
+
+func (x *GridVerdict) GetSharesEquivalent() bool {
+	if x != nil {
+		return x.SharesEquivalent
+	}
+	return false
 }
 
 // Agenda is the leader's heartbeat. The gateway replies with a Receipt.
@@ -3778,7 +4089,7 @@ type Agenda struct {
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3790,7 +4101,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3803,7 +4114,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Agenda) GetLatestVersion() uint64 {
@@ -3877,7 +4188,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +4200,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +4213,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Order) GetBrief() *Brief {
@@ -4013,7 +4324,7 @@ type HoldQuestion struct {
 
 func (x *HoldQuestion) Reset() {
 	*x = HoldQuestion{}
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4025,7 +4336,7 @@ func (x *HoldQuestion) String() string {
 func (*HoldQuestion) ProtoMessage() {}
 
 func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4038,7 +4349,7 @@ func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldQuestion.ProtoReflect.Descriptor instead.
 func (*HoldQuestion) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
 }
 
 // Prepare asks the area to store the plan that it confirmed, until the run is decided.
@@ -4060,7 +4371,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4072,7 +4383,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4085,7 +4396,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Prepare) GetKey() *PlanKey {
@@ -4141,7 +4452,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4153,7 +4464,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4166,7 +4477,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Token) GetHigh() uint64 {
@@ -4211,7 +4522,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4223,7 +4534,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4236,7 +4547,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -4388,7 +4699,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4400,7 +4711,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4413,7 +4724,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Decline) GetCause() Decline_Cause {
@@ -4460,7 +4771,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4472,7 +4783,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4485,7 +4796,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Receipt) GetOrdersInHand() []uint64 {
@@ -4575,7 +4886,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4587,7 +4898,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4600,7 +4911,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LocateRequest) GetCertificateExpiring() bool {
@@ -4654,7 +4965,7 @@ type LeaderDistance struct {
 
 func (x *LeaderDistance) Reset() {
 	*x = LeaderDistance{}
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4666,7 +4977,7 @@ func (x *LeaderDistance) String() string {
 func (*LeaderDistance) ProtoMessage() {}
 
 func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4679,7 +4990,7 @@ func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderDistance.ProtoReflect.Descriptor instead.
 func (*LeaderDistance) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LeaderDistance) GetLeads() bool {
@@ -4759,7 +5070,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4771,7 +5082,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4784,7 +5095,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Inquiry) GetInstalledVersion() uint64 {
@@ -4868,7 +5179,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4880,7 +5191,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4893,7 +5204,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Decisions) GetLatestVersion() uint64 {
@@ -4969,7 +5280,7 @@ type VersionQuery struct {
 
 func (x *VersionQuery) Reset() {
 	*x = VersionQuery{}
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4981,7 +5292,7 @@ func (x *VersionQuery) String() string {
 func (*VersionQuery) ProtoMessage() {}
 
 func (x *VersionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4994,7 +5305,7 @@ func (x *VersionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionQuery.ProtoReflect.Descriptor instead.
 func (*VersionQuery) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *VersionQuery) GetVersion() uint64 {
@@ -5022,13 +5333,17 @@ type Bulletin struct {
 	// Unset if the area would have no part in that run.
 	NextGrid      *GridQuestion            `protobuf:"bytes,6,opt,name=next_grid,json=nextGrid,proto3" json:"next_grid,omitempty"`
 	ChangedLimits []*Bulletin_ChangedLimit `protobuf:"bytes,7,rep,name=changed_limits,json=changedLimits,proto3" json:"changed_limits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Those of a GetReadinessResponse, as the area may know them.
+	Obstacles []*Obstacle `protobuf:"bytes,1570,rep,name=obstacles,proto3" json:"obstacles,omitempty"`
+	// The coordinator has no leader that could list them.
+	ObstaclesUnknown bool `protobuf:"varint,1571,opt,name=obstacles_unknown,json=obstaclesUnknown,proto3" json:"obstacles_unknown,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Bulletin) Reset() {
 	*x = Bulletin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5040,7 +5355,7 @@ func (x *Bulletin) String() string {
 func (*Bulletin) ProtoMessage() {}
 
 func (x *Bulletin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5053,7 +5368,7 @@ func (x *Bulletin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
 func (*Bulletin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Bulletin) GetSuperseded() bool {
@@ -5112,6 +5427,20 @@ func (x *Bulletin) GetChangedLimits() []*Bulletin_ChangedLimit {
 	return nil
 }
 
+func (x *Bulletin) GetObstacles() []*Obstacle {
+	if x != nil {
+		return x.Obstacles
+	}
+	return nil
+}
+
+func (x *Bulletin) GetObstaclesUnknown() bool {
+	if x != nil {
+		return x.ObstaclesUnknown
+	}
+	return false
+}
+
 // ReachedLimits are the shared limits that hold an area's ties in a schedule.
 type ReachedLimits struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
@@ -5122,7 +5451,7 @@ type ReachedLimits struct {
 
 func (x *ReachedLimits) Reset() {
 	*x = ReachedLimits{}
-	mi := &file_tieline_v1_border_proto_msgTypes[44]
+	mi := &file_tieline_v1_border_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5134,7 +5463,7 @@ func (x *ReachedLimits) String() string {
 func (*ReachedLimits) ProtoMessage() {}
 
 func (x *ReachedLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[44]
+	mi := &file_tieline_v1_border_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5147,7 +5476,7 @@ func (x *ReachedLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachedLimits.ProtoReflect.Descriptor instead.
 func (*ReachedLimits) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReachedLimits) GetPeriods() []*ReachedLimits_Period {
@@ -5190,7 +5519,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[45]
+	mi := &file_tieline_v1_border_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5202,7 +5531,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[45]
+	mi := &file_tieline_v1_border_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5215,7 +5544,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{45}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -5336,7 +5665,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_tieline_v1_border_proto_msgTypes[46]
+	mi := &file_tieline_v1_border_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5348,7 +5677,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[46]
+	mi := &file_tieline_v1_border_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5361,7 +5690,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{46}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Certificate) GetService() *Token {
@@ -5448,7 +5777,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[47]
+	mi := &file_tieline_v1_border_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5460,7 +5789,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[47]
+	mi := &file_tieline_v1_border_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5473,7 +5802,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{47}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Origin) GetKeyDigestHigh() uint64 {
@@ -5554,7 +5883,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[48]
+	mi := &file_tieline_v1_border_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5566,7 +5895,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[48]
+	mi := &file_tieline_v1_border_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5579,7 +5908,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{48}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -5637,7 +5966,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[49]
+	mi := &file_tieline_v1_border_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5649,7 +5978,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[49]
+	mi := &file_tieline_v1_border_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5662,7 +5991,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{49}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -5767,7 +6096,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[50]
+	mi := &file_tieline_v1_border_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5779,7 +6108,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[50]
+	mi := &file_tieline_v1_border_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5792,7 +6121,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{50}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -5821,7 +6150,7 @@ type Charge struct {
 
 func (x *Charge) Reset() {
 	*x = Charge{}
-	mi := &file_tieline_v1_border_proto_msgTypes[51]
+	mi := &file_tieline_v1_border_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5833,7 +6162,7 @@ func (x *Charge) String() string {
 func (*Charge) ProtoMessage() {}
 
 func (x *Charge) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[51]
+	mi := &file_tieline_v1_border_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5846,7 +6175,7 @@ func (x *Charge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charge.ProtoReflect.Descriptor instead.
 func (*Charge) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{51}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Charge) GetUnixMs() int64 {
@@ -5881,7 +6210,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[52]
+	mi := &file_tieline_v1_border_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5893,7 +6222,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[52]
+	mi := &file_tieline_v1_border_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5906,7 +6235,7 @@ func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda_OpenOrder.ProtoReflect.Descriptor instead.
 func (*Agenda_OpenOrder) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *Agenda_OpenOrder) GetRun() string {
@@ -5935,7 +6264,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[53]
+	mi := &file_tieline_v1_border_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5947,7 +6276,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[53]
+	mi := &file_tieline_v1_border_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5960,7 +6289,7 @@ func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
 func (*Decisions_Ending) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43, 0}
 }
 
 func (x *Decisions_Ending) GetRun() string {
@@ -5990,7 +6319,7 @@ type Decisions_WhatIf struct {
 
 func (x *Decisions_WhatIf) Reset() {
 	*x = Decisions_WhatIf{}
-	mi := &file_tieline_v1_border_proto_msgTypes[54]
+	mi := &file_tieline_v1_border_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6002,7 +6331,7 @@ func (x *Decisions_WhatIf) String() string {
 func (*Decisions_WhatIf) ProtoMessage() {}
 
 func (x *Decisions_WhatIf) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[54]
+	mi := &file_tieline_v1_border_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6015,7 +6344,7 @@ func (x *Decisions_WhatIf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_WhatIf.ProtoReflect.Descriptor instead.
 func (*Decisions_WhatIf) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43, 1}
 }
 
 func (x *Decisions_WhatIf) GetRun() string {
@@ -6054,7 +6383,7 @@ type Bulletin_RefusedRun struct {
 
 func (x *Bulletin_RefusedRun) Reset() {
 	*x = Bulletin_RefusedRun{}
-	mi := &file_tieline_v1_border_proto_msgTypes[55]
+	mi := &file_tieline_v1_border_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6066,7 +6395,7 @@ func (x *Bulletin_RefusedRun) String() string {
 func (*Bulletin_RefusedRun) ProtoMessage() {}
 
 func (x *Bulletin_RefusedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[55]
+	mi := &file_tieline_v1_border_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6079,7 +6408,7 @@ func (x *Bulletin_RefusedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin_RefusedRun.ProtoReflect.Descriptor instead.
 func (*Bulletin_RefusedRun) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{45, 0}
 }
 
 func (x *Bulletin_RefusedRun) GetRun() string {
@@ -6124,7 +6453,7 @@ type Bulletin_ChangedLimit struct {
 
 func (x *Bulletin_ChangedLimit) Reset() {
 	*x = Bulletin_ChangedLimit{}
-	mi := &file_tieline_v1_border_proto_msgTypes[56]
+	mi := &file_tieline_v1_border_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6136,7 +6465,7 @@ func (x *Bulletin_ChangedLimit) String() string {
 func (*Bulletin_ChangedLimit) ProtoMessage() {}
 
 func (x *Bulletin_ChangedLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[56]
+	mi := &file_tieline_v1_border_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6149,7 +6478,7 @@ func (x *Bulletin_ChangedLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin_ChangedLimit.ProtoReflect.Descriptor instead.
 func (*Bulletin_ChangedLimit) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{45, 1}
 }
 
 func (x *Bulletin_ChangedLimit) GetLimit() string {
@@ -6185,7 +6514,7 @@ type ReachedLimits_Reached struct {
 
 func (x *ReachedLimits_Reached) Reset() {
 	*x = ReachedLimits_Reached{}
-	mi := &file_tieline_v1_border_proto_msgTypes[57]
+	mi := &file_tieline_v1_border_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6197,7 +6526,7 @@ func (x *ReachedLimits_Reached) String() string {
 func (*ReachedLimits_Reached) ProtoMessage() {}
 
 func (x *ReachedLimits_Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[57]
+	mi := &file_tieline_v1_border_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6210,7 +6539,7 @@ func (x *ReachedLimits_Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachedLimits_Reached.ProtoReflect.Descriptor instead.
 func (*ReachedLimits_Reached) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *ReachedLimits_Reached) GetLimit() string {
@@ -6246,7 +6575,7 @@ type ReachedLimits_Period struct {
 
 func (x *ReachedLimits_Period) Reset() {
 	*x = ReachedLimits_Period{}
-	mi := &file_tieline_v1_border_proto_msgTypes[58]
+	mi := &file_tieline_v1_border_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6258,7 +6587,7 @@ func (x *ReachedLimits_Period) String() string {
 func (*ReachedLimits_Period) ProtoMessage() {}
 
 func (x *ReachedLimits_Period) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[58]
+	mi := &file_tieline_v1_border_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6271,7 +6600,7 @@ func (x *ReachedLimits_Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachedLimits_Period.ProtoReflect.Descriptor instead.
 func (*ReachedLimits_Period) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44, 1}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{46, 1}
 }
 
 func (x *ReachedLimits_Period) GetReached() []*ReachedLimits_Reached {
@@ -6589,15 +6918,46 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\tdecisions\x18\x05 \x01(\v2\x15.tieline.v1.DecisionsH\x00R\tdecisions\x12,\n" +
 	"\x06recall\x18\x06 \x01(\v2\x12.tieline.v1.RecallH\x00R\x06recall\x12?\n" +
 	"\rgrid_question\x18\x1e \x01(\v2\x18.tieline.v1.GridQuestionH\x00R\fgridQuestionB\x06\n" +
-	"\x04body\"\xb4\x01\n" +
+	"\x04body\"\xfa\x01\n" +
 	"\fGridQuestion\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12#\n" +
 	"\x04ties\x18\x03 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12\x1b\n" +
 	"\tkept_ties\x18\x04 \x03(\rR\bkeptTies\x12!\n" +
-	"\fkept_version\x18\x1e \x01(\x04R\vkeptVersion\"<\n" +
+	"\fkept_version\x18\x1e \x01(\x04R\vkeptVersion\x12,\n" +
+	"\x04runs\x18\xa2\f \x03(\v2\x17.tieline.v1.UpcomingRunR\x04runs\x12\x16\n" +
+	"\x06day_ms\x18\xa3\f \x01(\x03R\x05dayMs\"\xed\x01\n" +
+	"\vUpcomingRun\x120\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1c.tieline.v1.UpcomingRun.KindR\x04kind\x12\"\n" +
+	"\ropens_unix_ms\x18\x02 \x01(\x03R\vopensUnixMs\x12\"\n" +
+	"\rstart_unix_ms\x18\x03 \x01(\x03R\vstartUnixMs\x12\x1f\n" +
+	"\vfrom_period\x18\x04 \x01(\rR\n" +
+	"fromPeriod\"C\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eKIND_DAY_AHEAD\x10\x01\x12\x11\n" +
+	"\rKIND_INTRADAY\x10\x02\"\xbb\x02\n" +
+	"\bObstacle\x120\n" +
+	"\x05cause\x18\x01 \x01(\x0e2\x1a.tieline.v1.Obstacle.CauseR\x05cause\x12)\n" +
+	"\x03run\x18\x02 \x01(\v2\x17.tieline.v1.UpcomingRunR\x03run\x12\x12\n" +
+	"\x04area\x18\x03 \x01(\tR\x04area\"\xbd\x01\n" +
+	"\x05Cause\x12\x15\n" +
+	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eCAUSE_REJECTED\x10\x01\x12\x0f\n" +
+	"\vCAUSE_ENDED\x10\x02\x12\x0e\n" +
+	"\n" +
+	"CAUSE_AWAY\x10\x03\x12\x12\n" +
+	"\x0eCAUSE_DECLINED\x10\x04\x12\x14\n" +
+	"\x10CAUSE_UNFIT_FILE\x10\x05\x12\x17\n" +
+	"\x13CAUSE_NO_EQUIVALENT\x10\x06\x12\x13\n" +
+	"\x0fCAUSE_UNCHECKED\x10\a\x12\x10\n" +
+	"\fCAUSE_SILENT\x10\b\"\xeb\x01\n" +
 	"\vGridVerdict\x12-\n" +
-	"\adecline\x18\x01 \x01(\v2\x13.tieline.v1.DeclineR\adecline\"\xb0\x02\n" +
+	"\adecline\x18\x01 \x01(\v2\x13.tieline.v1.DeclineR\adecline\x12\x1d\n" +
+	"\tunchecked\x18\xa2\f \x01(\bR\tunchecked\x12:\n" +
+	"\tunfit_for\x18\xa3\f \x03(\x0e2\x1c.tieline.v1.UpcomingRun.KindR\bunfitFor\x12$\n" +
+	"\rneeds_outside\x18\xa4\f \x01(\bR\fneedsOutside\x12,\n" +
+	"\x11shares_equivalent\x18\xa5\f \x01(\bR\x10sharesEquivalent\"\xb0\x02\n" +
 	"\x06Agenda\x12%\n" +
 	"\x0elatest_version\x18\x01 \x01(\x04R\rlatestVersion\x12\x1b\n" +
 	"\topen_runs\x18\x02 \x03(\tR\bopenRuns\x12=\n" +
@@ -6733,7 +7093,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x120\n" +
 	"\x14for_another_operator\x18\x03 \x01(\bR\x12forAnotherOperator\"(\n" +
 	"\fVersionQuery\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\xfe\x04\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xe1\x05\n" +
 	"\bBulletin\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x01 \x01(\bR\n" +
@@ -6744,7 +7104,9 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\frefused_runs\x18\x04 \x03(\v2\x1f.tieline.v1.Bulletin.RefusedRunR\vrefusedRuns\x12*\n" +
 	"\x11next_run_rejected\x18\x05 \x01(\bR\x0fnextRunRejected\x125\n" +
 	"\tnext_grid\x18\x06 \x01(\v2\x18.tieline.v1.GridQuestionR\bnextGrid\x12H\n" +
-	"\x0echanged_limits\x18\a \x03(\v2!.tieline.v1.Bulletin.ChangedLimitR\rchangedLimits\x1a\x81\x01\n" +
+	"\x0echanged_limits\x18\a \x03(\v2!.tieline.v1.Bulletin.ChangedLimitR\rchangedLimits\x123\n" +
+	"\tobstacles\x18\xa2\f \x03(\v2\x14.tieline.v1.ObstacleR\tobstacles\x12,\n" +
+	"\x11obstacles_unknown\x18\xa3\f \x01(\bR\x10obstaclesUnknown\x1a\x81\x01\n" +
 	"\n" +
 	"RefusedRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12*\n" +
@@ -6864,8 +7226,8 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_border_proto_rawDescData
 }
 
-var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 14)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                     // 0: tieline.v1.Vote
 	(Tie_Kind)(0),                 // 1: tieline.v1.Tie.Kind
@@ -6876,179 +7238,189 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(Answer_Descends)(0),          // 6: tieline.v1.Answer.Descends
 	(Answer_Source)(0),            // 7: tieline.v1.Answer.Source
 	(Answer_Steps)(0),             // 8: tieline.v1.Answer.Steps
-	(Decline_Cause)(0),            // 9: tieline.v1.Decline.Cause
-	(Receipt_Upgrade)(0),          // 10: tieline.v1.Receipt.Upgrade
-	(Inquiry_Archived)(0),         // 11: tieline.v1.Inquiry.Archived
-	(*Tie)(nil),                   // 12: tieline.v1.Tie
-	(*OutsideEquivalent)(nil),     // 13: tieline.v1.OutsideEquivalent
-	(*Flow)(nil),                  // 14: tieline.v1.Flow
-	(*EndPrices)(nil),             // 15: tieline.v1.EndPrices
-	(*Brief)(nil),                 // 16: tieline.v1.Brief
-	(*Task)(nil),                  // 17: tieline.v1.Task
-	(*Terms)(nil),                 // 18: tieline.v1.Terms
-	(*QuoteTask)(nil),             // 19: tieline.v1.QuoteTask
-	(*PriceTask)(nil),             // 20: tieline.v1.PriceTask
-	(*BoundTask)(nil),             // 21: tieline.v1.BoundTask
-	(*CertifyTask)(nil),           // 22: tieline.v1.CertifyTask
-	(*FixTask)(nil),               // 23: tieline.v1.FixTask
-	(*Descent)(nil),               // 24: tieline.v1.Descent
-	(*OfferTask)(nil),             // 25: tieline.v1.OfferTask
-	(*NetBids)(nil),               // 26: tieline.v1.NetBids
-	(*SettleTask)(nil),            // 27: tieline.v1.SettleTask
-	(*ConfirmTask)(nil),           // 28: tieline.v1.ConfirmTask
-	(*AlternativeTask)(nil),       // 29: tieline.v1.AlternativeTask
-	(*KeepTask)(nil),              // 30: tieline.v1.KeepTask
-	(*PlanTask)(nil),              // 31: tieline.v1.PlanTask
-	(*AppraiseTask)(nil),          // 32: tieline.v1.AppraiseTask
-	(*DispatchTask)(nil),          // 33: tieline.v1.DispatchTask
-	(*NoteTask)(nil),              // 34: tieline.v1.NoteTask
-	(*SurveyTask)(nil),            // 35: tieline.v1.SurveyTask
-	(*CheckTask)(nil),             // 36: tieline.v1.CheckTask
-	(*Answer)(nil),                // 37: tieline.v1.Answer
-	(*PlanKey)(nil),               // 38: tieline.v1.PlanKey
-	(*Instruction)(nil),           // 39: tieline.v1.Instruction
-	(*GridQuestion)(nil),          // 40: tieline.v1.GridQuestion
-	(*GridVerdict)(nil),           // 41: tieline.v1.GridVerdict
-	(*Agenda)(nil),                // 42: tieline.v1.Agenda
-	(*Order)(nil),                 // 43: tieline.v1.Order
-	(*HoldQuestion)(nil),          // 44: tieline.v1.HoldQuestion
-	(*Prepare)(nil),               // 45: tieline.v1.Prepare
-	(*Token)(nil),                 // 46: tieline.v1.Token
-	(*Report)(nil),                // 47: tieline.v1.Report
-	(*Decline)(nil),               // 48: tieline.v1.Decline
-	(*Receipt)(nil),               // 49: tieline.v1.Receipt
-	(*LocateRequest)(nil),         // 50: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),        // 51: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),               // 52: tieline.v1.Inquiry
-	(*Decisions)(nil),             // 53: tieline.v1.Decisions
-	(*VersionQuery)(nil),          // 54: tieline.v1.VersionQuery
-	(*Bulletin)(nil),              // 55: tieline.v1.Bulletin
-	(*ReachedLimits)(nil),         // 56: tieline.v1.ReachedLimits
-	(*Version)(nil),               // 57: tieline.v1.Version
-	(*Certificate)(nil),           // 58: tieline.v1.Certificate
-	(*Origin)(nil),                // 59: tieline.v1.Origin
-	(*Recall)(nil),                // 60: tieline.v1.Recall
-	(*Recollection)(nil),          // 61: tieline.v1.Recollection
-	(*Holding)(nil),               // 62: tieline.v1.Holding
-	(*Charge)(nil),                // 63: tieline.v1.Charge
-	(*Agenda_OpenOrder)(nil),      // 64: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil),      // 65: tieline.v1.Decisions.Ending
-	(*Decisions_WhatIf)(nil),      // 66: tieline.v1.Decisions.WhatIf
-	(*Bulletin_RefusedRun)(nil),   // 67: tieline.v1.Bulletin.RefusedRun
-	(*Bulletin_ChangedLimit)(nil), // 68: tieline.v1.Bulletin.ChangedLimit
-	(*ReachedLimits_Reached)(nil), // 69: tieline.v1.ReachedLimits.Reached
-	(*ReachedLimits_Period)(nil),  // 70: tieline.v1.ReachedLimits.Period
+	(UpcomingRun_Kind)(0),         // 9: tieline.v1.UpcomingRun.Kind
+	(Obstacle_Cause)(0),           // 10: tieline.v1.Obstacle.Cause
+	(Decline_Cause)(0),            // 11: tieline.v1.Decline.Cause
+	(Receipt_Upgrade)(0),          // 12: tieline.v1.Receipt.Upgrade
+	(Inquiry_Archived)(0),         // 13: tieline.v1.Inquiry.Archived
+	(*Tie)(nil),                   // 14: tieline.v1.Tie
+	(*OutsideEquivalent)(nil),     // 15: tieline.v1.OutsideEquivalent
+	(*Flow)(nil),                  // 16: tieline.v1.Flow
+	(*EndPrices)(nil),             // 17: tieline.v1.EndPrices
+	(*Brief)(nil),                 // 18: tieline.v1.Brief
+	(*Task)(nil),                  // 19: tieline.v1.Task
+	(*Terms)(nil),                 // 20: tieline.v1.Terms
+	(*QuoteTask)(nil),             // 21: tieline.v1.QuoteTask
+	(*PriceTask)(nil),             // 22: tieline.v1.PriceTask
+	(*BoundTask)(nil),             // 23: tieline.v1.BoundTask
+	(*CertifyTask)(nil),           // 24: tieline.v1.CertifyTask
+	(*FixTask)(nil),               // 25: tieline.v1.FixTask
+	(*Descent)(nil),               // 26: tieline.v1.Descent
+	(*OfferTask)(nil),             // 27: tieline.v1.OfferTask
+	(*NetBids)(nil),               // 28: tieline.v1.NetBids
+	(*SettleTask)(nil),            // 29: tieline.v1.SettleTask
+	(*ConfirmTask)(nil),           // 30: tieline.v1.ConfirmTask
+	(*AlternativeTask)(nil),       // 31: tieline.v1.AlternativeTask
+	(*KeepTask)(nil),              // 32: tieline.v1.KeepTask
+	(*PlanTask)(nil),              // 33: tieline.v1.PlanTask
+	(*AppraiseTask)(nil),          // 34: tieline.v1.AppraiseTask
+	(*DispatchTask)(nil),          // 35: tieline.v1.DispatchTask
+	(*NoteTask)(nil),              // 36: tieline.v1.NoteTask
+	(*SurveyTask)(nil),            // 37: tieline.v1.SurveyTask
+	(*CheckTask)(nil),             // 38: tieline.v1.CheckTask
+	(*Answer)(nil),                // 39: tieline.v1.Answer
+	(*PlanKey)(nil),               // 40: tieline.v1.PlanKey
+	(*Instruction)(nil),           // 41: tieline.v1.Instruction
+	(*GridQuestion)(nil),          // 42: tieline.v1.GridQuestion
+	(*UpcomingRun)(nil),           // 43: tieline.v1.UpcomingRun
+	(*Obstacle)(nil),              // 44: tieline.v1.Obstacle
+	(*GridVerdict)(nil),           // 45: tieline.v1.GridVerdict
+	(*Agenda)(nil),                // 46: tieline.v1.Agenda
+	(*Order)(nil),                 // 47: tieline.v1.Order
+	(*HoldQuestion)(nil),          // 48: tieline.v1.HoldQuestion
+	(*Prepare)(nil),               // 49: tieline.v1.Prepare
+	(*Token)(nil),                 // 50: tieline.v1.Token
+	(*Report)(nil),                // 51: tieline.v1.Report
+	(*Decline)(nil),               // 52: tieline.v1.Decline
+	(*Receipt)(nil),               // 53: tieline.v1.Receipt
+	(*LocateRequest)(nil),         // 54: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),        // 55: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),               // 56: tieline.v1.Inquiry
+	(*Decisions)(nil),             // 57: tieline.v1.Decisions
+	(*VersionQuery)(nil),          // 58: tieline.v1.VersionQuery
+	(*Bulletin)(nil),              // 59: tieline.v1.Bulletin
+	(*ReachedLimits)(nil),         // 60: tieline.v1.ReachedLimits
+	(*Version)(nil),               // 61: tieline.v1.Version
+	(*Certificate)(nil),           // 62: tieline.v1.Certificate
+	(*Origin)(nil),                // 63: tieline.v1.Origin
+	(*Recall)(nil),                // 64: tieline.v1.Recall
+	(*Recollection)(nil),          // 65: tieline.v1.Recollection
+	(*Holding)(nil),               // 66: tieline.v1.Holding
+	(*Charge)(nil),                // 67: tieline.v1.Charge
+	(*Agenda_OpenOrder)(nil),      // 68: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil),      // 69: tieline.v1.Decisions.Ending
+	(*Decisions_WhatIf)(nil),      // 70: tieline.v1.Decisions.WhatIf
+	(*Bulletin_RefusedRun)(nil),   // 71: tieline.v1.Bulletin.RefusedRun
+	(*Bulletin_ChangedLimit)(nil), // 72: tieline.v1.Bulletin.ChangedLimit
+	(*ReachedLimits_Reached)(nil), // 73: tieline.v1.ReachedLimits.Reached
+	(*ReachedLimits_Period)(nil),  // 74: tieline.v1.ReachedLimits.Period
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
-	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
-	15, // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
-	12, // 2: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
-	14, // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
-	63, // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
-	13, // 5: tieline.v1.Brief.outside:type_name -> tieline.v1.OutsideEquivalent
-	12, // 6: tieline.v1.Brief.rated_ties:type_name -> tieline.v1.Tie
-	2,  // 7: tieline.v1.Task.step:type_name -> tieline.v1.Task.Step
-	19, // 8: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
-	20, // 9: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
-	21, // 10: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
-	22, // 11: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
-	23, // 12: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
-	27, // 13: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
-	28, // 14: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
-	30, // 15: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
-	31, // 16: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
-	35, // 17: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
-	36, // 18: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
-	25, // 19: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
-	32, // 20: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
-	33, // 21: tieline.v1.Task.dispatch:type_name -> tieline.v1.DispatchTask
-	34, // 22: tieline.v1.Task.note:type_name -> tieline.v1.NoteTask
-	29, // 23: tieline.v1.Task.alternative:type_name -> tieline.v1.AlternativeTask
-	18, // 24: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	18, // 25: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
-	3,  // 26: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	24, // 27: tieline.v1.FixTask.descent:type_name -> tieline.v1.Descent
-	26, // 28: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
-	18, // 29: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	18, // 30: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
-	18, // 31: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
-	18, // 32: tieline.v1.DispatchTask.terms:type_name -> tieline.v1.Terms
-	8,  // 33: tieline.v1.Answer.steps:type_name -> tieline.v1.Answer.Steps
-	4,  // 34: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	5,  // 35: tieline.v1.Answer.alternatives:type_name -> tieline.v1.Answer.Alternatives
-	6,  // 36: tieline.v1.Answer.descends:type_name -> tieline.v1.Answer.Descends
-	7,  // 37: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
-	42, // 38: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	43, // 39: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	53, // 40: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	60, // 41: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	40, // 42: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
-	12, // 43: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
-	48, // 44: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
-	64, // 45: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	46, // 46: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
-	16, // 47: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	17, // 48: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	45, // 49: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	44, // 50: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	38, // 51: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	14, // 52: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	46, // 53: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
-	49, // 54: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	37, // 55: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 56: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	61, // 57: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	48, // 58: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	41, // 59: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
-	9,  // 60: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	10, // 61: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	11, // 62: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	57, // 63: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	65, // 64: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	46, // 65: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
-	66, // 66: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
-	12, // 67: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
-	67, // 68: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
-	40, // 69: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
-	68, // 70: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
-	70, // 71: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
-	38, // 72: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	14, // 73: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	59, // 74: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	12, // 75: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
-	46, // 76: tieline.v1.Version.salts:type_name -> tieline.v1.Token
-	58, // 77: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
-	46, // 78: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
-	46, // 79: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
-	46, // 80: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
-	46, // 81: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
-	62, // 82: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	62, // 83: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	57, // 84: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	46, // 85: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
-	57, // 86: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
-	63, // 87: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
-	57, // 88: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	12, // 89: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	38, // 90: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	69, // 91: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
-	47, // 92: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	47, // 93: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	50, // 94: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	52, // 95: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	54, // 96: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
-	54, // 97: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
-	39, // 98: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	39, // 99: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	51, // 100: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	53, // 101: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	55, // 102: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
-	56, // 103: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
-	98, // [98:104] is the sub-list for method output_type
-	92, // [92:98] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	1,   // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
+	17,  // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
+	14,  // 2: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
+	16,  // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
+	67,  // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
+	15,  // 5: tieline.v1.Brief.outside:type_name -> tieline.v1.OutsideEquivalent
+	14,  // 6: tieline.v1.Brief.rated_ties:type_name -> tieline.v1.Tie
+	2,   // 7: tieline.v1.Task.step:type_name -> tieline.v1.Task.Step
+	21,  // 8: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
+	22,  // 9: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
+	23,  // 10: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
+	24,  // 11: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
+	25,  // 12: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
+	29,  // 13: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
+	30,  // 14: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
+	32,  // 15: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
+	33,  // 16: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
+	37,  // 17: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
+	38,  // 18: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
+	27,  // 19: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
+	34,  // 20: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
+	35,  // 21: tieline.v1.Task.dispatch:type_name -> tieline.v1.DispatchTask
+	36,  // 22: tieline.v1.Task.note:type_name -> tieline.v1.NoteTask
+	31,  // 23: tieline.v1.Task.alternative:type_name -> tieline.v1.AlternativeTask
+	20,  // 24: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	20,  // 25: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	3,   // 26: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
+	26,  // 27: tieline.v1.FixTask.descent:type_name -> tieline.v1.Descent
+	28,  // 28: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
+	20,  // 29: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	20,  // 30: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	20,  // 31: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	20,  // 32: tieline.v1.DispatchTask.terms:type_name -> tieline.v1.Terms
+	8,   // 33: tieline.v1.Answer.steps:type_name -> tieline.v1.Answer.Steps
+	4,   // 34: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	5,   // 35: tieline.v1.Answer.alternatives:type_name -> tieline.v1.Answer.Alternatives
+	6,   // 36: tieline.v1.Answer.descends:type_name -> tieline.v1.Answer.Descends
+	7,   // 37: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
+	46,  // 38: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	47,  // 39: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	57,  // 40: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	64,  // 41: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	42,  // 42: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
+	14,  // 43: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
+	43,  // 44: tieline.v1.GridQuestion.runs:type_name -> tieline.v1.UpcomingRun
+	9,   // 45: tieline.v1.UpcomingRun.kind:type_name -> tieline.v1.UpcomingRun.Kind
+	10,  // 46: tieline.v1.Obstacle.cause:type_name -> tieline.v1.Obstacle.Cause
+	43,  // 47: tieline.v1.Obstacle.run:type_name -> tieline.v1.UpcomingRun
+	52,  // 48: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
+	9,   // 49: tieline.v1.GridVerdict.unfit_for:type_name -> tieline.v1.UpcomingRun.Kind
+	68,  // 50: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	50,  // 51: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
+	18,  // 52: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	19,  // 53: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	49,  // 54: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	48,  // 55: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	40,  // 56: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	16,  // 57: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	50,  // 58: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
+	53,  // 59: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	39,  // 60: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,   // 61: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	65,  // 62: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	52,  // 63: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	45,  // 64: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
+	11,  // 65: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	12,  // 66: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	13,  // 67: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	61,  // 68: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	69,  // 69: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	50,  // 70: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
+	70,  // 71: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
+	14,  // 72: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
+	71,  // 73: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
+	42,  // 74: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
+	72,  // 75: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
+	44,  // 76: tieline.v1.Bulletin.obstacles:type_name -> tieline.v1.Obstacle
+	74,  // 77: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
+	40,  // 78: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	16,  // 79: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	63,  // 80: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	14,  // 81: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
+	50,  // 82: tieline.v1.Version.salts:type_name -> tieline.v1.Token
+	62,  // 83: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
+	50,  // 84: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
+	50,  // 85: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
+	50,  // 86: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
+	50,  // 87: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
+	66,  // 88: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	66,  // 89: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	61,  // 90: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	50,  // 91: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
+	61,  // 92: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
+	67,  // 93: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
+	61,  // 94: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	14,  // 95: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	40,  // 96: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	73,  // 97: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
+	51,  // 98: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	51,  // 99: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	54,  // 100: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	56,  // 101: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	58,  // 102: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
+	58,  // 103: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
+	41,  // 104: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	41,  // 105: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	55,  // 106: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	57,  // 107: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	59,  // 108: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
+	60,  // 109: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
+	104, // [104:110] is the sub-list for method output_type
+	98,  // [98:104] is the sub-list for method input_type
+	98,  // [98:98] is the sub-list for extension type_name
+	98,  // [98:98] is the sub-list for extension extendee
+	0,   // [0:98] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -7083,12 +7455,12 @@ func file_tieline_v1_border_proto_init() {
 		(*Instruction_Recall)(nil),
 		(*Instruction_GridQuestion)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[31].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[33].OneofWrappers = []any{
 		(*Order_Task)(nil),
 		(*Order_Prepare)(nil),
 		(*Order_Hold)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[35].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[37].OneofWrappers = []any{
 		(*Report_Receipt)(nil),
 		(*Report_Answer)(nil),
 		(*Report_Vote)(nil),
@@ -7101,8 +7473,8 @@ func file_tieline_v1_border_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
-			NumEnums:      12,
-			NumMessages:   59,
+			NumEnums:      14,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -83,7 +83,7 @@ func (x GetHealthResponse_Replica_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetHealthResponse_Replica_State.Descriptor instead.
 func (GetHealthResponse_Replica_State) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{11, 0, 0}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{13, 0, 0}
 }
 
 type GetHealthResponse_Area_State int32
@@ -149,7 +149,7 @@ func (x GetHealthResponse_Area_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetHealthResponse_Area_State.Descriptor instead.
 func (GetHealthResponse_Area_State) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{11, 1, 0}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{13, 1, 0}
 }
 
 // Price is what a MWh is worth on one tie, in every period. A number is NaN where it is not known: in a kept past
@@ -933,6 +933,123 @@ func (x *GetChangesResponse) GetCoordinatorUnconfirmed() bool {
 	return false
 }
 
+type GetReadinessRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Work it out after this call has come. Otherwise it may be two seconds old.
+	Fresh         bool `protobuf:"varint,1,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReadinessRequest) Reset() {
+	*x = GetReadinessRequest{}
+	mi := &file_tieline_v1_control_room_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReadinessRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReadinessRequest) ProtoMessage() {}
+
+func (x *GetReadinessRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_control_room_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReadinessRequest.ProtoReflect.Descriptor instead.
+func (*GetReadinessRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GetReadinessRequest) GetFresh() bool {
+	if x != nil {
+		return x.Fresh
+	}
+	return false
+}
+
+type GetReadinessResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if all the runs can be expected to work. An operator is given no other area's reason.
+	Findings []*Finding `protobuf:"bytes,1,rep,name=findings,proto3" json:"findings,omitempty"`
+	// Those that the coordinator would start, and so has asked the areas about.
+	Runs []*UpcomingRun `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	// By area: why its standing vote does not cover a run now. An operator gets only its own.
+	UnfitVotes map[string]string `protobuf:"bytes,3,rep,name=unfit_votes,json=unfitVotes,proto3" json:"unfit_votes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The version of which a run now would keep some periods, or 0.
+	KeptVersion   uint64 `protobuf:"varint,4,opt,name=kept_version,json=keptVersion,proto3" json:"kept_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReadinessResponse) Reset() {
+	*x = GetReadinessResponse{}
+	mi := &file_tieline_v1_control_room_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReadinessResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReadinessResponse) ProtoMessage() {}
+
+func (x *GetReadinessResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_control_room_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReadinessResponse.ProtoReflect.Descriptor instead.
+func (*GetReadinessResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GetReadinessResponse) GetFindings() []*Finding {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+func (x *GetReadinessResponse) GetRuns() []*UpcomingRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *GetReadinessResponse) GetUnfitVotes() map[string]string {
+	if x != nil {
+		return x.UnfitVotes
+	}
+	return nil
+}
+
+func (x *GetReadinessResponse) GetKeptVersion() uint64 {
+	if x != nil {
+		return x.KeptVersion
+	}
+	return 0
+}
+
 type GetHealthRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -941,7 +1058,7 @@ type GetHealthRequest struct {
 
 func (x *GetHealthRequest) Reset() {
 	*x = GetHealthRequest{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[10]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1070,7 @@ func (x *GetHealthRequest) String() string {
 func (*GetHealthRequest) ProtoMessage() {}
 
 func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[10]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1083,7 @@ func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetHealthRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{10}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{12}
 }
 
 type GetHealthResponse struct {
@@ -985,7 +1102,7 @@ type GetHealthResponse struct {
 
 func (x *GetHealthResponse) Reset() {
 	*x = GetHealthResponse{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[11]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1114,7 @@ func (x *GetHealthResponse) String() string {
 func (*GetHealthResponse) ProtoMessage() {}
 
 func (x *GetHealthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[11]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1127,7 @@ func (x *GetHealthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthResponse.ProtoReflect.Descriptor instead.
 func (*GetHealthResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{11}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetHealthResponse) GetNode() string {
@@ -1066,7 +1183,7 @@ type CreateLoginRequest struct {
 
 func (x *CreateLoginRequest) Reset() {
 	*x = CreateLoginRequest{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[12]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1195,7 @@ func (x *CreateLoginRequest) String() string {
 func (*CreateLoginRequest) ProtoMessage() {}
 
 func (x *CreateLoginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[12]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1208,7 @@ func (x *CreateLoginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateLoginRequest.ProtoReflect.Descriptor instead.
 func (*CreateLoginRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{12}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreateLoginRequest) GetLifetime() *durationpb.Duration {
@@ -1128,7 +1245,7 @@ type CreateLoginResponse struct {
 
 func (x *CreateLoginResponse) Reset() {
 	*x = CreateLoginResponse{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[13]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1257,7 @@ func (x *CreateLoginResponse) String() string {
 func (*CreateLoginResponse) ProtoMessage() {}
 
 func (x *CreateLoginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[13]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1270,7 @@ func (x *CreateLoginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateLoginResponse.ProtoReflect.Descriptor instead.
 func (*CreateLoginResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{13}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreateLoginResponse) GetLinks() []string {
@@ -1190,7 +1307,7 @@ type GetChangesResponse_UnitOutage struct {
 
 func (x *GetChangesResponse_UnitOutage) Reset() {
 	*x = GetChangesResponse_UnitOutage{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[14]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1319,7 @@ func (x *GetChangesResponse_UnitOutage) String() string {
 func (*GetChangesResponse_UnitOutage) ProtoMessage() {}
 
 func (x *GetChangesResponse_UnitOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[14]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1373,7 @@ type GetHealthResponse_Replica struct {
 
 func (x *GetHealthResponse_Replica) Reset() {
 	*x = GetHealthResponse_Replica{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[15]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1385,7 @@ func (x *GetHealthResponse_Replica) String() string {
 func (*GetHealthResponse_Replica) ProtoMessage() {}
 
 func (x *GetHealthResponse_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[15]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1398,7 @@ func (x *GetHealthResponse_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthResponse_Replica.ProtoReflect.Descriptor instead.
 func (*GetHealthResponse_Replica) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{11, 0}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *GetHealthResponse_Replica) GetName() string {
@@ -1359,7 +1476,7 @@ type GetHealthResponse_Area struct {
 
 func (x *GetHealthResponse_Area) Reset() {
 	*x = GetHealthResponse_Area{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[16]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1488,7 @@ func (x *GetHealthResponse_Area) String() string {
 func (*GetHealthResponse_Area) ProtoMessage() {}
 
 func (x *GetHealthResponse_Area) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[16]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1501,7 @@ func (x *GetHealthResponse_Area) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthResponse_Area.ProtoReflect.Descriptor instead.
 func (*GetHealthResponse_Area) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{11, 1}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{13, 1}
 }
 
 func (x *GetHealthResponse_Area) GetName() string {
@@ -1491,7 +1608,7 @@ type GetHealthResponse_Area_Gateway struct {
 
 func (x *GetHealthResponse_Area_Gateway) Reset() {
 	*x = GetHealthResponse_Area_Gateway{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[17]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1620,7 @@ func (x *GetHealthResponse_Area_Gateway) String() string {
 func (*GetHealthResponse_Area_Gateway) ProtoMessage() {}
 
 func (x *GetHealthResponse_Area_Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[17]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1633,7 @@ func (x *GetHealthResponse_Area_Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthResponse_Area_Gateway.ProtoReflect.Descriptor instead.
 func (*GetHealthResponse_Area_Gateway) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{11, 1, 0}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{13, 1, 0}
 }
 
 func (x *GetHealthResponse_Area_Gateway) GetName() string {
@@ -1604,7 +1721,18 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x04unit\x18\x01 \x01(\tR\x04unit\x12\x1f\n" +
 	"\vfrom_period\x18\x02 \x01(\rR\n" +
 	"fromPeriod\x12!\n" +
-	"\funtil_period\x18\x03 \x01(\rR\vuntilPeriod\"\x12\n" +
+	"\funtil_period\x18\x03 \x01(\rR\vuntilPeriod\"+\n" +
+	"\x13GetReadinessRequest\x12\x14\n" +
+	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"\xa9\x02\n" +
+	"\x14GetReadinessResponse\x12/\n" +
+	"\bfindings\x18\x01 \x03(\v2\x13.tieline.v1.FindingR\bfindings\x12+\n" +
+	"\x04runs\x18\x02 \x03(\v2\x17.tieline.v1.UpcomingRunR\x04runs\x12Q\n" +
+	"\vunfit_votes\x18\x03 \x03(\v20.tieline.v1.GetReadinessResponse.UnfitVotesEntryR\n" +
+	"unfitVotes\x12!\n" +
+	"\fkept_version\x18\x04 \x01(\x04R\vkeptVersion\x1a=\n" +
+	"\x0fUnfitVotesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x12\n" +
 	"\x10GetHealthRequest\"\xd1\n" +
 	"\n" +
 	"\x11GetHealthResponse\x12\x12\n" +
@@ -1663,14 +1791,15 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x13CreateLoginResponse\x12\x14\n" +
 	"\x05links\x18\x01 \x03(\tR\x05links\x124\n" +
 	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x17\n" +
-	"\amay_act\x18\x03 \x01(\bR\x06mayAct2\xe8\x03\n" +
+	"\amay_act\x18\x03 \x01(\bR\x06mayAct2\xbb\x04\n" +
 	"\x12ControlRoomService\x12N\n" +
 	"\vGetOverview\x12\x1e.tieline.v1.GetOverviewRequest\x1a\x1f.tieline.v1.GetOverviewResponse\x12Q\n" +
 	"\fListVersions\x12\x1f.tieline.v1.ListVersionsRequest\x1a .tieline.v1.ListVersionsResponse\x12H\n" +
 	"\tGetDetail\x12\x1c.tieline.v1.GetDetailRequest\x1a\x1d.tieline.v1.GetDetailResponse\x12K\n" +
 	"\n" +
 	"GetChanges\x12\x1d.tieline.v1.GetChangesRequest\x1a\x1e.tieline.v1.GetChangesResponse\x12H\n" +
-	"\tGetHealth\x12\x1c.tieline.v1.GetHealthRequest\x1a\x1d.tieline.v1.GetHealthResponse\x12N\n" +
+	"\tGetHealth\x12\x1c.tieline.v1.GetHealthRequest\x1a\x1d.tieline.v1.GetHealthResponse\x12Q\n" +
+	"\fGetReadiness\x12\x1f.tieline.v1.GetReadinessRequest\x1a .tieline.v1.GetReadinessResponse\x12N\n" +
 	"\vCreateLogin\x12\x1e.tieline.v1.CreateLoginRequest\x1a\x1f.tieline.v1.CreateLoginResponseB\x96\x01\n" +
 	"\x0ecom.tieline.v1B\x10ControlRoomProtoP\x01Z)tieline/internal/gen/tieline/v1;tielinev1\xa2\x02\x03TXX\xaa\x02\n" +
 	"Tieline.V1\xca\x02\n" +
@@ -1689,7 +1818,7 @@ func file_tieline_v1_control_room_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_control_room_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tieline_v1_control_room_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_tieline_v1_control_room_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_tieline_v1_control_room_proto_goTypes = []any{
 	(GetHealthResponse_Replica_State)(0),   // 0: tieline.v1.GetHealthResponse.Replica.State
 	(GetHealthResponse_Area_State)(0),      // 1: tieline.v1.GetHealthResponse.Area.State
@@ -1703,78 +1832,88 @@ var file_tieline_v1_control_room_proto_goTypes = []any{
 	(*GetDetailResponse)(nil),              // 9: tieline.v1.GetDetailResponse
 	(*GetChangesRequest)(nil),              // 10: tieline.v1.GetChangesRequest
 	(*GetChangesResponse)(nil),             // 11: tieline.v1.GetChangesResponse
-	(*GetHealthRequest)(nil),               // 12: tieline.v1.GetHealthRequest
-	(*GetHealthResponse)(nil),              // 13: tieline.v1.GetHealthResponse
-	(*CreateLoginRequest)(nil),             // 14: tieline.v1.CreateLoginRequest
-	(*CreateLoginResponse)(nil),            // 15: tieline.v1.CreateLoginResponse
-	(*GetChangesResponse_UnitOutage)(nil),  // 16: tieline.v1.GetChangesResponse.UnitOutage
-	(*GetHealthResponse_Replica)(nil),      // 17: tieline.v1.GetHealthResponse.Replica
-	(*GetHealthResponse_Area)(nil),         // 18: tieline.v1.GetHealthResponse.Area
-	(*GetHealthResponse_Area_Gateway)(nil), // 19: tieline.v1.GetHealthResponse.Area.Gateway
-	(*timestamppb.Timestamp)(nil),          // 20: google.protobuf.Timestamp
-	(*Run)(nil),                            // 21: tieline.v1.Run
-	(*Slot)(nil),                           // 22: tieline.v1.Slot
-	(*Grid)(nil),                           // 23: tieline.v1.Grid
-	(*Flow)(nil),                           // 24: tieline.v1.Flow
-	(*ReachedLimits)(nil),                  // 25: tieline.v1.ReachedLimits
-	(*Tie)(nil),                            // 26: tieline.v1.Tie
-	(*Limit)(nil),                          // 27: tieline.v1.Limit
-	(*AnsweredRun)(nil),                    // 28: tieline.v1.AnsweredRun
-	(*durationpb.Duration)(nil),            // 29: google.protobuf.Duration
-	(*Expiry)(nil),                         // 30: tieline.v1.Expiry
-	(*StoreHealth)(nil),                    // 31: tieline.v1.StoreHealth
-	(*StandingVote)(nil),                   // 32: tieline.v1.StandingVote
+	(*GetReadinessRequest)(nil),            // 12: tieline.v1.GetReadinessRequest
+	(*GetReadinessResponse)(nil),           // 13: tieline.v1.GetReadinessResponse
+	(*GetHealthRequest)(nil),               // 14: tieline.v1.GetHealthRequest
+	(*GetHealthResponse)(nil),              // 15: tieline.v1.GetHealthResponse
+	(*CreateLoginRequest)(nil),             // 16: tieline.v1.CreateLoginRequest
+	(*CreateLoginResponse)(nil),            // 17: tieline.v1.CreateLoginResponse
+	(*GetChangesResponse_UnitOutage)(nil),  // 18: tieline.v1.GetChangesResponse.UnitOutage
+	nil,                                    // 19: tieline.v1.GetReadinessResponse.UnfitVotesEntry
+	(*GetHealthResponse_Replica)(nil),      // 20: tieline.v1.GetHealthResponse.Replica
+	(*GetHealthResponse_Area)(nil),         // 21: tieline.v1.GetHealthResponse.Area
+	(*GetHealthResponse_Area_Gateway)(nil), // 22: tieline.v1.GetHealthResponse.Area.Gateway
+	(*timestamppb.Timestamp)(nil),          // 23: google.protobuf.Timestamp
+	(*Run)(nil),                            // 24: tieline.v1.Run
+	(*Slot)(nil),                           // 25: tieline.v1.Slot
+	(*Grid)(nil),                           // 26: tieline.v1.Grid
+	(*Flow)(nil),                           // 27: tieline.v1.Flow
+	(*ReachedLimits)(nil),                  // 28: tieline.v1.ReachedLimits
+	(*Tie)(nil),                            // 29: tieline.v1.Tie
+	(*Limit)(nil),                          // 30: tieline.v1.Limit
+	(*AnsweredRun)(nil),                    // 31: tieline.v1.AnsweredRun
+	(*Finding)(nil),                        // 32: tieline.v1.Finding
+	(*UpcomingRun)(nil),                    // 33: tieline.v1.UpcomingRun
+	(*durationpb.Duration)(nil),            // 34: google.protobuf.Duration
+	(*Expiry)(nil),                         // 35: tieline.v1.Expiry
+	(*StoreHealth)(nil),                    // 36: tieline.v1.StoreHealth
+	(*StandingVote)(nil),                   // 37: tieline.v1.StandingVote
 }
 var file_tieline_v1_control_room_proto_depIdxs = []int32{
-	20, // 0: tieline.v1.GetOverviewResponse.now:type_name -> google.protobuf.Timestamp
-	21, // 1: tieline.v1.GetOverviewResponse.open_runs:type_name -> tieline.v1.Run
-	21, // 2: tieline.v1.GetOverviewResponse.refusals:type_name -> tieline.v1.Run
-	21, // 3: tieline.v1.GetOverviewResponse.what_ifs:type_name -> tieline.v1.Run
-	22, // 4: tieline.v1.GetOverviewResponse.next_slot:type_name -> tieline.v1.Slot
-	22, // 5: tieline.v1.GetOverviewResponse.missed_slots:type_name -> tieline.v1.Slot
-	21, // 6: tieline.v1.ListVersionsResponse.runs:type_name -> tieline.v1.Run
+	23, // 0: tieline.v1.GetOverviewResponse.now:type_name -> google.protobuf.Timestamp
+	24, // 1: tieline.v1.GetOverviewResponse.open_runs:type_name -> tieline.v1.Run
+	24, // 2: tieline.v1.GetOverviewResponse.refusals:type_name -> tieline.v1.Run
+	24, // 3: tieline.v1.GetOverviewResponse.what_ifs:type_name -> tieline.v1.Run
+	25, // 4: tieline.v1.GetOverviewResponse.next_slot:type_name -> tieline.v1.Slot
+	25, // 5: tieline.v1.GetOverviewResponse.missed_slots:type_name -> tieline.v1.Slot
+	24, // 6: tieline.v1.ListVersionsResponse.runs:type_name -> tieline.v1.Run
 	7,  // 7: tieline.v1.ListVersionsResponse.abandoned:type_name -> tieline.v1.AbandonedHorizon
-	20, // 8: tieline.v1.AbandonedHorizon.start:type_name -> google.protobuf.Timestamp
-	21, // 9: tieline.v1.GetDetailResponse.run:type_name -> tieline.v1.Run
-	23, // 10: tieline.v1.GetDetailResponse.grid:type_name -> tieline.v1.Grid
-	24, // 11: tieline.v1.GetDetailResponse.flows:type_name -> tieline.v1.Flow
+	23, // 8: tieline.v1.AbandonedHorizon.start:type_name -> google.protobuf.Timestamp
+	24, // 9: tieline.v1.GetDetailResponse.run:type_name -> tieline.v1.Run
+	26, // 10: tieline.v1.GetDetailResponse.grid:type_name -> tieline.v1.Grid
+	27, // 11: tieline.v1.GetDetailResponse.flows:type_name -> tieline.v1.Flow
 	2,  // 12: tieline.v1.GetDetailResponse.prices:type_name -> tieline.v1.Price
-	24, // 13: tieline.v1.GetDetailResponse.physical_flows:type_name -> tieline.v1.Flow
-	25, // 14: tieline.v1.GetDetailResponse.reached_limits:type_name -> tieline.v1.ReachedLimits
-	26, // 15: tieline.v1.GetChangesResponse.ties:type_name -> tieline.v1.Tie
-	27, // 16: tieline.v1.GetChangesResponse.limits:type_name -> tieline.v1.Limit
-	16, // 17: tieline.v1.GetChangesResponse.unit_outages:type_name -> tieline.v1.GetChangesResponse.UnitOutage
-	16, // 18: tieline.v1.GetChangesResponse.planned_unit_outages:type_name -> tieline.v1.GetChangesResponse.UnitOutage
-	28, // 19: tieline.v1.GetChangesResponse.refused_runs:type_name -> tieline.v1.AnsweredRun
-	17, // 20: tieline.v1.GetHealthResponse.replicas:type_name -> tieline.v1.GetHealthResponse.Replica
-	18, // 21: tieline.v1.GetHealthResponse.areas:type_name -> tieline.v1.GetHealthResponse.Area
-	20, // 22: tieline.v1.GetHealthResponse.now:type_name -> google.protobuf.Timestamp
-	29, // 23: tieline.v1.CreateLoginRequest.lifetime:type_name -> google.protobuf.Duration
-	20, // 24: tieline.v1.CreateLoginResponse.expires:type_name -> google.protobuf.Timestamp
-	0,  // 25: tieline.v1.GetHealthResponse.Replica.state:type_name -> tieline.v1.GetHealthResponse.Replica.State
-	30, // 26: tieline.v1.GetHealthResponse.Replica.expiry:type_name -> tieline.v1.Expiry
-	31, // 27: tieline.v1.GetHealthResponse.Replica.store:type_name -> tieline.v1.StoreHealth
-	1,  // 28: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
-	20, // 29: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
-	19, // 30: tieline.v1.GetHealthResponse.Area.gateways:type_name -> tieline.v1.GetHealthResponse.Area.Gateway
-	32, // 31: tieline.v1.GetHealthResponse.Area.standing_vote:type_name -> tieline.v1.StandingVote
-	3,  // 32: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
-	5,  // 33: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
-	8,  // 34: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
-	10, // 35: tieline.v1.ControlRoomService.GetChanges:input_type -> tieline.v1.GetChangesRequest
-	12, // 36: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
-	14, // 37: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
-	4,  // 38: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
-	6,  // 39: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
-	9,  // 40: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
-	11, // 41: tieline.v1.ControlRoomService.GetChanges:output_type -> tieline.v1.GetChangesResponse
-	13, // 42: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
-	15, // 43: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
-	38, // [38:44] is the sub-list for method output_type
-	32, // [32:38] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	27, // 13: tieline.v1.GetDetailResponse.physical_flows:type_name -> tieline.v1.Flow
+	28, // 14: tieline.v1.GetDetailResponse.reached_limits:type_name -> tieline.v1.ReachedLimits
+	29, // 15: tieline.v1.GetChangesResponse.ties:type_name -> tieline.v1.Tie
+	30, // 16: tieline.v1.GetChangesResponse.limits:type_name -> tieline.v1.Limit
+	18, // 17: tieline.v1.GetChangesResponse.unit_outages:type_name -> tieline.v1.GetChangesResponse.UnitOutage
+	18, // 18: tieline.v1.GetChangesResponse.planned_unit_outages:type_name -> tieline.v1.GetChangesResponse.UnitOutage
+	31, // 19: tieline.v1.GetChangesResponse.refused_runs:type_name -> tieline.v1.AnsweredRun
+	32, // 20: tieline.v1.GetReadinessResponse.findings:type_name -> tieline.v1.Finding
+	33, // 21: tieline.v1.GetReadinessResponse.runs:type_name -> tieline.v1.UpcomingRun
+	19, // 22: tieline.v1.GetReadinessResponse.unfit_votes:type_name -> tieline.v1.GetReadinessResponse.UnfitVotesEntry
+	20, // 23: tieline.v1.GetHealthResponse.replicas:type_name -> tieline.v1.GetHealthResponse.Replica
+	21, // 24: tieline.v1.GetHealthResponse.areas:type_name -> tieline.v1.GetHealthResponse.Area
+	23, // 25: tieline.v1.GetHealthResponse.now:type_name -> google.protobuf.Timestamp
+	34, // 26: tieline.v1.CreateLoginRequest.lifetime:type_name -> google.protobuf.Duration
+	23, // 27: tieline.v1.CreateLoginResponse.expires:type_name -> google.protobuf.Timestamp
+	0,  // 28: tieline.v1.GetHealthResponse.Replica.state:type_name -> tieline.v1.GetHealthResponse.Replica.State
+	35, // 29: tieline.v1.GetHealthResponse.Replica.expiry:type_name -> tieline.v1.Expiry
+	36, // 30: tieline.v1.GetHealthResponse.Replica.store:type_name -> tieline.v1.StoreHealth
+	1,  // 31: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
+	23, // 32: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
+	22, // 33: tieline.v1.GetHealthResponse.Area.gateways:type_name -> tieline.v1.GetHealthResponse.Area.Gateway
+	37, // 34: tieline.v1.GetHealthResponse.Area.standing_vote:type_name -> tieline.v1.StandingVote
+	3,  // 35: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
+	5,  // 36: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
+	8,  // 37: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
+	10, // 38: tieline.v1.ControlRoomService.GetChanges:input_type -> tieline.v1.GetChangesRequest
+	14, // 39: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
+	12, // 40: tieline.v1.ControlRoomService.GetReadiness:input_type -> tieline.v1.GetReadinessRequest
+	16, // 41: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
+	4,  // 42: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
+	6,  // 43: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
+	9,  // 44: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
+	11, // 45: tieline.v1.ControlRoomService.GetChanges:output_type -> tieline.v1.GetChangesResponse
+	15, // 46: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
+	13, // 47: tieline.v1.ControlRoomService.GetReadiness:output_type -> tieline.v1.GetReadinessResponse
+	17, // 48: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
+	42, // [42:49] is the sub-list for method output_type
+	35, // [35:42] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_control_room_proto_init() }
@@ -1796,7 +1935,7 @@ func file_tieline_v1_control_room_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_control_room_proto_rawDesc), len(file_tieline_v1_control_room_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2820,7 +2820,7 @@ type ListTieOutagesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also return `next_grid`.
 	WithNextGrid bool `protobuf:"varint,1,opt,name=with_next_grid,json=withNextGrid,proto3" json:"with_next_grid,omitempty"`
-	// With it, also ask each area whether it would decline that run. Only the leader can. An operator is given no other area's reason.
+	// With it, also say which areas would decline that run, as GetReadiness does. An operator is given no other area's reason.
 	WithObjections bool `protobuf:"varint,80,opt,name=with_objections,json=withObjections,proto3" json:"with_objections,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -4663,6 +4663,59 @@ func (x *StoreHealth) GetArchiveTrouble() string {
 	return ""
 }
 
+// Finding is an obstacle to an upcoming run, with as much of its reason as the caller may know.
+type Finding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Obstacle      *Obstacle              `protobuf:"bytes,1,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finding) Reset() {
+	*x = Finding{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finding) ProtoMessage() {}
+
+func (x *Finding) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finding.ProtoReflect.Descriptor instead.
+func (*Finding) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *Finding) GetObstacle() *Obstacle {
+	if x != nil {
+		return x.Obstacle
+	}
+	return nil
+}
+
+func (x *Finding) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type Limit_Weight struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A tie or an area.
@@ -4674,7 +4727,7 @@ type Limit_Weight struct {
 
 func (x *Limit_Weight) Reset() {
 	*x = Limit_Weight{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[60]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4686,7 +4739,7 @@ func (x *Limit_Weight) String() string {
 func (*Limit_Weight) ProtoMessage() {}
 
 func (x *Limit_Weight) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[60]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4748,7 +4801,7 @@ type Progress_Sample struct {
 
 func (x *Progress_Sample) Reset() {
 	*x = Progress_Sample{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[62]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4760,7 +4813,7 @@ func (x *Progress_Sample) String() string {
 func (*Progress_Sample) ProtoMessage() {}
 
 func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[62]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4880,7 +4933,7 @@ type GetStatusResponse_Link struct {
 
 func (x *GetStatusResponse_Link) Reset() {
 	*x = GetStatusResponse_Link{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[64]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4892,7 +4945,7 @@ func (x *GetStatusResponse_Link) String() string {
 func (*GetStatusResponse_Link) ProtoMessage() {}
 
 func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[64]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5340,7 +5393,10 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x06damage\x18\x06 \x01(\tR\x06damage\x12'\n" +
 	"\x0farchive_trouble\x18\x14 \x01(\tR\x0earchiveTroubleB\f\n" +
 	"\n" +
-	"_days_left2\xdf\r\n" +
+	"_days_left\"S\n" +
+	"\aFinding\x120\n" +
+	"\bobstacle\x18\x01 \x01(\v2\x14.tieline.v1.ObstacleR\bobstacle\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason2\xdf\r\n" +
 	"\x12CoordinatorService\x12E\n" +
 	"\bLoadGrid\x12\x1b.tieline.v1.LoadGridRequest\x1a\x1c.tieline.v1.LoadGridResponse\x12B\n" +
 	"\aGetGrid\x12\x1a.tieline.v1.GetGridRequest\x1a\x1b.tieline.v1.GetGridResponse\x12K\n" +
@@ -5383,7 +5439,7 @@ func file_tieline_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(Progress_Stage)(0),                // 0: tieline.v1.Progress.Stage
 	(Run_Outcome)(0),                   // 1: tieline.v1.Run.Outcome
@@ -5450,168 +5506,171 @@ var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),           // 62: tieline.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),          // 63: tieline.v1.GetStatusResponse
 	(*StoreHealth)(nil),                // 64: tieline.v1.StoreHealth
-	(*Limit_Weight)(nil),               // 65: tieline.v1.Limit.Weight
-	nil,                                // 66: tieline.v1.Progress.SolvesEntry
-	(*Progress_Sample)(nil),            // 67: tieline.v1.Progress.Sample
-	nil,                                // 68: tieline.v1.ListTieOutagesResponse.UnfitVotesEntry
-	(*GetStatusResponse_Link)(nil),     // 69: tieline.v1.GetStatusResponse.Link
-	(*Tie)(nil),                        // 70: tieline.v1.Tie
-	(*timestamppb.Timestamp)(nil),      // 71: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 72: google.protobuf.Duration
-	(*Flow)(nil),                       // 73: tieline.v1.Flow
-	(*Ticket)(nil),                     // 74: tieline.v1.Ticket
-	(*Expiry)(nil),                     // 75: tieline.v1.Expiry
-	(*ListAuditRequest)(nil),           // 76: tieline.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),          // 77: tieline.v1.ListAuditResponse
+	(*Finding)(nil),                    // 65: tieline.v1.Finding
+	(*Limit_Weight)(nil),               // 66: tieline.v1.Limit.Weight
+	nil,                                // 67: tieline.v1.Progress.SolvesEntry
+	(*Progress_Sample)(nil),            // 68: tieline.v1.Progress.Sample
+	nil,                                // 69: tieline.v1.ListTieOutagesResponse.UnfitVotesEntry
+	(*GetStatusResponse_Link)(nil),     // 70: tieline.v1.GetStatusResponse.Link
+	(*Tie)(nil),                        // 71: tieline.v1.Tie
+	(*timestamppb.Timestamp)(nil),      // 72: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 73: google.protobuf.Duration
+	(*Flow)(nil),                       // 74: tieline.v1.Flow
+	(*Ticket)(nil),                     // 75: tieline.v1.Ticket
+	(*Expiry)(nil),                     // 76: tieline.v1.Expiry
+	(*Obstacle)(nil),                   // 77: tieline.v1.Obstacle
+	(*ListAuditRequest)(nil),           // 78: tieline.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),          // 79: tieline.v1.ListAuditResponse
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
-	70,  // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
-	71,  // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
+	71,  // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
+	72,  // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
 	10,  // 2: tieline.v1.Grid.outages:type_name -> tieline.v1.TieOutage
 	10,  // 3: tieline.v1.Grid.forgotten_outages:type_name -> tieline.v1.TieOutage
 	10,  // 4: tieline.v1.Grid.marked_outages:type_name -> tieline.v1.TieOutage
-	70,  // 5: tieline.v1.Grid.ties_before:type_name -> tieline.v1.Tie
+	71,  // 5: tieline.v1.Grid.ties_before:type_name -> tieline.v1.Tie
 	8,   // 6: tieline.v1.Grid.listed_series:type_name -> tieline.v1.TieSeries
-	72,  // 7: tieline.v1.Grid.day:type_name -> google.protobuf.Duration
+	73,  // 7: tieline.v1.Grid.day:type_name -> google.protobuf.Duration
 	5,   // 8: tieline.v1.Grid.rolled:type_name -> tieline.v1.Grid
 	6,   // 9: tieline.v1.Grid.limits:type_name -> tieline.v1.Limit
-	65,  // 10: tieline.v1.Limit.ties:type_name -> tieline.v1.Limit.Weight
-	65,  // 11: tieline.v1.Limit.net_exports:type_name -> tieline.v1.Limit.Weight
+	66,  // 10: tieline.v1.Limit.ties:type_name -> tieline.v1.Limit.Weight
+	66,  // 11: tieline.v1.Limit.net_exports:type_name -> tieline.v1.Limit.Weight
 	8,   // 12: tieline.v1.SeriesEnd.series:type_name -> tieline.v1.TieSeries
-	71,  // 13: tieline.v1.SeriesEnd.end:type_name -> google.protobuf.Timestamp
-	71,  // 14: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
-	71,  // 15: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
+	72,  // 13: tieline.v1.SeriesEnd.end:type_name -> google.protobuf.Timestamp
+	72,  // 14: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
+	72,  // 15: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
 	13,  // 16: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
 	8,   // 17: tieline.v1.GridPatch.listed_series:type_name -> tieline.v1.TieSeries
-	71,  // 18: tieline.v1.GridPatch.start:type_name -> google.protobuf.Timestamp
+	72,  // 18: tieline.v1.GridPatch.start:type_name -> google.protobuf.Timestamp
 	12,  // 19: tieline.v1.GridPatch.limits:type_name -> tieline.v1.LimitPatch
 	6,   // 20: tieline.v1.LimitPatch.limit:type_name -> tieline.v1.Limit
-	70,  // 21: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
-	73,  // 22: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
-	71,  // 23: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
+	71,  // 21: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
+	74,  // 22: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
+	72,  // 23: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
 	7,   // 24: tieline.v1.Schedule.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	71,  // 25: tieline.v1.StandingVote.rolled_start:type_name -> google.protobuf.Timestamp
-	71,  // 26: tieline.v1.StandingVote.until:type_name -> google.protobuf.Timestamp
-	71,  // 27: tieline.v1.StandingVote.eve_start:type_name -> google.protobuf.Timestamp
+	72,  // 25: tieline.v1.StandingVote.rolled_start:type_name -> google.protobuf.Timestamp
+	72,  // 26: tieline.v1.StandingVote.until:type_name -> google.protobuf.Timestamp
+	72,  // 27: tieline.v1.StandingVote.eve_start:type_name -> google.protobuf.Timestamp
 	0,   // 28: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
-	66,  // 29: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
-	67,  // 30: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
+	67,  // 29: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
+	68,  // 30: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
 	39,  // 31: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	71,  // 32: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	71,  // 33: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	71,  // 34: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	72,  // 32: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	72,  // 33: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	72,  // 34: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
 	16,  // 35: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
 	1,   // 36: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
 	2,   // 37: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	73,  // 38: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	71,  // 39: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
+	74,  // 38: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	72,  // 39: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
 	20,  // 40: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
 	7,   // 41: tieline.v1.Run.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	72,  // 42: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
-	72,  // 43: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
-	72,  // 44: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
-	72,  // 45: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
-	72,  // 46: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
+	73,  // 42: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
+	73,  // 43: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
+	73,  // 44: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
+	73,  // 45: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
+	73,  // 46: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
 	18,  // 47: tieline.v1.Timetable.improvement:type_name -> tieline.v1.Improvement
 	3,   // 48: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
-	71,  // 49: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
-	71,  // 50: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
+	72,  // 49: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
+	72,  // 50: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
 	4,   // 51: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
 	5,   // 52: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
-	74,  // 53: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
+	75,  // 53: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
 	5,   // 54: tieline.v1.GetGridResponse.grid:type_name -> tieline.v1.Grid
 	11,  // 55: tieline.v1.GetGridResponse.patch:type_name -> tieline.v1.GridPatch
 	5,   // 56: tieline.v1.CheckInputRequest.grid:type_name -> tieline.v1.Grid
 	39,  // 57: tieline.v1.CheckInputRequest.run:type_name -> tieline.v1.SubmitRunRequest
 	11,  // 58: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
-	74,  // 59: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	74,  // 60: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	75,  // 59: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	75,  // 60: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
 	10,  // 61: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
 	10,  // 62: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
 	10,  // 63: tieline.v1.ChangeTieOutagesRequest.marked:type_name -> tieline.v1.TieOutage
-	74,  // 64: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
+	75,  // 64: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
 	10,  // 65: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
-	71,  // 66: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
+	72,  // 66: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
 	5,   // 67: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
 	9,   // 68: tieline.v1.ListTieOutagesResponse.series_ends:type_name -> tieline.v1.SeriesEnd
-	68,  // 69: tieline.v1.ListTieOutagesResponse.unfit_votes:type_name -> tieline.v1.ListTieOutagesResponse.UnfitVotesEntry
-	74,  // 70: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
-	72,  // 71: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	71,  // 72: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	69,  // 69: tieline.v1.ListTieOutagesResponse.unfit_votes:type_name -> tieline.v1.ListTieOutagesResponse.UnfitVotesEntry
+	75,  // 70: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
+	73,  // 71: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	72,  // 72: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
 	18,  // 73: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
 	17,  // 74: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	72,  // 75: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	73,  // 75: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
 	17,  // 76: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
 	17,  // 77: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
-	67,  // 78: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
+	68,  // 78: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
 	17,  // 79: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
 	17,  // 80: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	72,  // 81: tieline.v1.GetScheduleRequest.wait:type_name -> google.protobuf.Duration
+	73,  // 81: tieline.v1.GetScheduleRequest.wait:type_name -> google.protobuf.Duration
 	14,  // 82: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	74,  // 83: tieline.v1.RevokeStandingVoteRequest.ticket:type_name -> tieline.v1.Ticket
-	72,  // 84: tieline.v1.Quota.per:type_name -> google.protobuf.Duration
+	75,  // 83: tieline.v1.RevokeStandingVoteRequest.ticket:type_name -> tieline.v1.Ticket
+	73,  // 84: tieline.v1.Quota.per:type_name -> google.protobuf.Duration
 	53,  // 85: tieline.v1.SetQuotaRequest.quota:type_name -> tieline.v1.Quota
-	74,  // 86: tieline.v1.SetQuotaRequest.ticket:type_name -> tieline.v1.Ticket
+	75,  // 86: tieline.v1.SetQuotaRequest.ticket:type_name -> tieline.v1.Ticket
 	53,  // 87: tieline.v1.ListQuotasResponse.quotas:type_name -> tieline.v1.Quota
 	19,  // 88: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
-	74,  // 89: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
+	75,  // 89: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
 	19,  // 90: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
 	20,  // 91: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
 	20,  // 92: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	69,  // 93: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
-	75,  // 94: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
+	70,  // 93: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	76,  // 94: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
 	64,  // 95: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
 	15,  // 96: tieline.v1.GetStatusResponse.standing_votes:type_name -> tieline.v1.StandingVote
-	0,   // 97: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	21,  // 98: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	23,  // 99: tieline.v1.CoordinatorService.GetGrid:input_type -> tieline.v1.GetGridRequest
-	25,  // 100: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
-	27,  // 101: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	29,  // 102: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	31,  // 103: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	33,  // 104: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
-	35,  // 105: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
-	37,  // 106: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	39,  // 107: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	41,  // 108: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	43,  // 109: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
-	45,  // 110: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	47,  // 111: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	49,  // 112: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	54,  // 113: tieline.v1.CoordinatorService.SetQuota:input_type -> tieline.v1.SetQuotaRequest
-	56,  // 114: tieline.v1.CoordinatorService.ListQuotas:input_type -> tieline.v1.ListQuotasRequest
-	58,  // 115: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	60,  // 116: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	51,  // 117: tieline.v1.CoordinatorService.RevokeStandingVote:input_type -> tieline.v1.RevokeStandingVoteRequest
-	76,  // 118: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	62,  // 119: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	22,  // 120: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	24,  // 121: tieline.v1.CoordinatorService.GetGrid:output_type -> tieline.v1.GetGridResponse
-	26,  // 122: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
-	28,  // 123: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	30,  // 124: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	32,  // 125: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	34,  // 126: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	36,  // 127: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	38,  // 128: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	40,  // 129: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	42,  // 130: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	44,  // 131: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
-	46,  // 132: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	48,  // 133: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	50,  // 134: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	55,  // 135: tieline.v1.CoordinatorService.SetQuota:output_type -> tieline.v1.SetQuotaResponse
-	57,  // 136: tieline.v1.CoordinatorService.ListQuotas:output_type -> tieline.v1.ListQuotasResponse
-	59,  // 137: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	61,  // 138: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	52,  // 139: tieline.v1.CoordinatorService.RevokeStandingVote:output_type -> tieline.v1.RevokeStandingVoteResponse
-	77,  // 140: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	63,  // 141: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	120, // [120:142] is the sub-list for method output_type
-	98,  // [98:120] is the sub-list for method input_type
-	98,  // [98:98] is the sub-list for extension type_name
-	98,  // [98:98] is the sub-list for extension extendee
-	0,   // [0:98] is the sub-list for field type_name
+	77,  // 97: tieline.v1.Finding.obstacle:type_name -> tieline.v1.Obstacle
+	0,   // 98: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	21,  // 99: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	23,  // 100: tieline.v1.CoordinatorService.GetGrid:input_type -> tieline.v1.GetGridRequest
+	25,  // 101: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
+	27,  // 102: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	29,  // 103: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	31,  // 104: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	33,  // 105: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
+	35,  // 106: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
+	37,  // 107: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	39,  // 108: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	41,  // 109: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	43,  // 110: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
+	45,  // 111: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	47,  // 112: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	49,  // 113: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	54,  // 114: tieline.v1.CoordinatorService.SetQuota:input_type -> tieline.v1.SetQuotaRequest
+	56,  // 115: tieline.v1.CoordinatorService.ListQuotas:input_type -> tieline.v1.ListQuotasRequest
+	58,  // 116: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	60,  // 117: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	51,  // 118: tieline.v1.CoordinatorService.RevokeStandingVote:input_type -> tieline.v1.RevokeStandingVoteRequest
+	78,  // 119: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	62,  // 120: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	22,  // 121: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	24,  // 122: tieline.v1.CoordinatorService.GetGrid:output_type -> tieline.v1.GetGridResponse
+	26,  // 123: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
+	28,  // 124: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	30,  // 125: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	32,  // 126: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	34,  // 127: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	36,  // 128: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	38,  // 129: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	40,  // 130: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	42,  // 131: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	44,  // 132: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
+	46,  // 133: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	48,  // 134: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	50,  // 135: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	55,  // 136: tieline.v1.CoordinatorService.SetQuota:output_type -> tieline.v1.SetQuotaResponse
+	57,  // 137: tieline.v1.CoordinatorService.ListQuotas:output_type -> tieline.v1.ListQuotasResponse
+	59,  // 138: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	61,  // 139: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	52,  // 140: tieline.v1.CoordinatorService.RevokeStandingVote:output_type -> tieline.v1.RevokeStandingVoteResponse
+	79,  // 141: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	63,  // 142: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	121, // [121:143] is the sub-list for method output_type
+	99,  // [99:121] is the sub-list for method input_type
+	99,  // [99:99] is the sub-list for extension type_name
+	99,  // [99:99] is the sub-list for extension extendee
+	0,   // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }
@@ -5633,14 +5692,14 @@ func file_tieline_v1_coordinator_proto_init() {
 	file_tieline_v1_coordinator_proto_msgTypes[28].OneofWrappers = []any{}
 	file_tieline_v1_coordinator_proto_msgTypes[44].OneofWrappers = []any{}
 	file_tieline_v1_coordinator_proto_msgTypes[59].OneofWrappers = []any{}
-	file_tieline_v1_coordinator_proto_msgTypes[62].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[63].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_coordinator_proto_rawDesc), len(file_tieline_v1_coordinator_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   65,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

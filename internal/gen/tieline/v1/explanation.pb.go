@@ -33,6 +33,8 @@ const (
 	Topic_TOPIC_GAIN Topic = 2
 	// The units' limits over the version's horizon, by the files now in force.
 	Topic_TOPIC_LIMITS Topic = 3
+	// Whether the file in force fits the upcoming runs. Only the gateway itself asks this.
+	Topic_TOPIC_FITNESS Topic = 4
 )
 
 // Enum value maps for Topic.
@@ -42,12 +44,14 @@ var (
 		1: "TOPIC_DISPATCH",
 		2: "TOPIC_GAIN",
 		3: "TOPIC_LIMITS",
+		4: "TOPIC_FITNESS",
 	}
 	Topic_value = map[string]int32{
 		"TOPIC_UNSPECIFIED": 0,
 		"TOPIC_DISPATCH":    1,
 		"TOPIC_GAIN":        2,
 		"TOPIC_LIMITS":      3,
+		"TOPIC_FITNESS":     4,
 	}
 )
 
@@ -314,7 +318,11 @@ type TakeQuestionResponse struct {
 	Question *GetExplanationRequest `protobuf:"bytes,1,opt,name=question,proto3" json:"question,omitempty"`
 	Version  *OwnVersion            `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Unset if the area has no plan for that version.
-	Since         *OwnVersion `protobuf:"bytes,3,opt,name=since,proto3" json:"since,omitempty"`
+	Since *OwnVersion `protobuf:"bytes,3,opt,name=since,proto3" json:"since,omitempty"`
+	// For TOPIC_FITNESS, in place of the versions.
+	Area          string           `protobuf:"bytes,4,opt,name=area,proto3" json:"area,omitempty"`
+	File          *GetAreaResponse `protobuf:"bytes,5,opt,name=file,proto3" json:"file,omitempty"`
+	Upcoming      *GridQuestion    `protobuf:"bytes,6,opt,name=upcoming,proto3" json:"upcoming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +374,27 @@ func (x *TakeQuestionResponse) GetVersion() *OwnVersion {
 func (x *TakeQuestionResponse) GetSince() *OwnVersion {
 	if x != nil {
 		return x.Since
+	}
+	return nil
+}
+
+func (x *TakeQuestionResponse) GetArea() string {
+	if x != nil {
+		return x.Area
+	}
+	return ""
+}
+
+func (x *TakeQuestionResponse) GetFile() *GetAreaResponse {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *TakeQuestionResponse) GetUpcoming() *GridQuestion {
+	if x != nil {
+		return x.Upcoming
 	}
 	return nil
 }
@@ -480,7 +509,7 @@ var File_tieline_v1_explanation_proto protoreflect.FileDescriptor
 const file_tieline_v1_explanation_proto_rawDesc = "" +
 	"\n" +
 	"\x1ctieline/v1/explanation.proto\x12\n" +
-	"tieline.v1\x1a\x1ctieline/v1/coordinator.proto\x1a\x18tieline/v1/gateway.proto\"\x95\x01\n" +
+	"tieline.v1\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x18tieline/v1/gateway.proto\"\x95\x01\n" +
 	"\x15GetExplanationRequest\x12'\n" +
 	"\x05topic\x18\x01 \x01(\x0e2\x11.tieline.v1.TopicR\x05topic\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
@@ -495,23 +524,27 @@ const file_tieline_v1_explanation_proto_rawDesc = "" +
 	"\n" +
 	"OwnVersion\x120\n" +
 	"\bschedule\x18\x01 \x01(\v2\x14.tieline.v1.ScheduleR\bschedule\x12/\n" +
-	"\x04plan\x18\x02 \x01(\v2\x1b.tieline.v1.GetPlanResponseR\x04plan\"\xb5\x01\n" +
+	"\x04plan\x18\x02 \x01(\v2\x1b.tieline.v1.GetPlanResponseR\x04plan\"\xb0\x02\n" +
 	"\x14TakeQuestionResponse\x12=\n" +
 	"\bquestion\x18\x01 \x01(\v2!.tieline.v1.GetExplanationRequestR\bquestion\x120\n" +
 	"\aversion\x18\x02 \x01(\v2\x16.tieline.v1.OwnVersionR\aversion\x12,\n" +
-	"\x05since\x18\x03 \x01(\v2\x16.tieline.v1.OwnVersionR\x05since\"\x84\x01\n" +
+	"\x05since\x18\x03 \x01(\v2\x16.tieline.v1.OwnVersionR\x05since\x12\x12\n" +
+	"\x04area\x18\x04 \x01(\tR\x04area\x12/\n" +
+	"\x04file\x18\x05 \x01(\v2\x1b.tieline.v1.GetAreaResponseR\x04file\x124\n" +
+	"\bupcoming\x18\x06 \x01(\v2\x18.tieline.v1.GridQuestionR\bupcoming\"\x84\x01\n" +
 	"\x15AnswerQuestionRequest\x12=\n" +
 	"\bquestion\x18\x01 \x01(\v2!.tieline.v1.GetExplanationRequestR\bquestion\x12\x12\n" +
 	"\x04json\x18\x02 \x01(\tR\x04json\x12\x18\n" +
 	"\afailure\x18\x03 \x01(\tR\afailure\"0\n" +
 	"\x16AnswerQuestionResponse\x12\x16\n" +
-	"\x06wanted\x18\x01 \x01(\bR\x06wanted*T\n" +
+	"\x06wanted\x18\x01 \x01(\bR\x06wanted*g\n" +
 	"\x05Topic\x12\x15\n" +
 	"\x11TOPIC_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eTOPIC_DISPATCH\x10\x01\x12\x0e\n" +
 	"\n" +
 	"TOPIC_GAIN\x10\x02\x12\x10\n" +
-	"\fTOPIC_LIMITS\x10\x032\x99\x02\n" +
+	"\fTOPIC_LIMITS\x10\x03\x12\x11\n" +
+	"\rTOPIC_FITNESS\x10\x042\x99\x02\n" +
 	"\x12ExplanationService\x12W\n" +
 	"\x0eGetExplanation\x12!.tieline.v1.GetExplanationRequest\x1a\".tieline.v1.GetExplanationResponse\x12Q\n" +
 	"\fTakeQuestion\x12\x1f.tieline.v1.TakeQuestionRequest\x1a .tieline.v1.TakeQuestionResponse\x12W\n" +
@@ -545,6 +578,8 @@ var file_tieline_v1_explanation_proto_goTypes = []any{
 	(*AnswerQuestionResponse)(nil), // 7: tieline.v1.AnswerQuestionResponse
 	(*Schedule)(nil),               // 8: tieline.v1.Schedule
 	(*GetPlanResponse)(nil),        // 9: tieline.v1.GetPlanResponse
+	(*GetAreaResponse)(nil),        // 10: tieline.v1.GetAreaResponse
+	(*GridQuestion)(nil),           // 11: tieline.v1.GridQuestion
 }
 var file_tieline_v1_explanation_proto_depIdxs = []int32{
 	0,  // 0: tieline.v1.GetExplanationRequest.topic:type_name -> tieline.v1.Topic
@@ -554,18 +589,20 @@ var file_tieline_v1_explanation_proto_depIdxs = []int32{
 	1,  // 4: tieline.v1.TakeQuestionResponse.question:type_name -> tieline.v1.GetExplanationRequest
 	4,  // 5: tieline.v1.TakeQuestionResponse.version:type_name -> tieline.v1.OwnVersion
 	4,  // 6: tieline.v1.TakeQuestionResponse.since:type_name -> tieline.v1.OwnVersion
-	1,  // 7: tieline.v1.AnswerQuestionRequest.question:type_name -> tieline.v1.GetExplanationRequest
-	1,  // 8: tieline.v1.ExplanationService.GetExplanation:input_type -> tieline.v1.GetExplanationRequest
-	3,  // 9: tieline.v1.ExplanationService.TakeQuestion:input_type -> tieline.v1.TakeQuestionRequest
-	6,  // 10: tieline.v1.ExplanationService.AnswerQuestion:input_type -> tieline.v1.AnswerQuestionRequest
-	2,  // 11: tieline.v1.ExplanationService.GetExplanation:output_type -> tieline.v1.GetExplanationResponse
-	5,  // 12: tieline.v1.ExplanationService.TakeQuestion:output_type -> tieline.v1.TakeQuestionResponse
-	7,  // 13: tieline.v1.ExplanationService.AnswerQuestion:output_type -> tieline.v1.AnswerQuestionResponse
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	10, // 7: tieline.v1.TakeQuestionResponse.file:type_name -> tieline.v1.GetAreaResponse
+	11, // 8: tieline.v1.TakeQuestionResponse.upcoming:type_name -> tieline.v1.GridQuestion
+	1,  // 9: tieline.v1.AnswerQuestionRequest.question:type_name -> tieline.v1.GetExplanationRequest
+	1,  // 10: tieline.v1.ExplanationService.GetExplanation:input_type -> tieline.v1.GetExplanationRequest
+	3,  // 11: tieline.v1.ExplanationService.TakeQuestion:input_type -> tieline.v1.TakeQuestionRequest
+	6,  // 12: tieline.v1.ExplanationService.AnswerQuestion:input_type -> tieline.v1.AnswerQuestionRequest
+	2,  // 13: tieline.v1.ExplanationService.GetExplanation:output_type -> tieline.v1.GetExplanationResponse
+	5,  // 14: tieline.v1.ExplanationService.TakeQuestion:output_type -> tieline.v1.TakeQuestionResponse
+	7,  // 15: tieline.v1.ExplanationService.AnswerQuestion:output_type -> tieline.v1.AnswerQuestionResponse
+	13, // [13:16] is the sub-list for method output_type
+	10, // [10:13] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_explanation_proto_init() }
@@ -573,6 +610,7 @@ func file_tieline_v1_explanation_proto_init() {
 	if File_tieline_v1_explanation_proto != nil {
 		return
 	}
+	file_tieline_v1_border_proto_init()
 	file_tieline_v1_coordinator_proto_init()
 	file_tieline_v1_gateway_proto_init()
 	type x struct{}

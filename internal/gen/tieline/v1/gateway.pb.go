@@ -747,7 +747,9 @@ type GetBulletinResponse struct {
 	// Without its `next_grid`.
 	Bulletin *Bulletin `protobuf:"bytes,1,opt,name=bulletin,proto3" json:"bulletin,omitempty"`
 	// Why the area would decline a run on that grid. Empty if it would not.
-	Objection     string `protobuf:"bytes,2,opt,name=objection,proto3" json:"objection,omitempty"`
+	Objection string `protobuf:"bytes,2,opt,name=objection,proto3" json:"objection,omitempty"`
+	// The bulletin's obstacles, with the area's own reasons for those that it causes.
+	Findings      []*Finding `protobuf:"bytes,1570,rep,name=findings,proto3" json:"findings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -794,6 +796,13 @@ func (x *GetBulletinResponse) GetObjection() string {
 		return x.Objection
 	}
 	return ""
+}
+
+func (x *GetBulletinResponse) GetFindings() []*Finding {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
 }
 
 type GetReachedLimitsRequest struct {
@@ -1110,10 +1119,11 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\x12GetFailureResponse\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\".\n" +
 	"\x12GetBulletinRequest\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"e\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x97\x01\n" +
 	"\x13GetBulletinResponse\x120\n" +
 	"\bbulletin\x18\x01 \x01(\v2\x14.tieline.v1.BulletinR\bbulletin\x12\x1c\n" +
-	"\tobjection\x18\x02 \x01(\tR\tobjection\"3\n" +
+	"\tobjection\x18\x02 \x01(\tR\tobjection\x120\n" +
+	"\bfindings\x18\xa2\f \x03(\v2\x13.tieline.v1.FindingR\bfindings\"3\n" +
 	"\x17GetReachedLimitsRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"M\n" +
 	"\x18GetReachedLimitsResponse\x121\n" +
@@ -1187,25 +1197,26 @@ var file_tieline_v1_gateway_proto_goTypes = []any{
 	(*GetInputsResponse)(nil),        // 19: tieline.v1.GetInputsResponse
 	(*timestamppb.Timestamp)(nil),    // 20: google.protobuf.Timestamp
 	(*Bulletin)(nil),                 // 21: tieline.v1.Bulletin
-	(*ReachedLimits)(nil),            // 22: tieline.v1.ReachedLimits
-	(*ListScenariosRequest)(nil),     // 23: tieline.v1.ListScenariosRequest
-	(*ConfirmFilesRequest)(nil),      // 24: tieline.v1.ConfirmFilesRequest
-	(*GetScheduleRequest)(nil),       // 25: tieline.v1.GetScheduleRequest
-	(*AcceptTiesRequest)(nil),        // 26: tieline.v1.AcceptTiesRequest
-	(*CapWhatIfsRequest)(nil),        // 27: tieline.v1.CapWhatIfsRequest
-	(*GetAcceptanceRequest)(nil),     // 28: tieline.v1.GetAcceptanceRequest
-	(*ListAnsweredRequest)(nil),      // 29: tieline.v1.ListAnsweredRequest
-	(*ListAuditRequest)(nil),         // 30: tieline.v1.ListAuditRequest
-	(*GetStatusRequest)(nil),         // 31: tieline.v1.GetStatusRequest
-	(*ListScenariosResponse)(nil),    // 32: tieline.v1.ListScenariosResponse
-	(*ConfirmFilesResponse)(nil),     // 33: tieline.v1.ConfirmFilesResponse
-	(*GetScheduleResponse)(nil),      // 34: tieline.v1.GetScheduleResponse
-	(*AcceptTiesResponse)(nil),       // 35: tieline.v1.AcceptTiesResponse
-	(*CapWhatIfsResponse)(nil),       // 36: tieline.v1.CapWhatIfsResponse
-	(*GetAcceptanceResponse)(nil),    // 37: tieline.v1.GetAcceptanceResponse
-	(*ListAnsweredResponse)(nil),     // 38: tieline.v1.ListAnsweredResponse
-	(*ListAuditResponse)(nil),        // 39: tieline.v1.ListAuditResponse
-	(*GetStatusResponse)(nil),        // 40: tieline.v1.GetStatusResponse
+	(*Finding)(nil),                  // 22: tieline.v1.Finding
+	(*ReachedLimits)(nil),            // 23: tieline.v1.ReachedLimits
+	(*ListScenariosRequest)(nil),     // 24: tieline.v1.ListScenariosRequest
+	(*ConfirmFilesRequest)(nil),      // 25: tieline.v1.ConfirmFilesRequest
+	(*GetScheduleRequest)(nil),       // 26: tieline.v1.GetScheduleRequest
+	(*AcceptTiesRequest)(nil),        // 27: tieline.v1.AcceptTiesRequest
+	(*CapWhatIfsRequest)(nil),        // 28: tieline.v1.CapWhatIfsRequest
+	(*GetAcceptanceRequest)(nil),     // 29: tieline.v1.GetAcceptanceRequest
+	(*ListAnsweredRequest)(nil),      // 30: tieline.v1.ListAnsweredRequest
+	(*ListAuditRequest)(nil),         // 31: tieline.v1.ListAuditRequest
+	(*GetStatusRequest)(nil),         // 32: tieline.v1.GetStatusRequest
+	(*ListScenariosResponse)(nil),    // 33: tieline.v1.ListScenariosResponse
+	(*ConfirmFilesResponse)(nil),     // 34: tieline.v1.ConfirmFilesResponse
+	(*GetScheduleResponse)(nil),      // 35: tieline.v1.GetScheduleResponse
+	(*AcceptTiesResponse)(nil),       // 36: tieline.v1.AcceptTiesResponse
+	(*CapWhatIfsResponse)(nil),       // 37: tieline.v1.CapWhatIfsResponse
+	(*GetAcceptanceResponse)(nil),    // 38: tieline.v1.GetAcceptanceResponse
+	(*ListAnsweredResponse)(nil),     // 39: tieline.v1.ListAnsweredResponse
+	(*ListAuditResponse)(nil),        // 40: tieline.v1.ListAuditResponse
+	(*GetStatusResponse)(nil),        // 41: tieline.v1.GetStatusResponse
 }
 var file_tieline_v1_gateway_proto_depIdxs = []int32{
 	18, // 0: tieline.v1.LoadAreaRequest.ticket:type_name -> tieline.v1.Ticket
@@ -1214,50 +1225,51 @@ var file_tieline_v1_gateway_proto_depIdxs = []int32{
 	20, // 3: tieline.v1.AdoptPlanResponse.from:type_name -> google.protobuf.Timestamp
 	20, // 4: tieline.v1.AdoptPlanResponse.until:type_name -> google.protobuf.Timestamp
 	21, // 5: tieline.v1.GetBulletinResponse.bulletin:type_name -> tieline.v1.Bulletin
-	22, // 6: tieline.v1.GetReachedLimitsResponse.limits:type_name -> tieline.v1.ReachedLimits
-	18, // 7: tieline.v1.ForgetEpochRequest.ticket:type_name -> tieline.v1.Ticket
-	18, // 8: tieline.v1.LeaveRequest.ticket:type_name -> tieline.v1.Ticket
-	0,  // 9: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
-	2,  // 10: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
-	23, // 11: tieline.v1.GatewayService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	24, // 12: tieline.v1.GatewayService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	25, // 13: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	4,  // 14: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
-	6,  // 15: tieline.v1.GatewayService.AdoptPlan:input_type -> tieline.v1.AdoptPlanRequest
-	8,  // 16: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
-	10, // 17: tieline.v1.GatewayService.GetBulletin:input_type -> tieline.v1.GetBulletinRequest
-	12, // 18: tieline.v1.GatewayService.GetReachedLimits:input_type -> tieline.v1.GetReachedLimitsRequest
-	26, // 19: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
-	27, // 20: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
-	28, // 21: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
-	29, // 22: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
-	16, // 23: tieline.v1.GatewayService.Leave:input_type -> tieline.v1.LeaveRequest
-	14, // 24: tieline.v1.GatewayService.ForgetEpoch:input_type -> tieline.v1.ForgetEpochRequest
-	30, // 25: tieline.v1.GatewayService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	31, // 26: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	1,  // 27: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
-	3,  // 28: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
-	32, // 29: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	33, // 30: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	34, // 31: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	5,  // 32: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
-	7,  // 33: tieline.v1.GatewayService.AdoptPlan:output_type -> tieline.v1.AdoptPlanResponse
-	9,  // 34: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
-	11, // 35: tieline.v1.GatewayService.GetBulletin:output_type -> tieline.v1.GetBulletinResponse
-	13, // 36: tieline.v1.GatewayService.GetReachedLimits:output_type -> tieline.v1.GetReachedLimitsResponse
-	35, // 37: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
-	36, // 38: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
-	37, // 39: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
-	38, // 40: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
-	17, // 41: tieline.v1.GatewayService.Leave:output_type -> tieline.v1.LeaveResponse
-	15, // 42: tieline.v1.GatewayService.ForgetEpoch:output_type -> tieline.v1.ForgetEpochResponse
-	39, // 43: tieline.v1.GatewayService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	40, // 44: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	27, // [27:45] is the sub-list for method output_type
-	9,  // [9:27] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	22, // 6: tieline.v1.GetBulletinResponse.findings:type_name -> tieline.v1.Finding
+	23, // 7: tieline.v1.GetReachedLimitsResponse.limits:type_name -> tieline.v1.ReachedLimits
+	18, // 8: tieline.v1.ForgetEpochRequest.ticket:type_name -> tieline.v1.Ticket
+	18, // 9: tieline.v1.LeaveRequest.ticket:type_name -> tieline.v1.Ticket
+	0,  // 10: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
+	2,  // 11: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
+	24, // 12: tieline.v1.GatewayService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	25, // 13: tieline.v1.GatewayService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	26, // 14: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	4,  // 15: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
+	6,  // 16: tieline.v1.GatewayService.AdoptPlan:input_type -> tieline.v1.AdoptPlanRequest
+	8,  // 17: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
+	10, // 18: tieline.v1.GatewayService.GetBulletin:input_type -> tieline.v1.GetBulletinRequest
+	12, // 19: tieline.v1.GatewayService.GetReachedLimits:input_type -> tieline.v1.GetReachedLimitsRequest
+	27, // 20: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
+	28, // 21: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
+	29, // 22: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
+	30, // 23: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
+	16, // 24: tieline.v1.GatewayService.Leave:input_type -> tieline.v1.LeaveRequest
+	14, // 25: tieline.v1.GatewayService.ForgetEpoch:input_type -> tieline.v1.ForgetEpochRequest
+	31, // 26: tieline.v1.GatewayService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	32, // 27: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	1,  // 28: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
+	3,  // 29: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
+	33, // 30: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	34, // 31: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	35, // 32: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	5,  // 33: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
+	7,  // 34: tieline.v1.GatewayService.AdoptPlan:output_type -> tieline.v1.AdoptPlanResponse
+	9,  // 35: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
+	11, // 36: tieline.v1.GatewayService.GetBulletin:output_type -> tieline.v1.GetBulletinResponse
+	13, // 37: tieline.v1.GatewayService.GetReachedLimits:output_type -> tieline.v1.GetReachedLimitsResponse
+	36, // 38: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
+	37, // 39: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
+	38, // 40: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
+	39, // 41: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
+	17, // 42: tieline.v1.GatewayService.Leave:output_type -> tieline.v1.LeaveResponse
+	15, // 43: tieline.v1.GatewayService.ForgetEpoch:output_type -> tieline.v1.ForgetEpochResponse
+	40, // 44: tieline.v1.GatewayService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	41, // 45: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	28, // [28:46] is the sub-list for method output_type
+	10, // [10:28] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_gateway_proto_init() }

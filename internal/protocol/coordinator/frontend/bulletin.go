@@ -2,12 +2,10 @@ package frontend
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/host/machine"
 	"tieline/internal/protocol/coordinator/gridrules"
 	"tieline/internal/protocol/publish"
 )
@@ -18,7 +16,6 @@ type News struct {
 	changes  *pb.GetChangesResponse
 	overview *pb.GetOverviewResponse
 	next     *pb.Grid
-	rejected bool
 }
 
 // News reads that, by the same means as the control room and `status`.
@@ -32,10 +29,6 @@ func (d Frontend) News(ctx context.Context) (news News, err error) {
 	if news.next, err = d.NextGrid(ctx); err != nil {
 		return news, err
 	}
-	err = d.tryNextRun(ctx, &pb.ListTieOutagesResponse{NextGrid: news.next})
-	if news.rejected = errors.As(err, &machine.InputError{}); err != nil && !news.rejected {
-		return news, err
-	}
 	news.overview, err = d.Ledger.Overview(ctx) // last, so that it shows a version that has come meanwhile
 	return news, err
 }
@@ -45,7 +38,7 @@ func (n News) Bulletin(area string, version uint64) *pb.Bulletin {
 	if n.latest.Version.GetNumber() != version || n.overview.LatestVersion != version {
 		return &pb.Bulletin{Superseded: true}
 	}
-	bulletin := &pb.Bulletin{Incomparable: n.changes.Incomparable != "", NextRunRejected: n.rejected}
+	bulletin := &pb.Bulletin{Incomparable: n.changes.Incomparable != ""}
 	if slices.Contains(n.next.GetAreas(), area) {
 		bulletin.NextGrid = QuestionOn(n.next, area)
 	}

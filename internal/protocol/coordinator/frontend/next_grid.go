@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -60,17 +61,13 @@ func nextGrid(grid *pb.Grid, latest publish.Base, now time.Time) *pb.Grid {
 // QuestionOn returns an area's part of the next grid.
 func QuestionOn(grid *pb.Grid, area string) *pb.GridQuestion {
 	question := &pb.GridQuestion{Periods: grid.Periods, PeriodMinutes: grid.PeriodMinutes, Ties: publish.TiesOf(area, grid), KeptVersion: grid.KeptVersion}
+	question.DayMs = cmp.Or(grid.Day.AsDuration(), 24*time.Hour).Milliseconds()
 	for i, tie := range question.Ties {
 		if slices.Contains(grid.KeptTies, tie.Name) {
 			question.KeptTies = append(question.KeptTies, uint32(i))
 		}
 	}
 	return question
-}
-
-// ReasonToDecline puts an area's verdict in the words with which the run would be refused.
-func ReasonToDecline(area string, question *pb.GridQuestion, decline *pb.Decline) string {
-	return DeclineReason(area, &pb.Brief{Ties: question.Ties}, decline)
 }
 
 // onlyKept reports whether a tie is closed, and is one of a version. A run that keeps that version's past may list

@@ -25,30 +25,34 @@ func (d Frontend) AddOutlook(ctx context.Context, listed *pb.ListTieOutagesRespo
 		return err
 	}
 	listed.SeriesEnds = seriesEnds(grid, "")
-	if err := d.tryNextRun(ctx, listed); errors.As(err, &machine.InputError{}) {
+	if _, listed.UnfitVotes, err = d.tryNextRun(ctx, listed.NextGrid); errors.As(err, &machine.InputError{}) {
 		listed.Uncovered = err.Error()
-	} else if err != nil {
+	} else if err != nil && !errors.Is(err, errEnded) {
 		return err
 	}
 	return d.addScenarios(ctx, listed, grid, names)
 }
 
-// tryNextRun fails as a run without options would before its first round, and notes the standing votes that do not cover that run.
-func (d Frontend) tryNextRun(ctx context.Context, listed *pb.ListTieOutagesResponse) error {
+// errEnded says that the next run must roll the horizon, and nobody has said how far.
+var errEnded = errors.New("every period of the latest version has begun: start a run with `--start`, or set a timetable")
+
+// tryNextRun fails as a run without options would before its first round, or with errEnded. It returns that run,
+// unless a version has overtaken it, and why each standing vote that does not cover it does not.
+func (d Frontend) tryNextRun(ctx context.Context, next *pb.Grid) (_ *pb.Run, unfitVotes map[string]string, _ error) {
 	latest, err := d.Ledger.LatestBase(ctx)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	now, err := d.Clock(ctx)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	if next := listed.NextGrid; next != nil && gridrules.ClosedAt(publish.HorizonOf(next, next.Start), latest, now.Earliest) == int(next.Periods) {
-		return nil // The next run must roll the horizon, and nobody has said how far.
+	if next != nil && gridrules.ClosedAt(publish.HorizonOf(next, next.Start), latest, now.Earliest) == int(next.Periods) {
+		return nil, nil, errEnded
 	}
 	work, err := d.pretending().draft(ctx, &pb.SubmitRunRequest{}, now.Earliest)
 	if err != nil || work.GridReadAfter != latest.Version.Number {
-		return err
+		return nil, nil, err
 	}
 	from := int(work.Run.Request.FromPeriod)
 	grid, err := gridrules.GridAfter(work.Grid, from, latest)
@@ -57,22 +61,22 @@ func (d Frontend) tryNextRun(ctx context.Context, listed *pb.ListTieOutagesRespo
 		err = gridrules.JudgeFirstSteps(work.Run, grid, work.Grid.TiesBefore, flows, latest)
 	}
 	if err != nil {
-		return machine.InputErrorf("%w", err)
+		return nil, nil, machine.InputErrorf("%w", err)
 	}
 	votes, err := d.Ledger.StandingVotes(ctx, latest)
 	if err != nil || len(votes) == 0 {
-		return err
+		return work.Run, nil, err
 	}
 	h := publish.HorizonOf(grid, grid.Start)
 	run := frozen.Run{Horizon: &pb.PlanKey{StartUnixMs: h.StartUnixMS(), PeriodMs: h.Period.Milliseconds()}, FromPeriod: from, Absent: true}
-	listed.UnfitVotes = map[string]string{}
+	unfitVotes = map[string]string{}
 	for _, vote := range slices.DeleteFunc(votes, (*pb.StandingVote).GetRevoked) {
 		run.Ties = publish.TiesOf(vote.Area, grid)
 		if gap := frozen.Covers(latest.ConfirmedBy(vote.Area), run); gap != nil && slices.Contains(grid.Areas, vote.Area) {
-			listed.UnfitVotes[vote.Area] = gap.Reason
+			unfitVotes[vote.Area] = gap.Reason
 		}
 	}
-	return nil
+	return work.Run, unfitVotes, nil
 }
 
 func (d Frontend) addScenarios(ctx context.Context, listed *pb.ListTieOutagesResponse, grid *pb.Grid, names []string) error {

@@ -34,11 +34,6 @@ export const callCoordinator = caller("CoordinatorService");
 export const callGateway = caller("GatewayService");
 export const callExplanations = caller("ExplanationService");
 
-/** For a call that only the leader answers. The page's other calls stay at their replica. */
-export const callLeader = async (method, request) =>
-  (await firstReply("POST", `/tieline.v1.CoordinatorService/${method}`, JSON.stringify(request)))
-    .found;
-
 /** Makes a call that changes something. */
 export async function act(method, request) {
   const reply = await callCoordinator(method, request);
@@ -88,7 +83,7 @@ async function attempt(url, method, body, login = ownLogin()) {
       "Content-Type": "application/json",
     },
     signal: AbortSignal.timeout(
-      /\/Get(Plan|Changes|Explanation|Detail|Bulletin|ReachedLimits)$/.test(url)
+      /\/Get(Plan|Changes|Explanation|Detail|Bulletin|Readiness|ReachedLimits)$/.test(url)
         ? PLAN_PATIENCE_MS
         : PATIENCE_MS,
     ),

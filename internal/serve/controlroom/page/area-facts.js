@@ -1,6 +1,7 @@
 // What an area's plan means over the whole horizon: its gain, its shortages, its outages and its standing vote.
 
 import { answerTo, gainOf, lastVersion, wantsGain } from "./area-feed.js";
+import { bulletinOf } from "./bulletin.js";
 import { livePeriods } from "./changes.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { span, stretches } from "./periods.js";
@@ -58,18 +59,29 @@ export function shortages(plan) {
   ]);
 }
 
-/** Those of the files in force, on the latest plan's horizon. */
+/** The periods in which each of the area's ties is closed both ways, by today's limits. */
+function closedTies(latest) {
+  const changed = bulletinOf(latest.version).changedTies ?? [];
+  return latest.briefedTies.map((briefed) => {
+    const tie = changed.find(({ name }) => name === briefed.name) ?? briefed;
+    const isClosed = (t) => tie.limitMw?.[t] === 0 && tie.reverseLimitMw?.[t] === 0;
+    return [tie.name, livePeriods(latest).filter((t) => t >= latest.fromPeriod && isClosed(t))];
+  });
+}
+
+/** Those of the files in force and of the area's ties, on the latest plan's horizon. */
 export function outages(latest, listed) {
-  const line = ({ unit, fromPeriod = 0, untilPeriod }) => {
-    const periods = Array.from({ length: untilPeriod - fromPeriod }, (_, k) => fromPeriod + k);
-    return html`<p><b>${unit}</b> ${stretches(latest, periods)}${untilPeriod < latest.periods ? "" : ", or longer"}</p>`;
-  };
-  const remark = listed?.length
-    ? "in the latest horizon"
-    : listed
-      ? "none in the latest horizon"
-      : "not known";
-  return card("Outages", remark, listed?.map(line));
+  const ofUnit = ({ unit, fromPeriod = 0, untilPeriod }) => [
+    unit,
+    Array.from({ length: untilPeriod - fromPeriod }, (_, k) => fromPeriod + k),
+  ];
+  const line = ([name, periods]) =>
+    html`<p><b>${name}</b> ${stretches(latest, periods)}${periods.at(-1) + 1 < latest.periods ? "" : ", or longer"}</p>`;
+  const all = [...closedTies(latest), ...(listed || []).map(ofUnit)].filter(
+    ([, periods]) => periods.length,
+  );
+  const remark = all.length ? "in the latest horizon" : "none in the latest horizon";
+  return card("Outages", listed ? remark : "not known", all.map(line));
 }
 
 export function standingVote() {

@@ -30,7 +30,7 @@ export async function startFeed() {
   poll(readLatest);
   poll(readInForce);
   poll(readChanges, CHANGES_POLL_MS);
-  poll(readBulletin, CHANGES_POLL_MS);
+  poll(readBulletin);
   poll(() => readReached(shownPlan()?.version));
   poll(readUnitLimits, QUESTION_POLL_MS);
   poll(readFailure);

@@ -2,7 +2,7 @@
 
 import { gain, outages, shortages, standingVote } from "./area-facts.js";
 import { lastVersion, shownPlan, shownVersion, startFeed } from "./area-feed.js";
-import { bulletinOf, refusedSince } from "./bulletin.js";
+import { refusedSince } from "./bulletin.js";
 import { changesOf, noticeView } from "./changes.js";
 import { isStale } from "./clock.js";
 import { isSound, replicaList } from "./health.js";
@@ -10,10 +10,11 @@ import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { shownPeriod } from "./periods.js";
 import { planView, unitTable } from "./plan.js";
 import { planNotices } from "./plan-notices.js";
+import { obstacles } from "./readiness.js";
 import { searchField } from "./search.js";
 import { staleness, startPage, topBar } from "./shell.js";
 import { state, update } from "./state.js";
-import { changeTable, tieTable, whyView } from "./why.js";
+import { changeTable, ownAnswer, tieTable, whyView } from "./why.js";
 import { beside, count, few, sentence } from "./words.js";
 
 /** A gateway keeps the files of so many. */
@@ -42,8 +43,12 @@ function page() {
 
 const periodView = (plan, t) => html`
   ${whyView(plan, t)}
-  <div class="ties">${plan.units.length ? unitTable(plan, t, (plan === state.plan && unitOutages()) || []) : nothing} ${changeTable(plan, t)}</div>
-  ${tieTable(plan, t)}`;
+  ${tieTable(plan, t)}
+  <div class="ties">${plan.units.length ? unitTable(plan, t, outagesOf(plan)) : nothing} ${changeTable(plan, t)}</div>`;
+
+/** Those in force for the latest version, and for an older one those that its run had. */
+const outagesOf = (plan) =>
+  (plan === state.plan ? unitOutages() : ownAnswer(plan).found?.outages) || [];
 
 function heading() {
   const [last, shown] = [lastVersion(), shownVersion()];
@@ -93,7 +98,10 @@ function troubles() {
       2,
     );
   const [down, full] = [named((replica) => !isSound(replica)), named(({ store }) => store?.full)];
-  const { objection, nextRunRejected } = bulletinOf(lastVersion());
+  const ahead = (wanted) =>
+    obstacles()
+      .filter(({ level }) => level === wanted)
+      .map(({ level, text, reason }) => [level, text, reason]);
   const cut = links.some(({ to, cut }) => to === "coordinator" && cut);
   return [
     ["bad", !epoch && "Your gateway has no leader"],
@@ -107,12 +115,12 @@ function troubles() {
     ["bad", full && `The store of ${full} is full`],
     ...mismatches.map((text) => ["bad", sentence(text)]),
     ["bad", changes().coordinatorUnconfirmed && "The coordinator was restored, and refuses runs"],
-    ["bad", objection && "Your area would decline the next run", objection],
-    ["bad", nextRunRejected && "The next run would be rejected", "the control-room page says why"],
+    ...ahead("bad"),
     ["weak", cut && `${state.status.node} cannot reach the coordinator`],
     ["weak", state.cutOff && "The latest version is not known"],
     ["weak", down && `${down} down`],
     ["weak", refusedSince(lastVersion()).length && "Runs are refused"],
+    ...ahead("weak"),
   ].filter(([, text]) => text);
 }
 

@@ -9,7 +9,6 @@ import { state, update } from "./state.js";
 const REASONS = {
   1: (who, own) => `The deadline passed${own ? ` while it waited for ${who}` : ""}`,
   2: () => "The areas found no flows that all of them can meet",
-  3: () => "It was cancelled",
   4: (_, own) => `${own ? "Your area’s" : "Some of its"} files could not be used`,
   5: (who) => `It failed in ${who}`,
   6: () => "The coordinator failed, or was restored from a backup",
@@ -18,6 +17,7 @@ const REASONS = {
   12: (who) => `It was declined by ${who}`,
   15: (who) => `The release in ${who} cannot work with the others`,
 };
+const CANCELLED = 3;
 
 export const bulletinOf = (version) =>
   (state.bulletin?.version === Number(version) && state.bulletin) || {};
@@ -25,9 +25,10 @@ export const bulletinOf = (version) =>
 export async function readBulletin() {
   if (!state.schedule) return;
   const version = Number(state.schedule.version ?? 0);
-  const { bulletin, objection } = await callGateway("GetBulletin", { version });
+  const { bulletin, findings } = await callGateway("GetBulletin", { version });
   if (bulletin.superseded || version !== Number(state.schedule.version ?? 0)) return;
-  update({ bulletin: { ...bulletin, version, objection }, bulletinAt: stamp() });
+  update({ bulletin: { ...bulletin, version }, bulletinAt: stamp() });
+  if (!bulletin.obstaclesUnknown) update({ readiness: { findings }, readinessAt: stamp() });
 }
 
 export async function readReached(version) {
@@ -40,15 +41,17 @@ export async function readReached(version) {
 export const reachedIn = (version, period) =>
   state.reached?.version === version ? state.reached.periods[period] : undefined;
 
-/** The runs that have been refused since a version, newest first, as the gateway and the coordinator each know them. */
+/** The runs that have been refused since a version, newest first, as the gateway and the coordinator each know them. One that was cancelled is no fault. */
 export function refusedSince(version) {
   const runs = new Map();
   for (const { run, submittedUnixMs, refusal, ownCause } of bulletinOf(version).refusedRuns ?? []) {
     const reason = REASONS[refusal]?.(ownCause ? "your area" : "another area", ownCause);
-    runs.set(run, { run, received: Number(submittedUnixMs), reason });
+    runs.set(run, { run, received: Number(submittedUnixMs), reason, refusal });
   }
   for (const own of changesOf(version).refusedRuns ?? []) {
     runs.set(own.run, { ...own, ...runs.get(own.run) });
   }
-  return [...runs.values()].sort((a, b) => (a.run < b.run ? 1 : -1));
+  return [...runs.values()]
+    .filter(({ refusal }) => refusal !== CANCELLED)
+    .sort((a, b) => (a.run < b.run ? 1 : -1));
 }

@@ -6,6 +6,7 @@ import { firstLivePeriod, periodAt, sharedIn, TOLERANCE_MW } from "./detail.js";
 import { remembering } from "./elements.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { startOf, stretches } from "./periods.js";
+import { nextRunAdvice } from "./readiness.js";
 import { state, update } from "./state.js";
 import { beside, few, sentence, when, whole } from "./words.js";
 
@@ -180,14 +181,6 @@ export function gridNotices(latest) {
   ].filter(Boolean);
 }
 
-/** What OUTDATED may promise. */
-export function nextRunAdvice(declined, rejected) {
-  if (declined) return "An area would decline the next run: see Health.";
-  return rejected
-    ? "The next run would be rejected: see Health."
-    : "The next run takes it into account.";
-}
-
 /** After a restore, it may be the files that are out of date, and not the version. */
 function outdated(version, ties, incomparable) {
   const what = ties || "the public files";
@@ -196,10 +189,7 @@ function outdated(version, ties, incomparable) {
         `The backup differs from version ${version} in ${what}.`,
         "It may lack an outage or a change, which the next run would then ignore.",
       ]
-    : [
-        `Version ${version} was planned before a change to ${what}.`,
-        nextRunAdvice(state.objections.length, state.rejection),
-      ];
+    : [`Version ${version} was planned before a change to ${what}.`, nextRunAdvice()];
   const more = incomparable ? `${sentence(incomparable)}.` : advice;
   return { look: "past", word: "OUTDATED", headline, more };
 }

@@ -1,19 +1,18 @@
 // Keeps the state up to date.
 
-import { call, callLeader } from "./api.js";
+import { call } from "./api.js";
 import { readChanges } from "./changes.js";
-import { ageMs, stamp } from "./clock.js";
+import { stamp } from "./clock.js";
 import { readDetail } from "./detail.js";
-import { awayAreas, firstContact, readHealth } from "./health.js";
+import { firstContact, readHealth } from "./health.js";
 import { readOutages } from "./outages.js";
+import { readReadiness } from "./readiness.js";
 import { failed, poll } from "./shell.js";
 import { latestVersion, state, update, updates } from "./state.js";
 import { readTrace } from "./trace.js";
 
 /** For what changes seldom or is long. All the pages at a replica share its 20 reads a second. */
 const SLOW_POLL_MS = 5000;
-/** Every area's gateway has to answer this question, so it is asked seldom while nothing is known to have changed. */
-const OBJECTIONS_MS = 60_000;
 
 export async function startFeed() {
   poll(readHealth);
@@ -21,7 +20,7 @@ export async function startFeed() {
   poll(readOverview);
   poll(readChanges, SLOW_POLL_MS);
   poll(readOutages, SLOW_POLL_MS);
-  poll(readObjections, SLOW_POLL_MS);
+  poll(readReadiness);
   poll(readTrace, SLOW_POLL_MS);
   updates.addEventListener("change", readChosen);
 }
@@ -46,23 +45,6 @@ async function readOverview() {
     else if (detail?.open) await fetchDetail(name);
   }
   update(change);
-}
-
-let objectionsRead = null;
-
-/** Asks what `tieline status` does: whether the next run would be rejected, or declined by an area. */
-async function readObjections() {
-  const about = JSON.stringify([state.outages?.gridRevision, latestVersion(), awayAreas()]);
-  const isFresh = objectionsRead?.about === about && ageMs(objectionsRead.at) < OBJECTIONS_MS;
-  if (isFresh && !state.objections.length && !state.rejection) return;
-  const request = { withNextGrid: true, withObjections: true };
-  const {
-    objections = [],
-    uncovered,
-    unfitVotes = {},
-  } = await callLeader("ListTieOutages", request);
-  objectionsRead = { about, at: stamp() };
-  update({ objections, rejection: uncovered, unfitVotes });
 }
 
 /** Keeps the older versions too, unless some are missing in between. */

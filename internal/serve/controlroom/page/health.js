@@ -3,6 +3,7 @@
 import { call, meetReplica } from "./api.js";
 import { isStale, now, setClock, stamp } from "./clock.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
+import { obstacles, obstacleView } from "./readiness.js";
 import { isSearching, matches } from "./search.js";
 import { readHolder } from "./shell.js";
 import { latestVersion, state, update } from "./state.js";
@@ -87,12 +88,13 @@ export function healthSummary() {
   if (away.length) return { level: "bad", text: `${few(away, 1)} ${whyAway(away)}` };
   const full = fullStores();
   if (full.length) return { level: "bad", text: `The store of ${few(full, 1)} is full` };
-  if (state.objections.length) return { level: "bad", text: "The next run would be declined" };
-  if (state.rejection) return { level: "bad", text: "The next run would be rejected" };
+  const [obstacle] = obstacles();
+  if (obstacle?.level === "bad") return obstacle;
   if (disputed.length) return { level: "weak", text: clocks };
   if (down.length) return { level: "weak", text: `${few(down, 2)} down` };
   if (silent.length) return { level: "weak", text: `${few(silent, 2)} not heard from` };
   if (relayed.length) return { level: "weak", text: `${few(relayed, 1)} reached through a relay` };
+  if (obstacle) return obstacle;
   const [warning] = warnings();
   if (warning) return { level: "weak", text: warning };
   return { level: "good", text: `Coordinator and ${count(areas.length, "area")} in touch` };
@@ -111,9 +113,10 @@ export function health() {
       ${areas.filter((area) => area.gateways).map((area) => gatewaysView(area, known))}
       ${state.holder?.area ? html`<p class="muted">Your plan is on your gateway’s own page: <code>tieline login --gateway</code></p>` : nothing}
       ${areas.filter((area) => away.includes(area.name)).map(troubleView)}
-      ${state.objections.map((text) => html`<p class="refused">${text}</p>`)}
-      ${state.rejection ? html`<p class="refused">A run would be rejected: ${state.rejection}</p>` : nothing}
-      ${Object.entries(state.unfitVotes).map(([area, why]) => html`<p class="weak">Runs cannot go on without ${area}: ${why}</p>`)}
+      ${obstacles()
+        .filter(({ area }) => !away.includes(area))
+        .map(obstacleView)}
+      ${Object.entries(state.readiness?.unfitVotes ?? {}).map(([area, why]) => html`<p class="weak">Runs cannot go on without ${area}: ${why}</p>`)}
       ${knownAreas()
         .filter((area) => area.relayedBy)
         .map(relayView)}

@@ -9,7 +9,6 @@ import {
   livePeriods,
   misuse,
   needsRun,
-  nextRunAdvice,
   tieFindings,
   unchecked,
   uncovered,
@@ -17,6 +16,7 @@ import {
 } from "./changes.js";
 import { TOLERANCE_MW } from "./detail.js";
 import { horizonOf, isOut, runsWhileOut, shortageText, takesInflow, usedMw } from "./plan.js";
+import { nextRunAdvice } from "./readiness.js";
 import { state } from "./state.js";
 import { beside, count, few, sentence, when } from "./words.js";
 
@@ -89,7 +89,7 @@ export function planNotices() {
       look: "past",
       word: "OUTDATED",
       headline: `Version ${version} was planned before the last change to ${changed.join(", and to ")}.`,
-      more: nextRunAdvice(bulletin.objection, bulletin.nextRunRejected),
+      more: nextRunAdvice(),
     },
     incomparable
       ? uncompared(version, incomparable, plan ? [] : unitOutages)
@@ -225,7 +225,7 @@ function refusal(runs, version) {
   return {
     look: "standing",
     word: "REFUSED",
-    headline: `${sentence(which)} refused or cancelled, so ${version ? `version ${version} is still the latest` : "there is no plan yet"}.`,
+    headline: `${sentence(which)} refused, so ${version ? `version ${version} is still the latest` : "there is no plan yet"}.`,
     more: `${runs.length > 1 ? "The last" : "It"} began on ${when(received)}. ${own || `${beside("", reason, ". ")}The control-room page says more.`}`,
   };
 }

@@ -23,11 +23,9 @@ export const state = {
   details: new Map(),
   /** The ties' outages, as ListTieOutages has them. */
   outages: null,
-  /** Why areas would decline the next run. */
-  objections: [],
-  /** Why the coordinator would reject it, and by area why a standing vote does not cover it. */
-  rejection: null,
-  unfitVotes: {},
+  /** What stands in the way of the next runs, as GetReadiness has it. An area's page takes it from its bulletin. */
+  readiness: null,
+  readinessAt: null,
 
   // An area's own page has these instead of the overview, the versions and the outages.
   schedule: null,

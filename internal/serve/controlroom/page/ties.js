@@ -92,7 +92,7 @@ const exported = (each) =>
     : nothing;
 
 const AGREED =
-  "No limit holds this tie, and the two ends of every such tie in its zone are within 5% of each other";
+  "The prices at this tie’s ends are within 5% of each other, and so are those at every tie of its zone";
 
 const agreementCell = ({ agreed }) =>
   html`<td class="muted" title=${agreed ? AGREED : nothing}>${agreed ? "agrees" : nothing}</td>`;

@@ -23,7 +23,7 @@ export function pending({ failure, working }) {
   return state.status && !state.status.workers ? "This needs a worker." : "Waiting for a worker…";
 }
 
-const ownAnswer = (plan) => answerTo(dispatchOf(plan.version, comparedVersion()));
+export const ownAnswer = (plan) => answerTo(dispatchOf(plan.version, comparedVersion()));
 
 const named = (name, remark) => html`${name} <span class="muted">${remark}</span>`;
 

@@ -113,7 +113,8 @@ export const withScenario = (text, run) =>
 export const person = (who = "") => who.replace(/^(\w+) \1$/, "$1");
 
 export const reasonOf = ({ reason = "", cancelledBy }) =>
-  reason + beside(" by ", reason.endsWith("cancelled") && person(cancelledBy));
+  reason.replace("--allow-hold", "“Go on around an area”") +
+  beside(" by ", reason.endsWith("cancelled") && person(cancelledBy));
 
 /** What a run is called once it has a schedule. */
 export const scheduleTitle = (run) =>

@@ -33,7 +33,21 @@ def _dispatch(published: Published, since: Published | None) -> dict[str, object
     return {
         "buses": list(periods[-1].bus_prices),
         "periods": [vars(each) | {"bus_prices": [*each.bus_prices.values()]} for each in periods],
+        "outages": _outages(published),
     }
+
+
+def _outages(published: Published) -> list[dict[str, object]]:
+    """Those that the version's run had, a period at a time, in the form of a GetChangesResponse."""
+    if published.inputs.own:
+        return []
+    file = published.inputs.file
+    return [
+        {"unit": name, "fromPeriod": t, "untilPeriod": t + 1}
+        for name in (file.outages.keys() | file.recorded_outages) & file.equipment().keys()
+        for t, is_out in enumerate(file.out(name))
+        if is_out
+    ]
 
 
 def _gain(published: Published) -> dict[str, object]:

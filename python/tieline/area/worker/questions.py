@@ -1,5 +1,6 @@
 """Answering the questions of the area's page, beside the runs and never in their way."""
 
+import json
 import logging
 import os
 import signal
@@ -22,7 +23,7 @@ from tieline.v1.explanation_pb2_grpc import ExplanationServiceStub
 log = logging.getLogger(__name__)
 
 _RENEW_S, _PATIENCE_S, _LOOK_S = 2.0, 20.0, 0.02
-_TOPICS = pb.TOPIC_DISPATCH, pb.TOPIC_GAIN, pb.TOPIC_LIMITS
+_TOPICS = pb.TOPIC_DISPATCH, pb.TOPIC_GAIN, pb.TOPIC_LIMITS, pb.TOPIC_FITNESS
 _MOST_BYTES = 60 << 20  # A gateway takes little more in one call.
 
 
@@ -43,7 +44,10 @@ class Questions:
         try:
             stub, request = ExplanationServiceStub(replica), pb.TakeQuestionRequest(topic=topic)
             while (taken := stub.TakeQuestion(request, timeout=_PATIENCE_S)).HasField("question"):
-                self._answer(stub, taken)
+                if topic == pb.TOPIC_FITNESS:
+                    stub.AnswerQuestion(_fitness(taken), timeout=_PATIENCE_S)
+                else:
+                    self._answer(stub, taken)
         except (grpc.RpcError, ValueError, OSError) as error:  # The replica will ask again.
             log.warning("cannot answer the page's question", extra={"error": error})
         finally:
@@ -96,6 +100,19 @@ class Questions:
             if process.returncode is None:  # Otherwise its number may be another's by now.
                 os.killpg(process.pid, signal.SIGKILL)
                 process.wait()
+
+
+def _fitness(taken: pb.TakeQuestionResponse) -> pb.AnswerQuestionRequest:
+    """This runs no solver, and is asked after every load, so it is not worth a process."""
+    os.environ.update(ONE_THREAD)  # Before NumPy is loaded.
+    from tieline.study.fitness import judge
+
+    reply = pb.AnswerQuestionRequest(question=taken.question)
+    try:
+        reply.json = json.dumps(vars(judge(taken.area, taken.file, taken.upcoming)))
+    except Exception as error:  # a file that was loaded through the API may be anything
+        reply.failure = str(error) or repr(error)
+    return reply
 
 
 def _in_memory() -> IO[bytes]:

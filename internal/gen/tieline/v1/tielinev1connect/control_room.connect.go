@@ -51,6 +51,9 @@ const (
 	// ControlRoomServiceGetHealthProcedure is the fully-qualified name of the ControlRoomService's
 	// GetHealth RPC.
 	ControlRoomServiceGetHealthProcedure = "/tieline.v1.ControlRoomService/GetHealth"
+	// ControlRoomServiceGetReadinessProcedure is the fully-qualified name of the ControlRoomService's
+	// GetReadiness RPC.
+	ControlRoomServiceGetReadinessProcedure = "/tieline.v1.ControlRoomService/GetReadiness"
 	// ControlRoomServiceCreateLoginProcedure is the fully-qualified name of the ControlRoomService's
 	// CreateLogin RPC.
 	ControlRoomServiceCreateLoginProcedure = "/tieline.v1.ControlRoomService/CreateLogin"
@@ -68,6 +71,8 @@ type ControlRoomServiceClient interface {
 	GetChanges(context.Context, *v1.GetChangesRequest) (*v1.GetChangesResponse, error)
 	// GetHealth reports the coordinator's own connections. It needs no majority.
 	GetHealth(context.Context, *v1.GetHealthRequest) (*v1.GetHealthResponse, error)
+	// GetReadiness says what stands in the way of a run now, of the next slot and of the next day-ahead slot.
+	GetReadiness(context.Context, *v1.GetReadinessRequest) (*v1.GetReadinessResponse, error)
 	// CreateLogin lets a browser act with the caller's certificate's rights. It takes a certificate.
 	CreateLogin(context.Context, *v1.CreateLoginRequest) (*v1.CreateLoginResponse, error)
 }
@@ -113,6 +118,12 @@ func NewControlRoomServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(controlRoomServiceMethods.ByName("GetHealth")),
 			connect.WithClientOptions(opts...),
 		),
+		getReadiness: connect.NewClient[v1.GetReadinessRequest, v1.GetReadinessResponse](
+			httpClient,
+			baseURL+ControlRoomServiceGetReadinessProcedure,
+			connect.WithSchema(controlRoomServiceMethods.ByName("GetReadiness")),
+			connect.WithClientOptions(opts...),
+		),
 		createLogin: connect.NewClient[v1.CreateLoginRequest, v1.CreateLoginResponse](
 			httpClient,
 			baseURL+ControlRoomServiceCreateLoginProcedure,
@@ -129,6 +140,7 @@ type controlRoomServiceClient struct {
 	getDetail    *connect.Client[v1.GetDetailRequest, v1.GetDetailResponse]
 	getChanges   *connect.Client[v1.GetChangesRequest, v1.GetChangesResponse]
 	getHealth    *connect.Client[v1.GetHealthRequest, v1.GetHealthResponse]
+	getReadiness *connect.Client[v1.GetReadinessRequest, v1.GetReadinessResponse]
 	createLogin  *connect.Client[v1.CreateLoginRequest, v1.CreateLoginResponse]
 }
 
@@ -177,6 +189,15 @@ func (c *controlRoomServiceClient) GetHealth(ctx context.Context, req *v1.GetHea
 	return nil, err
 }
 
+// GetReadiness calls tieline.v1.ControlRoomService.GetReadiness.
+func (c *controlRoomServiceClient) GetReadiness(ctx context.Context, req *v1.GetReadinessRequest) (*v1.GetReadinessResponse, error) {
+	response, err := c.getReadiness.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // CreateLogin calls tieline.v1.ControlRoomService.CreateLogin.
 func (c *controlRoomServiceClient) CreateLogin(ctx context.Context, req *v1.CreateLoginRequest) (*v1.CreateLoginResponse, error) {
 	response, err := c.createLogin.CallUnary(ctx, connect.NewRequest(req))
@@ -198,6 +219,8 @@ type ControlRoomServiceHandler interface {
 	GetChanges(context.Context, *v1.GetChangesRequest) (*v1.GetChangesResponse, error)
 	// GetHealth reports the coordinator's own connections. It needs no majority.
 	GetHealth(context.Context, *v1.GetHealthRequest) (*v1.GetHealthResponse, error)
+	// GetReadiness says what stands in the way of a run now, of the next slot and of the next day-ahead slot.
+	GetReadiness(context.Context, *v1.GetReadinessRequest) (*v1.GetReadinessResponse, error)
 	// CreateLogin lets a browser act with the caller's certificate's rights. It takes a certificate.
 	CreateLogin(context.Context, *v1.CreateLoginRequest) (*v1.CreateLoginResponse, error)
 }
@@ -239,6 +262,12 @@ func NewControlRoomServiceHandler(svc ControlRoomServiceHandler, opts ...connect
 		connect.WithSchema(controlRoomServiceMethods.ByName("GetHealth")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlRoomServiceGetReadinessHandler := connect.NewUnaryHandlerSimple(
+		ControlRoomServiceGetReadinessProcedure,
+		svc.GetReadiness,
+		connect.WithSchema(controlRoomServiceMethods.ByName("GetReadiness")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlRoomServiceCreateLoginHandler := connect.NewUnaryHandlerSimple(
 		ControlRoomServiceCreateLoginProcedure,
 		svc.CreateLogin,
@@ -257,6 +286,8 @@ func NewControlRoomServiceHandler(svc ControlRoomServiceHandler, opts ...connect
 			controlRoomServiceGetChangesHandler.ServeHTTP(w, r)
 		case ControlRoomServiceGetHealthProcedure:
 			controlRoomServiceGetHealthHandler.ServeHTTP(w, r)
+		case ControlRoomServiceGetReadinessProcedure:
+			controlRoomServiceGetReadinessHandler.ServeHTTP(w, r)
 		case ControlRoomServiceCreateLoginProcedure:
 			controlRoomServiceCreateLoginHandler.ServeHTTP(w, r)
 		default:
@@ -286,6 +317,10 @@ func (UnimplementedControlRoomServiceHandler) GetChanges(context.Context, *v1.Ge
 
 func (UnimplementedControlRoomServiceHandler) GetHealth(context.Context, *v1.GetHealthRequest) (*v1.GetHealthResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.ControlRoomService.GetHealth is not implemented"))
+}
+
+func (UnimplementedControlRoomServiceHandler) GetReadiness(context.Context, *v1.GetReadinessRequest) (*v1.GetReadinessResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.ControlRoomService.GetReadiness is not implemented"))
 }
 
 func (UnimplementedControlRoomServiceHandler) CreateLogin(context.Context, *v1.CreateLoginRequest) (*v1.CreateLoginResponse, error) {
