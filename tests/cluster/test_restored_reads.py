@@ -138,8 +138,10 @@ def test_every_read_is_the_same_after_a_restore_or_says_that_it_is_lost(rig, arc
     assert reads(rig) == want
 
     restore(rig, "a")
-    for version in VERSIONS[1:]:  # An archive has the plans, but not the files behind them.
+    for version in VERSIONS[3 if archived else 1 :]:  # Only an archive has the files behind a plan.
         want["report", version] = None
+    if archived:  # They are read there once the versions have left the restored store too.
+        eventually(lambda: tieline("report", 3, "--no-alone", *keys(rig, "a")).status == 0)
     assert reads(rig) == want
 
 

@@ -12,13 +12,13 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from tieline.area.alone import Search, ask_own_solver
-from tieline.area.engines.engine import NOISE_MW
 from tieline.area.engines.own.model import NoSolutionError
 from tieline.area.explain.term import Term
 from tieline.area.model.assemble import assemble_plan
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.validator import validate
+from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Floats
 from tieline.external.engine import NoProgramError
 from tieline.solvers.problem import InfeasibleAreaError
@@ -117,7 +117,8 @@ def plan_baseline(stint: Stint, stated: StatedFlows | None, past: Plan | None) -
             search = Search(inputs)
             best = search.best(like=real if stated else None)
             plan = assemble_plan(inputs, search.problem, best)
-            shortfall_mw[brief.from_period :] = best.shortfall_mw * (best.shortfall_mw > NOISE_MW)
+            shortfall_mw[brief.from_period :] = best.shortfall_mw
+            shortfall_mw[shortfall_mw < TOLERANCE_MW] = 0  # A real plan may miss by as much.
     except (InfeasibleAreaError, NoSolutionError, NoProgramError):
         return None
     faults = (each.period for each in validate(inputs, plan).violations)
