@@ -17,12 +17,14 @@ are in [docs/performance.md](../docs/performance.md).
 | **Nothing stored is lost** | [The commit certificate](commit-certificate.md) · [The runs that checked it](restore-runs.md) · [One identity](one-identity.md) · [One migration](migration.md) · [Loading a folder](loading-a-folder.md) · [Generations of backups](backup-generations.md) · [A log that is bounded by bytes](log-by-bytes.md) · [Small checkpoints](small-checkpoints.md) · [Old versions as files](old-versions-as-files.md) · [Trying to break that](breaking-the-archive-and-the-workers.md) |
 | **A continent** | [The measurements](continental-figures.md) · [Pricing a large area](equilibrium.md) · [Its dispatch and dives](dispatch.md) · [Large networks](outlets.md) · [Who is slow](who-is-slow.md) · [Fewer rounds](fewer-rounds.md) · [Bounds for whole units](whole-unit-bounds.md) · [What-ifs in a lane of their own](what-ifs-in-a-lane-of-their-own.md) · [The daemons' cost](the-daemons-cost.md) · [The commands](commands-at-size.md) |
 | **Hard days and slow engines** | [Fitted prices](fitted-prices.md) · [Rounding by prices](rounding.md) · [Load pockets](pockets.md) · [Loops of lossy ties](lossy-loops.md) · [Twins](twins.md) · [One stand-in, and fewer heuristics](one-stand-in.md) |
-| **The slowest runs** | [Roundings whose errors cancel](cancelling-errors.md) · [Closing by walls and bids](closing.md) · [A slow area's band](slow-areas-in-a-band.md) · [Stopping by counted rounds](counted-search.md) · [An ordinary day](ordinary-day.md) · [The cost of a second](the-cost-of-a-second.md) · [Trying to break all that](method-trials.md) |
-| **Hydro areas and public grids** | [Many stores](hydro-areas.md) · [The public studies](public-studies.md) · [Thousands of buses](meshed-dispatch.md) · [Hundreds of ties](hundreds-of-ties.md) · [Congested networks](search-by-periods.md) |
-| **An absent area** | [Standing votes](standing-votes.md) · [The plans behind them](standing-plans.md) |
+| **The slowest runs** | [Roundings whose errors cancel](cancelling-errors.md) · [Closing by walls and bids](closing.md) · [A slow area's band](slow-areas-in-a-band.md) · [When a run may stop](when-to-stop.md) · [Stopping by counted rounds](counted-search.md) · [An ordinary day](ordinary-day.md) · [The cost of a second](the-cost-of-a-second.md) · [Fewer calls before closing](calls-before-closing.md) · [The slowest runs beside a slow area](the-slowest-runs.md) · [The cost of a call](the-cost-of-a-call.md) · [What-ifs beside the main job](what-ifs-beside-the-main-job.md) · [Trying to break all that](method-trials.md) |
+| **Hydro areas and public grids** | [Many stores](hydro-areas.md) · [The public studies](public-studies.md) · [Thousands of buses](meshed-dispatch.md) · [Hundreds of ties](hundreds-of-ties.md) · [Congested networks](search-by-periods.md) · [Bold interior-point steps](bold-steps.md) · [A second core for one area](several-cores.md) · [From prices to plans](meshed-ending.md) |
+| **An absent area** | [Standing votes](standing-votes.md) · [The plans behind them](standing-plans.md) · [One rule for frozen plans](frozen-plans.md) · [Freezing loop flows](frozen-loops.md) |
+| **A pilot** | [Importing a grid model](importing-grid-models.md) · [The benefit over days](benefit-over-days.md) · [Keeping revisions](keeping-revisions.md) · [Will the next runs work?](one-answer-on-readiness.md) · [News for an area's page](news-for-an-areas-page.md) |
+| **Keys and privacy** | [Which keys open a backup](backup-keys.md) · [Revocations only accumulate](revocations-only-accumulate.md) · [A withdrawn consent](a-withdrawn-consent.md) · [Hiding units' sizes](hiding-sizes.md) · [A channel without keys](a-channel-without-keys.md) · [The replicas' word](the-replicas-word.md) · [A rule for each procedure](a-rule-for-each-procedure.md) |
 | **Operating it** | [Explaining a plan](explaining-a-plan.md) · [Forecasts and delivery days](forecasts-and-days.md) · [Operators' what-ifs](operators-what-ifs.md) · [Setting up and renewal](one-command-setup.md) |
-| **The proof** | [The long runs](final-proof.md) · [The figures](final-figures.md) · [Slow areas among sixty](sixty-areas.md) · [A short manual](short-manual.md) · [A worker that waited for ever](bugs/h38-worker-that-waits-for-ever.md) · [Power cuts](power-cuts.md) · [A thousand nodes](thousand-nodes.md) |
-| **Real areas and borders** | [Stores and losses](stores-and-losses.md) · [N-1 security](network-security.md) · [Shared limits](shared-limits.md) · [Translating PyPSA](pypsa-translation.md) |
+| **The proof** | [The long runs](final-proof.md) · [The figures](final-figures.md) · [Slow areas among sixty](sixty-areas.md) · [A short manual](short-manual.md) · [A worker that waited for ever](bugs/h38-worker-that-waits-for-ever.md) · [Power cuts](power-cuts.md) · [A thousand nodes](thousand-nodes.md) · [Checking the promises](promise-checks.md) · [Checking the fixes together](checking-the-fixes.md) · [The long checks](the-long-checks.md) · [Checks that see](checks-that-see.md) · [Changed tests](changed-tests.md) · [Limits without a fix](limits-without-a-fix.md) |
+| **Real areas and borders** | [Stores and losses](stores-and-losses.md) · [A store's account](store-account.md) · [N-1 security](network-security.md) · [Shared limits](shared-limits.md) · [Translating PyPSA](pypsa-translation.md) |
 
 ## Kinds of bug
 
@@ -32,8 +34,8 @@ Each page has a chain of fixes that failed, and what ended it. [The single bugs]
 |---|---|
 | Guessing what has happened | [The past is a record](the-record.md) · [An event gets its time once](an-event-gets-its-time-once.md) · [The real state](the-real-state.md) · [Gate closure](gate-closure.md) · [Checking it from the calls](carried-from-the-calls.md) |
 | Guessing what a file means | [A model states its meaning](stated-meaning.md) · [Trying that from the manual](testing-stated-models.md) · [Reading a forecast](reading-a-forecast.md) · [How an engine ended](how-an-engine-ended.md) |
-| Needless shedding | [Shedding before levels](shedding-before-levels.md) · [Across borders](shedding-across-borders.md) · [Branch and price](branch-and-price.md) |
+| Needless shedding | [When a final level gives way](final-levels.md) · [Shedding before levels](shedding-before-levels.md) · [Across borders](shedding-across-borders.md) · [A safe step](a-safe-step-for-shedding.md) · [Scouting](scouting.md) · [Branch and price](branch-and-price.md) |
 | Meshed grids | [Prices](joint-prices.md) · [Security at the border](border-security.md) |
-| Guessing what came first | [An old folder undoes a newer load](old-folders.md) · [What a restore cannot know](what-a-restore-cannot-know.md) |
-| What these fixes cost | [The brief's size, and 200 chains](cost-of-stated-facts.md) |
+| Guessing what came first | [An old folder undoes a newer load](old-folders.md) · [What a folder descends from](what-a-folder-descends-from.md) · [What a restore cannot know](what-a-restore-cannot-know.md) |
+| What these fixes cost | [The brief's size, and 200 chains](cost-of-stated-facts.md) · [The earlier corrections](cost-of-the-corrections.md) |
 | Overload | [One party's trouble stays its own](one-partys-trouble.md) |
