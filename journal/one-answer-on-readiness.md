@@ -19,6 +19,9 @@ These were weighed, and only the last was built.
 
 A replica keeps the judgement until the revision or the question changes. A new question ends the workers' probes early, where they used to rest for up to 2 s.
 
+At first an area said "not yet judged" after each load, which told the coordinator of every new forecast. It now repeats its last verdict without delay,
+and has the new revision judged as soon as it is stored.
+
 ## Where it is worked out
 
 Only the leader has streams to the areas, so the others pass the call on. Nothing runs until somebody asks, and all who ask share one answer for 2 s.

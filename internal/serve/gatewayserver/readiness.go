@@ -49,6 +49,21 @@ func (ls *leadership) verdictOn(ctx context.Context, area participant.Area, ques
 	return verdict, reasons{unfit: fitness.Unfit}, nil
 }
 
+// followRevisions has each revision of the area's file judged, until the context ends.
+func (s *Service) followRevisions(ctx context.Context) {
+	for changed := s.replica.Watch(ctx, areafiles.RevisionKey); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		}
+		var revision uint64
+		if store.Read(ctx, s.replica, store.Count(areafiles.RevisionKey, &revision)) == nil {
+			s.leadership.questions.Revised(revision, s.leadership.plansByProgram())
+		}
+	}
+}
+
 // explain puts a bulletin's obstacles in words, and takes out its question.
 func (s *Service) explain(ctx context.Context, response *pb.GetBulletinResponse) (err error) {
 	bulletin, own := response.Bulletin, reasons{}

@@ -102,6 +102,7 @@ func (s *Service) Run(ctx context.Context) error {
 	probing.Go(func() { s.leadership.coordinator.probe(ctx, s.replica) })
 	go s.leadership.coordinator.reception.confirm(ctx, s.area)
 	go s.leadership.keeper.Watch(ctx)
+	go s.followRevisions(ctx)
 	go s.leadership.clock.Run(ctx)
 	return s.replica.Lead(ctx, s.leadership.lead)
 }

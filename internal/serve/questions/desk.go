@@ -131,9 +131,9 @@ func (d *desk) tidy(now time.Time) (open int) {
 	return open
 }
 
-// dropOpen forgets the unanswered questions on a topic that a newer one replaces, so that they cannot fill the desk.
-func (d *desk) dropOpen(newer question) {
+// dropOthers forgets the questions on a topic that a newer one replaces, so that they cannot fill the desk.
+func (d *desk) dropOthers(newer question) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.entries = slices.DeleteFunc(d.entries, func(e *entry) bool { return e.topic == newer.topic && e.question != newer && e.isOpen() })
+	d.entries = slices.DeleteFunc(d.entries, func(e *entry) bool { return e.topic == newer.topic && e.question != newer })
 }

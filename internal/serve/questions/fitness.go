@@ -28,23 +28,16 @@ type Fitness struct {
 	SharesEquivalent bool                           `json:"shares_equivalent"`
 }
 
-// lastFitness spares the callers a second wait for a worker that has not answered in the first.
+// lastFitness is the latest set of upcoming runs, with the latest judgement of any revision for them.
 type lastFitness struct {
-	mu    sync.Mutex
-	q     question
-	since time.Time
+	mu       sync.Mutex
+	upcoming string
+	since    time.Time
+	judged   *Fitness
 }
 
-func (l *lastFitness) deadline(q question) time.Time {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.q != q {
-		l.q, l.since = q, time.Now()
-	}
-	return l.since.Add(fitnessPatience)
-}
-
-// Fitness has a worker judge a revision of the area's file, once for each set of upcoming runs. It is nil until one has.
+// Fitness has a worker judge a revision of the area's file. It waits a little for runs that are new, and is nil until there is
+// a judgement for them. For a revision that is new it returns the last at once, or the delay would betray every load.
 func (s *Service) Fitness(ctx context.Context, revision uint64, forProgram bool, upcoming *pb.GridQuestion) *Fitness {
 	upcoming = proto.CloneOf(upcoming)
 	upcoming.KeptVersion = 0 // A new version alone calls for no new judgement.
@@ -55,16 +48,35 @@ func (s *Service) Fitness(ctx context.Context, revision uint64, forProgram bool,
 	if err != nil {
 		return nil
 	}
-	q := question{topic: pb.Topic_TOPIC_FITNESS, files: fmt.Sprint(revision, forProgram, " ", base64.StdEncoding.EncodeToString(packed))}
-	s.desk.dropOpen(q)
-	for deadline := s.fitness.deadline(q); ; time.Sleep(fitnessLook) {
-		answer, err := s.desk.ask(q, time.Now())
-		if fitness := new(Fitness); json.Unmarshal([]byte(answer.GetJson()), fitness) == nil {
-			return fitness
-		}
-		if err != nil || answer.Failure != "" || ctx.Err() != nil || time.Now().After(deadline) {
-			return nil
-		}
+	last, runs := &s.fitness, base64.StdEncoding.EncodeToString(packed)
+	last.mu.Lock()
+	defer last.mu.Unlock()
+	if last.upcoming != runs {
+		last.upcoming, last.since, last.judged = runs, time.Now(), nil
+	}
+	for s.askFitness(revision, forProgram); last.judged == nil && ctx.Err() == nil && time.Since(last.since) < fitnessPatience; {
+		time.Sleep(fitnessLook)
+		s.askFitness(revision, forProgram)
+	}
+	return last.judged
+}
+
+// Revised has a new revision judged at once, so that the last judgement is not old when somebody next asks.
+func (s *Service) Revised(revision uint64, forProgram bool) {
+	s.fitness.mu.Lock()
+	defer s.fitness.mu.Unlock()
+	if !s.fitness.since.IsZero() {
+		s.askFitness(revision, forProgram)
+	}
+}
+
+// askFitness needs the lock.
+func (s *Service) askFitness(revision uint64, forProgram bool) {
+	q := question{topic: pb.Topic_TOPIC_FITNESS, files: fmt.Sprint(revision, forProgram, " ", s.fitness.upcoming)}
+	s.desk.dropOthers(q)
+	answer, _ := s.desk.ask(q, time.Now())
+	if judged := new(Fitness); json.Unmarshal([]byte(answer.GetJson()), judged) == nil {
+		s.fitness.judged = judged
 	}
 }
 

@@ -20,7 +20,7 @@ from tieline.v1.coordinator_pb2 import Finding, ListTieOutagesResponse
 _SLOTS = {UpcomingRun.KIND_DAY_AHEAD: "day-ahead", UpcomingRun.KIND_INTRADAY: "intraday"}
 _UNSURE = Obstacle.CAUSE_UNCHECKED, Obstacle.CAUSE_SILENT
 _OF_ONE_AREA = Obstacle.CAUSE_DECLINED, Obstacle.CAUSE_UNFIT_FILE, *_UNSURE
-# How long a worker may take to read a file that has just been loaded.
+# How long a worker may take to judge its file for runs that are new.
 _READING_S = 20.0
 
 

@@ -111,7 +111,10 @@ def _fitness(taken: pb.TakeQuestionResponse) -> pb.AnswerQuestionRequest:
     try:
         reply.json = json.dumps(vars(judge(taken.area, taken.file, taken.upcoming)))
     except Exception as error:  # a file that was loaded through the API may be anything
-        reply.failure = str(error) or repr(error)
+        kinds = (run.kind for run in taken.upcoming.runs)
+        reply.json = json.dumps(
+            {"unfit": dict.fromkeys(kinds, f"its file cannot be read: {error}")}
+        )
     return reply
 
 
