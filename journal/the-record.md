@@ -71,15 +71,15 @@ confirmed from period 4. It ran a unit in an outage, or missed the new demand in
 period cannot both be had without a worker, and a worker may find no plan for periods that have passed. Validity won: such a version gets the older plan, and the record
 stays as it is. The checks now allow older files only there, and compare each version with all earlier ones of its absence.
 
-The other two were a vote from period 0, with a measurement at period 2, in versions that opened at period 2. That is the case below in which a plan stays in force, and is
-known issue W1511. To withhold every such vote would refuse all runs of that absence, though the plan was valid in all but those two. The vote would have to say from which periods it is valid.
+The other two were a vote from period 0, with a measurement at period 2, in versions that opened at period 2. That is the case below in which a plan stays in force.
+A plan now [says from which periods it is valid](unfit-openings.md).
 
 ## A measurement that lay ahead of a new plan
 
 A plan for new files stood in for any later first period, up to its first departure from the record. But a plan from period 0 does not
 count a measurement at period 2, so `adopt --from-period 2` put 300 MW in force for a unit that was measured as off, and a hold published
-the same. Both now ask whether a measurement lies between the two periods. A hold still keeps a plan that is
-already in force, since refusing that would stop everybody and change nothing, as a chain showed. Planning again for every later period would be simpler, but
+the same. Both now ask whether a measurement lies between the two periods. At first a hold still kept a plan that was
+already in force, since refusing all of those stopped a chain. It now [asks the plan](unfit-openings.md). Planning again for every later period would be simpler, but
 an area that needs longer than a period would then never finish. Such a measurement can still cost the tail, which is known issue H1012.
 
 A tail was lost in the same case. It was planned from the measurement that the run had gone back behind, and judged from the plan, which had not counted it. It is now planned without.

@@ -105,27 +105,28 @@ def test_an_area_that_is_cut_off_plans_again_or_else_revokes_its_vote(tmp_path: 
         assert status()["standing_votes"][NORTH]["revoked"]
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="known issue W1511: If a run opens before a measurement, and a later one opens at it"
-    " with that area held or absent, the area's plan does not start from the measured state."
-    " After measuring, run once from that period or a later one.",
-)
-def test_a_frozen_plan_continues_from_a_measurement_that_its_run_did_not_count(
-    tmp_path: Path,
+@pytest.mark.parametrize("frozen", ["absent", "held", "held without a vote"])
+def test_a_plan_is_frozen_only_where_it_continues_from_a_measurement_that_lay_ahead(
+    tmp_path: Path, frozen: str
 ) -> None:
+    """Measured at 20 MW as period 2 begins, it can give 60 MW in that, and then 100 MW."""
     rig = voting(tmp_path)
-    file = read(rig.study, f"areas/{NORTH}.json")
-    cheap = unit_document(0, 100, 0.01) | {"ramp_up_limit": 10, "power_output_t0": 100}
-    measured = {"at": "2090-01-01T02:00Z", "on": 1, "mw": 0, "since": "2089-12-31T00:00Z"}
+    file = read(rig.study, f"areas/{NORTH}.json") | {"standing_vote": "without" not in frozen}
+    cheap = unit_document(0, 100, 0.01) | {"ramp_up_limit": 40, "power_output_t0": 100}
+    measured = {"at": "2090-01-01T02:00Z", "on": 1, "mw": 20, "since": "2089-12-31T00:00Z"}
     file["thermal_generators"]["slow"] = cheap | {"unit_on_t0": 1, "measured": measured}
     file["thermal_generators"]["slow"] |= {"time_up_t0": 9, "time_down_t0": 0}
     write_json(rig.study / f"areas/{NORTH}.json", file)
     grid = read(rig.study, "grid.json") | {"start": "2090-01-01T00:00Z"}
     write_json(rig.study / "grid.json", grid)
     with rig.running():
-        rig.commit()
-        rig.kill(f"{NORTH}-worker-0")
-        done = rig.run("--allow-hold", "--from-period", 2, "--out", out := rig.new_result())
-    assert done.status == 3 or read(out, PLAN)["thermal"]["slow"]["mw"][2] <= 10.01
+        assert rig.run("--out", out := rig.new_result()).status == 0
+        planned = read(out, PLAN)["thermal"]["slow"]
+        assert planned["mw"][2] + planned["reserve_mw"][2] > 61
+        rig.kill(GATEWAY if frozen == "absent" else f"{NORTH}-worker-0")
+        assert rig.run("--allow-hold", "--from-period", 1).json()[frozen.split()[0]] == [NORTH]
+        refused = rig.run("--allow-hold", "--from-period", 2, deadline=20).json(3)
+        assert NORTH in refused["reason"]
+        assert "period" in refused["reason"]
+        for first in (3, 0):
+            assert rig.run("--allow-hold", "--from-period", first).status == 0

@@ -3,6 +3,7 @@ package absence
 import (
 	"bytes"
 	"context"
+	"errors"
 
 	"google.golang.org/protobuf/proto"
 
@@ -30,12 +31,16 @@ type ConfirmedEarlier struct {
 	gap *frozen.Gap
 	// hasOtherFiles says that the vote's own plans were confirmed on other files.
 	hasOtherFiles bool
+	// A plan from the later of two such periods may begin with a step, and so cannot be published from the earlier.
+	measuredBetween func(horizon *pb.Brief, earlier, later int) bool
 }
 
 func ReadConfirmed(ctx context.Context, area participant.Area, brief *pb.Brief) (c *ConfirmedEarlier, err error) {
 	c = &ConfirmedEarlier{}
-	var measured []byte
-	c.Standing, err = ReadStanding(ctx, area, store.One(participant.InputsKey(brief), &c.Files), store.One(AdoptedKey(brief), &c.departed), store.Bytes(areafiles.EventsKey, &measured))
+	var events []byte
+	c.Standing, err = ReadStanding(ctx, area, store.One(participant.InputsKey(brief), &c.Files), store.One(AdoptedKey(brief), &c.departed), store.Bytes(areafiles.EventsKey, &events))
+	known, unread := areafiles.ReadEvents(events)
+	c.measuredBetween, err = known.MeasuredBetween, errors.Join(err, unread)
 	s, files := c.Standing, areafiles.FilesDigest(c.Files)
 	if err != nil || s.Vote == nil || s.Own == nil || brief.BackToVersion != 0 || s.Vote.Version > brief.BaseVersion {
 		return c, err
@@ -57,14 +62,13 @@ func ReadConfirmed(ctx context.Context, area participant.Area, brief *pb.Brief) 
 			return c, err
 		}
 	}
-	if c.isNew && !replan.GetAdopted() { // A plan that is in force may be kept, as in any hold.
-		known, err := areafiles.ReadEvents(measured)
-		if err != nil || known.MeasuredBetween(plans.Brief, int(vote.FromPeriod), frozen.ShiftBetween(plans.Brief, brief)+int(brief.FromPeriod)) {
-			return c, err
-		}
-	}
 	c.Plans, c.gap = onHorizon, frozen.Covers(confirmed, run)
 	return c, nil
+}
+
+// LeadsInto reports whether the periods that a run keeps were confirmed on its files, and its plan continues them without a step.
+func (c *ConfirmedEarlier) LeadsInto(plan []byte, brief *pb.Brief) bool {
+	return c.Plans != nil && (bytes.Equal(plan, c.Plans.PlanGzip) || !c.measuredBetween(brief, int(c.Plans.Vote.FromPeriod), int(brief.FromPeriod)))
 }
 
 // plansForFiles returns the last plans that were made for some files, or else the vote's own, on the horizon in force.

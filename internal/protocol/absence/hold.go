@@ -42,7 +42,13 @@ func HeldPlan(ctx context.Context, area participant.Area, brief *pb.Brief) (plan
 	case known.departed != nil: // The version's plan is no longer what the area follows.
 		return nil, pb.Vote_VOTE_FILES_REVISED, nil
 	default:
-		plan, vote, err = versionsPlan(ctx, area, version, brief, known.Files)
+		plan, vote, err = versionsPlan(ctx, area, version, brief, known)
+	}
+	if err == nil {
+		var fits bool
+		if fits, err = frozen.FitsFrom(plan, brief.FromPeriod); !fits {
+			plan, vote = nil, pb.Vote_VOTE_OTHER_PERIODS
+		}
 	}
 	if errors.Is(err, publish.ErrNotFound) {
 		return nil, pb.Vote_VOTE_PLAN_LOST, nil
@@ -53,7 +59,7 @@ func HeldPlan(ctx context.Context, area participant.Area, brief *pb.Brief) (plan
 }
 
 // versionsPlan is HeldPlan for the version's own plan, which needs no standing vote.
-func versionsPlan(ctx context.Context, area participant.Area, version *pb.Version, brief *pb.Brief, today *records.Inputs) ([]byte, pb.Vote, error) {
+func versionsPlan(ctx context.Context, area participant.Area, version *pb.Version, brief *pb.Brief, known *ConfirmedEarlier) ([]byte, pb.Vote, error) {
 	_, plan, err := PlanOf(ctx, area, version.Number)
 	if err != nil {
 		return nil, pb.Vote_VOTE_PLAN_LOST, err
@@ -64,7 +70,7 @@ func versionsPlan(ctx context.Context, area participant.Area, version *pb.Versio
 		if err != nil {
 			return nil, pb.Vote_VOTE_PLAN_LOST, err
 		}
-		if vote := compareSources(then, today, brief); vote != pb.Vote_VOTE_PLAN_STANDS {
+		if vote := compareSources(then, known.Files, brief); vote != pb.Vote_VOTE_PLAN_STANDS {
 			return nil, vote, nil
 		}
 		if then.Brief.FromPeriod <= brief.FromPeriod {
@@ -73,6 +79,9 @@ func versionsPlan(ctx context.Context, area participant.Area, version *pb.Versio
 				return nil, gap.Reply, nil
 			}
 			return plan, pb.Vote_VOTE_PLAN_STANDS, nil
+		}
+		if known.measuredBetween(brief, int(brief.FromPeriod), int(then.Brief.FromPeriod)) && !slices.Contains(then.Brief.Held, area.Name) {
+			return nil, pb.Vote_VOTE_OTHER_PERIODS, nil
 		}
 		earlier := publish.PastVersion(then.Brief)
 		if earlier >= number {

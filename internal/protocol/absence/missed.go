@@ -97,8 +97,14 @@ func recordFrom(ctx context.Context, area participant.Area, s Standing, version 
 			continue
 		}
 		plans, err := PlansOf(ctx, area, s, replan)
-		onHorizon := publish.PlansFor(plans, version)
-		if err != nil || onHorizon != nil && onHorizon.Vote.FromPeriod <= version.Origin.GetFromPeriod() && s.Upholds(plans) {
+		if err != nil {
+			return 0, nil, err
+		}
+		onHorizon, first := publish.PlansFor(plans, version), version.Origin.GetFromPeriod()
+		if onHorizon == nil || onHorizon.Vote.FromPeriod > first || !s.Upholds(plans) {
+			continue
+		}
+		if fits, err := frozen.FitsFrom(onHorizon.PlanGzip, first); err != nil || fits {
 			return replan.Number, onHorizon, err
 		}
 	}

@@ -112,13 +112,17 @@ func (l *Leader) standingVotes(r *run) (votes []*pb.StandingVote) {
 		case isWhatIf(r):
 		case slices.Contains(key.Absent, area):
 			votes = append(votes, frozen.Carried(l.latest.StandingVote(area), l.latest.Version.Key, key))
-		case vote == pb.Vote_VOTE_STANDING:
-			votes = append(votes, frozen.NewVote(area, key, from, r.grid.Periods, 0))
-		case vote == pb.Vote_VOTE_STANDING_WITH_TAIL:
-			votes = append(votes, frozen.NewVote(area, key, from, r.grid.Periods, r.tailPeriods()))
-			if r.votes[area].CoversEve && r.tailPeriods() > 1 {
-				frozen.CoverEve(votes[len(votes)-1], key)
+		case vote == pb.Vote_VOTE_STANDING || vote == pb.Vote_VOTE_STANDING_WITH_TAIL:
+			var tail uint32
+			if vote == pb.Vote_VOTE_STANDING_WITH_TAIL {
+				tail = r.tailPeriods()
 			}
+			given := frozen.NewVote(area, key, from, r.grid.Periods, tail)
+			given.UnfitOpenings = frozen.Moved(r.votes[area].UnfitOpenings, 0, int(r.grid.Periods+tail))
+			if r.votes[area].CoversEve && tail > 1 {
+				frozen.CoverEve(given, key)
+			}
+			votes = append(votes, given)
 		}
 	}
 	return votes

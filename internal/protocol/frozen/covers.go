@@ -54,8 +54,11 @@ func Covers(c Confirmed, run Run) *Gap {
 			return gap
 		}
 	}
-	shift := ShiftBetween(c.Horizon, run.Horizon)
-	if first := int(Carried(c.Vote, c.Horizon, run.Horizon).GetFromPeriod()); run.FromPeriod < first {
+	shift, vote := ShiftBetween(c.Horizon, run.Horizon), Carried(c.Vote, c.Horizon, run.Horizon)
+	if run.Absent && slices.Contains(vote.UnfitOpenings, uint32(run.FromPeriod)) { // A held area may have a newer plan, and says so itself.
+		return gap(pb.Vote_VOTE_OTHER_PERIODS, "its plan of version %d is not confirmed for a run that opens at period %d", c.Version, run.FromPeriod)
+	}
+	if first := int(vote.GetFromPeriod()); run.FromPeriod < first {
 		return gap(pb.Vote_VOTE_OTHER_PERIODS, "its plan of version %d is confirmed only from period %d, so the run must keep the periods before that", c.Version, first)
 	}
 	if c = c.WithoutRemovedTies(run); len(c.Flows) != len(c.Ties) || !SameTies(c.Ties, run.Ties) {

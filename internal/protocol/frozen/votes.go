@@ -1,6 +1,7 @@
 package frozen
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -49,6 +50,7 @@ func Carried(vote *pb.StandingVote, from, to Placed) *pb.StandingVote {
 	}
 	carried := proto.CloneOf(vote)
 	carried.EveStart, carried.FromPeriod = nil, uint32(max(int(vote.FromPeriod)-shift, 0))
+	carried.UnfitOpenings = Moved(vote.UnfitOpenings, shift, math.MaxInt)
 	if IsEve(vote, to) {
 		carried.FromPeriod = max(carried.FromPeriod, 1)
 	} else {

@@ -167,5 +167,6 @@ func reportOf(given *pb.StandingVote, brief *pb.Brief) *pb.Report {
 		report = voting(pb.Vote_VOTE_STANDING_WITH_TAIL)
 	}
 	report.KeptPeriodsCovered, report.CoversEve = brief.FromPeriod-given.FromPeriod, given.EveStart != nil
+	report.UnfitOpenings = given.UnfitOpenings
 	return report
 }

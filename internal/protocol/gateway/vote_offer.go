@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -73,22 +74,35 @@ func (l *Leader) offerWith(ctx context.Context, b ballot, plan []byte) (*records
 		}
 	}
 	from := brief.FromPeriod
-	if known.Plans != nil { // The periods that the run keeps were confirmed on the same files.
+	if known.LeadsInto(plan, brief) {
 		from = min(from, known.Plans.Vote.FromPeriod)
 	}
 	offer := &records.StandingPlan{
 		Vote: frozen.NewVote(l.Name, order.Key, from, brief.Periods, 0), Brief: brief, Flows: order.Flows, Files: areafiles.FilesDigest(known.Files), PlanGzip: plan,
 		Proposal: order.Key.Digest, ClockOffsetMs: b.clockOffset.Milliseconds(),
 	}
-	if brief.StartUnixMs == 0 {
-		return offer, nil
+	if brief.StartUnixMs != 0 {
+		tail, err := l.tailOf(ctx, b, offer, known)
+		if err != nil {
+			return nil, err
+		}
+		if offer.Vote.Trouble = tail.failure; tail.plan != nil {
+			offer.Vote = frozen.NewVote(l.Name, order.Key, from, brief.Periods, order.TailPeriods)
+			tail.addTo(offer)
+		}
 	}
-	tail, err := l.tailOf(ctx, b, offer, known)
-	if offer.Vote.Trouble = tail.failure; tail.plan != nil {
-		offer.Vote = frozen.NewVote(l.Name, order.Key, from, brief.Periods, order.TailPeriods)
-		tail.addTo(offer)
-	}
+	offer.Vote.UnfitOpenings, err = unfitOpenings(offer)
 	return offer, err
+}
+
+// unfitOpenings joins those of an offer's plans, whose horizons begin at different periods.
+func unfitOpenings(offer *records.StandingPlan) ([]uint32, error) {
+	own, ownErr := frozen.UnfitOpenings(offer.PlanGzip)
+	eve, eveErr := frozen.UnfitOpenings(offer.EvePlanGzip)
+	rolled, rolledErr := frozen.UnfitOpenings(offer.RolledPlanGzip)
+	roll := publish.RollOf(offer)
+	end := int(offer.Brief.Periods) + roll
+	return frozen.Moved(slices.Concat(own, frozen.Moved(eve, 1-roll, end), frozen.Moved(rolled, -roll, end)), 0, end), errors.Join(ownErr, eveErr, rolledErr)
 }
 
 // tailOf returns the plan that continues an offer's over the horizon of the next roll, or why there is none.

@@ -25,6 +25,7 @@ from tieline.area.model.splicing import spliced
 from tieline.area.model.store_account import without_waiting_readings
 from tieline.area.tasks.frozen_prices import Prices, appraised, rolled_prices, with_prices
 from tieline.area.tasks.standing import may_be_bettered, verdict_on_old_plan
+from tieline.area.tasks.unfit_openings import with_unfit_openings
 from tieline.area.validator import Violation, validate
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.client.unit_outages import BOOKED, RECORDED, STATED, in_force
@@ -107,13 +108,16 @@ class FrozenJob:
         self, judged: AreaInputs, plan: Plan, prices: Prices, eve_of: bytes
     ) -> FinishJobRequest:
         answer = Answer(status=Answer.STATUS_SOLVED)
-        reply = FinishJobRequest(answer=answer, plan_json=with_prices(plan.to_json(), prices))
+        reply = FinishJobRequest(answer=answer, plan_json=self._noted(judged, plan, prices))
         if eve_of and (eve := self._eve(self._read(eve_of), plan, judged.brief.from_period)):
             earlier = {tie: [None, *row[:-1]] for tie, row in prices.items()}
-            reply.eve_plan_json = with_prices(eve.to_json(), earlier)
+            reply.eve_plan_json = self._noted(*eve, earlier)
         return reply
 
-    def _eve(self, before: Plan, plan: Plan, first: int) -> Plan | None:
+    def _noted(self, judged: AreaInputs, plan: Plan, prices: Prices) -> bytes:
+        return with_unfit_openings(with_prices(plan.to_json(), prices), judged, lambda: self._file)
+
+    def _eve(self, before: Plan, plan: Plan, first: int) -> _Candidate | None:
         """Not every file can be laid on a horizon that begins off midnight."""
         periods = self._brief.periods
         flows_mw = {t: np.append(before.flows_mw[t][-1], mw) for t, mw in plan.flows_mw.items()}
@@ -123,7 +127,7 @@ class FrozenJob:
             judged = self._inputs(self._file, min(first + 1, periods - 1), eve, brief)
             eve = replace(eve, initial=judged.initial)
             if (verdict := verdict_on_old_plan(judged, eve)) and verdict.valid:
-                return eve
+                return judged, eve
         return None
 
     def _after_preparing(self) -> tuple[bytes, _Candidate] | None:
@@ -139,7 +143,7 @@ class FrozenJob:
                 tail = self._first_valid(self._tails(prepared, ahead or self._hint))
                 flows = [Flow(tie=flow.tie) for flow in self._task.flows]
                 prices = appraised(judged, prepared, flows, self._planner_of, self._engine_of)
-                return with_prices(prepared.to_json(), prices), tail
+                return self._noted(judged, prepared, prices), tail
         return None
 
     def _prepared(self, margin: int) -> tuple[AreaInputs, Plan, Plan | None]:

@@ -24,9 +24,10 @@ from tieline.area.tasks.plans_only import PlansOnlyTasks, PlanState
 from tieline.area.tasks.shedding_steps import Do, SheddingSteps
 from tieline.area.tasks.state import State
 from tieline.area.tasks.twinned import TwinnedTasks
+from tieline.area.tasks.unfit_openings import with_unfit_openings
 from tieline.common.engine_error import EngineError
 from tieline.solvers.problem import InfeasibleAreaError
-from tieline.study import InputError
+from tieline.study import AreaFile, InputError, OwnFile, parse_area
 from tieline.study.meshed import meshed_ties
 from tieline.v1.border_pb2 import Answer, Brief, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
@@ -71,6 +72,8 @@ class Responder:
                 reply = self._do(job)
             else:
                 reply = self._steps.do(job, self._do_or_repeat, self._doer_for)
+                if reply.plan_json:
+                    reply.plan_json = with_unfit_openings(reply.plan_json, self._inputs, self._file)
             if reply.plan_json:
                 reply.plan_json = with_note(reply.plan_json, self._note_for(job))
         except InputError as error:
@@ -96,6 +99,10 @@ class Responder:
     @cached_property
     def _steps(self) -> SheddingSteps:
         return SheddingSteps(self._inputs)
+
+    def _file(self) -> AreaFile | OwnFile:
+        sent = self._message
+        return parse_area(sent.area, sent.brief, sent.area_json, sent.patch_json, self._solver_name)
 
     def _note_for(self, job: Job) -> OutageNote:
         """A frozen job's ties allow only their flows, so an idle one need not be out."""
