@@ -120,7 +120,8 @@ def test_a_plan_is_frozen_only_where_it_continues_from_a_measurement_that_lay_ah
     grid = read(rig.study, "grid.json") | {"start": "2090-01-01T00:00Z"}
     write_json(rig.study / "grid.json", grid)
     with rig.running():
-        assert rig.run("--out", out := rig.new_result()).status == 0
+        out = rig.new_result()
+        assert rig.run("--out", out).status == 0
         planned = read(out, PLAN)["thermal"]["slow"]
         assert planned["mw"][2] + planned["reserve_mw"][2] > 61
         rig.kill(GATEWAY if frozen == "absent" else f"{NORTH}-worker-0")
