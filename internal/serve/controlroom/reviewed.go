@@ -60,7 +60,7 @@ var shown = fieldsOf(map[string]string{
 	"ShadowPrice":       `limit per_mwh`,
 	"Shortage":          `periods peak_mw`,
 	"Slot":              `kind opens closes state run version reason`,
-	"StandingVote":      `area version last_version rolled_start eve_start until revoked trouble replanning run from_period awaits_adoption`,
+	"StandingVote":      `area version last_version rolled_start eve_start until revoked trouble replanning run from_period awaits_adoption unfit_openings`,
 	"StoreHealth":       `used_bytes quota_bytes days_left filling full damage archive_trouble`,
 	"SubmitRunRequest":  `key deadline scenario from_period what_if start rewrite_past back_to_version improvement allow_hold id`,
 	"SubmitRunResponse": `run`,

@@ -2180,6 +2180,7 @@ class Report(_message.Message):
     KEPT_PERIODS_COVERED_FIELD_NUMBER: _builtins.int
     HELD_PER_MWH_FIELD_NUMBER: _builtins.int
     COVERS_EVE_FIELD_NUMBER: _builtins.int
+    UNFIT_OPENINGS_FIELD_NUMBER: _builtins.int
     epoch: _builtins.int
     """The epoch of the Instruction that this replies to, and its sequence."""
     sequence: _builtins.int
@@ -2204,6 +2205,10 @@ class Report(_message.Message):
     def held_per_mwh(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """With VOTE_NEW_PLAN_STANDS: that plan's end prices for a MWh. A table, or empty. NaN stands for one that is not known."""
 
+    @_builtins.property
+    def unfit_openings(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """With a standing vote: the later periods at which no run may open without the area. They count on into the tail."""
+
     def __init__(
         self,
         *,
@@ -2218,10 +2223,11 @@ class Report(_message.Message):
         kept_periods_covered: _builtins.int = ...,
         held_per_mwh: _abc.Iterable[_builtins.float] | None = ...,
         covers_eve: _builtins.bool = ...,
+        unfit_openings: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "grid_verdict", b"grid_verdict", "receipt", b"receipt", "recollection", b"recollection", "vote", b"vote"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "covers_eve", b"covers_eve", "decline", b"decline", "epoch", b"epoch", "grid_verdict", b"grid_verdict", "held_per_mwh", b"held_per_mwh", "kept_periods_covered", b"kept_periods_covered", "receipt", b"receipt", "recollection", b"recollection", "sequence", b"sequence", "vote", b"vote"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "covers_eve", b"covers_eve", "decline", b"decline", "epoch", b"epoch", "grid_verdict", b"grid_verdict", "held_per_mwh", b"held_per_mwh", "kept_periods_covered", b"kept_periods_covered", "receipt", b"receipt", "recollection", b"recollection", "sequence", b"sequence", "unfit_openings", b"unfit_openings", "vote", b"vote"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_body: _TypeAlias = _typing.Literal["receipt", "answer", "vote", "recollection", "decline", "grid_verdict"]  # noqa: Y015
     _WhichOneofArgType_body: _TypeAlias = _typing.Literal["body", b"body"]  # noqa: Y015

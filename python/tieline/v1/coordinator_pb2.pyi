@@ -531,6 +531,7 @@ class StandingVote(_message.Message):
     FROM_PERIOD_FIELD_NUMBER: _builtins.int
     EVE_START_FIELD_NUMBER: _builtins.int
     AWAITS_ADOPTION_FIELD_NUMBER: _builtins.int
+    UNFIT_OPENINGS_FIELD_NUMBER: _builtins.int
     area: _builtins.str
     version: _builtins.int
     """The version with which the area gave it, and the last that it can count for."""
@@ -563,6 +564,12 @@ class StandingVote(_message.Message):
         roll too, this is when that period begins.
         """
 
+    @_builtins.property
+    def unfit_openings(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """It covers no run that opens at one of these periods, since its plan does not follow from the area's measured state there.
+        They count from the start of the latest version, and on into the tail.
+        """
+
     def __init__(
         self,
         *,
@@ -578,10 +585,11 @@ class StandingVote(_message.Message):
         from_period: _builtins.int = ...,
         eve_start: _timestamp_pb2.Timestamp | None = ...,
         awaits_adoption: _builtins.bool = ...,
+        unfit_openings: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["eve_start", b"eve_start", "rolled_start", b"rolled_start", "until", b"until"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["area", b"area", "awaits_adoption", b"awaits_adoption", "eve_start", b"eve_start", "from_period", b"from_period", "last_version", b"last_version", "replanning", b"replanning", "revoked", b"revoked", "rolled_start", b"rolled_start", "run", b"run", "trouble", b"trouble", "until", b"until", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area", b"area", "awaits_adoption", b"awaits_adoption", "eve_start", b"eve_start", "from_period", b"from_period", "last_version", b"last_version", "replanning", b"replanning", "revoked", b"revoked", "rolled_start", b"rolled_start", "run", b"run", "trouble", b"trouble", "unfit_openings", b"unfit_openings", "until", b"until", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -18,7 +18,7 @@ def with_slow_unit(measured):
     """It is the cheapest, so every plan has it at 30 MW."""
     unit = unit_document(0, 30, 1, ramp_up_limit=10, unit_on_t0=1, power_output_t0=30)
     unit |= {"time_up_t0": 9, "time_down_t0": 0, "measured": measured}
-    return FILE | {"thermal_generators": FILE["thermal_generators"] | {"slow": unit}}
+    return FILE | {"thermal_generators": {"slow": unit, "spare": unit_document(0, 200, 90)}}
 
 
 def unfit(plan_json):
@@ -33,8 +33,8 @@ def test_a_unit_is_unfit_until_it_can_rejoin_its_plan(mw, expected):
 @pytest.mark.parametrize(("level_mwh", "expected"), [(40, [3, 4, 5]), (50, [])])
 def test_a_store_that_is_off_its_plan_never_rejoins_it(level_mwh, expected):
     store = STORE | {"charge_mw": 0, "minimum_mwh": 0, "final_mwh": 50, "discharge_mw": 0}
-    store["measured"] = {"at": AT[3], "level_mwh": level_mwh}
-    assert unfit(confirmed(FILE | {"storage": {"s": store}})) == expected
+    measured = {"measured": {"at": AT[3], "level_mwh": level_mwh}}
+    assert unfit(confirmed(FILE | {"storage": {"s": store | measured}})) == expected
 
 
 def test_a_tail_and_a_new_plan_have_their_own_lists():
@@ -48,9 +48,10 @@ def test_a_tail_and_a_new_plan_have_their_own_lists():
 
 @pytest.mark.parametrize(("mw", "expected"), [(0, [1, 2]), (30, [])])
 def test_a_pypsa_unit_too(mw, expected):
+    gas = {"bus": "bus", "p_nom": 300, "marginal_cost": 10}
     slow = {"bus": "bus", "p_nom": 30, "marginal_cost": 1, "ramp_limit_up": 1 / 3, "p_init": 30}
     file = PYPSA | {
         "start": FILE["start"],
-        "generators": PYPSA["generators"] | {"slow": slow | {"measured": reading(1, mw)}},
+        "generators": {"gas": gas, "slow": slow | {"measured": reading(1, mw)}},
     }
     assert unfit(confirmed(file)) == expected

@@ -4515,7 +4515,9 @@ type Report struct {
 	// With VOTE_NEW_PLAN_STANDS: that plan's end prices for a MWh. A table, or empty. NaN stands for one that is not known.
 	HeldPerMwh []float64 `protobuf:"fixed64,140,rep,packed,name=held_per_mwh,json=heldPerMwh,proto3" json:"held_per_mwh,omitempty"`
 	// With VOTE_STANDING_WITH_TAIL: the vote also covers a roll to the period before the tail.
-	CoversEve     bool `protobuf:"varint,141,opt,name=covers_eve,json=coversEve,proto3" json:"covers_eve,omitempty"`
+	CoversEve bool `protobuf:"varint,141,opt,name=covers_eve,json=coversEve,proto3" json:"covers_eve,omitempty"`
+	// With a standing vote: the later periods at which no run may open without the area. They count on into the tail.
+	UnfitOpenings []uint32 `protobuf:"varint,142,rep,packed,name=unfit_openings,json=unfitOpenings,proto3" json:"unfit_openings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4644,6 +4646,13 @@ func (x *Report) GetCoversEve() bool {
 		return x.CoversEve
 	}
 	return false
+}
+
+func (x *Report) GetUnfitOpenings() []uint32 {
+	if x != nil {
+		return x.UnfitOpenings
+	}
+	return nil
 }
 
 type isReport_Body interface {
@@ -6993,7 +7002,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\ftail_seconds\x18\x06 \x01(\x01R\vtailSeconds\"-\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04high\x18\x01 \x01(\x06R\x04high\x12\x10\n" +
-	"\x03low\x18\x02 \x01(\x06R\x03low\"\xed\x03\n" +
+	"\x03low\x18\x02 \x01(\x06R\x03low\"\x95\x04\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12/\n" +
@@ -7007,7 +7016,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\fheld_per_mwh\x18\x8c\x01 \x03(\x01R\n" +
 	"heldPerMwh\x12\x1e\n" +
 	"\n" +
-	"covers_eve\x18\x8d\x01 \x01(\bR\tcoversEveB\x06\n" +
+	"covers_eve\x18\x8d\x01 \x01(\bR\tcoversEve\x12&\n" +
+	"\x0eunfit_openings\x18\x8e\x01 \x03(\rR\runfitOpeningsB\x06\n" +
 	"\x04body\"\xa1\x03\n" +
 	"\aDecline\x12/\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x19.tieline.v1.Decline.CauseR\x05cause\x12\x10\n" +

@@ -1238,8 +1238,11 @@ type StandingVote struct {
 	EveStart *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=eve_start,json=eveStart,proto3" json:"eve_start,omitempty"`
 	// Only at a gateway: the area has a plan for its newest files, which its operator has not adopted.
 	AwaitsAdoption bool `protobuf:"varint,12,opt,name=awaits_adoption,json=awaitsAdoption,proto3" json:"awaits_adoption,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It covers no run that opens at one of these periods, since its plan does not follow from the area's measured state there.
+	// They count from the start of the latest version, and on into the tail.
+	UnfitOpenings []uint32 `protobuf:"varint,13,rep,packed,name=unfit_openings,json=unfitOpenings,proto3" json:"unfit_openings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StandingVote) Reset() {
@@ -1354,6 +1357,13 @@ func (x *StandingVote) GetAwaitsAdoption() bool {
 		return x.AwaitsAdoption
 	}
 	return false
+}
+
+func (x *StandingVote) GetUnfitOpenings() []uint32 {
+	if x != nil {
+		return x.UnfitOpenings
+	}
+	return nil
 }
 
 // Progress is where an unfinished run stood at its last checkpoint, so a failover does not set it back.
@@ -5067,7 +5077,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x04held\x18\x14 \x03(\tR\x04held\x12!\n" +
 	"\fabsent_areas\x18\x15 \x03(\tR\vabsentAreas\x12<\n" +
 	"\rshadow_prices\x18Z \x03(\v2\x17.tieline.v1.ShadowPriceR\fshadowPrices\x12 \n" +
-	"\vunscheduled\x18\x16 \x03(\rR\vunscheduled\"\xb9\x03\n" +
+	"\vunscheduled\x18\x16 \x03(\rR\vunscheduled\"\xe0\x03\n" +
 	"\fStandingVote\x12\x12\n" +
 	"\x04area\x18\x01 \x01(\tR\x04area\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
@@ -5084,7 +5094,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	" \x01(\rR\n" +
 	"fromPeriod\x127\n" +
 	"\teve_start\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\beveStart\x12'\n" +
-	"\x0fawaits_adoption\x18\f \x01(\bR\x0eawaitsAdoption\"\xd0\a\n" +
+	"\x0fawaits_adoption\x18\f \x01(\bR\x0eawaitsAdoption\x12%\n" +
+	"\x0eunfit_openings\x18\r \x03(\rR\runfitOpenings\"\xd0\a\n" +
 	"\bProgress\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1f\n" +

@@ -22,11 +22,12 @@ def with_unfit_openings(
     plan_json: bytes, inputs: AreaInputs, stated: Callable[[], AreaFile | OwnFile]
 ) -> bytes:
     """For a plan that is valid by `inputs`. `stated` gives its file, not yet placed in time."""
-    ahead, unfit = _measured_ahead(inputs), []
+    ahead = _measured_ahead(inputs)
     if not ahead and to_json(NOTE) not in plan_json:
         return plan_json
     document = from_json(plan_json)
     document.pop(NOTE, None)
+    unfit: list[int] = []
     if ahead:
         periods = inputs.brief.periods
         plan, file = Plan.from_json(inputs.name, periods, plan_json), stated()
