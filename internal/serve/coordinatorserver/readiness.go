@@ -167,15 +167,15 @@ func (s *Service) readinessGauges(gauge monitor.Gauge) {
 	if err != nil {
 		return
 	}
-	var now, slots float64
+	obstacles := map[string]float64{"now": 0, "slot": 0}
 	for _, finding := range readiness.Findings {
 		if finding.Obstacle.Run.GetKind() == pb.UpcomingRun_KIND_UNSPECIFIED {
-			now++
+			obstacles["now"]++
 		} else {
-			slots++
+			obstacles["slot"]++
 		}
 	}
-	const help = "How many things stand in the way of a run now, and how many more in that of the next slot or the next day-ahead slot."
-	gauge("run_obstacles", help, now, "run", "now")
-	gauge("run_obstacles", help, slots, "run", "slot")
+	for run, count := range obstacles {
+		gauge("run_obstacles", "How many things stand in the way of a run now, and how many more in that of the next slots.", count, "run", run)
+	}
 }
