@@ -56,8 +56,8 @@ ImproveFor = Annotated[
     Option(
         metavar="TIME",
         help="Stop looking for a cheaper schedule this long after submission. 0s publishes "
-        "the first valid one. The default is normally 2m. Relieving a slow area's neighbour may "
-        "take a few calls longer, and a run with no schedule yet goes on until its deadline.",
+        "the first valid one. By default it ends when that gains nothing. Relief for a slow area "
+        "may take a few calls more, and a run with no schedule yet goes on until its deadline.",
     ),
 ]
 
