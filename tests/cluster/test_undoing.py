@@ -124,3 +124,15 @@ def test_what_does_not_exist_is_bad_input(rig):
         )
         assert not out.exists()
     rig("revise", "--area", NORTH).assert_bad_input("FILE", "--back-to")
+
+
+@pytest.mark.parametrize("withdrawn", [False, None])
+def test_going_back_gives_no_consent_that_has_been_withdrawn(rig, withdrawn):
+    consents = "share_offers", "share_equivalent", "share_market_flows", "standing_vote"
+    revision = patch(rig, dict.fromkeys(consents, True) | {"reserves": 2})
+    patch(rig, dict.fromkeys(consents[:-1], withdrawn) | {"reserves": 3})
+    done = rig("revise", "--back-to", revision, "--area", NORTH)
+    in_force = read(files(rig)[0] / f"areas/{NORTH}.json")
+    assert [name for name in consents if in_force.get(name)] == ["standing_vote"]
+    assert in_force["reserves"] == 2
+    assert "share_offers" in done.stderr

@@ -318,3 +318,18 @@ def test_operators_cannot_be_confused(study):
     with pytest.raises(InputError, match="differs from --period-minutes"):
         imported(BE, study, area="flanders", period_minutes=15)
     assert contents(study) == before
+
+
+def test_an_older_network_that_is_put_back_is_named_by_the_next_import(study):
+    """As when `tieline files` overwrites an import that was never loaded."""
+    imported(RAW, study, UNITS)
+    older = {path: path.read_bytes() for path in (study / "areas/NORTH.json", study / "grid.json")}
+    changes = ("^(1,2,.*)0.02,0.0,600.0", r"\g<1>0.02,0.0,450.0"), (",3.0,250.0", ",5.0,250.0")
+    found = imported(model := changed(RAW, study, *changes), study)
+    assert not any("differ from the model" in heading for heading in found.remarks)
+    for path, content in older.items():
+        path.write_bytes(content)
+    assert named(imported(model, study), "differ from the model") == [
+        "NORTH: network.lines.L-1-2-1.limit_mw",
+        "ties.T-4-2-1.shift_degrees",
+    ]

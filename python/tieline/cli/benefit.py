@@ -4,6 +4,7 @@ import json
 import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from importlib.util import find_spec
 from pathlib import Path
 
 from rich.console import Console
@@ -33,6 +34,8 @@ def report(ask: Callable[..., Benefit], plot: Path | None, *, as_json: bool) -> 
         raise BadRequestError(f"--plot: {plot} must end in one of {', '.join(_PICTURES)}")
     if plot and not plot.parent.is_dir():
         raise BadRequestError(f"--plot: {plot.parent} is not a folder")
+    if plot and not find_spec("matplotlib"):
+        raise BadRequestError("--plot: needs matplotlib, of the extra `analysis`")
     with _progress() as progress:
         found = ask(progress=progress)
     if plot:

@@ -25,7 +25,7 @@ from tieline.study.errors import InputError
 from tieline.study.for_program import check_for_program
 from tieline.study.forecast.patch import forecast_patch
 from tieline.study.forecast.sheet import Notation
-from tieline.study.going_back import without_its_events
+from tieline.study.going_back import to_load_again
 from tieline.study.patch_start import check_start_is_stated
 from tieline.study.times import MS
 from tieline.study.unit_table import is_unit_table, unit_patch
@@ -63,7 +63,7 @@ def go_back(
     earlier = Source(f"revision {revision}", gateway.area(revision=revision).json)
     if earlier.content == before.json:
         return before.revision
-    file = without_its_events(stated := earlier.decode(), json.loads(before.json))
+    file = to_load_again(stated := earlier.decode(), json.loads(before.json))
     if file != stated:
         earlier = Source(earlier.name, json.dumps(file).encode())
     return replace_file(gateway, earlier, coordinator, before)

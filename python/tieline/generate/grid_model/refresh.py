@@ -3,6 +3,7 @@
 This is a three-way merge of the file as it is, with what the last import and this one made.
 """
 
+from collections.abc import Iterator
 from typing import Any
 
 from tieline.generate.grid_model.borders import OUTSIDE
@@ -29,6 +30,17 @@ def merged(
         if own is not _ABSENT:
             result[key] = own
     return result
+
+
+def differences(own: Document, model: Document, at: str) -> Iterator[str]:
+    """The model's fields that a file has otherwise, unless as a series, and its further lines."""
+    for key in {**model, **own}:
+        mine, made = own.get(key, _ABSENT), model.get(key, _ABSENT)
+        is_the_models = made is not _ABSENT or at.endswith(".lines.")
+        if isinstance(mine, dict) and isinstance(made, dict):
+            yield from differences(mine, made, f"{at}{key}.")
+        elif mine != made and is_the_models and not isinstance(mine, list):
+            yield at + key
 
 
 def merged_grid(last: Document, edited: Document, new: Document, kept: list[str]) -> Document:

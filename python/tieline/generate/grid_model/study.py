@@ -16,7 +16,7 @@ from tieline.generate.grid_model.areas import Area, cut, operators
 from tieline.generate.grid_model.borders import OUTSIDE, Border, joined, outside_area
 from tieline.generate.grid_model.model import Document, GridModel, Remarks
 from tieline.generate.grid_model.powsybl import read_model
-from tieline.generate.grid_model.refresh import merged, merged_grid
+from tieline.generate.grid_model.refresh import differences, merged, merged_grid
 from tieline.generate.grid_model.units import UnitRow, read_units, template
 from tieline.study import InputError
 from tieline.study.area_file import parse_area_sources
@@ -32,6 +32,8 @@ LAST = ".imported"  # has each file as the last import made it, before the opera
 REMARKS = "import-remarks.json"
 _CONSENT = "share_market_flows"
 _KEPT = "Your changes that were kept, although the model has changed there too"
+# They may be no edits, but older files that `tieline files` has put back.
+_DIFFERENT = f"Other data that differ from the model, and stay unless you delete {LAST}"
 
 
 @dataclass(frozen=True)
@@ -213,6 +215,8 @@ def _add_areas(
         horizon = {"time_periods": frame.periods} | _start(frame)
         files[path] = file if folder.read(path) else horizon | file
         remarks[_KEPT] += [f"{area.name}: {field}" for field in kept]
+        others = differences(file["network"], made[path]["network"], "network.")
+        remarks[_DIFFERENT] += [f"{area.name}: {field}" for field in others if field not in kept]
     area_file.place_units(files, units, next(iter(files)), remarks)
     for path, file in files.items():
         folder.put(path, file, made[path])
@@ -250,6 +254,8 @@ def _add_grid(
         raise InputError(str(folder.path / "grid.json"), "base_mva", reason)
     fresh = {"periods": frame.periods, "period_minutes": frame.period_minutes} | _start(frame)
     grid = merged_grid(folder.last("grid.json"), edited or fresh, made, remarks[_KEPT])
+    others = differences(grid["ties"], made["ties"], "ties.")
+    remarks[_DIFFERENT] += [field for field in others if field not in remarks[_KEPT]]
     folder.put("grid.json", grid, made)
     if OUTSIDE in made["areas"]:
         path, outside = f"areas/{OUTSIDE}.json", outside_area(borders, made["ties"])
