@@ -61,3 +61,34 @@ def test_a_bad_table_changes_nothing(rig):
 
 def test_a_wider_limit_comes_with_a_warning(rig):
     assert "both operators" in load(rig, "time,link\n2031-01-01T00:00Z,81").stderr
+
+
+def test_a_period_gets_the_tightest_of_its_finer_rows(rig):
+    rows = (f"2030-01-03T{hour:02}:00Z,{mw},{mw}" for hour, mw in ((6, 70), (8, 20), (10, 60)))
+    table = "\n".join(["time,link,link.reverse_limit_mw", *rows])
+    assert load(rig, table).status == 0
+    assert flows_mw(rig, 2) == [TIE_MW, 20, 65, *[TIE_MW] * 5]
+
+
+def test_an_operator_accepts_no_wider_limit_by_loading_what_files_wrote(rig):
+    own, study = ("--dir", rig.folder / "credentials/areas/north"), rig.new_result()
+
+    def accepted_mw():
+        (file,) = tieline("accepted", *own, "--json").json()["files"]
+        return file["ties"]["link"]["limit_mw"]
+
+    assert tieline("files", *own, "--out", study).status == 0
+    assert tieline("load", study, *own, "--replace", "grid.json").status == 0
+    before_mw = accepted_mw()
+    assert load(rig, "time,link\n2031-01-01T00:00Z,9000").status == 0
+    assert tieline("files", *own, "--out", study).status == 0
+    path = study / "areas/north.json"
+    write_json(path, json.loads(path.read_text()) | {"reserves": 1})
+    tieline("load", study, *own).assert_bad_input("--replace grid.json", "--keep grid.json")
+    assert tieline("load", study, *own, "--keep", "grid.json").status == 0
+    tieline("load", study, *own)
+    assert accepted_mw() == before_mw
+    assert tieline("files", *own, "--out", again := rig.new_result()).status == 0
+    assert json.loads((again / "areas/north.json").read_text())["reserves"] == 1
+    assert tieline("load", study, *own, "--replace", "grid.json").status == 0
+    assert accepted_mw() == 9000

@@ -53,6 +53,10 @@ class StoredFiles:
         files.write_json(out / _DIGESTS, {n: _digest(text) for n, text in self.contents.items()})
 
 
+def has_written(folder: Path) -> bool:
+    return (folder / _DIGESTS).exists()
+
+
 def in_force(access: Access) -> StoredFiles:
     """What the next run would start from, with the scenarios."""
     with Coordinator(access.endpoint()) as coordinator:

@@ -372,6 +372,8 @@ def load_own_part(
     A dispatcher loads the grid. An operator accepts its ties, and loads its area's files unless the
     folder has only public ones. A restored group may publish again once it has its own files.
     """
+    from tieline.client.stored_files import has_written  # slow to import
+
     choices = choices or Choices()
     areas = access.areas if (folder / "areas").exists() else []
     study = StudyFiles.read(folder, areas)
@@ -380,13 +382,31 @@ def load_own_part(
         raise BadRequestError("--fenced: needs a dispatcher's credentials")
     accepting.check_periods(access, study.study.grid.message())
     choices = replace(choices, replace=[*choices.replace, *_local_studys(access, study, choices)])
-    load = FolderLoad(access, [*access.areas] or [None], study, choices)
+    if access.areas and has_written(folder) and not covers(choices.replace, GRID):
+        load = _accepting_nothing_new(access, study, choices)
+    else:
+        load = FolderLoad(access, [*access.areas] or [None], study, choices)
     load.begin()
     for group in load.groups:
         if group.area:
             group.withdraw_earlier()
         group.load()
     return areas or ["accepted ties" if access.areas else "grid"], load.finish(confirm=True)
+
+
+def _accepting_nothing_new(access: Access, study: StudyFiles, choices: Choices) -> FolderLoad:
+    """The grid that `tieline files` writes is the dispatcher's word, and not the operator's."""
+    if covers(choices.keep, GRID):
+        others = replace(choices, keep=[path for path in choices.keep if path != GRID])
+        return FolderLoad(access, access.areas, study, others, lambda part: part.path != GRID)
+    load = FolderLoad(access, access.areas, study, choices)
+    if any(gateway.verdict(GRID) == Part.VERDICT_REPLACE for gateway in load.gateways):
+        raise BadRequestError(
+            f"{GRID}: came from `tieline files`, and its ties differ from what `tieline accepted` "
+            f"shows, so nothing was loaded. Accept them with --replace {GRID}, or load the rest "
+            f"with --keep {GRID}"
+        )
+    return load
 
 
 def _local_studys(access: Access, study: StudyFiles, choices: Choices) -> list[str]:

@@ -13,7 +13,12 @@ from tieline.study.forecast.written_times import HOUR, MINUTE
 
 
 def period_means(
-    rows: Mapping[Cell, Span], numbers: Mapping[Cell, float], start: datetime, period: timedelta
+    rows: Mapping[Cell, Span],
+    numbers: Mapping[Cell, float],
+    start: datetime,
+    period: timedelta,
+    *,
+    is_limit: bool,
 ) -> dict[int, float]:
     """A row that does not say when it ends lasts for a period, or for its column's least step."""
     order = sorted(rows, key=lambda place: rows[place].begins)
@@ -36,7 +41,8 @@ def period_means(
             reason = f"the rows fill only part of the {period / MINUTE:g} minutes of its period"
             raise FieldError(f"{reason}: give numbers for all of it, or for none", str(min(parts)))
         values, weights = [numbers[at] for at in parts], [part / MINUTE for part in parts.values()]
-        means[k] = fmean(values, weights) if len({*values}) > 1 else values[0]
+        # A flow is constant in its period, so it must meet the limit of each part.
+        means[k] = min(values) if is_limit or len({*values}) == 1 else fmean(values, weights)
     return means
 
 

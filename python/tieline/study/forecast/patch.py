@@ -1,7 +1,7 @@
 """Splicing a forecast's numbers into the series of an area's file."""
 
 import json
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from typing import Any, NamedTuple
@@ -61,16 +61,17 @@ def read_changes(
     notation: Notation,
     horizon_start: Callable[[], datetime | None],
     known: int = MOST_PERIODS,
+    limits: Container[Path] = (),
 ) -> tuple[Changes, bool]:
     """The numbers that a table has for some series, and whether its rows stand for times.
 
-    An axis without a start has only the `known` periods.
+    An axis without a start has only the `known` periods. The `limits` are never averaged.
     """
     with faults_of(table):
         sheet = read_sheet(table.content.decode(), notation, Names(paths, axis.file), axis.period)
         is_numbered = any(isinstance(moment, int) for moment in sheet.moments.values())
         origin = horizon_start() if is_numbered else None
-        changes = _changes(sheet, _spans(sheet, axis, notation, origin), axis, known)
+        changes = _changes(sheet, _spans(sheet, axis, notation, origin), axis, known, limits)
     return changes, bool(origin or not is_numbered)
 
 
@@ -170,14 +171,17 @@ def _spans(sheet: Sheet, axis: Axis, notation: Notation, origin: datetime | None
     return spans
 
 
-def _changes(sheet: Sheet, spans: _Spans, axis: Axis, known: int) -> Changes:
+def _changes(
+    sheet: Sheet, spans: _Spans, axis: Axis, known: int, limits: Container[Path]
+) -> Changes:
     start, changes = axis.start or _NO_DATE, {}
     limit = start + (MOST_PERIODS if axis.start else known) * axis.period
     for line in (line for line, span in spans.items() if (span.ends or span.begins + MS) > limit):
         raise FieldError(f"is beyond the {known} periods of {axis.file}", f"line {line}")
     for column, path in sheet.paths.items():
         if rows := {at: spans[k] for k in spans if (at := Cell(k, column)) in sheet.numbers}:
-            changes[path] = period_means(rows, sheet.numbers, start, axis.period)
+            is_limit = path in limits
+            changes[path] = period_means(rows, sheet.numbers, start, axis.period, is_limit=is_limit)
             is_mean = {*changes[path].values()} - {sheet.numbers[at] for at in rows}
             if is_mean and (unit_of(path) == "MWh" or path[-1] == "in_service"):
                 raise FieldError("cannot be averaged: give one number a period", f"column {column}")

@@ -28,7 +28,8 @@ def with_limits(
     series = dict(_series_of(grid))
     lists = {path: value for path, value in series.items() if isinstance(value, list)}
     known = max(map(len, lists.values()), default=axis.horizon_periods)
-    changes, _ = read_changes(table, series, axis, notation, horizon_start, known)
+    limits = {path for path in series if len(path) == 3 and path[2] != "shift_degrees"}
+    changes, _ = read_changes(table, series, axis, notation, horizon_start, known, limits)
     named, usual = [*changes], usual_values(grid)
     for path in named:
         reverse, limit = (*path[:2], _REVERSE), (*path[:2], _LIMIT)
