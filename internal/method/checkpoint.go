@@ -261,6 +261,8 @@ func (r *Run) refill(m *market, withPlans bool) {
 		}
 		if r.Equilibrium != nil {
 			a.BoundMultipliers = r.Coupling.Rows(a.Index, r.Equilibrium.Prices)
+		} else {
+			a.Plan = nil // Its bound was at multipliers that have been left out.
 		}
 	}
 	if !withPlans && !m.some(func(a *area) bool { return a.Penalty.Net == nil }) {

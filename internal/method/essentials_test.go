@@ -251,3 +251,21 @@ func TestARunThatKeepsItsBaseOutlastsAFailoverAfterEveryAnswer(t *testing.T) {
 		}
 	}
 }
+
+// Beside many what-ifs an area can look slow, then quick, and then slow again.
+func TestAnAreaThatLooksQuickAtAFailoverMayProveSlowAgain(t *testing.T) {
+	d, tried := failoverDays["slow"], 0
+	for after := 1; after < 60; after++ {
+		d.failOver(t, 1, after, func(r *Run) []byte {
+			if b := r.Branches[0]; r.Equilibrium == nil && r.publicStage() == pb.Progress_STAGE_PRICE {
+				for _, a := range b.Market.chosen(hasTangent) {
+					a.StandIn, tried = false, tried+1
+				}
+			}
+			return r.smallCheckpoint()
+		})
+	}
+	if tried == 0 {
+		t.Error("no checkpoint had a slow area's plan")
+	}
+}
