@@ -30,3 +30,26 @@ These facts were put back: `must be upgraded`, starting a node that was enrolled
 archive, how few versions a filling store keeps, when the coordinator's new card is due, outages within kept periods, the
 size of shared limits' lists, `x-booked`, `x-forgotten`, `x-aligned_to_day`, `calls_in_advance`, `missed_final_mwh`, and
 the generator's ranges, in its docstring.
+
+## A second attempt, which missed its aim
+
+By `wc -w docs/*.md`, generated pages included, the manual had 34,200 words at 01ec76e4 and 53,300 once the pilot, absence,
+real state, prices and meshed grids had their pages. The aim was 26,000, with no promise, limit, format, reason or upgrade step lost. It now has 51,600.
+
+| Change | Words |
+|---|---|
+| Upgrading gives steps, in place of a table of each change and its step. A release's new steps are included. | 4,158 to 3,192 |
+| The mathematics of meshed grids joins the method's page, and both leave tuned numbers to the code. | 4,863 to 4,382 |
+| The guarantees, formats, runbook, model files and limits lose repetitions, and gain examples. | 14,067 to 13,620 |
+
+`wc` counts a table's bars as words. Without such marks the whole fell from 50,300 to 48,800.
+
+**What stands in the way is the number of rules.** A search for sentences on different pages that share at least five longer words, and over a third of them in all,
+found about 35 pairs outside the upgrade page. Most were a command's name, or a warning that belongs in both places. It cannot find a paraphrase. The generated
+pages take 10,400 words, so the aim would leave 15,600 for what now takes 41,200. An example also makes a rule longer: that of a final level's price is easier to act on, but no shorter.
+
+Even this small cut lost facts. Comparing the figures and code names before and after, and reading the words deleted from the guarantees, found eight, which were put back.
+Among them was that the coordinator makes no outside equivalent without consent.
+
+Moving rules into docstrings, as above, would meet the count, but a review found that users then had to read the source. We did not repeat it.
+The manual will get much shorter only if rules leave the product, or if the upgrade steps from unreleased builds are dropped.
