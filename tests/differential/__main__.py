@@ -43,6 +43,7 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     kinds = "features", "costs", "linear", "prices"
     parser.add_argument("--trials", nargs="+", choices=kinds, default=kinds)
+    parser.add_argument("--periods", type=int, help="in the trial of costs; by default 1 to 6")
     add_checker_option(parser)
     options = parser.parse_args()
     first, _, end = options.seeds.partition(":")
@@ -50,7 +51,7 @@ def main() -> int:
     (folder := options.folder.absolute()).mkdir(parents=True, exist_ok=True)
     trials: dict[str, Trial] = {
         "features": partial(trial, checker=options.checker),
-        "costs": cost_trial,
+        "costs": partial(cost_trial, periods=options.periods),
         "linear": linear_trial,
         "prices": price_trial,
     }

@@ -27,9 +27,11 @@ SHED_MW = 0.5  # by so much the ends of a tie may differ
 KEPT_SHARE, GOOD_ENOUGH_SHARE = 0.002, 0.005
 
 
-def cost_trial(seed: int, folder: Path, negotiator: Path) -> Iterator[Finding]:
+def cost_trial(
+    seed: int, folder: Path, negotiator: Path, periods: int | None = None
+) -> Iterator[Finding]:
     """A quarter of the seeds have each kind of area, and a third of those are scarce."""
-    draw = LumpyDraw(seed, scarce=_is_scarce(seed))
+    draw = LumpyDraw(seed, periods, scarce=_is_scarce(seed))
     setting, study = _setting(seed, draw, negotiator), _written(draw, folder / "lumpy")
     run, optimum = rehearse(study, setting), central_optimum(study)
     if optimum is None:

@@ -8,9 +8,11 @@ SHEDDING_PRICE = 3000
 class LumpyDraw(Draw):
     """A scarce one needs nearly every unit at its peak. A linear one has no decisions."""
 
-    def __init__(self, seed: int, *, scarce: bool = False, linear: bool = False) -> None:
+    def __init__(
+        self, seed: int, periods: int | None = None, *, scarce: bool = False, linear: bool = False
+    ) -> None:
         self._scarce, self._linear = scarce, linear
-        super().__init__(seed)
+        super().__init__(seed, periods)
         if self.chance(0.7):
             self.grid["limits"] = {}
         for limit in self.grid["limits"].values():

@@ -12,12 +12,11 @@ Document = dict[str, Any]
 class Draw:
     """One seed's `grid` and `areas`, as their files have them."""
 
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, periods: int | None = None) -> None:
         self.random = np.random.default_rng(seed)
-        self.periods, names = (
-            self.pick(1, 2, 3, 4, 6),
-            ["a", "b", "c", "d"][: self.pick(2, 3, 3, 4)],
-        )
+        drawn_periods = self.pick(1, 2, 3, 4, 6)
+        self.periods = periods or drawn_periods
+        names = ["a", "b", "c", "d"][: self.pick(2, 3, 3, 4)]
         self._negative, self._meshed = self.chance(0.2), self.chance(0.1)
         ties = {f"t{n}": self._tie(*pair) for n, pair in enumerate(self._ends(names))}
         self.grid: Document = {
@@ -89,7 +88,7 @@ class Draw:
             "thermal_generators": units,
             "renewable_generators": self.some(0.5, wind=wind),
             "storage": self.some(0.5, store=self._store()),
-            "share_market_flows": self._meshed,
+            **dict.fromkeys(("share_market_flows", "share_equivalent"), self._meshed),
         } | self.some(0.4, shedding_price=3000, reserve_shortfall_price=500, share_offers=True)
         sources = [*units, *area["renewable_generators"], *area["storage"]]
         return area | self.some(0.4, network=self._network(name, sources, mw))
