@@ -46,3 +46,9 @@ None of seven ordinary updates with lines, stores and shedding at 5,000 took the
 ## What is left
 
 Where only the finished plans show scarcity, the first agreement exists, and is published if no second can be reached (W1300). A pocket that little of an import reaches shows in no price (W1201).
+
+## Scarcity hid behind the typical price
+
+A run forgets the typical price that it inherits if the areas quote a very different one. So where most open periods were scarce, the typical price became the price of shedding,
+and no price was three times that. A program with a twin then shed 200 MWh to refill a neighbour's store, with time to spare. The steps now go by the lower of the run's and the base version's typical price.
+An own format whose shedding costs less than three times even that is still missed (W1633). Having it always ask for the steps would triple every update beside a slow engine, and it does not state its price.

@@ -298,3 +298,29 @@ A further reader, who wrote none of this, took the lines that `tests/adapter`, `
 | *carried* | **Stricter** on the whole: it judges kept periods, minimum times and absent areas, and each story has a wrong twin. Two gaps: `carried_test.go` has no tie, so the complaint about a starting flow **lost its only test;** and a measurement stops binding after four later ones, which copies the gateway's limit, the cause of W960. |
 
 Not read: the added test files, apart from `test_lapses.py` and most of `test_model_statements.py`; changes that only add lines; and the planted bugs. No fault run was made.
+
+## Changed since 0953fde8
+
+A reader who wrote none of these took every test and check that had lost or changed a line since 0953fde8, with the validator and `check --prices`.
+
+| Change | Verdict |
+|---|---|
+| An engine's bound in `test_shedding_first.py` may be 5% of the cost, for 1% | **Loosened to fit the code.** Tried: the bound is now 4.0%, and the cost is still right. The old limit is back as an expected failure, B1634. |
+| W920's test has seed 7701 for 7161 | Right. Tried: 7161 now passes. |
+| *Revisions*, the simulator's audit of files and one story let an absent area's missed version rest on older files | **Wider,** as the guarantee now is, and only where a version of the same absence opens earlier periods. The old rule published a plan for periods that nobody had confirmed it for. Each version is now compared with all of that absence. |
+| The chains price a missed level at 90% of shedding | Right. That is the manual's price wherever shedding is as cheap as there. The old judge let the level have any price. |
+| `check --prices` freezes market flows, leaves a frozen tie open, and gives frozen angles the least slack | Right, since the run had those fixed too. Tried: beside held and absent areas it rejected every price that was raised by 15%. |
+| The validator adds up costs by period | The same terms. |
+| The steps' tests fall back on the safe step, and no longer on the first | Stricter. The old ones asked for an agreement that could shed load. The limit of time is the same. |
+| A descent's last answers no longer have to keep the ramps | **Weaker,** as that mode has gone: priced ramps need only halve the error. Confirming and the validator still hold a plan to its ramps. |
+| The margin on a line is read from the setting | The test no longer pins 1 MW or 0.2 MW, but still shows that the margin is kept. |
+| Scouts count as attempts, and bounds as a slow area's calls; firming has the cases of settling | As strict. |
+| An appraisal may have `steps` and `has_levels`; one more header | **Wider,** by facts that every answer already had, and by a fixed word. |
+| S1350's tests read only the first ten inquiries | New, and **narrower than the promise:** later inquiries do show sizes, as `docs/guarantees.md` says. |
+| `test_reach.py` and `test_unstated.py` call the judges, and no longer `Outlook` | The same cases. `test_readiness.py` has the way from there to the user. |
+| *Past* passes over `x-unfit_openings` | Right. It has no dispatch. |
+| The deleted tests of KS2, KH20, B1083 to B1085 and unencrypted backups | Each has a passing successor. That of B1085 does not cover all its small faults. |
+| The marks of S548, S1080, B701, B1042, H1301, W1200, W1201 and W1511; files behind every version; version numbers; restores with keys | As strict or stricter. |
+
+Two faults of the differential check turned up. Its draws with contingencies lacked `share_equivalent`, which is mended. And it gives a second checker intraday results in which
+a final level has rightly given way, as in seed 170031, which such a checker rejects. That is left as it is.

@@ -1,6 +1,7 @@
 package method
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -38,6 +39,8 @@ type steps struct {
 	Now pb.Task_Step
 	// ScarcityPrice is for a MW and a period.
 	ScarcityPrice float64
+	// BasePrice is the base version's typical price, or 0. Scarcity in most periods raises the run's own, and would hide behind it.
+	BasePrice float64
 	// Wanted has what each area has said. HasLevels says that some area has levels that may give way.
 	Wanted    []pb.Answer_Steps
 	HasLevels bool
@@ -97,7 +100,7 @@ func (r *Run) needsSteps() bool {
 // tellingPrice is the least end price that may come from shed load in the area.
 func (r *Run) tellingPrice(m *market, a *area) float64 {
 	if r.Steps.Wanted[a.Index] == pb.Answer_STEPS_AT_HIGH_PRICES && m.TypicalPrice > 0 {
-		return min(r.Steps.ScarcityPrice, highInTypicalPrices*m.TypicalPrice)
+		return min(r.Steps.ScarcityPrice, highInTypicalPrices*min(m.TypicalPrice, cmp.Or(r.Steps.BasePrice, m.TypicalPrice)))
 	}
 	return r.Steps.ScarcityPrice
 }

@@ -158,6 +158,7 @@ func (r *Run) inherit(problem Problem, m *market) {
 		return
 	}
 	r.Base.Warm, r.Base.Prices, r.Base.Narrowed, m.TypicalPrice = true, prices, warm.Narrowed, warm.TypicalPrice
+	r.Steps.BasePrice = warm.TypicalPrice
 	r.Base.AttainedGap, r.Base.AttainedPeriods, r.Base.Searched = warm.AttainedGap, cmp.Or(warm.AttainedPeriods, warm.Periods), warm.Searched
 	const calmPrices, spikePower = 3, 1.5 // A spike keeps its steep curves, or it would have to learn them again.
 	for i, a := range m.Areas {

@@ -203,6 +203,33 @@ def with_pocket(demand_mw, tie_bus):
     return area([100] * 7 + [demand_mw], g=(500, 30)) | more
 
 
+def shed_beside_a_twin(run, usual_price):
+    """After a trip, b's program could refill the store only by shedding at 500, in every period."""
+
+    def b(large_mw):
+        own = area(100, large=(large_mw, usual_price), peaker=(150, 250)) | {"shedding_price": 500}
+        return own | OWN | {"solver": "program", "twin": own}
+
+    a, engine = area([280] * 4 + [0] * 4), {"program": True, "improve_for_s": 0}
+    return run(a, b(1e-3), run(a, b(300), **engine)[0], 4, **engine)[1].shed_mwh
+
+
+def test_nor_does_it_when_scarcity_raises_the_typical_price_itself(run):
+    assert shed_beside_a_twin(run, 30) < 2
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue W1633: An area whose file is in a program's or a class's own format can "
+    "shed load to refill a neighbour's store, if shedding costs it less than 855 a MWh and less "
+    "than three times the last version's typical price. Have the neighbour lower the store's final "
+    "level, and run again.",
+)
+def test_nor_does_it_when_power_is_usually_dear(run):
+    assert shed_beside_a_twin(run, 200) < 2
+
+
 def test_an_areas_own_store_relieves_a_line_before_load_is_shed_behind_it(run):
     b = area(100, g=(500, 40))
     done, checked, level_mwh = run(with_pocket(170, "x"), b, run(with_pocket(100, "x"), b)[0], 4)

@@ -77,6 +77,18 @@ def test_the_area_sheds_only_what_both_turbines_and_its_neighbour_cannot_give(
     assert price == pytest.approx(1000, rel=0.02) or (write is counted and price is None)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue B1634: In an update in which a model file with general integers sheds load "
+    "and misses a store's final level, `gap_bound` can be 4% of the cost although the schedule is "
+    "within 0.5% of the cheapest.",
+)
+def test_an_engines_bound_is_as_narrow_there(replan):
+    done, checked, _ = replan(counted, 40, {})
+    assert done.gap_bound < 0.01 * checked.cost
+
+
 @pytest.mark.parametrize("price", [3000, 1000, 500])
 @pytest.mark.parametrize("write", [network, model_file])
 def test_it_also_runs_before_the_neighbour_sheds_load(replan, write, price):
