@@ -92,3 +92,23 @@ Both had three areas with one worker each and three what-ifs, on three cores tha
 The first, with full-size areas, was ended by our own limit of ten minutes in its third update, so nothing was checked.
 In the second, with small areas, both checkers accepted three versions and a what-if. Two more what-ifs were refused at a deadline of 60 s.
 It also showed a negative mean for a replica's processor use, because the benchmark had not allowed for a restart.
+
+## Again, with what-ifs on a connection of their own
+
+[The question](what-ifs-beside-the-main-job.md#the-question-for-many-machines) was put once more at 10058fc6, to 1,023 nodes on 28 machines with 212 cores, for 14 minutes. The study had seed 145900. The distant routes again had
+80 ms, 1% loss each way, packets of 1,500 bytes and CUBIC. Three areas took 40 s a call. The updates ran beside 40 what-ifs, with one area absent. Leaders were killed in the cold run and in the third update.
+
+| | Before | Now | Target |
+|---|---|---|---|
+| Cold | 275 s, gap 0.34% | 84 s, gap **0.13%** | 180 s |
+| Updates | 71 to 140 s | **81**, 71, 60 and 66 s; gaps to 0.07% | 75 s |
+| Hand-overs without need | 610 | **1** | None |
+| The coordinator's own memory | 2.6 GB with its store | **1.9 GB** | 1.5 GB |
+
+The first update includes the 15 s in which the area is found to be absent. A second checker accepted all five versions. The hand-over followed a line whose round trips had risen to 0.4 s. One more was tried as its leader was killed.
+
+**The what-ifs paid for it.** Only three ended in the five minutes of back-to-back updates, against 127 in the longer run before. With a run every 15 minutes they would have the rest of the time, but that was not measured.
+
+**Two of the three were refused by a panic,** just after the coordinator's failover. An area had looked slow, made a plan, and then looked quick. The small checkpoint dropped the multipliers of its bound and kept the plan,
+and the area then looked slow again. A publishing run could have met the same. The plan now goes with its multipliers, and `TestAnAreaThatLooksQuickAtAFailoverMayProveSlowAgain` showed the same stack before.
+The benchmark also gave the third to the second checker without the absent area's plan, which it counted as a fault. That is the benchmark's mistake.

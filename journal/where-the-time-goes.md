@@ -564,3 +564,303 @@ Committed after **323.8 s** and 1398 rounds. The limit is **248.7 s** on 8 cores
 | Its update | 2.00, 1.85, 1.60 | **2.45, 1.95, 1.91** |
 | Scarce, cold | 4.53, 4.59, 4.19 | 4.26, 3.81, 4.01 |
 | Its update | 3.34, 3.23, 2.93 | 3.33, 2.70, 2.75 |
+
+## After the second round of changes
+
+Single runs on seeds that nobody had tuned on, so they are not the earlier rows' studies. The first four are at 37555db6 and the others at bb95e802. Only the validator judged them.
+This machine was slower: its host took 12 to 14% of the busy time, and an ordinary pricing call lasted about 40% longer. Seconds are for the cold run and then the update.
+
+| Study | Seconds | Limit | Target | Cold gap | Why the last were last |
+|---|---|---|---|---|---|
+| Ordinary, 150100 | **26, 20** | 12, 7 | 20, 12 | 0.043% | No tail to speak of: the cores are full, and the service has a quarter of them |
+| Solar, 150102 | **192**, 34 | 87, 16 | 50 | **0.85%** | Closing took 131 s, in long calls that buy off a surplus at noon |
+| Scarce, 150101 | **80**, 43 | 32, 19 | 50 | **0.21%** | 35 rounds of pricing, and repeated bounds |
+| Hydro, 150103 | **65, 46** | 32, 26 | 60, 30 | 0.082% | More work: one area has 3.7 times the median |
+| Three slow areas, 150109 | **329**, 54 | 49, 40 | 150 | **0.165%** | Confirming called one slow solver six times in turn |
+| `case13659_pegase` with N-1, 150104 | **123**, 31 | 93, 27 | 90 | 0.057% | One area has 6.8 times the median work, and confirming took 44 s |
+| `case20758_epigrids`, 150105 | 72, **47** | 42, 23 | 90, half of it | Not read | The joint dispatch takes a third |
+
+- **The worst runs are all lost in confirming,** whose length varies tenfold between days. That, and not the typical call, is what stands in the way of the slowest 1%.
+- **An ordinary day is within 2.2 times its limit.** Three attempts on its solvers' flat profile lost, and 70% of the service's cost goes by the second and not by the call.
+- The solar and scarce rows predate pricing along ridges, and the last changes to closing.
+
+### Ordinary 150100, cold
+
+Committed after **26.2 s** and 31 rounds. The limit is **11.8 s** on 32 cores. Core-seconds: solvers 378, workers 18, gateways 84, coordinators 23.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| quote | 60 | 2.00 | 2.96 | 1.79 | 2.26 | 2.74 | 2.82 |
+| price | 900 | 0.25 | 1.03 | 4.46 | 6.14 | 6.90 | 7.84 |
+| bound | 60 | 0.40 | 0.87 | 0.39 | 0.57 | 0.88 | 0.95 |
+| fix | 180 | 1.17 | 3.36 | 3.22 | 4.41 | 6.71 | 6.91 |
+| settle | 120 | 0.40 | 0.71 | 0.80 | 1.19 | 1.67 | 1.77 |
+| confirm | 277 | 0.33 | 1.20 | 1.64 | 2.89 | 3.86 | 4.24 |
+| appraise | 179 | 0.16 | 0.44 | 0.51 | 0.80 | 1.08 | 1.16 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.55 |
+
+- Up to the 90%, an area's time: computing 30%; in a call, waiting for a core or its inputs 32%; waiting for other areas 27%; waiting for the service 12%.
+- A replica spent 0.2 s in fsync at the coordinator, and 0.1 s at a typical gateway. The nodes sent 627 MB.
+- In the tail: dunmere-5 1.5 s, with 1.4 times the median work; dunmere-2 1.5 s, with 1.7 times the median work; brennick-fells 1.3 s, with 1.3 times the median work.
+
+### Ordinary 150100, update
+
+Committed after **20.1 s** and 28 rounds. The limit is **7.4 s** on 32 cores. Core-seconds: solvers 236, workers 16, gateways 79, coordinators 17.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| keep | 60 | 2.11 | 2.92 | 1.70 | 2.10 | 2.51 | 2.55 |
+| price | 660 | 0.14 | 0.39 | 1.75 | 2.51 | 3.13 | 3.82 |
+| bound | 60 | 0.27 | 0.49 | 0.27 | 0.40 | 0.51 | 0.56 |
+| fix | 120 | 0.88 | 1.66 | 1.80 | 2.51 | 4.55 | 4.67 |
+| settle | 120 | 0.36 | 0.65 | 0.72 | 1.04 | 1.33 | 1.47 |
+| confirm | 325 | 0.29 | 1.25 | 1.83 | 3.39 | 4.33 | 4.79 |
+| appraise | 180 | 0.19 | 0.46 | 0.59 | 0.97 | 1.25 | 1.36 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.93 |
+
+- Up to the 90%, an area's time: computing 24%; in a call, waiting for a core or its inputs 31%; waiting for other areas 28%; waiting for the service 16%.
+- A replica spent 0.2 s in fsync at the coordinator, and 0.3 s at a typical gateway. The nodes sent 679 MB.
+- In the tail: dunmere-5 1.7 s, with 1.7 times the median work; dunmere-2 1.0 s, with 1.5 times the median work; isenvale-2 0.6 s, with 1.4 times the median work.
+
+### Solar 150102, cold
+
+Committed after **191.6 s** and 97 rounds. The limit is **87.3 s** on 32 cores. Core-seconds: solvers 2339, workers 97, gateways 474, coordinators 122.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| quote | 60 | 2.26 | 3.50 | 2.00 | 2.59 | 3.30 | 3.39 |
+| price | 2460 | 0.29 | 1.02 | 14.55 | 20.49 | 27.23 | 30.18 |
+| bound | 251 | 0.51 | 0.98 | 2.05 | 3.14 | 3.89 | 4.20 |
+| fix | 452 | 0.47 | 3.79 | 5.60 | 9.85 | 18.28 | 19.42 |
+| settle | 120 | 0.29 | 0.66 | 0.58 | 0.86 | 1.31 | 1.42 |
+| confirm | 1245 | 1.00 | 11.87 | 21.63 | 69.41 | 127.06 | 131.29 |
+| appraise | 180 | 0.18 | 0.40 | 0.57 | 0.80 | 1.05 | 1.13 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.53 |
+
+- Up to the 90%, an area's time: computing 31%; in a call, waiting for a core or its inputs 16%; waiting for other areas 45%; waiting for the service 8%.
+- A replica spent 0.7 s in fsync at the coordinator, and 0.3 s at a typical gateway. The nodes sent 2161 MB.
+- In the tail: farrow-plains-3 19.5 s, with 1.6 times the median work; glenmorrow 13.7 s, with 2.3 times the median work; isenvale-3 10.6 s, with 2.3 times the median work.
+
+### Solar 150102, update
+
+Committed after **33.9 s** and 46 rounds. The limit is **16.3 s** on 32 cores. Core-seconds: solvers 522, workers 25, gateways 110, coordinators 26.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| keep | 60 | 2.21 | 4.30 | 2.05 | 3.11 | 4.17 | 4.23 |
+| price | 1020 | 0.19 | 0.71 | 4.17 | 5.79 | 7.38 | 8.49 |
+| bound | 60 | 0.20 | 0.39 | 0.20 | 0.30 | 0.39 | 0.48 |
+| fix | 240 | 0.56 | 1.86 | 2.64 | 3.50 | 4.10 | 4.53 |
+| settle | 120 | 0.21 | 0.35 | 0.42 | 0.61 | 0.71 | 0.78 |
+| confirm | 1018 | 0.26 | 1.38 | 6.19 | 9.26 | 12.16 | 14.22 |
+| appraise | 180 | 0.11 | 0.18 | 0.32 | 0.44 | 0.54 | 0.60 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.54 |
+
+- Up to the 90%, an area's time: computing 31%; in a call, waiting for a core or its inputs 26%; waiting for other areas 27%; waiting for the service 16%.
+- A replica spent 0.2 s in fsync at the coordinator, and 0.2 s at a typical gateway. The nodes sent 1142 MB.
+- In the tail: dunmere-4 2.8 s, with 1.8 times the median work; kestrel-ridge-2 1.2 s, with 1.6 times the median work; isenvale-3 1.2 s, with 1.4 times the median work.
+
+### Scarce 150101, cold
+
+Committed after **80.4 s** and 62 rounds. The limit is **32.2 s** on 32 cores. Core-seconds: solvers 1030, workers 37, gateways 178, coordinators 52.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| quote | 60 | 1.52 | 2.40 | 1.36 | 1.97 | 2.25 | 2.34 |
+| price | 2100 | 0.38 | 1.52 | 15.11 | 23.84 | 33.65 | 36.17 |
+| certify | 60 | 1.14 | 2.46 | 1.12 | 1.69 | 2.46 | 2.52 |
+| bound | 186 | 0.54 | 2.09 | 1.61 | 2.37 | 8.31 | 12.83 |
+| fix | 452 | 0.51 | 4.17 | 5.80 | 9.79 | 16.71 | 17.61 |
+| settle | 120 | 0.25 | 0.60 | 0.50 | 0.75 | 1.21 | 1.29 |
+| confirm | 379 | 0.24 | 1.03 | 1.91 | 2.80 | 3.65 | 3.96 |
+| appraise | 180 | 0.15 | 0.31 | 0.47 | 0.71 | 1.22 | 3.30 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.42 |
+
+- Up to the 90%, an area's time: computing 30%; in a call, waiting for a core or its inputs 22%; waiting for other areas 28%; waiting for the service 20%.
+- A replica spent 0.5 s in fsync at the coordinator, and 0.2 s at a typical gateway. The nodes sent 1118 MB.
+- In the tail: farrow-plains 5.6 s, with 1.7 times the median work; velden-basin-5 5.0 s, with 1.9 times the median work; northmarch-2 4.0 s, with 1.8 times the median work.
+
+### Scarce 150101, update
+
+Committed after **43.2 s** and 46 rounds. The limit is **18.6 s** on 32 cores. Core-seconds: solvers 596, workers 21, gateways 99, coordinators 26.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| keep | 60 | 3.99 | 6.79 | 3.76 | 5.22 | 6.57 | 6.64 |
+| price | 1380 | 0.22 | 0.99 | 5.72 | 9.15 | 13.46 | 15.02 |
+| bound | 68 | 0.32 | 2.70 | 0.32 | 0.65 | 4.11 | 4.26 |
+| fix | 452 | 0.41 | 2.61 | 4.27 | 7.26 | 12.10 | 12.95 |
+| settle | 120 | 0.15 | 0.31 | 0.30 | 0.46 | 0.66 | 0.73 |
+| confirm | 315 | 0.17 | 0.67 | 1.16 | 1.73 | 2.20 | 2.43 |
+| appraise | 180 | 0.10 | 0.24 | 0.30 | 0.45 | 0.62 | 0.69 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.46 |
+
+- Up to the 90%, an area's time: computing 33%; in a call, waiting for a core or its inputs 23%; waiting for other areas 31%; waiting for the service 12%.
+- A replica spent 0.2 s in fsync at the coordinator, and 0.1 s at a typical gateway. The nodes sent 810 MB.
+- In the tail: velden-basin-2 5.1 s, with 1.4 times the median work; velden-basin-5 2.9 s, with 1.9 times the median work; farrow-plains 2.8 s, with 1.9 times the median work.
+
+### Hydro 150103, cold
+
+Committed after **64.6 s** and 38 rounds. The limit is **32.1 s** on 32 cores. Core-seconds: solvers 609, workers 43, gateways 228, coordinators 59.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| quote | 60 | 2.33 | 3.28 | 1.60 | 2.18 | 2.52 | 3.14 |
+| price | 840 | 0.30 | 1.03 | 4.89 | 6.79 | 8.51 | 9.78 |
+| bound | 66 | 0.87 | 2.38 | 0.84 | 1.34 | 6.40 | 7.05 |
+| fix | 360 | 0.52 | 4.86 | 5.32 | 10.01 | 19.45 | 20.09 |
+| settle | 120 | 0.47 | 2.01 | 0.96 | 1.85 | 4.11 | 4.29 |
+| confirm | 307 | 0.47 | 3.09 | 2.37 | 5.28 | 13.20 | 14.17 |
+| appraise | 175 | 0.26 | 1.66 | 0.82 | 1.49 | 4.36 | 4.55 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 1.57 |
+
+- Up to the 90%, an area's time: computing 25%; in a call, waiting for a core or its inputs 24%; waiting for other areas 33%; waiting for the service 17%.
+- A replica spent 0.5 s in fsync at the coordinator, and 0.2 s at a typical gateway. The nodes sent 940 MB.
+- In the tail: dunmere 12.9 s, with 3.7 times the median work; ashgrove-5 8.4 s, with 2.9 times the median work; velden-basin-5 8.3 s, with 2.5 times the median work.
+
+### Hydro 150103, update
+
+Committed after **46.2 s** and 32 rounds. The limit is **26.1 s** on 32 cores. Core-seconds: solvers 427, workers 32, gateways 164, coordinators 37.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| keep | 60 | 2.82 | 4.82 | 2.81 | 3.50 | 4.81 | 4.87 |
+| price | 600 | 0.21 | 0.51 | 2.22 | 3.27 | 4.29 | 5.09 |
+| bound | 66 | 0.65 | 2.96 | 0.64 | 1.24 | 4.72 | 4.90 |
+| fix | 240 | 0.49 | 2.99 | 3.28 | 5.10 | 7.90 | 8.34 |
+| settle | 120 | 0.36 | 1.29 | 0.73 | 1.52 | 2.66 | 2.79 |
+| confirm | 405 | 0.35 | 2.07 | 2.64 | 5.22 | 15.04 | 15.95 |
+| appraise | 176 | 0.14 | 1.56 | 0.48 | 0.88 | 3.15 | 3.32 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.92 |
+
+- Up to the 90%, an area's time: computing 26%; in a call, waiting for a core or its inputs 27%; waiting for other areas 33%; waiting for the service 15%.
+- A replica spent 0.3 s in fsync at the coordinator, and 0.2 s at a typical gateway. The nodes sent 976 MB.
+- In the tail: dunmere 11.0 s, with 4.8 times the median work; ashgrove-5 8.4 s, with 3.9 times the median work; glenmorrow-3 5.4 s, with 3.2 times the median work.
+
+### Slow 150109, cold
+
+Committed after **329.3 s** and 99 rounds. The limit is **48.6 s** on 32 cores. Core-seconds: solvers 718, workers 105, gateways 573, coordinators 113.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| quote | 57 | 1.53 | 2.17 | 1.35 | 1.74 | 1.99 | 3.42 |
+| price | 798 | 0.20 | 0.78 | 3.23 | 4.36 | 5.43 | 6.74 |
+| plan | 3 | 40.00 | 40.00 | 0.00 | 0.00 | 40.00 | 40.24 |
+| bound | 61 | 0.37 | 1.01 | 0.35 | 0.47 | 1.70 | 1.90 |
+| fix | 1380 | 0.22 | 2.46 | 8.42 | 14.41 | 33.38 | 35.10 |
+| settle | 180 | 0.21 | 0.59 | 0.71 | 0.99 | 1.64 | 1.79 |
+| confirm | 718 | 0.29 | 7.41 | 2.85 | 6.87 | 236.12 | 238.82 |
+| appraise | 171 | 0.12 | 0.25 | 0.35 | 0.50 | 0.71 | 0.80 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.53 |
+
+- Up to the 90%, an area's time: computing 9%; in a call, waiting for a core or its inputs 37%; waiting for other areas 32%; waiting for the service 22%.
+- A replica spent 0.3 s in fsync at the coordinator, and 0.2 s at a typical gateway. The nodes sent 2130 MB.
+- In the tail: isenvale-4 245.3 s, with 1.6 times the median work; northmarch 80.6 s, with 1.0 times the median work; dunmere-2 80.0 s, with 0.6 times the median work.
+
+### Slow 150109, update
+
+Committed after **53.5 s** and 28 rounds. The limit is **5.8 s** on 32 cores. Core-seconds: solvers 180, workers 17, gateways 89, coordinators 17.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| keep | 57 | 1.33 | 1.96 | 1.22 | 1.53 | 1.85 | 1.89 |
+| price | 456 | 0.10 | 0.23 | 0.83 | 1.15 | 1.38 | 2.14 |
+| plan | 3 | 40.00 | 40.00 | 0.00 | 0.00 | 40.00 | 40.09 |
+| bound | 60 | 0.19 | 1.64 | 0.18 | 0.26 | 2.01 | 2.08 |
+| fix | 180 | 0.55 | 1.69 | 1.63 | 2.14 | 3.71 | 3.81 |
+| settle | 60 | 0.13 | 0.22 | 0.13 | 0.18 | 0.23 | 0.26 |
+| confirm | 269 | 0.20 | 0.39 | 0.84 | 1.32 | 2.13 | 2.34 |
+| appraise | 170 | 0.08 | 0.14 | 0.23 | 0.32 | 0.38 | 0.44 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.48 |
+
+- Up to the 90%, an area's time: computing 10%; in a call, waiting for a core or its inputs 45%; waiting for other areas 24%; waiting for the service 21%.
+- A replica spent 0.0 s in fsync at the coordinator, and 0.1 s at a typical gateway. The nodes sent 692 MB.
+- In the tail: northmarch 40.2 s, with 0.8 times the median work; isenvale-4 40.1 s, with 0.8 times the median work; dunmere-2 40.0 s, with 0.6 times the median work.
+
+### case13659_pegase 150104, cold
+
+Committed after **123.3 s** and 199 rounds. The limit is **92.8 s** on 32 cores. Core-seconds: solvers 410, workers 25, gateways 134, coordinators 49.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| survey | 16 | 0.06 | 0.24 | 0.00 | 0.08 | 0.14 | 0.17 |
+| quote | 16 | 0.56 | 9.80 | 0.56 | 6.88 | 9.82 | 9.87 |
+| price | 608 | 0.04 | 0.53 | 1.56 | 6.82 | 11.01 | 12.22 |
+| bound | 16 | 0.04 | 0.34 | 0.03 | 0.14 | 0.34 | 0.38 |
+| fix | 480 | 0.05 | 2.14 | 2.19 | 10.06 | 22.87 | 23.93 |
+| settle | 384 | 0.05 | 0.26 | 1.07 | 3.49 | 6.60 | 7.25 |
+| confirm | 166 | 0.42 | 6.57 | 3.80 | 23.69 | 43.18 | 43.80 |
+| certify | 16 | 0.58 | 3.20 | 0.57 | 2.60 | 3.20 | 3.25 |
+| check | 16 | 0.08 | 0.57 | 0.08 | 0.47 | 0.57 | 0.61 |
+| dispatch | 1440 | 0.04 | 0.31 | 3.47 | 12.63 | 18.88 | 21.37 |
+| note | 16 | 0.03 | 0.19 | 0.03 | 0.12 | 0.19 | 0.19 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.28 |
+
+- Up to the 90%, an area's time: computing 31%; in a call, waiting for a core or its inputs 0%; waiting for other areas 60%; waiting for the service 9%.
+- A replica spent 0.3 s in fsync at the coordinator, and 0.5 s at a typical gateway. The nodes sent 1335 MB.
+- In the tail: area-3 26.6 s, with 6.8 times the median work; area-14 10.6 s, with 2.0 times the median work; area-1 9.0 s, with 4.1 times the median work.
+
+### case13659_pegase 150104, update
+
+Committed after **30.6 s** and 165 rounds. The limit is **26.7 s** on 32 cores. Core-seconds: solvers 160, workers 9, gateways 37, coordinators 13.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| survey | 16 | 0.07 | 0.24 | 0.00 | 0.14 | 0.16 | 0.21 |
+| keep | 16 | 0.73 | 2.98 | 0.70 | 2.73 | 3.01 | 3.04 |
+| confirm | 32 | 0.64 | 4.41 | 1.84 | 4.43 | 5.61 | 5.65 |
+| price | 304 | 0.03 | 0.12 | 0.54 | 1.67 | 2.12 | 2.53 |
+| bound | 16 | 0.04 | 0.43 | 0.04 | 0.10 | 0.43 | 0.45 |
+| fix | 144 | 0.04 | 1.28 | 0.57 | 2.40 | 2.91 | 3.11 |
+| settle | 640 | 0.02 | 0.09 | 0.86 | 2.68 | 3.05 | 3.68 |
+| check | 16 | 0.05 | 0.51 | 0.05 | 0.25 | 0.52 | 0.54 |
+| dispatch | 1440 | 0.02 | 0.14 | 1.87 | 7.00 | 9.30 | 11.00 |
+| note | 16 | 0.04 | 0.15 | 0.04 | 0.12 | 0.16 | 0.16 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.21 |
+
+- Up to the 90%, an area's time: computing 37%; in a call, waiting for a core or its inputs 0%; waiting for other areas 50%; waiting for the service 13%.
+- A replica spent 0.1 s in fsync at the coordinator, and 0.1 s at a typical gateway. The nodes sent 823 MB.
+- In the tail: area-1 2.5 s, with 4.4 times the median work; area-3 2.1 s, with 4.0 times the median work; area-5 0.8 s, with 3.9 times the median work.
+
+### case20758_epigrids 150105, cold
+
+Committed after **72.0 s** and 285 rounds. The limit is **41.7 s** on 32 cores. Core-seconds: solvers 381, workers 30, gateways 171, coordinators 153.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| quote | 24 | 0.34 | 0.99 | 0.10 | 0.39 | 0.78 | 1.51 |
+| price | 912 | 0.04 | 0.28 | 1.81 | 3.18 | 4.16 | 7.69 |
+| bound | 24 | 0.06 | 0.21 | 0.06 | 0.12 | 0.21 | 0.27 |
+| fix | 864 | 0.03 | 0.52 | 1.85 | 5.13 | 7.41 | 12.50 |
+| settle | 1368 | 0.05 | 0.14 | 2.86 | 5.86 | 10.03 | 14.18 |
+| confirm | 122 | 0.35 | 3.04 | 1.99 | 7.03 | 9.28 | 9.99 |
+| check | 96 | 0.05 | 0.11 | 0.22 | 0.32 | 0.40 | 1.28 |
+| dispatch | 3360 | 0.03 | 0.09 | 4.89 | 9.81 | 12.80 | 23.51 |
+| note | 24 | 0.03 | 0.07 | 0.03 | 0.06 | 0.07 | 0.07 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.94 |
+
+- Up to the 90%, an area's time: computing 26%; in a call, waiting for a core or its inputs 2%; waiting for other areas 27%; waiting for the service 46%.
+- A replica spent 0.2 s in fsync at the coordinator, and 0.7 s at a typical gateway. The nodes sent 5277 MB.
+- In the tail: area-8 9.3 s, with 3.1 times the median work; area-17 3.1 s, with 2.3 times the median work; area-20 1.6 s, with 2.3 times the median work.
+
+### case20758_epigrids 150105, update
+
+Committed after **47.1 s** and 273 rounds. The limit is **23.4 s** on 32 cores. Core-seconds: solvers 250, workers 24, gateways 114, coordinators 100.
+
+| Phase | Calls | Typical, s | Slowest 1%, s | Half, s | 90%, s | Last, s | In all, s |
+|---|---|---|---|---|---|---|---|
+| survey | 24 | 0.08 | 0.14 | 0.05 | 0.10 | 0.14 | 0.26 |
+| keep | 24 | 0.46 | 0.97 | 0.44 | 0.66 | 0.97 | 1.03 |
+| price | 576 | 0.03 | 0.10 | 0.87 | 1.45 | 1.83 | 3.61 |
+| bound | 24 | 0.06 | 0.22 | 0.06 | 0.15 | 0.22 | 0.27 |
+| fix | 864 | 0.02 | 0.31 | 1.54 | 3.71 | 5.23 | 9.22 |
+| settle | 1128 | 0.04 | 0.12 | 1.64 | 3.34 | 8.40 | 10.89 |
+| confirm | 24 | 0.20 | 0.49 | 0.20 | 0.35 | 0.50 | 0.55 |
+| check | 24 | 0.04 | 0.06 | 0.04 | 0.05 | 0.07 | 0.14 |
+| dispatch | 3840 | 0.03 | 0.07 | 4.56 | 8.53 | 11.05 | 20.51 |
+| note | 24 | 0.03 | 0.08 | 0.03 | 0.04 | 0.08 | 0.08 |
+| publish | 0 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.58 |
+
+- Up to the 90%, an area's time: computing 27%; in a call, waiting for a core or its inputs 2%; waiting for other areas 21%; waiting for the service 50%.
+- A replica spent 0.1 s in fsync at the coordinator, and 0.6 s at a typical gateway. The nodes sent 3972 MB.
+- In the tail: area-8 5.1 s, with 2.5 times the median work; area-7 4.0 s, with 1.3 times the median work; area-17 2.1 s, with 2.1 times the median work.
