@@ -568,7 +568,7 @@ Committed after **323.8 s** and 1398 rounds. The limit is **248.7 s** on 8 cores
 ## After the second round of changes
 
 Single runs on seeds that nobody had tuned on, so they are not the earlier rows' studies. The first four are at 37555db6 and the others at bb95e802. Only the validator judged them.
-This machine was slower: its host took 12 to 14% of the busy time, and an ordinary pricing call lasted about 40% longer. Seconds are for the cold run and then the update.
+This machine was slower: its host took 11% of the busy time, and an ordinary pricing call lasted about 40% longer. Seconds are for the cold run and then the update.
 
 | Study | Seconds | Limit | Target | Cold gap | Why the last were last |
 |---|---|---|---|---|---|
@@ -578,7 +578,7 @@ This machine was slower: its host took 12 to 14% of the busy time, and an ordina
 | Hydro, 150103 | **65, 46** | 32, 26 | 60, 30 | 0.082% | More work: one area has 3.7 times the median |
 | Three slow areas, 150109 | **329**, 54 | 49, 40 | 150 | **0.165%** | Confirming called one slow solver six times in turn |
 | `case13659_pegase` with N-1, 150104 | **123**, 31 | 93, 27 | 90 | 0.057% | One area has 6.8 times the median work, and confirming took 44 s |
-| `case20758_epigrids`, 150105 | 72, **47** | 42, 23 | 90, half of it | Not read | The joint dispatch takes a third |
+| `case20758_epigrids`, 150105 | 72, **47** | 42, 23 | 90, half of it | **0.24%** | The joint dispatch takes a third. It was fetched before the validator had ended. |
 
 - **The worst runs are all lost in confirming,** whose length varies tenfold between days. That, and not the typical call, is what stands in the way of the slowest 1%.
 - **An ordinary day is within 2.2 times its limit.** Three attempts on its solvers' flat profile lost, and 70% of the service's cost goes by the second and not by the call.
