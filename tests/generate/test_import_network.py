@@ -9,6 +9,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
+from tieline.client.stored_files import StoredFiles
 from tieline.generate.grid_model import Choices, import_network
 from tieline.generate.grid_model.raw_ratings import emergency_factors
 from tieline.study import InputError, load_study
@@ -333,3 +334,20 @@ def test_an_older_network_that_is_put_back_is_named_by_the_next_import(study):
         "NORTH: network.lines.L-1-2-1.limit_mw",
         "ties.T-4-2-1.shift_degrees",
     ]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue B1610: If `files --overwrite` replaces an import that was never loaded, "
+    "importing again keeps the older network, and only names the differences. Fetch the files "
+    "before you import, or delete `.imported`.",
+)
+def test_an_older_network_that_is_put_back_follows_the_model_again(study):
+    imported(RAW, study, UNITS)
+    parts = "grid", "areas/NORTH", "areas/SOUTH"
+    older = StoredFiles({f"{n}.json": (study / f"{n}.json").read_bytes() for n in parts}, [])
+    imported(model := changed(RAW, study, ("^(1,2,.*)0.0,600.0", r"\g<1>0.0,450.0")), study)
+    older.write(study, overwrite=True)
+    imported(model, study)
+    assert read(study, "areas/NORTH")["network"]["lines"]["L-1-2-1"]["limit_mw"] == 450
