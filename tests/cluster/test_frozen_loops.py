@@ -96,3 +96,22 @@ def test_a_hold_is_refused_if_its_flows_break_the_loop_law(tmp_path):
         }
         revise(rig, files, "b", network=network)
         assert "the loop law" in rig.run("--allow-hold").json(3)["reason"]
+
+
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception,
+    strict=True,
+    reason="known issue H1635: An area that carries loop flows cannot be held or absent in a"
+    " run that opens within an outage of one of those ties, if that lasts to the horizon's end"
+    " and its last run opened before it. Run from a period before the outage, or with that area.",
+)
+def test_it_is_held_once_a_planned_outage_of_its_tie_has_begun(tmp_path):
+    files = meshed_files(171031)
+    assert files["grid.json"]["ties"]["t0"]["limit_mw"] == [65, 65, 0]
+    with rig_of(tmp_path, files, "--replicas", 1).running() as rig:
+        rig.commit()
+        rig.kill("a0-worker-0")
+        done = rig.run("--allow-hold", "--from-period", 2)
+    if "on record for other ties" in done.stdout:
+        pytest.fail(done.stdout)
+    assert done.json()["held"] == ["a0"]
