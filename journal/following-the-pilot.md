@@ -16,4 +16,6 @@ intraday runs and `run --back-to`. The referee passed the first version on its `
 An encrypted backup restored on another replica, with the same report afterwards, and so did a plain one of the last release. A consent that was withdrawn during a failover ended its run.
 `status` foretold the runs after a wider limit, and objected to a short file and to a withdrawn consent.
 
-**Not tried:** archived versions, and a day-ahead slot. pypowsybl's own CGMES export of its micro grids lacks the boundary set, and is refused. As XIIDM they import and join.
+The report, `files` and going back gave the same once their versions were archived.
+
+**Not tried:** a day-ahead slot. pypowsybl's own CGMES export of its micro grids lacks the boundary set, and is refused. As XIIDM they import and join.
