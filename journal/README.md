@@ -20,7 +20,7 @@ are in [docs/performance.md](../docs/performance.md).
 | **The slowest runs** | [Roundings whose errors cancel](cancelling-errors.md) · [Closing by walls and bids](closing.md) · [A slow area's band](slow-areas-in-a-band.md) · [When a run may stop](when-to-stop.md) · [Stopping by counted rounds](counted-search.md) · [An ordinary day](ordinary-day.md) · [The cost of a second](the-cost-of-a-second.md) · [Fewer calls before closing](calls-before-closing.md) · [The slowest runs beside a slow area](the-slowest-runs.md) · [The cost of a call](the-cost-of-a-call.md) · [What-ifs beside the main job](what-ifs-beside-the-main-job.md) · [Trying to break all that](method-trials.md) |
 | **Hydro areas and public grids** | [Many stores](hydro-areas.md) · [The public studies](public-studies.md) · [Thousands of buses](meshed-dispatch.md) · [Hundreds of ties](hundreds-of-ties.md) · [Congested networks](search-by-periods.md) · [Bold interior-point steps](bold-steps.md) · [A second core for one area](several-cores.md) · [From prices to plans](meshed-ending.md) |
 | **An absent area** | [Standing votes](standing-votes.md) · [The plans behind them](standing-plans.md) · [One rule for frozen plans](frozen-plans.md) · [Freezing loop flows](frozen-loops.md) · [Periods from which a plan cannot be frozen](unfit-openings.md) |
-| **A pilot** | [Importing a grid model](importing-grid-models.md) · [The benefit over days](benefit-over-days.md) · [Keeping revisions](keeping-revisions.md) · [Will the next runs work?](one-answer-on-readiness.md) · [News for an area's page](news-for-an-areas-page.md) |
+| **A pilot** | [Importing a grid model](importing-grid-models.md) · [Following the pilot's page](following-the-pilot.md) · [The benefit over days](benefit-over-days.md) · [Keeping revisions](keeping-revisions.md) · [Will the next runs work?](one-answer-on-readiness.md) · [News for an area's page](news-for-an-areas-page.md) |
 | **Keys and privacy** | [Which keys open a backup](backup-keys.md) · [Revocations only accumulate](revocations-only-accumulate.md) · [A withdrawn consent](a-withdrawn-consent.md) · [Hiding units' sizes](hiding-sizes.md) · [A channel without keys](a-channel-without-keys.md) · [The replicas' word](the-replicas-word.md) · [A rule for each procedure](a-rule-for-each-procedure.md) |
 | **Operating it** | [Explaining a plan](explaining-a-plan.md) · [Forecasts and delivery days](forecasts-and-days.md) · [Operators' what-ifs](operators-what-ifs.md) · [Setting up and renewal](one-command-setup.md) |
 | **The proof** | [The long runs](final-proof.md) · [The figures](final-figures.md) · [Slow areas among sixty](sixty-areas.md) · [A short manual](short-manual.md) · [A worker that waited for ever](bugs/h38-worker-that-waits-for-ever.md) · [Power cuts](power-cuts.md) · [A thousand nodes](thousand-nodes.md) · [Checking the promises](promise-checks.md) · [Checking the fixes together](checking-the-fixes.md) · [The long checks](the-long-checks.md) · [Checks that see](checks-that-see.md) · [Changed tests](changed-tests.md) · [Limits without a fix](limits-without-a-fix.md) |
