@@ -56,7 +56,7 @@ def at_full_output(write):
 
 
 @pytest.mark.parametrize(("write", "solve"), ROUTES[::2])
-@pytest.mark.parametrize("mw", [20, 96])
+@pytest.mark.parametrize("mw", [20, 93, 96])
 def test_a_unit_that_is_starting_ramps_from_under_its_minimum(write, solve, mw):
     file = write({"units": {"coal": [unit(4, mw, 1)]}}, {})
     plan = solve(inputs(file, at_full_output(write), 4, 0, 500), 50)
@@ -73,7 +73,6 @@ def test_a_unit_that_is_starting_ramps_from_under_its_minimum(write, solve, mw):
         ([unit(4, 100, 0)], 1, [100, 100, 100, 0]),
         ([unit(4, 100, 9)], 1, [0, 0, 0, 0]),
         ([unit(4, 408, 9)], 1, [300, 200, 100, 0]),
-        ([unit(4, 93, 9)], 50, [200, 300, 400, 400]),
         ([unit(3, 100, 9), unit(2, 0, 0)], 50, [300, 400, 400, 400]),
         ([unit(3, 100, 9), unit(5, 0, 0)], 50, [300, 400, 400, 400]),
         ([unit(3, 100, 9), unit(4, 0, 0, withdrawn=True)], 50, [300, 400, 400, 400]),
