@@ -107,8 +107,9 @@ class SheddingSteps:
     def _steps(self) -> Answer.Steps.ValueType:
         inputs, content = self._inputs, self._inputs.content
         if not isinstance(content, OwnFile):
-            price = math.inf if content.shedding_price is None else content.shedding_price
-            return _steps_for(price / hours(inputs.brief), has_lines=bool(content.network))
+            price = content.shedding_price
+            per_mwh = math.inf if price is None else price / hours(inputs.brief)
+            return _steps_for(per_mwh, has_lines=bool(content.network))
         if isinstance(solver := inputs.own_solver(), PutsSheddingFirst):
             return _steps_for(solver.least_shedding_price(), has_lines=solver.has_network)
         can_shed = content.document.get("shedding")
