@@ -17,7 +17,7 @@ are in [docs/performance.md](../docs/performance.md).
 | **Nothing stored is lost** | [The commit certificate](commit-certificate.md) · [The runs that checked it](restore-runs.md) · [One identity](one-identity.md) · [One migration](migration.md) · [Loading a folder](loading-a-folder.md) · [Generations of backups](backup-generations.md) · [A log that is bounded by bytes](log-by-bytes.md) · [Small checkpoints](small-checkpoints.md) · [Old versions as files](old-versions-as-files.md) · [Trying to break that](breaking-the-archive-and-the-workers.md) |
 | **A continent** | [The measurements](continental-figures.md) · [Pricing a large area](equilibrium.md) · [Its dispatch and dives](dispatch.md) · [Large networks](outlets.md) · [Who is slow](who-is-slow.md) · [Fewer rounds](fewer-rounds.md) · [Bounds for whole units](whole-unit-bounds.md) · [What-ifs in a lane of their own](what-ifs-in-a-lane-of-their-own.md) · [The daemons' cost](the-daemons-cost.md) · [The commands](commands-at-size.md) |
 | **Hard days and slow engines** | [Fitted prices](fitted-prices.md) · [Rounding by prices](rounding.md) · [Load pockets](pockets.md) · [Loops of lossy ties](lossy-loops.md) · [Twins](twins.md) · [One stand-in, and fewer heuristics](one-stand-in.md) |
-| **The slowest runs** | [Roundings whose errors cancel](cancelling-errors.md) · [Closing by walls and bids](closing.md) · [A slow area's band](slow-areas-in-a-band.md) · [When a run may stop](when-to-stop.md) · [Stopping by counted rounds](counted-search.md) · [An ordinary day](ordinary-day.md) · [The cost of a second](the-cost-of-a-second.md) · [Fewer calls before closing](calls-before-closing.md) · [The slowest runs beside a slow area](the-slowest-runs.md) · [The cost of a call](the-cost-of-a-call.md) · [What-ifs beside the main job](what-ifs-beside-the-main-job.md) · [Trying to break all that](method-trials.md) |
+| **The slowest runs** | [Roundings whose errors cancel](cancelling-errors.md) · [Closing by walls and bids](closing.md) · [A slow area's band](slow-areas-in-a-band.md) · [When a run may stop](when-to-stop.md) · [Stopping by counted rounds](counted-search.md) · [An ordinary day](ordinary-day.md) · [The cost of a second](the-cost-of-a-second.md) · [Fewer calls before closing](calls-before-closing.md) · [The slowest runs beside a slow area](the-slowest-runs.md) · [A band that cannot follow](a-band-that-cannot-follow.md) · [The cost of a call](the-cost-of-a-call.md) · [What-ifs beside the main job](what-ifs-beside-the-main-job.md) · [Trying to break all that](method-trials.md) |
 | **Hydro areas and public grids** | [Many stores](hydro-areas.md) · [The public studies](public-studies.md) · [Thousands of buses](meshed-dispatch.md) · [Hundreds of ties](hundreds-of-ties.md) · [Congested networks](search-by-periods.md) · [Bold interior-point steps](bold-steps.md) · [A second core for one area](several-cores.md) · [From prices to plans](meshed-ending.md) |
 | **An absent area** | [Standing votes](standing-votes.md) · [The plans behind them](standing-plans.md) · [One rule for frozen plans](frozen-plans.md) · [Freezing loop flows](frozen-loops.md) · [Periods from which a plan cannot be frozen](unfit-openings.md) |
 | **A pilot** | [Importing a grid model](importing-grid-models.md) · [Following the pilot's page](following-the-pilot.md) · [The benefit over days](benefit-over-days.md) · [Keeping revisions](keeping-revisions.md) · [Will the next runs work?](one-answer-on-readiness.md) · [News for an area's page](news-for-an-areas-page.md) |

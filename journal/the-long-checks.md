@@ -147,3 +147,21 @@ W508, H474, W514, KH24, KH26, B473, B496, W499, W501, W505 and H507 were only re
 - The MATPOWER reader takes a table after `endfunction`. A scenario's folder cannot hold a twin's file.
 - Seen once each: a store past its reserve had no working leader after its leader died, and a revoked coordinator of one took writes after `party move`.
 - If every remaining party is restored, an area that had left earlier is refused as ahead when it returns.
+
+## Once each, while the pilot and the second round of speed work were merged
+
+Each fault target had five or six cores of its own, and was run on whatever had been merged when it began. The others ran at a low priority on busy cores.
+
+| Check | Commit | Result |
+|---|---|---|
+| `faults-absent-day` | 0953fde8 | **Failed** *feasible* 20 times. Missed versions had plans that were confirmed only from a later period, and a frozen plan [ignored a measurement](unfit-openings.md). Both are fixed. |
+| `faults-hold`, `-absent`, `-events` | 0114ee13, c7d07962, 37555db6 | Passed, in 17, 27 and 17 minutes. |
+| `faults-disks`, `-copies`, `-hostile` | 269d06de, cdecdb1a, efa82779 | Passed, in 10, 5 and 4 minutes. `-hostile` passed again at 10058fc6. |
+| `faults-held-bids`, `-bids`, `-storage`, `-clocks` | 32d6965c, 26776968, c320db9a, 32d6965c | Passed, in 5, 3, 18 and 16 minutes. |
+| `chains`, seeds 150000 to 150199 | c7d07962 | **Nine failed.** Six were refusals that the safe step for shedding had just caused. One broke a ramp after a measurement just under the minimum, one lost its tail, and in one the judge's price was wrong. All causes are mended, and seven were replayed. |
+| `differential`, about 145 seeds from 170000 | | **Failed,** and stopped early. Two updates were dearer than a cold run (W1637), and two studies unproven. Four draws lacked a consent, and once the second checker did not know that a level gives way. No false bound or wrong price. |
+| `fuzz`, at 30 s a target | 54e3c6cf | Passed. |
+| `go test -race ./internal/...` | 68a6eb89 | **Failed,** with no data race. Two tests were broken at that commit. Six failed in `replica` and `daemon` while starved, and have not been repeated under the detector. The simulator was stopped after 24 minutes. |
+| The scripts of the earlier bugs | 37555db6 | 21 were gone. B701 showed, but its script needs a quiet machine, and its own test passes. Two stop at a message that their fixes added. |
+
+Not run: `faults`, `-flips`, `-partitions`, `-slow`, `-chains` and `planted`. `-day`, `-pool`, `-loops`, `-archive` and `-restores` last passed before these changes.
