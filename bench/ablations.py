@@ -41,6 +41,7 @@ ABLATIONS: dict[str, dict[str, Any]] = {
     "proofs": {"Proof.MostRows": 0},
     "confined-multipliers": {"Proof.FirstRadius": NEVER},
     "early-proofs": {"Proof.PricingCalls": NEVER, "Proof.HurriedCalls": NEVER},
+    "sweeps": {"Sweep.MostRows": 0},
     "scouting": {"Scout.InARow": 0},
     "swinging-plans": {"IntegerOnly.SwingingCalls": NEVER},
     "offers": {"Offers.MostAreas": 0},

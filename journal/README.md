@@ -22,8 +22,8 @@ are in [docs/performance.md](../docs/performance.md).
 | **An absent area** | [Standing votes](standing-votes.md) · [The plans behind them](standing-plans.md) · [One rule for frozen plans](frozen-plans.md) · [Freezing loop flows](frozen-loops.md) · [Periods from which a plan cannot be frozen](unfit-openings.md) |
 | **A pilot** | [Importing a grid model](importing-grid-models.md) · [Following the pilot's page](following-the-pilot.md) · [The benefit over days](benefit-over-days.md) · [Keeping revisions](keeping-revisions.md) · [Will the next runs work?](one-answer-on-readiness.md) · [News for an area's page](news-for-an-areas-page.md) |
 | **Keys and privacy** | [Which keys open a backup](backup-keys.md) · [Revocations only accumulate](revocations-only-accumulate.md) · [A withdrawn consent](a-withdrawn-consent.md) · [Hiding units' sizes](hiding-sizes.md) · [A channel without keys](a-channel-without-keys.md) · [The replicas' word](the-replicas-word.md) · [A rule for each procedure](a-rule-for-each-procedure.md) |
-| **Operating it** | [Explaining a plan](explaining-a-plan.md) · [Forecasts and delivery days](forecasts-and-days.md) · [Operators' what-ifs](operators-what-ifs.md) · [Setting up and renewal](one-command-setup.md) |
-| **The proof** | [The long runs](final-proof.md) · [The figures](final-figures.md) · [Slow areas among sixty](sixty-areas.md) · [A short manual](short-manual.md) · [A worker that waited for ever](bugs/h38-worker-that-waits-for-ever.md) · [Power cuts](power-cuts.md) · [A thousand nodes](thousand-nodes.md) · [Checking the promises](promise-checks.md) · [Checking the fixes together](checking-the-fixes.md) · [The long checks](the-long-checks.md) · [Checks that see](checks-that-see.md) · [Changed tests](changed-tests.md) · [Limits without a fix](limits-without-a-fix.md) |
+| **Operating it** | [Explaining a plan](explaining-a-plan.md) · [Forecasts and delivery days](forecasts-and-days.md) · [The daily work in Python](daily-work-in-python.md) · [Operators' what-ifs](operators-what-ifs.md) · [Setting up and renewal](one-command-setup.md) |
+| **The proof** | [The long runs](final-proof.md) · [The figures](final-figures.md) · [Against 01ec76e4](against-01ec76e4.md) · [The checks of 0634bfae](checks-of-0634bfae.md) · [Slow areas among sixty](sixty-areas.md) · [A short manual](short-manual.md) · [A worker that waited for ever](bugs/h38-worker-that-waits-for-ever.md) · [Power cuts](power-cuts.md) · [A thousand nodes](thousand-nodes.md) · [Checking the promises](promise-checks.md) · [The independent record](the-independent-record.md) · [Checking the fixes together](checking-the-fixes.md) · [The long checks](the-long-checks.md) · [A whole day](a-whole-day.md) · [Grids that were held out](held-out-grids.md) · [Checks that see](checks-that-see.md) · [Changed tests](changed-tests.md) · [Limits without a fix](limits-without-a-fix.md) |
 | **Real areas and borders** | [Stores and losses](stores-and-losses.md) · [A store's account](store-account.md) · [N-1 security](network-security.md) · [Shared limits](shared-limits.md) · [Translating PyPSA](pypsa-translation.md) |
 
 ## Kinds of bug
@@ -34,7 +34,7 @@ Each page has a chain of fixes that failed, and what ended it. [The single bugs]
 |---|---|
 | Guessing what has happened | [The past is a record](the-record.md) · [An event gets its time once](an-event-gets-its-time-once.md) · [The real state](the-real-state.md) · [Gate closure](gate-closure.md) · [Checking it from the calls](carried-from-the-calls.md) |
 | Guessing what a file means | [A model states its meaning](stated-meaning.md) · [Trying that from the manual](testing-stated-models.md) · [Reading a forecast](reading-a-forecast.md) · [How an engine ended](how-an-engine-ended.md) |
-| Needless shedding | [When a final level gives way](final-levels.md) · [Shedding before levels](shedding-before-levels.md) · [Across borders](shedding-across-borders.md) · [A safe step](a-safe-step-for-shedding.md) · [Scouting](scouting.md) · [Branch and price](branch-and-price.md) |
+| Needless shedding | [When a final level gives way](final-levels.md) · [Shedding before levels](shedding-before-levels.md) · [Across borders](shedding-across-borders.md) · [A safe step](a-safe-step-for-shedding.md) · [Scouting](scouting.md) · [Branch and price](branch-and-price.md) · [Sweeps](sweeps.md) · [A gross gap is not inherited](gross-gaps-are-not-inherited.md) |
 | Meshed grids | [Prices](joint-prices.md) · [Security at the border](border-security.md) |
 | Guessing what came first | [An old folder undoes a newer load](old-folders.md) · [What a folder descends from](what-a-folder-descends-from.md) · [What a restore cannot know](what-a-restore-cannot-know.md) |
 | What these fixes cost | [The brief's size, and 200 chains](cost-of-stated-facts.md) · [The earlier corrections](cost-of-the-corrections.md) |

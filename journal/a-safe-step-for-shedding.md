@@ -1,6 +1,6 @@
 # A safe step for shedding
 
-[The steps](shedding-across-borders.md) left three wrong answers. W1200 is fixed, and W1201 and W1300 are narrower.
+[The steps](shedding-across-borders.md) left three wrong answers. W1200 was fixed, and W1201 and W1300 narrowed. The last sections end those two, and W1633.
 
 ## One design for all three
 
@@ -52,3 +52,71 @@ Where only the finished plans show scarcity, the first agreement exists, and is 
 A run forgets the typical price that it inherits if the areas quote a very different one. So where most open periods were scarce, the typical price became the price of shedding,
 and no price was three times that. A program with a twin then shed 200 MWh to refill a neighbour's store, with time to spare. The steps now go by the lower of the run's and the base version's typical price.
 An own format whose shedding costs less than three times even that is still missed (W1633). Having it always ask for the steps would triple every update beside a slow engine, and it does not state its price.
+
+## An engine's price is stated (W1633)
+
+An engine that sheds at 500 and one that runs a unit at 500 give the same answers, and only the first must not refill a store. So its file states `least_shedding_price`, and the area then follows
+the rule of every other format. An unstated price counts as 0, as a model file's unknown one already did: the run is right, and slower. `load` and `validate` say so.
+
+| Option | Verdict |
+|---|---|
+| Reject a file without the price | Right, but it stops an area for a fact that only saves time. |
+| Take the twin's price | A twin may be approximate, and not every engine has one. |
+| Have the engine cost a plan with one more MW shed | That plan is invalid, so no engine need cost it. For the same reason the statement is not checked. |
+
+Two ordinary updates of two areas took 11 and 28 rounds with the price stated, and 48 and 55 without. A file that lists no `shedding`, as none of 01ec76e4 does, runs as before.
+
+## The first agreement is no fallback (W1300)
+
+A run that suspected its first agreement still published it when time ran out, or a solver went down. That made the deadline a reason to publish. Now the only agreement to fall back on is the safe step's.
+The same went for a step with free levels that had not converged: its caps could allow any shedding, so it now gives way to the safe step. Both cases' note is deleted.
+
+With a second a round, the pocket that shed 20 MWh at deadlines of 22 to 40 s is refused at 22 and 30 s, and sheds nothing at 40 s. The same grid with less demand is published at 22 s.
+**The cost:** the suspicion is a guess from prices, so a hurried run with high prices may be refused although its first agreement shed nothing.
+That was 1 of 19 fresh congested updates with time for 40 rounds (`python -m bench.shedding_rehearsed 171200 19 pockets --rounds 40`). The other 18 were as before.
+
+**A price that is not known raised no suspicion (W1710).** Found by giving that pocket's tie a reactance. At 22 and 26 s the joint dispatch had no time, so the end prices were null, and the run published
+20 MWh of shedding with a gap bound and no note. The first fix let pricing's multiplier stand in for a null price. The next section replaces it.
+
+## Where prices cannot tell, the files ask (W1201)
+
+The rule was to be exact, to leave ordinary updates as quick as they are, and to tell the coordinator nothing of shedding. Any two can be had, but not all three.
+
+Take W1201's pocket, and put a unit at 1,000 in the place of its shedding. Every export, multiplier and residual is the same, but only the shedding must draw on the neighbour's store.
+So either both days take the steps, or something that leaves the area tells them apart. The thresholds leak nothing only because they cannot tell them apart.
+
+These were weighed on paper first.
+
+| Rule | Exact | Ordinary updates | What speaks against it |
+|---|---|---|---|
+| One bit says that a plan sheds. No amount or period. | Yes | As quick, and quicker where shedding is cheap | It says who sheds. It would replace every threshold, the facts about costs, and the needless refusals above. |
+| One more round at the agreed flows with shedding dear, or end prices stated as if it were | Yes | One round more | Only tie values cross, but they differ just when the area sheds. It is that bit again, with the amount or the periods. |
+| The area says whether a line is full | Yes | Two or three times as long on any congested day | That is most days of a real grid. |
+| Every area with lines and a price of shedding asks for the steps | Yes | Two or three times as long | The same, on every day. |
+| The area works out from its files whether it would shed at three times the typical price | No | Two more solves | It misses whole units and unequal prices at its ties, and says nearly as much as the bit. |
+
+**The fourth was built,** since a right answer and privacy both rank above rounds. An area with a price of shedding asks for the steps unless that shedding must show in its end prices: it has one bus,
+no tie with a reactance, and a known price of 900 or more. The threshold of three typical prices is deleted, with its value on the border and the base version's price. A hurried run now knows at its first answer
+that it needs the safe step, so W1300's pocket is published without shedding at 22 s. It is refused at 16 s.
+
+**The cost is higher than the table's guess,** because an ordinary update used to keep its flows in four rounds. Six fresh studies were made with `tieline generate --areas 3 --generators 100:120 --periods 24 --networks all --buses 30 --storage`,
+and given shedding at 5,000. One area's demand then rose by 2% from period 4. Each was rehearsed once, on a busy machine.
+
+| Seed | Rounds before | After | Seconds before | After | Change of cost |
+|---|---|---|---|---|---|
+| 171500 | 4 | 25 | 0.4 | 1.7 | 0 |
+| 171501 | 4 | 22 | 0.4 | 1.3 | +0.01% |
+| 171502 | 18 | 36 | 3.5 | 5.1 | +0.03% |
+| 171503 | 4 | 37 | 0.8 | 4.5 | 0 |
+| 171504 | 5 | 30 | 0.5 | 1.8 | 0 |
+| 171505 | 4 | 22 | 0.5 | 1.1 | -0.02% |
+
+All six kept the base version's flows, and had a bound. With one area at 40 s a call and the others at 2 s, three more (171600 to 171602) took 334, 296 and 364 s, against 106, 354 and 104 s.
+A grid without a price of shedding, such as the hydro continent, takes no steps. A consent to the one bit would win those rounds back.
+
+**It broke `--improve-for 0s`,** which the differential trials showed. The step with free levels ignored that limit, and now ran on ordinary days. Seed 171144 spent 343 rounds, against 16, on a proof that nobody had asked for,
+and seed 3 of the tests met its limit of processor time. The user's limit now ends that step once it has converged, so a gross gap is still searched. That seed takes 38 rounds.
+Under such a limit the caps may allow as much needless shedding as any agreement that was not searched. None of ten fresh scarce updates with whole units and a limit of 3 s shed for a level (seeds 171700 to 171709).
+
+**The safe step was not safe for that pocket.** At a twentieth, a MWh served costs 20 level prices, and the premium was ten. With 100 everywhere, 5 of 35 scarce updates with time for 45 rounds were refused, against 2
+(seeds 171400 to 171411 of `whole`, `congested` and `pockets`). Two of the three more had no lines, so only an area with lines takes 100. No finite premium covers every share, so under about 1% is left to a run with time for the steps (W1711).

@@ -323,4 +323,53 @@ A reader who wrote none of these took every test and check that had lost or chan
 | The marks of S548, S1080, B701, B1042, H1301, W1200, W1201 and W1511; files behind every version; version numbers; restores with keys | As strict or stricter. |
 
 Two faults of the differential check turned up. Its draws with contingencies lacked `share_equivalent`, which is mended. And it gives a second checker intraday results in which
-a final level has rightly given way, as in seed 170031, which such a checker rejects. That is left as it is.
+a final level has rightly given way, as in seed 170031, which such a checker rejects. That checker now gets the levels that were reached,
+and two central solves judge the miss: it is a fault if coming nearer would save 0.1% of the cost at the least documented price. A planted miss of 1 MWh is caught.
+
+## *Passed hours*, *survives* and older files, judged once more
+
+This reader had written none of these checks, and judged them from the manual. The new forms are its own, and each has a doctored record on either side of its limit.
+
+| Check | Verdict |
+|---|---|
+| *passed hours* | The check of a60cfe41 was **wrong:** it went by the submission, and the manual has a late run keep more. Its successor was **too wide, and is tightened.** A client can count the gates, since they are the periods' beginnings between the submission and the decision. Only a run that was open at two may allow itself more, and only 1.5 times the time between them. |
+| *survives*, for a period outside the vote | The old check was **wrong.** It demanded a commit wherever a vote was neither revoked nor used up, and so a plan for periods that nobody had confirmed, against the second promise. |
+| *survives*, for a tie's outage | The old check was **wrong,** since a frozen flow cannot cross a tie that is out. **Tightened:** the outage must touch an open period in which that tie is loaded. Any outage of a tie that was ever loaded had done. |
+| *survives* and *proofs*, for "no agreement" beside a frozen area | It was believed, at a60cfe41 too. **Now judged** by a central solve at the frozen flows, except across a roll. Neither day of faults had such a refusal. |
+| *survives*, for an unfit opening | **New,** and [worked out from the measurements](unfit-openings.md#the-fault-check). |
+| What *survives* still believes | That an area found no tail, or no plan for new files, once its status has said so. The manual makes both depend on a search that ends in time, so no client can refute it. It also accepts that a vote begins at its own run's first period. The chains judge the first two. |
+| *carried* | Its complaints about a tie's starting flow and kept flows **have tests again.** |
+| *revisions*, and the simulator's audit of files | Their exception **excuses a failure,** so the guarantee is whole again and the failure is B1740. The checks still let exactly that case pass. |
+
+B1740 has no cheap cure. An area that settles its missed versions together could give the older plan to both, but it may have served the first before the second commits.
+To refuse the run is to refuse what a vote covers. To give every missed version the vote's own plan does end it, but [sends an operator back](the-record.md#which-plan-a-missed-version-gets) to a plan that it has replaced after every absence, and not only after a run into the past.
+
+## Changed between 33868b8a and 0634bfae
+
+A reader who wrote none of these judged each from its diff and the manual. It planted no mistakes in them.
+
+| Change | Verdict |
+|---|---|
+| W1300's test | As strict. Its original case at 22 s passes. The refusal at 16 s is a new case, and a refusal can no longer satisfy an expected failure. |
+| An area with lines says `STEPS_ALWAYS` | As strict. It must still say the same whatever it sheds. The Go case that was deleted was of a deleted value. |
+| The differential trials let a final level give way | The old check was **wrong.** Every other rule still applies. The new judge uses the least price, so it passes a miss that only a higher one makes needless. |
+| The chains skip prices on a removed tie | Right. The judge crashed on them. |
+| The chains' frozen plans, runs whose levels must give way, and corrected measurements | Stricter on the whole. The old judge was **wrong** to demand a plan that breaks a limit, and to forget a corrected measurement. So was the gateway's test of a corrected level. |
+| The chains excuse a tail that needs an earlier stop | **Weaker,** and the old check was right. The excuse is H1752, needs a central solve that finds no plan, and is counted. |
+| The chains excuse a run that opens in a tail after a measurement | **Wider:** any departure from the planned state will do. Tried: `schedule --in-force` shows no tail that has not been adopted, so a client cannot do better. |
+| *survives*, for an unfit opening | The old check was **wrong.** The new one is exact within the horizon. For a roll it is **wider** than the manual, for the same reason as the chains. |
+| *survives* for a tie's outage, *proofs* and *passed hours* | Stricter. |
+| `TestAFullSearchIsNotRepeatedOnUnchangedData` has a wide gap for a gross one | **Weaker,** and the old check was right. Its case is B1690. That test passes in silence once the bug is gone, where it should say so. |
+| W920's test has seed 810129 for 7701 | Right. The old seed is an ordinary test with the same assertion. |
+| The stand-in engine solves tiny areas exactly for up to 24 periods | **Eased** for `--periods` from 11, since a real engine stops at a gap. The default trials have at most 6 periods, and are unchanged. |
+| The independent record only notes a late what-if | **Looser,** though the manual promises what-ifs no time. That record no longer fails for one that hangs. |
+| That record allows a tiny study over 1% | **Looser.** The old check asked for more than a deadline allows. The new one is limited only by `gap_bound`, and 45% of the time is not a figure from the manual. |
+| Its three other replacements | Right by their reasons. Of their code, only the check of revocations was read. |
+
+The same reader took three earlier changes.
+
+| Change | Verdict |
+|---|---|
+| `test_leaks.py` allows `steps`, `has_levels` and the what-ifs' header (68a6eb89) | **Wider,** and right. The guarantees list both fields, and `test_shedding_steps.py` shows that `steps` does not depend on a plan. The header is a constant, but the test does not check its value. |
+| `test_measured_units.py`, at 93 MW (4ae3a390) | The old row was **wrong,** since it rose by 107 MW with a ramp of 100. The new one is exact. It runs on two of the three routes, without PyPSA by the built-in solver. |
+| The simulator's `contact`, `in_force`, `followed` and `reopened` stories, read in full | Right. Each removed assertion is replaced in `adoption_stories_test.go`, `missed_versions_test.go` or in place, or was about a guess that [has been deleted](the-record.md): which plan was followed, and planning a missed version on the return. W640, S652 and H466 are now ordinary tests. |

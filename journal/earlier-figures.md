@@ -1,7 +1,7 @@
 # Earlier figures
 
 This was the page on performance until the method was rebuilt. Each section names the commit that it measured, and none is for the present code.
-[docs/performance.md](../docs/performance.md) has the current figures. The [last section](#before-continental-size) has those of the commits in between.
+[docs/performance.md](../docs/performance.md) has the current figures. The [last two sections](#before-continental-size) have those of the commits in between.
 
 What was measured, the misses included. Unless it says otherwise, a figure is from the replicated
 cluster with TLS and one worker an area, on one 32-core machine, and a second checker that shares no
@@ -801,3 +801,53 @@ These figures are from the commits named in the linked pages.
 | 4 and 12 such areas, two studies each, real cluster | Cold 245 and 283 s; 321 and 361 s. Intraday 144 and 151 s; 120 and 121 s. |
 | 4 and 12 such areas, eight scarce days each, rehearsed | 448, 638 s; 605, **850** s. None was refused, but **four** were too dear, by up to 0.37%. |
 | [Egret in one RTS-GMLC area](connecting-engines.md), four days, rehearsed | Two days met the aim of 4 calls and 0.5%. The winter day was **0.91%** too dear, and we stopped the autumn one after **6 calls**. Without its prices only one day met the aim. The method had been tuned on these days. |
+
+## The targets before 0634bfae
+
+This was the performance page's table of targets, for several commits. Its rows without one are for d001542b on 32 cores, and a † marks rehearsals at bc9436ec, six each,
+with `--size full --seeds reporting --skip 23100 --count 6`. Seeds A are 43000, 43003 and 43004. Many of these cases have not been timed since.
+
+Misses are in bold. A pair is the median and the worst. Each command follows `python -m bench`, with the seeds after it.
+An *engine* is a mixed-integer solver at 40 s a call, and its [twin](../docs/solvers.md) is a quick model of it. *Dear* compares with the best known schedule.
+In the `suite` rows, a lone target time is for the median, and updates are small.
+
+These are single runs at commit 37555db6 for the first four rows, and bb95e802 for the next three. Only Tieline's own validator judged those.
+The journal says [where their time goes](where-the-time-goes.md).
+
+| Case | Target | Measured | Command |
+|---|---|---|---|
+| 60 areas, an ordinary day | 20 s; update 12 s | **26 s; update 20 s**; gap 0.04% | `timeline continent`, 150100 |
+| A scarce day | 50 s | **80 s**; update 43 s; gap **0.21%** | The same, 150101 |
+| A solar day | 50 s | **192 s**; update 34 s; gap **0.85%** | The same, 150102 |
+| With storage, N-1, losses and six hydro areas | 60 s; update 30 s | **65 s; update 46 s**; gap 0.08% | `timeline continent-hydro`, 150103 |
+| With three areas at 40 s a call | 150 s | **329 s**; update 54 s; gap **0.16%** | `timeline continent-slow`, 150109 |
+| 13,659 buses in 16 areas, with N-1 | 90 s | **123 s**; update 31 s; gap 0.06% | `timeline europe-n1`, 150104 |
+| 20,758 buses in 24 areas, with 521 ties | 90 s; update half of it | 72 s; **update 47 s**; gap **0.24%** | `timeline many-ties`, 150105 |
+| A congested grid of 3,022 buses, at 5b8f1cbf on eight cores | A first agreement in 90 s | 67 s; published after 324 s | `timeline congested-3022 --deadline 360s`, 5 |
+| 1,023 nodes on [28 machines](thousand-nodes.md) with faults, at 10058fc6 | 180 s; updates 75 s; coordinator 1.5 GB | 84 s, gap **0.13%**; updates 60 to **81 s**; **1.9 GB** | `at-scale`, 145900 |
+
+In [rehearsals](the-slowest-runs.md), one slow area in twelve took 92 s at the median and 205 s at worst, against targets of 110 and 240 s.
+One engine took 142 and 168 s, and twelve with twins 56 and 94 s.
+
+The other cases have not been timed since commit d001542b.
+
+| Case | Target | Measured | Command |
+|---|---|---|---|
+| 12 areas, 48 hours | 2.5 s; 18 core-seconds | **3.3, 4.2 s; 22, 24 core-seconds**; gaps to 0.05% | `targets hours`, seeds A |
+| 12 areas, 192 quarter-hours | 5 times that processor time | 2.9, 3.3 times; 9.9, 12.6 s | `targets quarter-hours`, seeds A |
+| 12 areas of 1,000 buses | 60 s | **63 s**; gap **0.102%** | `targets large-networks`, 43040 |
+| 60 areas with storage, N-1, losses and 120 flow-based rows | 120 s; update 60 s; coordinator 1 GB | 43 s; update 28 s; 478 MB; gap 0.06% | `targets continent-real`, 43030 |
+| 60 engines with twins | 240 s; update 150 s | 118 s; gap **0.102%**‡ | `targets continent-twins`, 42004 |
+| 12 engines with relaxations as twins† | 60, 110 s; update 60 s | 53, 101 s; update 45, 85 s; gaps to **0.21%** | `suite twins` |
+| With twins 5 to 10% off† | 190 s; update 150 s; 0.3% dear | 136, 181 s; update 132, 765 s; up to **0.45%** dear | `suite approximate-twins` |
+| Without twins† | 810 s at worst | 441, 481 s | `suite all-engines` |
+| 96 updates with absences, on 20 cores | 30 s | 20, **128 s**; **[hung](final-proof.md#the-continental-day) after 81**, unchecked | `absence`, 44003 |
+| The coordinator's leader dies, 60 areas | 5 s more | 0.3 s more | `failover --study STUDY --only 'coordinator killed mid' --repeats 1` |
+| Other commands, 60 areas | Under the run's 36 s | `up` 31 s, `check` 15, `load` 7, `validate` 6, `status` 4, `export` 1; `run --out` adds 2 | `targets continent --commands`, 43010 |
+| A what-if, 12 areas | 3.6 core-seconds | **10.5 and 11.1**, with the solvers' start | `load what-ifs --reads 0 --fleet pglib`, 43000, 43003 |
+| Publishing beside 40 what-ifs | 1.1 times as long | 1.07 and 0.98 | The same |
+| Idle, 12 and 60 areas | 0.25 and 1 core | **0.54 and 1.8** | Add `--idle 5` to `targets` |
+| A clearing, 60 areas, four cores | 50 ms | Mean 13 ms, worst 18; with 120 rows 37 and **55** | On its own: `go test ./internal/method/coupling -run '^$' -bench Round/192/clear` |
+
+The ‡ row is one cold run, on eight cores with one replica a group.
+The † rows are older still. The journal has [later rehearsals of engines and twins](slow-areas-in-a-band.md).

@@ -12,7 +12,7 @@ A model that had written none of it followed [the page](../docs/pilot.md) with t
 | The page's week saved 2.84 million, of which 0.92 was the fixed import from `outside`. | Closed ties close that one too, and its energy is free. | The page says to put such flows in the baseline. |
 
 **What held.** The week's baselines equalled demand times cost, and the gains and the congestion income added up to the saving. Each period counted once, from the right version, through rolls, a lapse,
-intraday runs and `run --back-to`. The referee passed the first version on its `files`. Outages and measurements outlived going back (B1611 is only its message). `files` gave no party another's file.
+intraday runs and `run --back-to`. The referee passed the first version on its `files`. Outages and measurements outlived going back (B1611 was only its message, and [is mended](daily-work-in-python.md#what-a-revision-says)). `files` gave no party another's file.
 An encrypted backup restored on another replica, with the same report afterwards, and so did a plain one of the last release. A consent that was withdrawn during a failover ended its run.
 `status` foretold the runs after a wider limit, and objected to a short file and to a withdrawn consent.
 

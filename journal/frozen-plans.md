@@ -62,3 +62,14 @@ before any version gets a plan. If it is replaced before then, its guess stands.
 - An intraday vote reads and unpacks the base plan once more. A run's first order takes an area with a standing vote four more reads.
 - The first run after a return waits for a replan that is under way.
 - The nodes' protocol is 6, and the stores' format 7.
+
+## A new plan beside a removed tie
+
+Chain 1022 found H1750, and needed none of its faults for that. A removed tie stays, closed, while a version keeps a period in which it was used, and a roll may drop a
+closed tie. But a plan for new files is made with the ties' limits set to the frozen flows, so there the tie looked open. The held roll was refused for "other files".
+`frozen.Covers` now asks whether it is closed in the periods that the roll keeps, and in the last. To look up the vote's own ties instead would have needed the same
+change in each caller.
+
+Chain 180251 found H1752, which stays open. A unit with a minimum down time of seven periods was booked out for one. The new plan stopped it as the outage began, and the
+tail then lacked 9.6 MW one period before it had rested. A stop one period sooner might serve, but an area plans only its last twelve hours together with the tail, so it
+revoked its vote. That is safe, and as documented. The judge's rival had ignored the outage altogether. It must now also meet the tail from where the outage leaves the unit.

@@ -53,3 +53,44 @@ Among them was that the coordinator makes no outside equivalent without consent.
 
 Moving rules into docstrings, as above, would meet the count, but a review found that users then had to read the source. We did not repeat it.
 The manual will get much shorter only if rules leave the product, or if the upgrade steps from unreleased builds are dropped.
+
+## A third attempt: plainer, and no shorter
+
+This one read every page written by hand, and put rules before their exceptions. It could delete only repetition, mechanism and history. Without the
+generated pages and the one on performance, `wc -w` gave 40,386 words before it. Its changes come to 87 words fewer, and fixes that landed meanwhile added 187.
+
+We had guessed that a tenth was repetition. But the earlier cuts had taken nearly all of that, and had left sentences too short to act on. So the words that
+were saved went into examples, more of the glossary, and tables of a plan's fields and of held and absent areas. The tutorial, the page on grid models and that on programming were left as they were.
+
+One sentence was false. The guarantees said that a gateway which has lost its plans needs a run from period 0. With times, it enters any run as after a lapse.
+
+### What was cut
+
+- **Readiness.** The leader drafts each of the three runs without storing it. A page asks every second. While a worker reads a new file, its area repeats its last answer, so that the coordinator cannot tell that a file was loaded.
+- **Forecasts.** Rows look coarser than a period if four of a column are at equal, longer steps. With periods under an hour three are enough, and so are two that are whole hours apart or are the column's only rows. The message says what to do.
+- **The pilot.** For 800 units and 192 quarter-hours, the report took 0.24 s of one core for each version, and 3 s for each day's baseline. In the example, France's import from Germany is 0.74 million of the congestion income.
+  After `revise --back-to`, the gateway's own record has a dated measurement, so the new file does not state it.
+- **Prices.** Zones agree within three rounds. The joint dispatch takes 60 to 180 rounds on a large, lightly congested grid. A period counts as agreed within 0.3 MW, or 3 MW if an area has nine ties or more. A price has settled if it keeps within 1% for 20 rounds, or 40 after the first hundred.
+- **The method.** Branch and price gives up after 2,500 rounds. Firming switches units only in a network of 150 buses or more, and leaves the last 0.2 MW of its lines free if it can, so that a tie's ends mostly meet within 0.05 MW.
+  Other grids are firmed to 1 MW if every area has under nine ties. While a large study fixes its units, the test that ends a slow area's plans is repeated on the bands' answers.
+- **Replicas.** One that its witnesses confirm after a normal stop gets only the entries that it lacks. One that starts first writes a fence, so that no version can leave the store on the word of a disk that it may since have lost.
+- **Trust.** A revocation or retirement counts whatever its card's serial, since an old copy of the party's folder may have used a higher one.
+- **Workers.** What-ifs cross the border on a connection of their own, and are slowed while a publishing run's rounds are under 2 s apart. The timetable's slots regain their rank once one is in time. Each solver is forked from a template process, which has loaded Tieline's code and nothing of the operator's.
+- **Hundreds of ties.** The first two rounds of `case20758_epigrids`, in 24 areas, took the coordinator 5 s together on an AMD EPYC.
+
+### Finding three places in the code
+
+A model that had not read the source looked for them from the architecture's page and the names alone.
+
+| Where | How it went |
+|---|---|
+| A version commits | Found at once. The write itself is `decide`, two calls below the function that the page named. |
+| Units are rounded | Found at once, although `dive.py` leads and `rounding.py` helps. `area/engines/rungs.py` is a false friend: its rungs are steps in bids, and not those of `method/fix.go`. |
+| A plan is carried over | Misled. `rolling.py` has only units and ties, and it took a search for its importers to find `AreaInputs.over_horizon`, which does the whole. The names do not suggest that `absence` picks the plan for every run. |
+
+The page now names those functions. Carried state is still spread over several files of `area/model`.
+
+### The upgrade steps
+
+They were compared, row by row, with their tables at 10058fc6. Every step was there, but three details were not, and were put back: emergency limits come before the consents to an outside equivalent,
+`--replace` is only for a tenfold change that is meant, and a group may need access to a plan's file.

@@ -158,10 +158,13 @@ Each fault target had five or six cores of its own, and was run on whatever had 
 | `faults-hold`, `-absent`, `-events` | 0114ee13, c7d07962, 37555db6 | Passed, in 17, 27 and 17 minutes. |
 | `faults-disks`, `-copies`, `-hostile` | 269d06de, cdecdb1a, efa82779 | Passed, in 10, 5 and 4 minutes. `-hostile` passed again at 10058fc6. |
 | `faults-held-bids`, `-bids`, `-storage`, `-clocks` | 32d6965c, 26776968, c320db9a, 32d6965c | Passed, in 5, 3, 18 and 16 minutes. |
-| `chains`, seeds 150000 to 150199 | c7d07962 | **Nine failed.** Six were refusals that the safe step for shedding had just caused. One broke a ramp after a measurement just under the minimum, one lost its tail, and in one the judge's price was wrong. All causes are mended, and seven were replayed. |
+| `chains`, seeds 150000 to 150199 | c7d07962 | 172 passed, one crashed the judge, 18 then went unreported, and **nine failed.** Six were refusals that the safe step for shedding had just caused. One broke a ramp after a measurement just under the minimum, one lost its tail, and in one the judge's price was wrong. All causes are mended, and seven were replayed. |
 | `differential`, about 145 seeds from 170000 | | **Failed,** and stopped early. Two updates were dearer than a cold run (W1637), and two studies unproven. Four draws lacked a consent, and once the second checker did not know that a level gives way. No false bound or wrong price. |
 | `fuzz`, at 30 s a target | 54e3c6cf | Passed. |
 | `go test -race ./internal/...` | 68a6eb89 | **Failed,** with no data race. Two tests were broken at that commit. Six failed in `replica` and `daemon` while starved, and have not been repeated under the detector. The simulator was stopped after 24 minutes. |
 | The scripts of the earlier bugs | 37555db6 | 21 were gone. B701 showed, but its script needs a quiet machine, and its own test passes. Two stop at a message that their fixes added. |
 
-Not run: `faults`, `-flips`, `-partitions`, `-slow`, `-chains` and `planted`. `-day`, `-pool`, `-loops`, `-archive` and `-restores` last passed before these changes.
+Later, `-partitions` passed at 33868b8a. `faults-absent-day` **broke** *survives* twice at bca8af3d, on refusals that were never judged, and seed 1022 of `faults-chains` **failed** by H1750.
+Two days at sixty areas ended unjudged, when their judge ran out of memory. [The checks of 0634bfae](checks-of-0634bfae.md) came next.
+
+Not run in this pass: `faults`, `-flips`, `-slow` and `planted`. `-day`, `-pool`, `-loops`, `-archive` and `-restores` last passed before these changes.

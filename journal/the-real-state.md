@@ -85,3 +85,8 @@ limit. The price is about 130 bytes for each measurement within the horizon, unt
 That left W961, which was found by reading: a measurement that only replaced periods had counted was known to the gateway alone, and so was lost behind its last four.
 A test then showed it in both formats, and for a unit that the run in between lacked. The account keeps those as `replaced`, as a store's did, and takes in their corrections
 and withdrawals. One that no run has counted is not kept, since a `null` may withdraw it and the gateway forget that, all between two runs.
+
+Chain 180068 found W1751. A unit was measured, that was corrected, and the correction was withdrawn. The judge expected no measurement, and the run used the first.
+The manual sides with the run, but the run was right by luck: the gateway had dropped the first, and only a plan that had counted it still knew it. Of four orders of
+these steps and runs, three began 100 or 200 MW from the true state. The gateway now keeps up to four statements for each of its four times, and a worker takes the
+last that stands. To count statements instead of times would have let corrections push out a measurement that no run had counted.

@@ -131,3 +131,17 @@ brings it back. [The figures](earlier-figures.md#intraday-runs-that-keep-the-flo
 
 We later followed five full-size tuning chains to their 96th run. No gap bound passed 0.084% of the cost. About one update in nine moved over 1,000 MWh, none of them before the twelfth.
 Held plans drift towards the allowed gap over several updates, and a search then recovers most of it. We left the allowance alone: the coordinator cannot see the cost, and a wider one could break the 0.1%.
+
+## Updates of tiny studies that were dearer than a first run
+
+Two linear studies of the differential check showed that (W1637), and a third turned up later.
+
+- **Seed 170121, 0.9% of the value traded.** Beside a slow area, a proof begins before pricing has ended. Its gap was 853 at those prices, of which the tree proved all but 4 unavoidable.
+  The version handed on 557, so the update kept flows with a gap of 302. We first exempted only such early proofs. A change of fuel prices still hid 0.7 and 1.5% behind the gap of an ordinary proof
+  (seeds 830065 and 830001), so no proof hands on a gap now. Asking whether the study is tiny does not work there: areas say so only with a price or a plan, and keeping comes first.
+- **Seed 170134, 0.23%.** No flows were kept. The proof's tolerance widens from 0.125 to 0.45% after 300 rounds, and the quick areas had used those up while it was still at its root. It now widens only once the tree has been split.
+- **Seed 830433, 0.53%,** was found afterwards among unseen ones. Its version needed no proof, and its gap was added to the good-enough gap that a slow area allows. A tiny study beside one now hands on none.
+
+The price is a new search on unchanged files, where a version needed a proof: seed 830001 takes 40 s for 5, at 4 s a call.
+
+**One stays open (W1720).** Beside an engine at 40 s a call, the update of seed 830626 is 0.43% of the value traded dearer than a first run, where the check allows 0.2%. It is within the good-enough gap, and we have not found the cause.

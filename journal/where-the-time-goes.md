@@ -864,3 +864,28 @@ Committed after **47.1 s** and 273 rounds. The limit is **23.4 s** on 32 cores. 
 - Up to the 90%, an area's time: computing 27%; in a call, waiting for a core or its inputs 2%; waiting for other areas 21%; waiting for the service 50%.
 - A replica spent 0.1 s in fsync at the coordinator, and 0.6 s at a typical gateway. The nodes sent 3972 MB.
 - In the tail: area-8 5.1 s, with 2.5 times the median work; area-7 4.0 s, with 1.3 times the median work; area-17 2.1 s, with 2.1 times the median work.
+
+## The figures for 0634bfae
+
+Single runs on seeds that nobody had tuned on, but for 150109. The machine had 32 AMD EPYC cores without AVX-512, and its host took 0.45% of the time in the ordinary day and at most 0.11% in the others.
+All studies were generated beforehand, and the validator and a second checker accepted every schedule afterwards, so neither disturbed a run. Pairs are the cold run and then the update.
+The last two rows shared the machine: the congested grid had eight cores while others judged [the day](a-whole-day.md), and the slow area then had those other 24.
+
+| Study | Seconds | Limit | Tail | Target | Gap, % | Solvers and service, cold, core-s | Where the cold run's time went |
+|---|---|---|---|---|---|---|---|
+| Ordinary, 191000 | **28, 16** | 14, 8.3 | 10, 4.2 | 20, 12 | 0.075, 0.058 | 385, 123 | Fixing took 10 s. One area has 2.3 times the median work. |
+| Scarce, 191001 | **81**, 29 | 38, 13 | 19, 8.9 | 50 | **0.135, 0.172** | 1,215, 362 | Fixing took 35 s in 1,564 calls, and pricing 33 s. |
+| Solar, 191002 | **60**, 31 | 28, 13 | 14, 6.4 | 50 | **0.231**, 0.074 | 901, 252 | Pricing took 24 s, fixing 17 and confirming 13. |
+| Hydro, 191003 | 36, 29 | 23, 16 | 15, 15 | 60, 30 | 0.059, 0.057 | 468, 143 | One area has 3.4 times the median work. |
+| Three slow areas, 191004 | 68, 73 | 40, 40 | 50, 52 | 150 | **0.289, 0.113** | 373, 186 | One call to each slow solver |
+| Three slow areas, 150109 | 111, 57 | 40, 40 | 88, 44 | 150 | 0.086, 0.086 | 485, 319 | Two calls to each. It took 329 s before. |
+| `case13659_pegase` with N-1, 191005 | **155**, 33 | 141, 28 | 56, 7.5 | 90 | **0.144, 0.162** | 616, 248 | Settling took 67 s. One area has 7 times the median work. |
+| `case20758_epigrids`, 191006 | 66, **52** | 40, 31 | 15, 10 | 90, half of it | **0.315, 0.167** | 393, 294 | The joint dispatch took 23 s. |
+| Twelve areas, 191010 | 2.2, 2.4 | 1.3, 1.4 | 0.5, 0.9 | 2.5 | 0.056, 0.052 | 10, 6 | Fixing took 0.9 s. |
+| `case3022_goc`, 191007 | 261, 235 | 226, 191 | 69, 52 | First agreement in 90, not read | **13.6, 10.3** | 498, 144 | Fixing took 137 s, over 1,697 rounds in all. |
+| One slow area in twelve, 191008 | 48, 43 | 40, 40 | 41, 41 | 110 | **0.297, 0.133** | 11, 26 | One call to the slow solver |
+
+- **Confirming no longer makes the worst runs.** It took at most 14 s of a cold run at sixty areas, where one had taken 131 s. With one seed a row, that says little about the slowest 1%.
+- **Two rows are no better than before.** The grid with N-1 took 155 s where another date took 123, and is within a tenth of its limit, which is one area's work. The scarce day took 81 s where another took 80.
+- **Gaps now miss more often than times.** Seven of the eleven cold runs are not proven within 0.1%. Whether they are in fact dearer is not known.
+- No second seed was run.

@@ -1,4 +1,4 @@
-"""A day of runs in which areas drop out and return, with every version checked afterwards.
+"""A day of runs in which areas drop out and return, with every version checked as it goes.
 
 The runs follow each other without waiting for the clock, in a study whose day is far ahead.
 """
@@ -6,7 +6,7 @@ The runs follow each other without waiting for the clock, in a study whose day i
 import argparse
 import json
 import logging
-import os
+import math
 import sys
 import time
 from collections import Counter
@@ -29,7 +29,8 @@ from tieline.study.times import time_text
 from tieline.v1.coordinator_pb2 import Run
 
 from bench import main_job
-from bench.absence.judge import DAWN, Record, broken_promises
+from bench.absence.collector import Collector
+from bench.absence.record import DAWN, Measurement, Record, broken_by_the_calls, first_period
 from bench.days.command import spread
 from bench.days.world import encoded
 from bench.failover import leader_of
@@ -38,6 +39,10 @@ DAYS = 4  # yesterday, today, tomorrow, and the tail after that
 DEADLINE = timedelta(minutes=15)
 WHAT_IF = "mild"
 FORECAST_ERROR = 0.003
+# Each busy area measures so many units, which are off their plans by up to this share of a ramp.
+MEASURED_UNITS, MEASUREMENT_ERROR = 5, 0.5
+# A run is a miss if it takes longer, or if its schedule is dearer than the best by a larger share.
+LONGEST_WAIT_S, ALLOWANCE = 810, 0.001
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:
@@ -45,6 +50,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--runs", type=int, default=96)
     parser.add_argument("--most-absent", type=int, default=3, metavar="N")
     parser.add_argument("--what-ifs", type=int, default=2, metavar="N", help="open at all times")
+    parser.add_argument("--judges", type=int, default=2, metavar="N", help="versions at a time")
     parser.add_argument("--keep", type=main_job.new_folder, help="keep the cluster in a new folder")
     parser.set_defaults(periods="48", period_minutes="60")
 
@@ -78,6 +84,7 @@ class Day:
         self._cluster, self._random = Cluster.open(record.folder / "cluster"), Random(seed)
         # For each area that is away: how many more runs it stays so, and what brings it back.
         self._away: dict[str, tuple[int, Callable[[], None]]] = {}
+        self._meters = Random(seed + 1)  # Its own, so that a seed's faults do not depend on plans.
         self._from_period, self._usual_s, self.done = 0, 1.0, Event()
 
     def run(self, number: int, runs: int) -> None:
@@ -95,6 +102,7 @@ class Day:
         for rank, area in enumerate(present):  # A few areas are far busier than the rest.
             if random.random() < 1 / (1 + rank):
                 self._revise(area, now)
+                self._measure(area, now)
         self._from_period = now - days * day
         run = self._submit(start=DAWN + timedelta(days))
         time.sleep(random.uniform(0, self._usual_s))
@@ -114,9 +122,13 @@ class Day:
 
     def follow(self, run: Run) -> Run:
         run = self._coordinator.follow(run)
-        self._record.add(run, self._coordinator.status().standing_votes)
+        votes = self._coordinator.status().standing_votes
+        self._record.add(run, votes)
         outcome = run.reason or f"version {run.version} without {', '.join(run.absent) or 'none'}"
-        print(f"{seconds_taken(run):6.1f} s  {outcome}", file=sys.stderr)
+        if tailless := [vote.area for vote in votes if not vote.HasField("rolled_start")]:
+            outcome += f"; no tail in {', '.join(tailless)}"
+        figures = f"{seconds_taken(run):6.1f} s, gap {gap_of(run):.0f}"
+        print(f"{time.strftime('%T')} {figures}: {outcome}", file=sys.stderr)
         return run
 
     def bring_back(self, *areas: str) -> None:
@@ -160,6 +172,26 @@ class Day:
             revising.patch_file(gateway, Source("forecast", encoded(patch)))
         self._record.counts["forecasts"] += 1
 
+    def _measure(self, area: str, now: int) -> None:
+        record, latest = self._record, self._record.versions[-1].run
+        units = json.loads((record.study / f"areas/{area}.json").read_bytes())["thermal_generators"]
+        period = timedelta(days=2) / record.horizon
+        last, patch = now - 1 - first_period(latest, record.horizon), {}
+        with Gateway(self._cluster.endpoint(area)) as gateway:
+            plans = json.loads(gateway.plan(latest.version))["thermal"]
+            running = [name for name, plan in plans.items() if plan["on"][last]]
+            for name in self._meters.sample(running, min(MEASURED_UNITS, len(running))):
+                unit = units[name]
+                least_mw, most_mw = unit["power_output_minimum"], unit["power_output_maximum"]
+                ramp_mw = min(unit["ramp_up_limit"], unit["ramp_down_limit"], most_mw - least_mw)
+                error_mw = self._meters.uniform(-1, 1) * MEASUREMENT_ERROR * ramp_mw
+                mw = min(max(plans[name]["mw"][last] + error_mw, least_mw), most_mw)
+                began = now - [*plans[name]["on"][last::-1], 0].index(0)
+                at, since = (time_text(DAWN + each * period) for each in (now, began))
+                patch[name] = {"measured": {"at": at, "on": 1, "since": since, "mw": mw}}
+                record.measurements.append(Measurement(area, name, now, mw))
+            revising.patch_file(gateway, Source("meters", encoded({"thermal_generators": patch})))
+
     def _take_away(self, area: str) -> None:
         self._record.absences.setdefault(area, []).append([time.time()])
         how = self._random.choice([self._kill, self._pause])
@@ -192,20 +224,32 @@ class Day:
         return resume
 
 
-def operate(arguments: argparse.Namespace, record: Record) -> None:
+def gap_of(run: Run) -> float:
+    """With absent areas, it is over the best schedule that keeps their flows."""
+    if run.absent or run.held:
+        return run.frozen_gap_bound if run.HasField("frozen_gap_bound") else math.inf
+    return math.inf if run.no_gap_bound else run.gap_bound
+
+
+def operate(arguments: argparse.Namespace, record: Record, collector: Collector) -> None:
     with Coordinator(Cluster.open(record.folder / "cluster").endpoint()) as coordinator:
         day = Day(record, coordinator, arguments.most_absent, int(arguments.seed or 1))
         day.follow(coordinator.submit(DEADLINE))
-        with ThreadPoolExecutor(1 + arguments.what_ifs) as pool:
+        all_are_back = Event()
+        with ThreadPoolExecutor(2 + arguments.what_ifs) as pool, ExitStack() as ending:
+            collecting = pool.submit(collector.collect, all_are_back)
+            ending.callback(all_are_back.set)
             threads = [pool.submit(day.ask_what_ifs) for _ in range(arguments.what_ifs)]
             threads.append(pool.submit(day.read))
             try:
                 for number in range(arguments.runs):
+                    if collecting.done():
+                        break
                     day.run(number, arguments.runs)
             finally:
                 day.done.set()
                 day.bring_back()
-        for thread in threads:
+        for thread in (*threads, collecting):
             thread.result()
 
 
@@ -216,9 +260,13 @@ def main(arguments: argparse.Namespace) -> bool:
         with main_job.running(
             folder / "study", folder / "cluster", *main_job.up_options(arguments)
         ):
-            operate(arguments, record)
-            broken = broken_promises(record, len(os.sched_getaffinity(0)))
-    runs = [version.run for version in record.versions]
+            operate(arguments, record, collector := Collector(record, arguments.judges))
+        verdicts = collector.verdicts()
+    runs, broken = [version.run for version in record.versions], list(broken_by_the_calls(record))
+    gaps = []
+    for run, (faults, cost) in zip(runs, verdicts, strict=True):
+        broken += [f"version {run.version}: {fault}" for fault in faults[:5]]
+        gaps.append(gap_of(run) / abs(cost) if cost else math.inf)
     waits_s: dict[str, list[float]] = {"all present": [], "one just gone": [], "others": []}
     for before, run in pairwise(runs):
         kind = "one just gone" if {*run.absent} - {*before.absent} else "others"
@@ -230,11 +278,16 @@ def main(arguments: argparse.Namespace) -> bool:
         "versions_by_areas_absent": Counter(len(run.absent) for run in runs),
         "absent_in_the_roll": next((list(r.absent) for r in runs if r.start != runs[0].start), []),
         "cold_run_s": seconds_taken(runs[0]),
+        "late": sum(seconds_taken(run) > LONGEST_WAIT_S for run in runs),
+        "not_proven_within_the_allowance": sum(gap > ALLOWANCE for gap in gaps),
+        "gap_percent": spread([100 * gap for gap in gaps]),
+        "every_wait_s": spread([seconds_taken(run) for run in runs]),
         "wait_s": {kind: spread(seconds) for kind, seconds in waits_s.items()},
         "catch_up_s": spread(record.catch_ups_s),
         "what_ifs": Counter(run.reason or "evaluated" for run in record.what_ifs),
         "events": record.counts
-        | Counter(absences=len(record.catch_ups_s), reads=len(record.reads)),
+        | Counter(absences=len(record.catch_ups_s), reads=len(record.reads))
+        | Counter(measurements=len(record.measurements)),
     }
     print(json.dumps(report, indent=1))
     return bool(broken or record.refusals)

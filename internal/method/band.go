@@ -68,6 +68,21 @@ func followBands(b *branch) {
 	}
 }
 
+// bandsCannotFollow repeats the plans' stopping test on the bands' own answers. That test counts on them to take up the distance, and no price
+// shows that one cannot until it has been asked. In a small study a single unit can make such a distance, and another plan gains nothing.
+// journal/a-band-that-cannot-follow.md has the measurements.
+func bandsCannotFollow(b *branch) bool {
+	r, m := b.run, b.Market
+	return b.Attempt.Number == 0 && m.large() && r.mayRejectPlans() && m.estimatedGap(banded) > r.Settings.Price.MostLeniency*r.toleratedLoss(m)
+}
+
+// planAgain drops the first attempt as if it had not been made, since later ones fix their units far more slowly.
+func planAgain(b *branch) stage {
+	b.run.Attempts, b.run.Repricing = 0, true
+	b.returnToEquilibrium()
+	return startPlanning(b)
+}
+
 // addressBand completes a task. The solver is called only to choose other units: when asked to, or once the band keeps missing.
 func (r *Run) addressBand(a *area, task *pb.Task) {
 	confirm := task.GetConfirm()

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/coupling"
 )
 
 func (d day) withBands() day {
@@ -78,5 +79,32 @@ func TestARunGoesOnWhenABandFails(t *testing.T) {
 	}
 	if m.version(); failed != 1 {
 		t.Errorf("it failed %d times", failed)
+	}
+}
+
+// No price shows what a band cannot do until it has been asked. Here it turns out, in fixing, that the first plan has stopped all its units in a
+// tenth of the periods, and its neighbours cannot make up for that.
+func TestALargeStudyPlansAgainWhenABandCannotFollow(t *testing.T) {
+	for stopsUnits, wantCalls := range map[bool]uint32{false: 1, true: 2} {
+		d := bandDay
+		d.periods, d.call = coupling.LargeCells/d.areas, brisk
+		grid, fleets := d.study(5)
+		m := d.trial(t, Problem{Grid: grid}, fleets).withoutImproving()
+		m.answers = func(call Call) bool {
+			if call.Area != "0" {
+				return true
+			} else if call.Task.GetConfirm() != nil && !call.Task.InBand {
+				t.Fatal("the slow solver was called to confirm")
+			}
+			if stopsUnits && call.Task.GetFix() != nil && m.run.SlowCalls.Count == 1 {
+				for period := range d.periods / 10 {
+					fleets["0"].states[call.Task.FromState].periods[period].fixings = slices.Repeat([]decision{unitOff}, d.units)
+				}
+			}
+			return true
+		}
+		if m.version(); m.run.Solves[0] != wantCalls || m.run.Attempts != 1 {
+			t.Errorf("%d slow calls and %d attempts, want %d and 1", m.run.Solves[0], m.run.Attempts, wantCalls)
+		}
 	}
 }

@@ -30,6 +30,9 @@ type confirming struct {
 	// MissedMW is the mismatch that the last round of such calls left.
 	MissedMW    float64
 	PinnedRound int
+	// SlowCalls counts those to a slow solver, also behind a band. The last was in SlowRound, and the one before left SlowMissMW.
+	SlowCalls, SlowRound int
+	SlowMissMW           float64
 	// Stalls counts such rounds in a row that have closed nothing: see certificate.go.
 	Stalls      int
 	TriedAProof bool
@@ -98,12 +101,13 @@ func (c *confirming) step(b *branch) event {
 // circlesRoundSlowArea reports whether yet another call to a lone slow area has failed to halve the mismatch, and there is
 // still time to scout. The pump's own patience is counted in rounds, and would outlast the deadline.
 func (c *confirming) circlesRoundSlowArea(b *branch) bool {
-	r, slow, calls := b.run, b.Market.chosen(b.run.slowToDecide), b.run.Settings.SlowAreas.PumpCalls
-	if r.Best != nil || holding(b) || len(slow) != 1 || c.PinnedRound != b.StageRounds || c.PinnedCalls[slow[0].Index] < calls {
+	r, slow := b.run, b.Market.chosen(b.run.slowToDecide)
+	if r.Best != nil || holding(b) || len(slow) != 1 || c.SlowRound != b.StageRounds {
 		return false
 	}
-	failed := !slow[0].Confirmed || c.MismatchMW > max(c.MissedMW/2, 2*toleratedMW)
-	return failed && r.canScout() && r.Budget.spare() > 2*r.Budget.slowestCall()
+	failed := !slow[0].Confirmed || c.MismatchMW > max(c.SlowMissMW/2, 2*toleratedMW)
+	c.SlowMissMW = c.MismatchMW
+	return failed && c.SlowCalls >= r.Settings.SlowAreas.PumpCalls && r.canScout() && r.Budget.spare() > 2*r.Budget.slowestCall()
 }
 
 // nearlyClosedRoundSlowArea reports whether little more than a call to a slow area is lacking. The
@@ -199,6 +203,9 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 
 func (c *confirming) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	b.Market.recordPlan(a, task, answer)
+	if b.run.slowToDecide(a) && !b.run.twinned(a) && !task.InBand {
+		c.SlowCalls, c.SlowRound = c.SlowCalls+1, b.StageRounds
+	}
 	// A miss under a soft premium shows no wall.
 	if c.Pump.Walls != nil && (c.PinnedCalls[a.Index] > 1 || !a.Pinned && b.StageRounds+1 >= c.Pump.HeldUntil) {
 		c.Pump.Walls = c.Pump.Walls.with(a, task.GetConfirm(), true)

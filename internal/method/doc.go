@@ -22,7 +22,7 @@
 //	confirm.go, pump.go              those of any other
 //	appraisal.go                     the prices of the agreement
 //
-// Tiny studies are searched by branch and price: begin with proof.go.
+// Tiny studies are searched by branch and price: begin with proof.go. sweep.go does so for long horizons.
 // For ties with a reactance, marketflows.go has what differs, and delivery.go the physical checks.
 //
 // Each stage has a file of its own, with a type that holds its state.

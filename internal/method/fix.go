@@ -47,7 +47,9 @@ func (f *fixing) step(b *branch) event {
 		return pending
 	}
 	r, s := b.run, b.run.Settings.Fix
-	b.Market.clear()
+	if b.Market.clear(); f.Repriced > 0 && bandsCannotFollow(b) {
+		return needsPlans
+	}
 	before, unrest := f.Rung, b.Market.estimatedGap(called)/r.Equilibrium.ValueTraded
 	unitsAreFree, again := f.Rung <= len(s.RungsMW), f.worthRepricing(b, unrest)
 	switch {

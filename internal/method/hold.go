@@ -82,7 +82,7 @@ func (r *Run) withHeldFlows(a *area, exportsMW []float64) []float64 {
 func (r *Run) SettleForBest() bool {
 	if r.isAmidSteps() && r.Steps.canFallBack() {
 		r.fallBack()
-	} else if r.isAmidSteps() || !r.hasAgreed() {
+	} else if r.OwesSteps() || !r.hasAgreed() {
 		return false
 	}
 	stopAll(r.Branches)
@@ -91,7 +91,7 @@ func (r *Run) SettleForBest() bool {
 }
 
 // OwesSteps reports whether the run has yet to end the steps that keep load from being shed for a level.
-func (r *Run) OwesSteps() bool { return r.isAmidSteps() || r.hasAgreed() && r.needsSteps() }
+func (r *Run) OwesSteps() bool { return r.isAmidSteps() || r.hasAgreed() && r.mayShedForLevel() }
 
 func (r *Run) isAmidSteps() bool {
 	return r.Steps.Now == freeLevels || r.Steps.Now != firstStep && !r.hasAgreed()

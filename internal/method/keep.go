@@ -41,7 +41,8 @@ func (r *Run) worthwhileSaving() float64 {
 }
 
 // keptCheaply reports whether the run may end on the base version's flows. If they needed new plans or new
-// prices, the data have changed. A wide gap then calls for a search, as it does in any other run.
+// prices, the data have changed. A wide gap then calls for a search, as it does in any other run. A gross one always does,
+// since it can hide a change that the relaxation does not notice. A study that pricing has shown to be tiny is searched however dear that is.
 func keptCheaply(b *branch) bool {
 	r, unchanged := b.run, is[*keeping](b.Stage) && !pricesHaveConverged(b)
 	if !holding(b) || r.Best == nil || r.Best.GapBound > r.allowedGap() {
@@ -51,7 +52,7 @@ func keptCheaply(b *branch) bool {
 		return is[*keeping](b.Stage) && r.Base.Searched
 	}
 	searchIsDear := r.Budget.anySlow() || r.attemptsAreDear() && r.Base.AttainedGap > r.goodEnoughGap()
-	return unchanged || r.goodEnough() || searchIsDear && !r.doubtful()
+	return unchanged && !r.gapIsGross() || r.goodEnough() || searchIsDear && !r.doubtful() && !r.awaitsProof()
 }
 
 // worthHolding reports whether new plans at the base version's flows may yet end the run, by an estimate of

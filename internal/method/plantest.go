@@ -27,10 +27,15 @@ func plansAreNear(b *branch) bool {
 		tolerated = r.Settings.Price.MostLeniency
 	}
 	near := m.estimatedGap(standIn) <= tolerated*r.toleratedLoss(m) && m.relativeDualResidual() <= leniency*s.DualTolerance
-	if r.SlowCalls.Count < r.Settings.SlowAreas.AstrayCalls && !r.Budget.late() && !r.Budget.hurried() && m.some(m.planIsAstray) {
+	if r.mayRejectPlans() && m.some(m.planIsAstray) {
 		return false
 	}
 	return (near || r.plansKeepSwinging(m)) && m.lastingLack(r.SlowCalls.Count, leniency) <= leniency*s.BalanceTolerance*m.pricingScale()
+}
+
+// mayRejectPlans reports whether plans that cannot be followed are worth another call.
+func (r *Run) mayRejectPlans() bool {
+	return r.SlowCalls.Count < r.Settings.SlowAreas.AstrayCalls && !r.Budget.late() && !r.Budget.hurried()
 }
 
 // plansKeepSwinging reports whether engines have had so many calls that no price balances their whole units. Pricing has then done all

@@ -30,17 +30,23 @@ type proof struct {
 	SoughtAt int
 	// Over says that no branch works on it any more, and Incomplete that some part of the tree was given up.
 	Over, Incomplete bool
+	// Sweep is set once the tree has only a window of the periods.
+	Sweep *sweep
 }
 
-// canProve reports whether every area gives alternatives, and the master programme is small.
 func (m *market) canProve(r *Run) bool {
+	return !r.tooLongToProve() && m.givesColumns(r, m.settings.Proof.MostRows)
+}
+
+// givesColumns reports whether every area gives alternatives, and the master programme is small.
+func (m *market) givesColumns(r *Run, mostRows int) bool {
 	rows := 0
 	for _, a := range m.Areas {
 		if rows += len(a.Ends) * m.coupling.Periods; a.Alternatives == pb.Answer_ALTERNATIVES_UNSPECIFIED && !r.isHeld(a.Index) {
 			return false
 		}
 	}
-	return 0 < rows && rows <= m.settings.Proof.MostRows
+	return 0 < rows && rows <= mostRows
 }
 
 // worthAProof holds once in the life of an equilibrium, in place of the first attempts to improve.
@@ -94,7 +100,7 @@ func (r *Run) openProof() *proof {
 // awaitsProof reports whether one is under way, or is yet to come.
 func (r *Run) awaitsProof() bool {
 	e := r.Equilibrium
-	return r.openProof() != nil || e.Proof == nil && e.Market.canProve(r)
+	return r.openProof() != nil || e.Proof == nil && e.Market.canProve(r) || r.worthASweep()
 }
 
 // searchedEverySchedule reports whether a proof has ended with an agreement, and has left nothing to try.
@@ -105,11 +111,12 @@ func (r *Run) searchedEverySchedule() bool {
 
 func provenGoodEnough(b *branch) bool { return pricesHaveConverged(b) && goodEnough(b) }
 
-// proofTolerance is the gain for which a node is no longer searched.
+// proofTolerance is the gain for which a node is no longer searched. It widens to end a tree that keeps growing. The root is only
+// pricing, and beside a slow area the quick ones' rounds alone would use up the count there.
 func (r *Run) proofTolerance() float64 {
 	s := r.Settings.Proof
 	share := s.Tolerance
-	if r.Equilibrium.Proof != nil && r.Equilibrium.Proof.Rounds >= s.StrictRounds {
+	if p := r.Equilibrium.Proof; p != nil && p.Rounds >= s.StrictRounds && p.Tree.Made > 1 {
 		share = s.LateTolerance
 	}
 	return max(share*r.goodEnoughGap(), s.LeastTolerance*r.Equilibrium.ValueTraded)
@@ -117,6 +124,9 @@ func (r *Run) proofTolerance() float64 {
 
 // unavoidable is the part of every agreement's gap that the tree has accounted for.
 func (p *proof) unavoidable() float64 {
+	if p.Sweep != nil {
+		return p.Sweep.Unavoidable
+	}
 	bound, _ := p.Tree.Lowest()
 	return min(bound, p.Cheapest) + p.Offset
 }

@@ -41,10 +41,14 @@ func startProving(b *branch) stage {
 func startProvingAside(b *branch) {
 	r := b.run
 	stopAll(r.Branches[1:])
-	if r.Branches = r.Branches[:1]; r.Equilibrium.Proof == nil {
+	if r.Branches = r.Branches[:1]; r.openProof() == nil {
 		m := r.Equilibrium.Market.copy()
 		m.continueFrom(b.Market)
-		r.Equilibrium.Proof = newProof(r, m)
+		next := newProof(r, m)
+		if last := r.Equilibrium.Proof; last != nil { // A gateway's limit on alternatives is for the whole run.
+			next.Rounds = last.Rounds
+		}
+		r.Equilibrium.Proof = next
 	}
 	for range r.Settings.Improve.SideAttempts {
 		side := b.fork()
@@ -76,7 +80,12 @@ func (s *proving) step(b *branch) event {
 		s.Inquiry.step(b, s, n)
 	case s.Candidate != nil:
 		s.Candidate.step(b, s, n)
-	case len(p.Tree.Nodes) == 0 || p.Rounds >= r.Settings.Proof.MostRounds || p.hasStalled(b.Market):
+	case p.windowIsOver(r) && p.Rounds < r.mostProofRounds():
+		if p.Sweep != nil && slices.ContainsFunc(r.Branches, triesACandidate) { // The next may have to keep its flows.
+			return idle
+		}
+		p.nextWindow(r)
+	case len(p.Tree.Nodes) == 0 || p.Rounds >= r.mostProofRounds() || p.hasStalled(b.Market):
 		if r.Equilibrium.Converged = r.Equilibrium.Converged || r.searchedEverySchedule(); !b.isMain() || slices.ContainsFunc(r.Branches, confirmsACandidate) && !r.goodEnough() {
 			return idle
 		}

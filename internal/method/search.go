@@ -109,7 +109,7 @@ func (r *Run) isSpike(price float64) bool {
 // branch. At the last chance to publish any one will do, since a refusal would keep an old schedule.
 func (r *Run) converged() bool {
 	s := r.Search
-	tried := s.Gained || r.hasAgreement() && r.searchedEverySchedule() || s.Ended > r.sideAttempts() || s.Ended > 0 && r.Budget.lastChance()
+	tried := s.Gained || r.hasAgreement() && (r.searchedEverySchedule() || r.sweptThoroughly()) || s.Ended > r.sideAttempts() || s.Ended > 0 && r.Budget.lastChance()
 	return r.hasAgreement() && (tried || r.Budget.userTimeEndsIn(0) || !r.needsAnAttempt())
 }
 
@@ -155,7 +155,7 @@ func (r *Run) exhausted() bool {
 	if len(r.traders()) < areas {
 		most *= areas
 	}
-	return r.searchedEverySchedule() || r.Search.VainRounds+r.slowRounds()/2 >= r.patience() || r.nobodyMoves() && !(r.canScout() && r.affordsSlowCalls()) ||
+	return r.searchedEverySchedule() || r.sweptThoroughly() || r.Search.VainRounds+r.slowRounds()/2 >= r.patience() || r.nobodyMoves() && !(r.canScout() && r.affordsSlowCalls()) ||
 		r.Attempts-r.Search.LastGainAt >= min(most, r.Settings.Improve.MostFailures)
 }
 

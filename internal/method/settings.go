@@ -195,6 +195,9 @@ type Settings struct {
 		HelpingRadii   []float64 `is:"[0.2,1,4,15,60]"` // and at which any that are idle are asked
 	}
 
+	// Sweep is for branch and price in windows: see sweep.go.
+	Sweep sweepSettings
+
 	// Scout is for the attempts that go round the holes in the areas' reach. See journal/scouting.md.
 	Scout struct {
 		InARow         int     `is:"3"`   // between two moves, while the best agreement is in doubt

@@ -1,7 +1,6 @@
 package method
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -13,9 +12,11 @@ import (
 // and no one price suits every outlet and every neighbour. So as soon as that may shed load, the run leaves its first step for
 // two others: with the levels free, and then with them priced and each area shedding no more than it did then. If time is short or
 // those fail, one step with shedding made dear finds an agreement that is safe, but may not be the cheapest.
+// Nothing else is ever published: a run that can end neither way is refused.
 //
-// That is decided by the end prices and by what the areas' files are like, so the coordinator never learns who sheds. Each
-// area finds its caps in its own state. journal/shedding-across-borders.md has the options and the measurements.
+// An area whose shedding may not show in its prices asks for the steps in every such run, and for any other its prices decide. So the
+// coordinator is never told who sheds. Each area finds its caps in its own state. journal/shedding-across-borders.md and
+// journal/a-safe-step-for-shedding.md have the options and the measurements.
 
 const (
 	firstStep      = pb.Task_STEP_UNSPECIFIED
@@ -25,8 +26,6 @@ const (
 
 	// scarcityPerMWh is the price that border.proto gives, less the error that an end price may have.
 	scarcityPerMWh = 900 * (1 - agreedShare)
-	// highInTypicalPrices is what an import must be worth before it is suspected of relieving shed load behind a line.
-	highInTypicalPrices = 3
 
 	// These steps make do with such a share of the time, if others are to follow.
 	dearStepShare, freeStepShare = 0.25, 0.4
@@ -39,20 +38,19 @@ type steps struct {
 	Now pb.Task_Step
 	// ScarcityPrice is for a MW and a period.
 	ScarcityPrice float64
-	// BasePrice is the base version's typical price, or 0. Scarcity in most periods raises the run's own, and would hide behind it.
-	BasePrice float64
 	// Wanted has what each area has said. HasLevels says that some area has levels that may give way.
 	Wanted    []pb.Answer_Steps
 	HasLevels bool
 	// Earlier is a checkpoint of the run as the latest step before that with free levels ended. It may have no agreement.
 	Earlier     []byte
 	EarlierStep pb.Task_Step
-	// By area: the states of that agreement's plans, and of those with free levels.
+	// By area: the states of the plans to fall back on, which are those with dear shedding, and of those with free levels.
 	EarlierStates, FreeStates []uint64
-	// FreeUntil is the time left at which the step with free levels ends, or 0 until it has begun. CutShort says that it had not converged by then.
+	// FreeUntil is the time left at which the step with free levels ends, or 0 until it has begun.
 	// FreeAgreed is how long the run took to its first agreement in that step.
 	FreeUntil, FreeAgreed time.Duration
-	CutShort              bool
+	// UsersTime is the user's limit on the search, or negative. It ends that step too, but only once it has converged.
+	UsersTime time.Duration
 }
 
 func newSteps(grid *pb.Grid) steps {
@@ -86,45 +84,35 @@ func (s *steps) statesInUse(area int) (states []uint64) {
 
 func (s *steps) canFallBack() bool { return len(s.EarlierStates) > 0 }
 
-// needsSteps reports whether further steps should follow this one's agreement.
-func (r *Run) needsSteps() bool {
-	if r.Steps.Now != firstStep {
-		return r.Steps.Now == dearShedding && r.Steps.FreeUntil == 0
-	}
+// safeStepCameFirst holds while the two steps that may find a cheaper agreement are still to be tried.
+func (s *steps) safeStepCameFirst() bool { return s.Now == dearShedding && s.FreeUntil == 0 }
+
+// mayShedForLevel reports whether the first step's agreement is unsafe.
+func (r *Run) mayShedForLevel() bool {
 	return r.stepsAreCertain() || r.Equilibrium != nil && r.wantsSteps(r.Equilibrium.Market, func(a *area) bool {
-		least := r.tellingPrice(r.Equilibrium.Market, a)
-		return slices.ContainsFunc(r.Best.EndPrices[a.Index].Flatten(), func(price float64) bool { return price >= least })
+		return slices.ContainsFunc(r.Best.EndPrices[a.Index].Flatten(), r.Steps.isScarce)
 	})
 }
 
-// tellingPrice is the least end price that may come from shed load in the area.
-func (r *Run) tellingPrice(m *market, a *area) float64 {
-	if r.Steps.Wanted[a.Index] == pb.Answer_STEPS_AT_HIGH_PRICES && m.TypicalPrice > 0 {
-		return min(r.Steps.ScarcityPrice, highInTypicalPrices*min(m.TypicalPrice, cmp.Or(r.Steps.BasePrice, m.TypicalPrice)))
-	}
-	return r.Steps.ScarcityPrice
-}
+func (s *steps) isScarce(price float64) bool { return price >= s.ScarcityPrice }
 
 // stepsAreCertain holds if pricing has shown that already, so that the first step need not go on.
 func (r *Run) stepsAreCertain() bool {
 	return r.Equilibrium != nil && r.showsScarcity(r.Equilibrium.Market)
 }
 
-// showsScarcity trusts multipliers less than end prices, which they are far from where a tie is full. But an engine may state none.
+// showsScarcity goes by the multipliers. They miss load that is shed in place of a start, which only the end prices show.
 func (r *Run) showsScarcity(m *market) bool {
 	return r.wantsSteps(m, func(a *area) bool {
-		least, onTies := r.Steps.ScarcityPrice, a.Curve.Multipliers[:min(a.Ties, len(a.Curve.Multipliers))]
-		if a.IntegerOnly {
-			least = r.tellingPrice(m, a)
-		}
-		return slices.ContainsFunc(onTies.Flatten(), func(paid float64) bool { return -paid >= least })
+		onTies := a.Curve.Multipliers[:min(a.Ties, len(a.Curve.Multipliers))]
+		return slices.ContainsFunc(onTies.Flatten(), func(paid float64) bool { return r.Steps.isScarce(-paid) })
 	})
 }
 
 func (r *Run) wantsSteps(m *market, isScarce func(*area) bool) bool {
 	return r.Steps.Now == firstStep && r.Steps.HasLevels && m.some(func(a *area) bool {
 		wanted := r.Steps.Wanted[a.Index]
-		return wanted == pb.Answer_STEPS_ALWAYS || wanted != pb.Answer_STEPS_UNSPECIFIED && isScarce(a)
+		return wanted > pb.Answer_STEPS_AT_SCARCITY || wanted == pb.Answer_STEPS_AT_SCARCITY && isScarce(a)
 	})
 }
 
@@ -134,18 +122,15 @@ func (r *Run) affordsTwoSteps() bool {
 
 // yieldsToNextStep reports whether the search for a better agreement must end for the sake of the later steps.
 func (r *Run) yieldsToNextStep() bool {
-	b := r.Budget
-	return r.hasAgreement() && (r.Steps.Now == freeLevels && b.Left < r.Steps.FreeUntil ||
-		r.Steps.Now == dearShedding && r.needsSteps() && (r.converged() || b.elapsed() > b.part(dearStepShare)) || r.stepsAreCertain())
+	b, usersTime := r.Budget, r.Steps.UsersTime
+	return r.hasAgreement() && (r.Steps.Now == freeLevels && (b.Left < r.Steps.FreeUntil || 0 <= usersTime && usersTime <= b.elapsed() && r.converged()) ||
+		r.Steps.safeStepCameFirst() && (r.converged() || b.elapsed() > b.part(dearStepShare)) || r.stepsAreCertain())
 }
 
-// stepsLeftOut is empty unless the run has had to do without a step that it needs, or part of one. It follows the word "because".
+// stepsLeftOut is empty unless the run has had to end with the safe step. It follows the word "because".
 func (r *Run) stepsLeftOut() string {
-	switch {
-	case r.Steps.Now == dearShedding:
+	if r.Steps.Now == dearShedding {
 		return "the run counted shedding as dearer than it is, so that none serves a store's final level, and could not finish at its true price"
-	case r.needsSteps() || r.Steps.CutShort:
-		return "the run could not finish checking that no load is shed for the sake of a store's final level"
 	}
 	return ""
 }
@@ -158,17 +143,19 @@ func (r *Run) conclude(main *branch) {
 	}
 	switch failed := r.Failure != nil || r.Best == nil; {
 	case len(r.Branches) > 0:
-	case failed:
+	case failed || s.Now == freeLevels && !r.converged(): // What that sheds would be no cap to trust.
 		r.giveUpStep()
 	case s.Now == freeLevels:
-		s.FreeStates, s.CutShort, s.FreeAgreed = r.Best.States, !r.converged(), r.Budget.FirstAgreement
+		s.FreeStates, s.FreeAgreed = r.Best.States, r.Budget.FirstAgreement
 		r.beginStep(cappedShedding)
-	case r.needsSteps() && r.Budget.spare() > 0:
+	case r.mayShedForLevel():
+		r.goOnFrom(nil)
+	case s.safeStepCameFirst() && r.Budget.spare() > 0:
 		r.goOnFrom(r.Best.States)
 	}
 }
 
-// goOnFrom begins the steps that follow this one, whose agreement has those states, if it has one.
+// goOnFrom begins the steps that follow this one. The states are those of its agreement, if that is safe to fall back on.
 func (r *Run) goOnFrom(states []uint64) {
 	s := &r.Steps
 	s.Earlier, s.EarlierStates = nil, nil
@@ -181,11 +168,11 @@ func (r *Run) goOnFrom(states []uint64) {
 	}
 }
 
-// giveUpStep turns to the safe step if that is still to be tried, and otherwise to any earlier agreement.
+// giveUpStep turns to the safe step if that is still to be tried, and otherwise to its agreement.
 func (r *Run) giveUpStep() {
 	switch s := &r.Steps; {
 	case s.Now == firstStep:
-	case s.Now != dearShedding && s.EarlierStep == firstStep && r.Budget.spare() > 0:
+	case s.Now != dearShedding && s.EarlierStep == firstStep:
 		r.Failure = nil
 		r.beginStep(dearShedding)
 	case s.canFallBack():
@@ -220,13 +207,14 @@ func (r *Run) beginStep(step pb.Task_Step) {
 }
 
 // enter goes back to the earlier step's prices. Whatever a poor agreement with free levels sheds would be allowed in the
-// last step. So the user's limits on the search do not hold for it, and nor does the preference for the base version's
+// last step. So it must converge whatever the user's limits on the search, and has no preference for the base version's
 // flows. Its own prices may be nearly zero, and are no measure of its gap.
 func (r *Run) enter(step pb.Task_Step) {
 	first := r.Steps.earlier()
 	r.Steps.Now, r.Settings, r.Equilibrium, r.Base, r.Budget.FirstAgreement = step, first.Settings, first.Equilibrium, first.Base, 0
 	r.Base.Fell, r.Base.Held, r.Base.Repaired = false, false, false
 	if s := &r.Settings.Improve; step == freeLevels {
+		r.Steps.UsersTime = s.MostTime
 		s.MostTime, s.WideGap, s.GoodEnoughMoney, r.Base.FlowsMW = -1, s.StandardGap, first.standardGap(), nil
 		r.Steps.FreeUntil = r.Budget.Left - time.Duration(freeStepShare*float64(r.Budget.spare()))
 	}

@@ -1,6 +1,7 @@
 package method
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -55,8 +56,6 @@ func TestOnlyAnAgreementThatMayShedForALevelIsFollowedByMoreSteps(t *testing.T) 
 	withSteps(t, 30, pb.Answer_STEPS_UNSPECIFIED, true).wantPublished(firstStep, firstStep)
 	withSteps(t, 30, pb.Answer_STEPS_ALWAYS, false).wantPublished(firstStep, firstStep)
 
-	withSteps(t, 1, pb.Answer_STEPS_AT_HIGH_PRICES, true).wantPublished(firstStep, firstStep)
-
 	ordinary, without := withSteps(t, 1, pb.Answer_STEPS_AT_SCARCITY, true), newTrial(t, 1)
 	ordinary.wantPublished(firstStep, firstStep)
 	if without.version(); ordinary.run.Round != without.run.Round {
@@ -97,6 +96,73 @@ func TestAnAreaThatGoesDownAmidTheStepsLeavesNoUnsafeAgreement(t *testing.T) {
 		return true
 	}
 	m.wantPublished(cappedShedding, firstStep, freeLevels, cappedShedding)
+}
+
+// onceAgreed has east's finished plans state a price that pricing has not shown, and calls then once the first step has an agreement.
+func onceAgreed(t *testing.T, endPrice float64, then func(*steppedTrial)) *steppedTrial {
+	m := withSteps(t, 1, pb.Answer_STEPS_AT_SCARCITY, true)
+	gateway := m.border
+	m.border = func(call Call, answer *pb.Answer) *pb.Answer {
+		if answer = gateway(call, answer); call.Area == "east" && (call.Task.GetConfirm() != nil || call.Task.GetAppraise() != nil) {
+			answer.EndPrices = slices.Repeat([]float64{endPrice}, int(m.grid.Periods))
+		}
+		return answer
+	}
+	m.answers = func(Call) bool {
+		if m.run.hasAgreed() {
+			then(m)
+		}
+		return true
+	}
+	return m
+}
+
+func TestAFirstAgreementThatMayShedForALevelIsNeverPublished(t *testing.T) {
+	ends := map[string]func(*steppedTrial){
+		"time runs out":      func(m *steppedTrial) { m.now = max(m.now, trialDeadline*99/100) },
+		"a solver goes down": func(m *steppedTrial) { m.run.SettleForBest() },
+	}
+	for name, end := range ends {
+		for endPrice, isSafe := range map[float64]bool{40: true, 1000: false} {
+			t.Run(fmt.Sprint(name, " at ", endPrice), func(t *testing.T) {
+				m := onceAgreed(t, endPrice, end)
+				until := m.answers
+				m.answers = func(call Call) bool { return until(call) && call.Task.Step == firstStep }
+				if agreement, _ := m.playUntilDeadline(); (agreement != nil) != isSafe || m.run.OwesSteps() == isSafe {
+					t.Errorf("after %v it has %v", m.taken, agreement)
+				}
+			})
+		}
+	}
+	onceAgreed(t, 1000, func(*steppedTrial) {}).wantPublished(cappedShedding, firstStep, freeLevels, cappedShedding)
+}
+
+func TestCapsAreNotTakenFromAnAgreementThatHasNotConverged(t *testing.T) {
+	for loss, step := range map[float64]pb.Task_Step{1e3: cappedShedding, 1e4: dearShedding} {
+		m := withSteps(t, 1, pb.Answer_STEPS_ALWAYS, true)
+		m.answers = func(call Call) bool {
+			if m.traders["east"].lumpLoss = 0; call.Task.Step != freeLevels {
+				return true
+			}
+			m.traders["east"].lumpLoss = loss
+			return !m.run.hasAgreement()
+		}
+		m.wantPublished(step, firstStep, freeLevels, step)
+	}
+}
+
+func TestTheUsersTimeEndsTheStepWithFreeLevelsOnlyOnceItHasConverged(t *testing.T) {
+	for loss, isGross := range map[float64]bool{1e3: false, 1e4: true} {
+		m, searched := withSteps(t, 1, pb.Answer_STEPS_ALWAYS, true), false
+		m.withoutImproving().traders["east"].lumpLoss = loss
+		m.answers = func(call Call) bool {
+			searched = searched || call.Task.Step == freeLevels && m.run.hasAgreement()
+			return true
+		}
+		if m.wantPublished(cappedShedding, firstStep, freeLevels, cappedShedding); searched != isGross {
+			t.Errorf("with a loss of %g, searched is %v", loss, searched)
+		}
+	}
 }
 
 func TestShortOfTimeTheSafeStepComesFirstAndIsFallenBackOn(t *testing.T) {

@@ -77,6 +77,7 @@ var transitions = []transition{
 
 	{is[*probing], finished, always, startPricing},
 
+	{is[*fixing], needsPlans, always, planAgain},
 	{is[*fixing], slowed, (*branch).isMain, interruptAttempt},
 	{is[*fixing], slowed, always, endBranch},
 	{is[*fixing], finished, (*branch).descends, descendFromDive},

@@ -97,12 +97,16 @@ func (r *Run) warmStart() []byte {
 // kept hands on the figure that it was held to, or every run could widen it a little.
 func (r *Run) attainedGap() (gap float64, periods int) {
 	switch {
+	case r.Equilibrium.Proof != nil: // The relaxation's gap then says nothing, and would hide a whole unit that new limits let run.
+		return 0, r.Coupling.Periods
 	case r.Attempts == 0:
 		return r.Base.AttainedGap, r.Base.AttainedPeriods
 	case r.Equilibrium.LooseBound:
 		return 0, r.Coupling.Periods
 	case r.Equilibrium.Market.some(integerOnly): // Their plans may be that far from their best unseen.
 		return min(r.LeastGap, r.Equilibrium.SlowGap+r.Settings.Improve.NarrowGap*r.Equilibrium.ValueTraded) + r.toleratedLoss(r.Equilibrium.Market), r.Coupling.Periods
+	case r.Equilibrium.Market.some(standIn) && r.awaitsProof(): // The next run allows the good-enough gap, and a first run would search beyond that.
+		return 0, r.Coupling.Periods
 	case r.Equilibrium.Market.some(standIn): // The next run proves their bounds at the market's prices, which is tighter than a tangent.
 		return min(r.LeastGap, max(r.LeastGap-r.Equilibrium.SlowGap, r.Settings.Improve.NarrowGap*r.Equilibrium.ValueTraded)), r.Coupling.Periods
 	default:
@@ -158,7 +162,6 @@ func (r *Run) inherit(problem Problem, m *market) {
 		return
 	}
 	r.Base.Warm, r.Base.Prices, r.Base.Narrowed, m.TypicalPrice = true, prices, warm.Narrowed, warm.TypicalPrice
-	r.Steps.BasePrice = warm.TypicalPrice
 	r.Base.AttainedGap, r.Base.AttainedPeriods, r.Base.Searched = warm.AttainedGap, cmp.Or(warm.AttainedPeriods, warm.Periods), warm.Searched
 	const calmPrices, spikePower = 3, 1.5 // A spike keeps its steep curves, or it would have to learn them again.
 	for i, a := range m.Areas {

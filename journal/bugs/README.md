@@ -16,7 +16,7 @@ See also [checks that see](../checks-that-see.md), [how the fixes were checked t
 |---|---|
 | **Lost data** | [L201](l201-restored-gateway-changes-plans.md) · [L202](l202-old-copy-undoes-a-first-load.md) · [L203](l203-tomorrows-folder-undoes-todays.md) · [L204](l204-load-brings-back-an-outage.md) · [L205](l205-old-copy-brings-back-a-patch.md) · [L206](l206-old-copy-at-the-same-path.md) · [L207](l207-saved-patch-is-overwritten.md) · [L208](l208-backup-over-another-file.md) · [L209](l209-restore-beside-a-majority.md) · [L302](l302-saved-model-cannot-be-loaded.md) · [L327](l327-upgrade-ends-a-trip.md) · [L347](l347-own-result-in-next-roll.md) · [L361](l361-vote-before-a-missed-plan.md) · [L396](l396-renamed-folder.md) · [L398](l398-a-drill-prunes-real-backups.md) · [L426](l426-an-archive-without-its-first-version.md) · [L438](l438-one-new-file-vouches-for-all.md) · [KL2](kl2-what-ifs-since-the-backup.md) · [KL3](kl3-private-plan-is-lost.md) · [KL4](kl4-second-identity.md) · [KL5](kl5-trials-disk-at-the-upgrade.md) · [L502](l502-a-patch-with-recorded-outages.md) · [L503](l503-an-equal-file-is-no-descent.md) · [L511](l511-two-whole-revisions-at-once.md) · [L552](l552-half-a-copy-before-the-upgrade.md) · [L563](l563-a-key-after-a-second-restore.md) · [L564](l564-replace-and-outages-never-had.md) · [L596](l596-a-backup-sweeps-a-users-file.md) · [L624](l624-an-undo-takes-an-earlier-copy.md) · [L622](l622-slow-clock-drops-a-measurement.md) |
 | **Wrong answers** | [W201](w201-failed-tail-voted-again.md) · [W202](w202-held-roll-on-a-revoked-vote.md) · [W203](w203-periods-never-confirmed.md) · [W204](w204-tail-breaks-a-ramp.md) · [W205](w205-held-after-a-restore.md) · [W206](w206-held-area-rewrites-the-past.md) · [W207](w207-replan-for-the-wrong-vote.md) · [W208](w208-return-during-a-replan.md) · [W209](w209-prices-of-another-plan.md) · [W210](w210-patch-lands-on-another-day.md) · [W211](w211-span-read-as-an-offset.md) · [W212](w212-unit-is-dropped.md) · [W213](w213-csv-freezes-a-default.md) · [W214](w214-period-counts-from-another-day.md) · [W215](w215-quote-swallows-rows.md) · [W216](w216-times-from-a-remark.md) · [W217](w217-roll-loses-a-measurement.md) · [W218](w218-old-measurement-makes-water.md) · [W219](w219-wide-ties.md) · [W220](w220-widened-limit.md) · [W221](w221-shadow-prices-and-ramps.md) · [W222](w222-lossy-zones.md) · [W223](w223-ties-matched-by-name.md) · [W224](w224-pypsa-trips-at-once.md) · [W225](w225-budget-counts-cyclic-storage.md) · [W226](w226-roll-refills-a-model-store.md) · [W227](w227-pypsa-on-through-an-outage.md) · [W228](w228-line-outage-under-pypsa.md) · [W229](w229-outage-of-a-shared-name.md) · [W230](w230-unoptimised-capacity.md) · [W231](w231-falling-revisions.md) · [W232](w232-iec-series-change-their-meaning.md) · [W233](w233-stale-next-roll.md) · [W234](w234-outage-in-kept-periods.md) · [W235](w235-two-readers-of-times.md) · [W236](w236-explanation-denies-a-version.md) · [W237](w237-archived-shadow-prices.md) · [W238](w238-committed-slots-listed-as-missed.md) · [W239](w239-status-without-a-plan.md) · [W240](w240-no-limit-alarm.md) · [W241](w241-green-while-an-area-would-decline.md) · [W242](w242-wrong-limit-hours-and-signs.md) · [W243](w243-state-after-an-unread-roll.md) · [W244](w244-neighbours-plan.md) · [W245](w245-rebuilt-records.md) · [W246](w246-short-deadline.md) · [W247](w247-hurried-standard.md) · [W248](w248-shedding-beside-an-engine.md) · [W249](w249-time-header-is-ignored.md) · [W250](w250-daily-rows-miss-the-clock-change.md) · [W251](w251-overload-that-has-gone.md) · [W301](w301-pypsa-outage-by-time.md) · [W303](w303-objective-variable.md) · [W305](w305-write-area-drops-times.md) · [W306](w306-gap-refills-stores.md) · [W307](w307-restore-refills-pypsa-stores.md) · [W308](w308-no-outage-alarm-for-pypsa.md) · [W309](w309-hourly-variables.md) · [W310](w310-status-passes-a-short-own-file.md) · [W311](w311-rows-priced-without-losses.md) · [W313](w313-report-of-a-delivery-day.md) · [W315](w315-readmitted-area.md) · [W316](w316-open-run-in-a-backup.md) · [W317](w317-old-plan-with-new-files.md) · [W318](w318-fast-clock-hides-an-outage.md) · [W322](w322-periods-after-a-restore.md) · [W325](w325-pypsa-returns-early.md) · [W326](w326-pypsa-never-ramps-down.md) · [W329](w329-no-alarm-for-a-restored-gateway.md) · [W332](w332-slot-plans-passed-hours.md) · [W333](w333-stated-level-forgotten.md) · [W335](w335-leaving-witness.md) · [W337](w337-what-ifs-clear-refused.md) · [W338](w338-export-of-an-undone-roll.md) · [W339](w339-new-pypsa-unit-skips-its-start.md) · [W350](w350-windy-day-empties-a-reservoir.md) · [W360](w360-plan-for-later-files.md) · [W362](w362-replan-trips-in-mid-horizon.md) · [W363](w363-followed-tail-forgotten.md) · [W364](w364-replan-before-the-cut.md) · [W370](w370-reopened-periods.md) · [W381](w381-twins-in-every-area.md) · [W384](w384-peak-load-counts-as-shedding.md) · [W386](w386-roll-still-refills.md) · [W388](w388-span-ends-before-it-begins.md) · [W389](w389-overlapping-spans-read-as-offsets.md) · [W390](w390-zone-in-a-title.md) · [W391](w391-first-block-taken-for-a-title.md) · [W399](w399-level-of-a-day-later.md) · [W400](w400-running-sum-refills.md) · [W401](w401-gap-renews-a-budget.md) · [W402](w402-gap-refills-an-own-store.md) · [W403](w403-dated-cycle-chooses-anew.md) · [W404](w404-going-alone-is-negative.md) · [W405](w405-status-restated-the-rules.md) · [W407](w407-change-of-format-refills.md) · [W408](w408-rows-of-another-day.md) · [W409](w409-one-pypsa-series-ends-early.md) · [W410](w410-gap-restarts-units.md) · [W412](w412-followed-plan-lost-when-a-roll-is-undone.md) · [W413](w413-a-witness-that-went-back-too.md) · [W414](w414-an-outdated-plan-was-followed.md) · [W415](w415-a-late-plan-rewrote-the-past.md) · [W416](w416-a-run-that-spans-a-cut.md) · [W417](w417-a-new-tail-was-never-followed.md) · [W418](w418-a-restore-dropped-the-followed-plan.md) · [W419](w419-an-unreadable-plan-was-followed.md) · [W420](w420-a-gap-forgot-the-followed-plan.md) · [W421](w421-a-new-limit-in-kept-periods.md) · [W422](w422-a-lowered-ramp.md) · [W423](w423-a-total-beside-other-terms.md) · [W424](w424-upgrade-counts-twice.md) · [W425](w425-gap-refills-a-cycle.md) · [W428](w428-a-load-confirms-what-it-had-replaced.md) · [W436](w436-a-void-without-a-vote.md) · [W440](w440-outage-on-a-mistaken-horizon.md) · [W442](w442-needless-reserve-blocks-a-stop.md) · [W443](w443-share-of-infinity.md) · [W444](w444-more-limits-on-an-areas-page.md) · [W445](w445-a-title-with-two-zones.md) · [W447](w447-units-after-a-followed-tail.md) · [W448](w448-cascade-is-drained.md) · [W450](w450-river-is-written-off.md) · [W451](w451-capacity-taken-for-the-opening.md) · [W454](w454-yesterdays-measurement.md) · [W455](w455-a-silent-areas-leaving.md) · [W456](w456-an-empty-version.md) · [W457](w457-give-up-on-the-second-try.md) · [W463](w463-the-worker-ignored-a-followed-tail.md) · [W464](w464-a-tail-of-another-plan.md) · [W465](w465-a-returned-area-follows-its-version.md) · [W468](w468-a-slack-taken-for-a-total.md) · [W469](w469-a-slack-gave-a-dear-schedule.md) · [W470](w470-a-held-tie-named-as-out.md) · [W471](w471-an-engine-beside-a-twin.md) · [W476](w476-gap-starts-a-cold-unit.md) · [W477](w477-lake-behind-a-tunnel.md) · [W478](w478-shed-beside-a-second-turbine.md) · [W479](w479-total-hides-a-store.md) · [W480](w480-dated-cycle-chooses-anew.md) · [W481](w481-river-with-a-token-cost.md) · [W482](w482-withdrawn-measurement-comes-back.md) · [W483](w483-kw-in-capitals.md) · [W485](w485-closed-tie-moves-the-grid.md) · [W486](w486-a-tail-only-caps-a-level.md) · [KW1](kw1-private-plan-changes-the-past.md) · [KW2](kw2-plans-far-from-their-targets.md) · [KW3](kw3-firm-targets-shed-load.md) · [KW4](kw4-negative-prices-and-losses.md) · [KW5](kw5-wide-gaps-on-public-grids.md) · [KW6](kw6-quick-engine-with-a-wide-gap.md) · [KW7](kw7-big-m-in-an-equation.md) · [KW8](kw8-store-after-a-plan-without-marks.md) · [KW9](kw9-prices-without-duals.md) · [KW10](kw10-a-drills-backup.md) · [KW11](kw11-cancellation-lowers-the-round.md) · [KW12](kw12-what-an-areas-page-missed.md) · [KW13](kw13-three-old-disks.md) · [KW14](kw14-clocks-that-are-wrong-alike.md) · [KW15](kw15-check-and-outages.md) · [W491](w491-only-one-period-is-carried.md) · [W492](w492-a-named-output-is-not-carried.md) · [W499](w499-a-capacity-gave-way.md) · [W500](w500-a-fixed-first-level.md) · [W501](w501-a-running-sum-with-a-hole.md) · [W505](w505-a-budgets-name.md) · [W508](w508-files-that-no-leader-saw.md) · [W512](w512-a-day-as-of-a-part.md) · [W514](w514-a-tail-carries-an-old-past.md) · [W520](w520-a-title-passes-for-an-issuer.md) · [W522](w522-a-lost-water-value.md) · [W523](w523-limits-by-an-old-opening.md) · [W524](w524-water-outlasts-a-gap.md) · [W530](w530-two-totals.md) · [W531](w531-negative-periods.md) · [W534](w534-a-withdrawn-measurement-counted.md) · [W537](w537-charged-in-an-outage-before-a-return.md) · [W538](w538-added-store-emptied-on-a-return.md) · [W539](w539-charged-by-a-tail-in-an-outage.md) · [W542](w542-a-zone-in-brackets.md) · [W545](w545-off-each-morning-is-no-trip.md) · [W550](w550-an-absent-areas-report-mixes-prices.md) · [W557](w557-measurements-after-an-upgrade.md) · [W558](w558-stored-counters.md) · [W559](w559-output-with-shared-names.md) · [W575](w575-a-day-in-a-pytz-zone.md) · [W577](w577-matpower-tables-that-are-not-run.md) · [W586](w586-a-counted-measurement-counts-again.md) · [W587](w587-a-budget-recounted-by-todays-file.md) · [W589](w589-an-efficiency-passes-for-a-measurement.md) · [W590](w590-a-lapsed-set-point-holds-back-water.md) · [W603](w603-a-false-net-export-for-a-day.md) · [W610](w610-tables-that-are-never-set.md) · [W614](w614-a-new-day-lifts-a-derating.md) · [W616](w616-slow-clock-invents-a-past.md) · [W617](w617-slow-clock-backdates-files.md) · [W628](w628-a-grid-bus-passes-for-a-forebay.md) · [W629](w629-a-final-number-by-another-periods-row.md) · [W619](w619-a-tripped-store-holds-the-reserve.md) · [W621](w621-two-meanings-of-cut-off.md) · [W623](w623-own-shedding-reported-as-none.md) · [W625](w625-a-vote-rests-on-an-own-solvers-shedding.md) · [W633](w633-a-spill-stays-in-the-lake.md) · [W631](w631-first-start-moves-outages.md) · [W639](w639-a-stalled-gateway-counted-as-cut-off.md) · [W640](w640-a-follower-that-alone-is-cut-off.md) · [W644](w644-an-agenda-ended-a-cut.md) · [W645](w645-midnight-moves-an-outage.md) · [W646](w646-shedding-behind-a-line.md) · [W647](w647-shedding-beside-a-dearer-slack.md) · [W653](w653-slow-links-counted-as-a-cut.md) · [W656](w656-shedding-in-kw-goes-unseen.md) |
-| **Hangs and crashes** | [H37](h37-a-lone-coordinator-restarts-in-an-absence.md) · [H201](h201-half-returned-area.md) · [H202](h202-stuck-run-holds-back-another.md) · [H203](h203-maintenance-from-midnight.md) · [H204](h204-roll-to-the-last-period.md) · [H205](h205-vote-after-a-removed-tie.md) · [H206](h206-revocation-hits-the-wrong-run.md) · [H207](h207-outage-makes-a-load-conflict.md) · [H208](h208-store-cannot-be-refilled.md) · [H209](h209-pypsa-cannot-return.md) · [H210](h210-pypsa-cycle-cannot-close.md) · [H211](h211-pypsa-neither-stops-nor-trips.md) · [H212](h212-opening-variable-never-past.md) · [H213](h213-twin-blocks-a-removal.md) · [H214](h214-egret-without-units.md) · [H215](h215-unread-version-in-the-archive.md) · [H216](h216-report-on-a-repeat.md) · [H217](h217-follow-after-a-move.md) · [H218](h218-rotation-from-the-first-backup.md) · [H219](h219-interrupted-founding.md) · [H220](h220-engines-alone.md) · [H221](h221-constant-runs-out.md) · [H222](h222-identical-units.md) · [H304](h304-longer-model-without-times.md) · [H312](h312-line-out-beside-a-program.md) · [H314](h314-period-of-the-file.md) · [H320](h320-failed-sync-at-a-start.md) · [H321](h321-limit-of-a-joining-area.md) · [H324](h324-passing-read-errors.md) · [H328](h328-a-lost-plan-needs-a-third-day.md) · [H330](h330-reading-without-the-coordinator.md) · [H336](h336-archive-that-has-lost-versions.md) · [H340](h340-derated-pypsa-unit.md) · [H343](h343-founding-machine-replaced.md) · [H345](h345-moves-with-a-stale-folder.md) · [H348](h348-passed-hours-that-need-a-store.md) · [H349](h349-second-run-with-an-own-solver.md) · [H382](h382-sketches-alone.md) · [H383](h383-twins-refuse-a-feasible-hour.md) · [H385](h385-consistent-roll-refused.md) · [H387](h387-least-level-stops-every-run.md) · [H392](h392-scenario-hides-usual-values.md) · [H393](h393-usual-limits-taken-for-an-old-file.md) · [H395](h395-new-folder-of-public-files.md) · [H406](h406-derated-storage-unit.md) · [H411](h411-opening-without-a-period.md) · [H427](h427-a-backup-that-revokes-its-replica.md) · [H431](h431-a-rotation-strands-peoples-folders.md) · [H432](h432-no-start-after-expelling-the-service.md) · [H433](h433-a-moved-replica-keeps-its-port.md) · [H435](h435-a-longer-file-breaks-a-csv-scenario.md) · [H441](h441-task-of-the-wrong-size.md) · [H449](h449-model-store-at-its-floor.md) · [H452](h452-ramp-across-a-gap.md) · [H453](h453-rolls-without-a-store.md) · [H459](h459-what-ifs-counted-twice.md) · [H460](h460-the-mark-of-an-empty-archive.md) · [H466](h466-no-hold-while-a-version-awaits-its-plan.md) · [H467](h467-a-hard-tail-ended-the-vote.md) · [H474](h474-the-eve-revokes-the-whole-vote.md) · [H475](h475-gap-bars-a-running-unit.md) · [H487](h487-like-units-at-a-short-deadline.md) · [H488](h488-garbage-condemns-a-sound-store.md) · [KH1](kh1-cycle-of-pages.md) · [KH2](kh2-a-solar-day-of-sixty-areas.md) · [KH3](kh3-three-slow-areas-among-sixty.md) · [KH4](kh4-sixty-twins.md) · [KH5](kh5-a-vote-without-a-tail.md) · [KH6](kh6-leaders-change-beside-what-ifs.md) · [KH7](kh7-busy-cores.md) · [KH8](kh8-solvers-load-after-a-restart.md) · [KH9](kh9-shared-limits-beside-a-slow-area.md) · [KH11](kh11-slow-engine-with-a-weak-bound.md) · [KH12](kh12-restore-and-an-areas-archive.md) · [KH14](kh14-a-ramp-in-the-archive.md) · [KH15](kh15-renewal-of-an-unused-key.md) · [KH17](kh17-no-checkpoint-fits.md) · [KH18](kh18-no-limit-on-memory.md) · [KH19](kh19-dives-outlast-short-slots.md) · [KH20](kh20-an-area-in-a-loop.md) · [KH21](kh21-a-vote-covers-one-roll.md) · [KH22](kh22-a-wrong-clock-and-a-dead-replica.md) · [KH23](kh23-no-archive-by-default.md) · [KH24](kh24-a-looping-solver.md) · [KH25](kh25-one-dispatcher-fills-the-queue.md) · [KH26](kh26-an-endless-calculation.md) · [KH27](kh27-gateway-replicas-do-not-relay.md) · [KH28](kh28-a-restore-and-a-silent-area.md) · [H489](h489-a-timetable-that-ran-ahead.md) · [H494](h494-superseded-cuts-off-a-worker.md) · [H495](h495-a-drills-folder.md) · [H504](h504-a-lake-that-is-out.md) · [H507](h507-leftovers-in-a-network.md) · [H509](h509-what-if-blocks-a-missed-plan.md) · [H510](h510-what-ifs-and-a-joining-area.md) · [H515](h515-a-slow-area-creeps.md) · [H516](h516-a-dropped-move-is-finished.md) · [H517](h517-a-spared-key-is-not-renewed.md) · [H535](h535-a-limit-keeps-its-price.md) · [H521](h521-ctrl-c-leaves-a-worker.md) · [H525](h525-a-models-ramp-across-a-gap.md) · [H526](h526-both-ends-fixed.md) · [H527](h527-output-from-before-an-outage.md) · [H528](h528-a-trip-at-midnight.md) · [H529](h529-series-pass-for-lakes.md) · [H536](h536-an-opening-needs-a-number.md) · [H533](h533-set-points-at-a-lake-that-is-out.md) · [H540](h540-conflicts-over-kept-outages.md) · [H541](h541-pricing-swings-beside-slow-ramps.md) · [H544](h544-refused-for-other-ties.md) · [H547](h547-a-blind-revocation-and-a-stopped-replica.md) · [H549](h549-no-hold-after-the-day-changes.md) · [H553](h553-rescue-from-a-full-disk.md) · [H560](h560-a-revision-that-a-program-cannot-plan.md) · [H561](h561-a-day-with-a-reversed-tie.md) · [H566](h566-a-level-above-a-cut-capacity.md) · [H576](h576-void-numbers-end-the-list.md) · [H578](h578-a-backup-on-a-disk-of-the-documented-size.md) · [H580](h580-undoing-a-half-switched-upgrade.md) · [H581](h581-a-clearing-computes-nan.md) · [H583](h583-a-follower-waits-for-a-worker.md) · [H582](h582-small-shortage-in-a-loop.md) · [H584](h584-a-follower-cannot-pass-many-void-numbers.md) · [H585](h585-a-damaged-run-file-stops-archiving.md) · [H588](h588-a-day-of-an-area-that-has-left.md) · [H591](h591-a-renewed-revoked-key-is-the-newest.md) · [H593](h593-a-backup-grants-too-low-a-generation.md) · [H595](h595-a-copys-card-raises-a-generation.md) · [H597](h597-a-store-on-its-own-volume.md) · [H599](h599-a-pond-with-a-set-point.md) · [H600](h600-lost-versions-hide-the-newest.md) · [H601](h601-the-last-day-of-an-area.md) · [H602](h602-a-follower-cannot-pass-many-lost-versions.md) · [H604](h604-a-day-behind-a-lost-version.md) · [H605](h605-late-slots-hold-back-a-run.md) · [H606](h606-tampered-answers-make-fixing-panic.md) · [H615](h615-a-refusal-hangs-a-pool.md) · [H618](h618-hung-gateway-never-absent.md) · [H608](h608-long-calls-begin-again.md) · [H630](h630-a-final-level-stops-a-forecast.md) · [H627](h627-slow-link-outlasts-an-effect.md) · [H634](h634-a-probe-taken-for-a-plan.md) · [H635](h635-a-restore-overfills-the-store.md) · [H649](h649-slow-disk-is-never-absent.md) · [H654](h654-a-grant-names-too-many.md) · [H655](h655-a-name-ends-a-vote.md) |
+| **Hangs and crashes** | [H37](h37-a-lone-coordinator-restarts-in-an-absence.md) · [H201](h201-half-returned-area.md) · [H202](h202-stuck-run-holds-back-another.md) · [H203](h203-maintenance-from-midnight.md) · [H204](h204-roll-to-the-last-period.md) · [H205](h205-vote-after-a-removed-tie.md) · [H206](h206-revocation-hits-the-wrong-run.md) · [H207](h207-outage-makes-a-load-conflict.md) · [H208](h208-store-cannot-be-refilled.md) · [H209](h209-pypsa-cannot-return.md) · [H210](h210-pypsa-cycle-cannot-close.md) · [H211](h211-pypsa-neither-stops-nor-trips.md) · [H212](h212-opening-variable-never-past.md) · [H213](h213-twin-blocks-a-removal.md) · [H214](h214-egret-without-units.md) · [H215](h215-unread-version-in-the-archive.md) · [H216](h216-report-on-a-repeat.md) · [H217](h217-follow-after-a-move.md) · [H218](h218-rotation-from-the-first-backup.md) · [H219](h219-interrupted-founding.md) · [H220](h220-engines-alone.md) · [H221](h221-constant-runs-out.md) · [H222](h222-identical-units.md) · [H304](h304-longer-model-without-times.md) · [H312](h312-line-out-beside-a-program.md) · [H314](h314-period-of-the-file.md) · [H320](h320-failed-sync-at-a-start.md) · [H321](h321-limit-of-a-joining-area.md) · [H324](h324-passing-read-errors.md) · [H328](h328-a-lost-plan-needs-a-third-day.md) · [H330](h330-reading-without-the-coordinator.md) · [H336](h336-archive-that-has-lost-versions.md) · [H340](h340-derated-pypsa-unit.md) · [H343](h343-founding-machine-replaced.md) · [H345](h345-moves-with-a-stale-folder.md) · [H348](h348-passed-hours-that-need-a-store.md) · [H349](h349-second-run-with-an-own-solver.md) · [H382](h382-sketches-alone.md) · [H383](h383-twins-refuse-a-feasible-hour.md) · [H385](h385-consistent-roll-refused.md) · [H387](h387-least-level-stops-every-run.md) · [H392](h392-scenario-hides-usual-values.md) · [H393](h393-usual-limits-taken-for-an-old-file.md) · [H395](h395-new-folder-of-public-files.md) · [H406](h406-derated-storage-unit.md) · [H411](h411-opening-without-a-period.md) · [H427](h427-a-backup-that-revokes-its-replica.md) · [H431](h431-a-rotation-strands-peoples-folders.md) · [H432](h432-no-start-after-expelling-the-service.md) · [H433](h433-a-moved-replica-keeps-its-port.md) · [H435](h435-a-longer-file-breaks-a-csv-scenario.md) · [H441](h441-task-of-the-wrong-size.md) · [H449](h449-model-store-at-its-floor.md) · [H452](h452-ramp-across-a-gap.md) · [H453](h453-rolls-without-a-store.md) · [H459](h459-what-ifs-counted-twice.md) · [H460](h460-the-mark-of-an-empty-archive.md) · [H466](h466-no-hold-while-a-version-awaits-its-plan.md) · [H467](h467-a-hard-tail-ended-the-vote.md) · [H474](h474-the-eve-revokes-the-whole-vote.md) · [H475](h475-gap-bars-a-running-unit.md) · [H487](h487-like-units-at-a-short-deadline.md) · [H488](h488-garbage-condemns-a-sound-store.md) · [KH1](kh1-cycle-of-pages.md) · [KH2](kh2-a-solar-day-of-sixty-areas.md) · [KH3](kh3-three-slow-areas-among-sixty.md) · [KH4](kh4-sixty-twins.md) · [KH5](kh5-a-vote-without-a-tail.md) · [KH6](kh6-leaders-change-beside-what-ifs.md) · [KH7](kh7-busy-cores.md) · [KH8](kh8-solvers-load-after-a-restart.md) · [KH9](kh9-shared-limits-beside-a-slow-area.md) · [KH11](kh11-slow-engine-with-a-weak-bound.md) · [KH12](kh12-restore-and-an-areas-archive.md) · [KH14](kh14-a-ramp-in-the-archive.md) · [KH15](kh15-renewal-of-an-unused-key.md) · [KH17](kh17-no-checkpoint-fits.md) · [KH18](kh18-no-limit-on-memory.md) · [KH19](kh19-dives-outlast-short-slots.md) · [KH20](kh20-an-area-in-a-loop.md) · [KH21](kh21-a-vote-covers-one-roll.md) · [KH22](kh22-a-wrong-clock-and-a-dead-replica.md) · [KH23](kh23-no-archive-by-default.md) · [KH24](kh24-a-looping-solver.md) · [KH25](kh25-one-dispatcher-fills-the-queue.md) · [KH26](kh26-an-endless-calculation.md) · [KH27](kh27-gateway-replicas-do-not-relay.md) · [KH28](kh28-a-restore-and-a-silent-area.md) · [H489](h489-a-timetable-that-ran-ahead.md) · [H494](h494-superseded-cuts-off-a-worker.md) · [H495](h495-a-drills-folder.md) · [H504](h504-a-lake-that-is-out.md) · [H507](h507-leftovers-in-a-network.md) · [H509](h509-what-if-blocks-a-missed-plan.md) · [H510](h510-what-ifs-and-a-joining-area.md) · [H515](h515-a-slow-area-creeps.md) · [H516](h516-a-dropped-move-is-finished.md) · [H517](h517-a-spared-key-is-not-renewed.md) · [H535](h535-a-limit-keeps-its-price.md) · [H521](h521-ctrl-c-leaves-a-worker.md) · [H525](h525-a-models-ramp-across-a-gap.md) · [H526](h526-both-ends-fixed.md) · [H527](h527-output-from-before-an-outage.md) · [H528](h528-a-trip-at-midnight.md) · [H529](h529-series-pass-for-lakes.md) · [H536](h536-an-opening-needs-a-number.md) · [H533](h533-set-points-at-a-lake-that-is-out.md) · [H540](h540-conflicts-over-kept-outages.md) · [H541](h541-pricing-swings-beside-slow-ramps.md) · [H544](h544-refused-for-other-ties.md) · [H547](h547-a-blind-revocation-and-a-stopped-replica.md) · [H549](h549-no-hold-after-the-day-changes.md) · [H553](h553-rescue-from-a-full-disk.md) · [H560](h560-a-revision-that-a-program-cannot-plan.md) · [H561](h561-a-day-with-a-reversed-tie.md) · [H566](h566-a-level-above-a-cut-capacity.md) · [H576](h576-void-numbers-end-the-list.md) · [H578](h578-a-backup-on-a-disk-of-the-documented-size.md) · [H580](h580-undoing-a-half-switched-upgrade.md) · [H581](h581-a-clearing-computes-nan.md) · [H583](h583-a-follower-waits-for-a-worker.md) · [H582](h582-small-shortage-in-a-loop.md) · [H584](h584-a-follower-cannot-pass-many-void-numbers.md) · [H585](h585-a-damaged-run-file-stops-archiving.md) · [H588](h588-a-day-of-an-area-that-has-left.md) · [H591](h591-a-renewed-revoked-key-is-the-newest.md) · [H593](h593-a-backup-grants-too-low-a-generation.md) · [H595](h595-a-copys-card-raises-a-generation.md) · [H597](h597-a-store-on-its-own-volume.md) · [H599](h599-a-pond-with-a-set-point.md) · [H600](h600-lost-versions-hide-the-newest.md) · [H601](h601-the-last-day-of-an-area.md) · [H602](h602-a-follower-cannot-pass-many-lost-versions.md) · [H604](h604-a-day-behind-a-lost-version.md) · [H605](h605-late-slots-hold-back-a-run.md) · [H606](h606-tampered-answers-make-fixing-panic.md) · [H615](h615-a-refusal-hangs-a-pool.md) · [H618](h618-hung-gateway-never-absent.md) · [H608](h608-long-calls-begin-again.md) · [H630](h630-a-final-level-stops-a-forecast.md) · [H627](h627-slow-link-outlasts-an-effect.md) · [H634](h634-a-probe-taken-for-a-plan.md) · [H635](h635-a-restore-overfills-the-store.md) · [H649](h649-slow-disk-is-never-absent.md) · [H654](h654-a-grant-names-too-many.md) · [H655](h655-a-name-ends-a-vote.md) · [H1780](h1780-a-worker-keeps-its-failed-requests.md) · [H1781](h1781-a-small-shortfall-in-a-large-area.md) |
 | **Security and privacy** | [S201](s201-workers-of-a-replaced-machine.md) · [S202](s202-explanations-from-memory.md) · [S203](s203-consents-after-a-restore.md) · [S204](s204-expelled-area-still-votes.md) · [S205](s205-old-copy-undoes-an-expulsion.md) · [S206](s206-first-backup-tells-nobody.md) · [S341](s341-superseded-revokes-the-new-key.md) · [S342](s342-key-seen-by-one-replica.md) · [S344](s344-blind-first-command.md) · [S346](s346-move-from-the-machine-itself.md) · [S429](s429-a-restore-drops-a-partners-card.md) · [S430](s430-an-upgraded-replica-has-no-machine.md) · [S437](s437-a-retirement-undoes-a-revocation.md) · [S439](s439-a-later-card-takes-a-revocation-back.md) · [S458](s458-a-silent-areas-quota.md) · [S472](s472-scouting-shows-idle-prices.md) · [S484](s484-a-followed-revocation-is-taken-back.md) · [KS2](ks2-cancelled-runs-and-the-cap.md) · [KS3](ks3-a-hidden-vote.md) · [KS4](ks4-a-false-epoch.md) · [KS5](ks5-stores-are-not-encrypted.md) · [KS6](ks6-offers-to-an-area-without-any.md) · [KS7](ks7-revocations-stop-at-the-border.md) · [KS8](ks8-offers-after-a-withdrawn-consent.md) · [S493](s493-a-blind-revocation.md) · [S498](s498-an-open-page-shows.md) · [S518](s518-a-revocation-under-a-used-serial.md) · [S546](s546-a-followed-retirement-is-undone.md) · [S548](s548-omitted-revocations-go-for-room.md) · [S567](s567-a-renewed-old-key-passes-for-the-new-one.md) · [S568](s568-a-waiting-revocation-is-reported-as-stored.md) · [S569](s569-a-revoked-key-of-the-same-generation.md) · [S570](s570-taken-revocations-miss-the-clients.md) · [S572](s572-an-admitted-retirement-is-undone.md) · [S574](s574-a-copys-card-lowers-a-generation.md) · [S592](s592-a-finished-revocation-does-not-ask-for-the-card.md) · [S594](s594-a-copy-renews-an-old-key.md) · [S638](s638-a-wrong-clock-outlasts-its-grant.md) · [S648](s648-a-copy-grants-by-a-wrong-clock.md) · [S652](s652-inquiries-show-a-forecast.md) |
 | **Other broken promises** | [B201](b201-rejoined-area-has-nothing-in-force.md) · [B202](b202-ordinary-pypsa-networks.md) · [B203](b203-status-names-an-unheard-version.md) · [B204](b204-finished-run-listed-as-queued.md) · [B205](b205-wait-for-the-clocks.md) · [B206](b206-rejected-what-if-starts.md) · [B207](b207-repeated-ticket.md) · [B208](b208-only-a-thousand-runs.md) · [B209](b209-a-fourth-exception.md) · [B210](b210-pages-omit-reasons.md) · [B211](b211-undelivered-renewal.md) · [B212](b212-a-removed-limits-past.md) · [B213](b213-roll-by-hand-as-intraday.md) · [B323](b323-order-of-runs.md) · [B331](b331-consent-never-used-up.md) · [B397](b397-frozen-areas-without-prices.md) · [B434](b434-a-negative-version.md) · [B446](b446-harmless-titles-were-rejected.md) · [B461](b461-repeated-consents-kept.md) · [B462](b462-voids-for-one-standing-vote.md) · [B473](b473-texts-name-an-unheard-version.md) · [KB1](kb1-sealed-shadow-prices.md) · [KB2](kb2-new-leader-counts-afresh.md) · [KB3](kb3-relief-outlasts-improving.md) · [KB4](kb4-what-ifs-that-start-over.md) · [KB6](kb6-calls-for-a-replica.md) · [KB8](kb8-no-tie-is-a-contingency.md) · [KB9](kb9-the-iec-document-is-untried.md) · [B496](b496-a-reader-waits-in-silence.md) · [B497](b497-a-title-with-an-issuer.md) · [B506](b506-levels-of-an-own-model.md) · [B513](b513-text-that-is-not-utf8.md) · [B519](b519-a-worker-in-a-pipeline.md) · [B532](b532-levels-a-period-late.md) · [B543](b543-an-absent-plan-differs-between-versions.md) · [B551](b551-dated-backups-fill-the-disk.md) · [B554](b554-half-a-restore.md) · [B555](b555-load-before-revise.md) · [B556](b556-a-reader-skips-a-plan-that-is-being-made.md) · [B562](b562-a-run-of-a-deleted-scenario-in-the-fault-check.md) · [B571](b571-a-partial-admission-looks-whole.md) · [B573](b573-a-blind-revocation-and-a-stopped-worker.md) · [B579](b579-an-abandoned-check.md) · [B565](b565-a-notice-hid-outdated.md) · [B598](b598-a-past-limit-hides-a-new-ramp.md) · [B607](b607-the-suite-fills-a-disk.md) · [B611](b611-in-force-after-a-revoked-vote.md) · [B612](b612-advice-without-the-levels.md) · [B613](b613-archived-runs-are-not-listed.md) · [B609](b609-admission-after-a-stop.md) · [B626](b626-rival-of-a-cut-off-area.md) · [B620](b620-a-lakes-river-raises-outage.md) · [B632](b632-slow-engine-lacks-prices.md) · [B636](b636-a-false-fingerprint-in-a-persons-folder.md) · [B637](b637-slots-missed-in-an-outage-raise-no-alert.md) · [B641](b641-negative-deadline.md) · [B642](b642-long-scenario-name.md) · [B643](b643-twin-file-merged.md) · [B650](b650-a-tripped-store-charges-in-a-kept-period.md) · [B651](b651-a-unit-named-like-shedding.md) · [B657](b657-status-names-no-version-after-a-restore.md) |
 

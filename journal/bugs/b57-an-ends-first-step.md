@@ -32,6 +32,10 @@ today's excess of *d* - *r* is the least for ends that agree. One design would h
 lets it fall by a ramp in each period. It still needs the allowance for an area that cannot supply its offset, and for the first case. So it would add a rule and remove none, and was not built.
 Only ends that agree to 0.005 MW in every period would end this bug.
 
+**How far that is.** Eight generated studies of three areas and 12 periods (seeds 171300 to 171307) were rehearsed with built-in solvers, and with one area as an engine. The ends were over 0.005 MW
+from their mean in 4 of 768 tie-periods, by at most 0.11 MW. But those were in 4 of the 16 runs. Confirming already aims at 0.001 MW, and takes more only when further rounds do no better. So to insist would
+send a quarter of such runs into another attempt, or refuse them, for the sake of a ramp that may later be tightened. Nothing was changed.
+
 **Test.** `test_without_room_for_both_an_end_ramps_from_the_published_flow` has both cases.
 
 **Cost.** None, since nothing was changed.

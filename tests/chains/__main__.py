@@ -4,6 +4,7 @@ import argparse
 import os
 import shutil
 import sys
+import traceback
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -27,8 +28,9 @@ def main() -> int:
         folder.mkdir(parents=True)
         try:
             counts = play(seed, folder, options.deadline, faults=options.faults)
-        except AssertionError as error:
-            print(f"seed {seed} FAILED: {error}", flush=True)
+        except Exception as error:  # A crash of the judge fails this chain, and the others go on.
+            why = error if isinstance(error, AssertionError) else traceback.format_exc()
+            print(f"seed {seed} FAILED: {why}", flush=True)
             return Counter(["chains that failed"])
         print(f"seed {seed} passed", flush=True)
         shutil.rmtree(folder)

@@ -171,7 +171,15 @@ class Absence:
             self._chain.counts["tails that need other last periods (known issue H203)"] += 1
             return False
         flows = [*past.periods[problem.periods.start :], *self._chain.tail(self._area, self.roll)]
-        return _can_meet(problem, self._area, flows)
+        if not _can_meet(problem, self._area, flows):
+            return False
+        # The old plan runs a unit through its new outage, after which it may still have to rest.
+        first = PERIODS - len(problem.periods)
+        rested = problem_of(system, past, past.offset + self.roll, first)
+        if may_prepare and not _can_meet(rested, self._area, flows):
+            self._chain.counts["tails that need an earlier stop (known issue H1752)"] += 1
+            return False
+        return True
 
 
 def _trips(problem: Problem) -> set[tuple[str, int]]:

@@ -13,8 +13,9 @@ from typing import Any
 from tests.chains import limits
 from tests.chains.central import cheapest, wrong_prices
 from tests.chains.cluster import LocalCluster
+from tests.chains.frozen import cannot_follow, may_be_unfit
 from tests.chains.history import SCHEDULE, History, Period, read_periods, with_plan_of
-from tests.chains.problem import TOLERANCE_MW, Problem, giving_way, problem_of
+from tests.chains.problem import TOLERANCE_MW, Problem, giving_way, problem_of, without_final_levels
 from tests.chains.system import FORECAST_PERIODS, PERIOD_HOURS, SHEDDING_PRICE, Measurement, System
 from tests.cluster.rig import write_json
 
@@ -151,11 +152,16 @@ class Chain:
             return False
         problem = problem_of(system, request.base, request.offset, request.first, request.frozen)
         tail = self.tail(request.frozen, request.shift) if request.frozen else []
+        if request.frozen and may_be_unfit(problem, request.base, request.frozen):
+            unfit = {"it is measured off its plan": "does not cover|for a run that opens at"}
+            request = replace(request, uncovered={**request.uncovered, **unfit})
         held = [*request.base.periods[problem.periods.start :], *tail]
-        best = cheapest(problem, held, request.frozen, TOLERANCE_MW * bool(request.frozen))
+        around = held, request.frozen, TOLERANCE_MW * bool(request.frozen)
+        best = cheapest(problem, *around)
+        feasible = bool(best or cheapest(without_final_levels(problem), *around))
         self.counts["runs"] += 1
         out = self._folder / f"result-{self.counts['runs']}"
-        deadline = f"{self._deadline_for(request, feasible=bool(best))}s"
+        deadline = f"{self._deadline_for(request, feasible=feasible)}s"
         options = "--deadline", deadline, "--out", out, *self._options(request)
         with self.cluster.without(request.absent) if request.absent else nullcontext():
             report = self.cluster.run(*options)
@@ -167,7 +173,7 @@ class Chain:
         self.cluster.note(f"  {report}")
         self.counts[report["refusal"] or report["outcome"]] += 1
         if report["outcome"] == "refused":
-            self._judge_refusal(request, report, feasible=bool(best))
+            self._judge_refusal(request, report, feasible=feasible)
             return False
 
         present = {name: tie.sign for name, tie in system.ties.items() if not tie.removed}
@@ -323,6 +329,8 @@ class Chain:
                 continue
             assert all(new.running.get(u) == old.running.get(u) for u in units), "its plan changed"
             assert all(new.storing.get(s) == old.storing.get(s) for s in stores), "a store changed"
+        broken = cannot_follow(problem, request.base, area, planned)
+        assert not broken, f"the frozen plan ignores a measurement: {'; '.join(sorted(broken))}"
         assert report["gap_bound"] is None, report
         kind = "absent" if request.absent else "held"
         self.counts[f"{kind} across a roll" if request.shift else kind] += 1
@@ -341,7 +349,8 @@ class Chain:
             if area == request.absent:  # If it has planned again, its plan states them.
                 plan = json.loads((result / f"dispatch/{area}.json").read_bytes())
                 stated = plan.get("x-end_prices", {})
-                prices |= {name: series[request.first :] for name, series in stated.items()}
+                ties = stated.keys() & problem.ties.keys()  # A removed one stays for its past.
+                prices |= {name: stated[name][request.first :] for name in ties}
             if any(None in series for series in prices.values()):
                 # It has those of the version before, and none for a tail.
                 assert area == request.frozen, f"{area} has unknown prices: {prices}"

@@ -238,7 +238,11 @@ class _Events:
         """The last that was stated, if it is of this horizon and no other lies ahead."""
         latest = self._chain.latest
         for name, (*others, last) in self._system.measurements.items():
-            is_alone = all(each.withdrawn or each.period <= latest.offset for each in others)
+            corrected = last.period * (last.period <= latest.offset + latest.first)
+            is_alone = all(
+                each.withdrawn or each.period <= latest.offset or each.period == corrected
+                for each in others
+            )
             is_recent = last.period > max(latest.offset, self._began_afresh)
             if is_alone and is_recent and not last.withdrawn and self._rng.random() < 0.5:
                 area = self._system.owner(name) or ""

@@ -114,6 +114,17 @@ def giving_way(problem: Problem, last: Period, areas: Container[str]) -> tuple[P
     return replace(problem, stores=stores), penalty
 
 
+def without_final_levels(problem: Problem) -> Problem:
+    """A run with a past is not refused for them."""
+    if not problem.periods.start:
+        return problem
+    stores = {
+        name: replace(each, limits=[*each.limits[:-1], replace(each.limits[-1], least_mwh=0)])
+        for name, each in problem.stores.items()
+    }
+    return replace(problem, stores=stores)
+
+
 def _open_store(name: str, store: Store, past: History, periods: range) -> OpenStore:
     """It comes as near as it can to a capacity or a final level that is out of its reach."""
     start_mwh = past.level_before(name, periods.start) if periods.start else store.initial_mwh

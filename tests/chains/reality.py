@@ -60,10 +60,10 @@ def _of_unit(
         begins, state = now.measurement.period, now.measurement.state
     # Plans that were made from a withdrawn one are followed from where the unit really was.
     for each in past.counted.get(name, ()):
-        is_withdrawn = (
-            each.measurement and replace(each.measurement, withdrawn=True) in measurements
-        )
-        if is_withdrawn and not (now.measurement and now.measurement.period >= each.start):
+        if not (counted := each.measurement):
+            continue
+        is_moot = now.measurement and now.measurement.period >= counted.period
+        if replace(counted, withdrawn=True) in measurements and not is_moot:
             begins, state = each.start, past.planned_state(name, each.start)
             break
     if now.measurement == before.measurement and all(t < begins for t in now.out - before.out):

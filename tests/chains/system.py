@@ -201,7 +201,9 @@ class System:
     measurements: dict[str, tuple[Measurement, ...]] = field(default_factory=dict)
 
     def with_measurement(self, name: str, new: Measurement) -> "System":
-        others = (each for each in self.measurements.get(name, ()) if each.period != new.period)
+        """One for the same time stays, and counts again if its correction is withdrawn."""
+        stated = self.measurements.get(name, ())
+        others = (each for each in stated if replace(each, withdrawn=new.withdrawn) != new)
         return replace(self, measurements=self.measurements | {name: (*others, new)})
 
     def with_store(self, name: str, store: Store) -> "System":

@@ -1,36 +1,15 @@
 """Short chains that chance would seldom draw. The judge is the same, and checks every version."""
 
-from collections.abc import Iterator
 from dataclasses import replace
-from pathlib import Path
 
 import pytest
 
 from tests.chains.absence import Absence
 from tests.chains.chain import Chain, Request
-from tests.chains.cluster import LocalCluster
-from tests.chains.system import PERIODS, Area, System, Tie, Unit, UnitState
-from tests.cluster.rig import DEADLINE_S
+from tests.chains.conftest import DAYS
+from tests.chains.system import PERIODS, Measurement, System, UnitState
 
-DAYS = 3
 TOMORROW = range(PERIODS, 2 * PERIODS)
-
-
-@pytest.fixture
-def chain(tmp_path: Path) -> Iterator[Chain]:
-    """In its first version, the north's one unit serves 200 MW at home and 100 in the south."""
-    coal = Unit("north", 50, 600, 600, 600, 1, 1, False, 10, 0, 0, 0, UnitState(True, 9, 300))
-    gas = replace(coal, area="south", price=50)
-    areas = {name: Area((200,) * DAYS * PERIODS, 0, True) for name in ("north", "south")}
-    ties = {"link": Tie(("north", "south"), -100, 100, 20, 100)}
-    system = System(True, areas, {"north-base": coal, "south-base": gas}, ties, standing_votes=True)
-    chain = Chain(tmp_path, cluster := LocalCluster(tmp_path, None), system, DEADLINE_S)
-    try:
-        cluster.up()
-        assert chain.run(Request(chain.latest))
-        yield chain
-    finally:
-        cluster.down()
 
 
 def with_northern_demand(system: System, mw: float) -> System:
@@ -81,6 +60,61 @@ def test_no_run_opens_periods_in_which_an_absent_area_used_a_removed_tie(chain: 
     assert chain.run(Request(chain.latest, first=PERIODS - 1))
     assert not Absence(chain, "north").run()
     assert chain.counts["refused since its plan uses a tie that has been removed"] == 1
+
+
+@pytest.mark.parametrize("held", [True, False])
+def test_a_new_plan_covers_the_roll_that_drops_a_removed_tie(chain: Chain, held: bool) -> None:
+    chain.load(chain.system.with_tie("link", replace(chain.system.ties["link"], removed=True)))
+    assert chain.run(Request(chain.latest, first=2))
+    absence = Absence(chain, "north")
+    with absence.changing_files(cut_off=False, adopts=True):
+        chain.revise("north", with_northern_demand(chain.system, 250))
+    assert absence.run(PERIODS, held=held)
+    assert chain.latest.published[-1].running["north-base"][0] == pytest.approx(250)
+
+
+def test_an_absent_area_has_right_prices_beside_a_removed_tie(chain: Chain) -> None:
+    chain.load(chain.system.with_tie("link", replace(chain.system.ties["link"], removed=True)))
+    assert chain.run(Request(chain.latest, first=2))
+    absence = Absence(chain, "north")
+    with absence.changing_files(cut_off=True, adopts=True):
+        chain.revise("north", with_northern_demand(chain.system, 250))
+    assert absence.run(first=3)
+    assert chain.counts["frozen areas with right prices"] == 1
+
+
+@pytest.mark.parametrize(("first", "goes_on"), [(2, False), (4, True)])
+def test_a_plan_is_frozen_only_where_a_measured_unit_can_follow_it(
+    chain: Chain, first: int, goes_on: bool
+) -> None:
+    """The unit is planned at 300 MW, and ramps by 150 from the 100 at which it is measured."""
+    coal = chain.system.units["north-base"]
+    chain.load(chain.system.with_unit("north-base", replace(coal, ramp_mw=150)))
+    chain.measure("north", {"north-base": Measurement(2, UnitState(True, 9, 100))}, as_table=False)
+    assert chain.run(Request(chain.latest))
+    assert Absence(chain, "north").run(first=first, held=True) == goes_on
+    assert chain.counts["refused since it is measured off its plan"] == (not goes_on)
+
+
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception,
+    strict=True,
+    reason="known issue H1752: An outage can revoke a standing vote if the unit would have to stop"
+    " before it, to have rested when the next horizon needs it. The next run gives another vote.",
+)
+def test_a_unit_stops_before_its_outage_to_have_rested_for_the_tail(chain: Chain) -> None:
+    """Period 8 needs both units. After a stop in period 1 the coal has rested by then."""
+    system, coal = chain.system, chain.system.units["north-base"]
+    demand_mw = [450 if period == 8 else 200 for period in range(DAYS * PERIODS)]
+    system = system.with_area("north", system.areas["north"].with_demand(demand_mw))
+    system = system.with_unit("north-peak", replace(coal, maximum_mw=310, price=20))
+    chain.load(system.with_unit("north-base", replace(coal, down_periods=7)))
+    assert chain.run(Request(chain.latest))
+    with Absence(chain, "north").changing_files(cut_off=False, adopts=False):
+        chain.record_outage("north-base", range(2, 3))
+    if chain.counts["tails that need an earlier stop (known issue H1752)"]:
+        pytest.fail("the vote is revoked")
+    assert not chain.counts["votes revoked"]
 
 
 def test_a_held_area_does_not_rewrite_the_periods_that_a_run_keeps(chain: Chain) -> None:

@@ -2,7 +2,7 @@ from unittest.mock import MagicMock
 
 import pytest
 from google.protobuf.timestamp_pb2 import Timestamp
-from tieline.cli import health
+from tieline.operations.health import review
 from tieline.v1.coordinator_pb2 import GetTimetableResponse, Slot, Timetable
 
 
@@ -15,9 +15,9 @@ def test_a_timetable_that_has_run_ahead_is_an_obstacle(monkeypatch, now_s, is_id
     replica.timetable.return_value = GetTimetableResponse(
         timetable=Timetable(), next=following, slots=[last]
     )
-    monkeypatch.setattr(health, "Coordinator", connect)
-    monkeypatch.setattr(health, "ControlRoom", connect)
+    monkeypatch.setattr(review, "Coordinator", connect)
+    monkeypatch.setattr(review, "ControlRoom", connect)
 
-    seen = health.Health()
+    seen = review.Health()
     seen.review_timetable(MagicMock())
     assert ["until 1970-01-01T01:15:00Z" in text for text in seen.obstacles] == [True] * is_idle

@@ -4,7 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
-from tieline.cli.outlook import Outlook
+from tieline.operations.health.outlook import Outlook
 from tieline.study import OwnFile, load_study
 from tieline.study.documents import write_json
 

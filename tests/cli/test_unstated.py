@@ -4,7 +4,7 @@ import json
 from datetime import UTC, datetime
 
 import pytest
-from tieline.cli.outlook import check_statements
+from tieline.operations.health.outlook import check_statements
 from tieline.study import InputError
 from tieline.study.model_file import read_area_source
 from tieline.v1.border_pb2 import Brief, Tie

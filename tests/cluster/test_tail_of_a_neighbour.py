@@ -30,3 +30,33 @@ def test_a_day_that_repeats_can_be_rolled_to_without_an_area(tmp_path, first_mw)
         rig.run().json()
         rig.kill("a-gateway-0")
         assert rig.run("--allow-hold", "--start", "2090-01-02T00:00Z").json()["absent"] == ["a"]
+
+
+TIGHTER = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue KH5: A tail repeats the day before's flows, and an area that cannot meet "
+    "them is offered no others. That is one area in ten on generated days. A roll is refused "
+    "while such an area is absent. `status` names it beforehand. Roll when it is back.",
+)
+
+
+@pytest.mark.parametrize("later_mw", [470, pytest.param(495, marks=TIGHTER)])
+def test_an_exporter_can_be_absent_in_the_roll_to_a_tighter_day(tmp_path, later_mw):
+    """It exports 20 MW on the first day. The town could do without them on the second."""
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    start = {"start": "2090-01-01T00:00Z"}
+    rig.study, days = tmp_path / "own", start | {"time_periods": 16, "reserves": 0}
+    demand = [*[100] * 8, *[later_mw] * 8]
+    plant = {"demand": demand, "thermal_generators": {"g": unit_document(0, 500, 20)}}
+    town = {"demand": 20, "thermal_generators": {"g": unit_document(0, 40, 90)}}
+    write_json(rig.study / "areas/a.json", days | plant | {"standing_vote": True})
+    write_json(rig.study / "areas/b.json", days | town)
+    grid = start | {"periods": 8, "period_minutes": 180, "areas": ["a", "b"]}
+    ties = {"t": {"from": "a", "to": "b", "limit_mw": 100}}
+    write_json(rig.study / "grid.json", grid | {"ties": ties})
+    with rig.running():
+        for _ in range(3):  # Each version could try another tail.
+            rig.run().json()
+        rig.kill("a-gateway-0")
+        assert rig.run("--allow-hold", "--start", "2090-01-02T00:00Z").json()["absent"] == ["a"]

@@ -138,15 +138,19 @@ def test_going_back_gives_no_consent_that_has_been_withdrawn(rig, withdrawn):
     assert "share_offers" in done.stderr
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue B1611: `revise --back-to` lists a unit's `measured` as changed, and "
-    "`files` then lacks it. It still counts in the runs, so do not state it again.",
-)
 def test_going_back_does_not_say_that_a_measurement_has_changed(rig):
     revision = patch(rig, {"reserves": 4})
     store, data = next(iter(read(rig.study / f"areas/{NORTH}.json")["storage"].items()))
     measured = {"at": "2030-01-31T03:00Z", "level_mwh": 0.5 * data["capacity_mwh"]}
     patch(rig, {"storage": {store: {"measured": measured}}})
     assert "measured" not in rig("revise", "--back-to", revision, "--area", NORTH).stdout
+
+
+@pytest.mark.parametrize("options", [("--patch",), ("--scenario", "doubt")])
+def test_a_withdrawn_measurement_is_still_named(rig, options):
+    store, data = next(iter(read(rig.study / f"areas/{NORTH}.json")["storage"].items()))
+    measured = {"at": "2030-01-31T04:00Z", "level_mwh": 0.5 * data["capacity_mwh"]}
+    patch(rig, {"storage": {store: {"measured": measured}}})
+    write_json(path := rig.new_result(), {"storage": {store: {"measured": None}}})
+    said = rig("revise", path, *options, "--area", NORTH, "--json").json()
+    assert said["changes"]["fields"] == [f"storage.{store}.measured"]

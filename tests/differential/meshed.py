@@ -19,13 +19,13 @@ from tieline.reference.audit import audit
 from tieline.reference.prices import wrong_prices
 from tieline.study import Result, Study, load_study, write_result
 
-from bench.main_job import add_checker_option, objections
+from bench.main_job import add_checker_option
 from bench.rehearsal import Setting, build_negotiator, rehearse
 from tests.differential.studies import Document, Draw
-from tests.differential.trial import Finding, central_cost
+from tests.differential.trial import Finding, central_cost, judge_levels_and_ask
 
 MOST_EXCESS, MOST_UNKNOWN = 0.005, 0.05
-HARMLESS = {"published", "no schedule", "price", "unknown price"}
+HARMLESS = {"published", "no schedule", "price", "unknown price", "level gave way"}
 
 
 class MeshedDraw(Draw):
@@ -92,8 +92,8 @@ def meshed_trial(
         write_result(place / "result", run.result)
         for kind, text in judge(study, run.result, least, setting.from_period, base):
             yield kind, f"{place.name}: {text}"
-        for text in objections(checker, place / "study", place / "result"):
-            yield "invalid result", f"{place.name}: {text}"
+        for kind, text in judge_levels_and_ask(checker, draw, setting, place):
+            yield kind, f"{place.name}: {text}"
         setting = replace(setting, base=run, from_period=draw.pick(*range(draw.periods)))
         draw.revise(setting.from_period)
 

@@ -1,15 +1,18 @@
 import json
 from collections import Counter
+from dataclasses import replace
 
 import pytest
-from tieline.study import Result, load_study
+from tieline.reference.audit import audit
+from tieline.study import Result, load_study, read_result
 from tieline.study.documents import Source
 from tieline.study.grid_file import parse_grid
 
 from bench.rehearsal import Setting, build_negotiator, rehearse
+from tests.differential.levels import Misses
 from tests.differential.shadow_prices import wrong_shadow_prices
 from tests.differential.studies import Draw
-from tests.differential.trial import trial
+from tests.differential.trial import judge_misses, trial
 from tests.differential.verdict import BLACK_BOX, FAULTS, faults_among
 
 
@@ -25,6 +28,32 @@ def test_a_tiny_study_with_every_feature_agrees_with_a_central_solve(seed, tmp_p
     assert findings
     assert FAULTS.isdisjoint(findings), findings
     assert "unfinished" not in findings, findings
+
+
+def test_a_level_that_rightly_gives_way_is_excused_to_a_second_checker(tmp_path, negotiator):
+    """The store of area a is emptied so that it sheds less."""
+    assert set(dict(trial(170031, tmp_path, negotiator))) == {"published", "level gave way"}
+    result = read_result(tmp_path / "intraday/result")
+    rules = [
+        {each.rule for each in audit(load_study(tmp_path / "intraday" / name), result).violations}
+        for name in ("study", "study-with-levels-reached")
+    ]
+    assert rules == [{"storage_final"}, set()]
+
+
+def test_the_judge_knows_a_needless_miss(tmp_path, negotiator):
+    """Area c has cheap power to spare."""
+    (draw := Draw(12)).write(tmp_path)
+    study, setting = load_study(tmp_path), Setting(negotiator, improve_for_s=0)
+    cold = rehearse(study, setting)
+    assert cold.result
+    plan = json.loads(cold.result.plan_json["c"])
+    plan["storage"]["store"]["level_mwh"][-1] -= 1
+    emptier = replace(
+        cold.result, plan_json={**cold.result.plan_json, "c": json.dumps(plan).encode()}
+    )
+    found = judge_misses(study, replace(setting, base=cold, from_period=1), Misses(draw, emptier))
+    assert [kind for kind, _ in found] == ["needless miss"]
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,6 @@
 """One seed: a cold run and an intraday one, each judged against a central solve."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
@@ -11,18 +11,21 @@ from tieline.area.model.plan import Plan
 from tieline.reference.audit import audit, starting_flows
 from tieline.reference.central.solve import joint_limits
 from tieline.reference.prices import wrong_prices
-from tieline.solvers.plain.joint import JointModel
+from tieline.solvers.plain.joint import JointLimit, JointModel
 from tieline.solvers.plain.search import Effort
-from tieline.solvers.problem import InfeasibleAreaError, Need
+from tieline.solvers.problem import AreaProblem, InfeasibleAreaError, Need
 from tieline.solvers.program import InfeasibleError
-from tieline.study import Result, Study, load_study, write_result
+from tieline.study import Result, Study, load_study, read_result, write_result
 
 from bench.main_job import objections
 from bench.rehearsal import Rehearsal, Setting, rehearse
+from tests.differential.levels import Misses
 from tests.differential.shadow_prices import wrong_shadow_prices
 from tests.differential.studies import Draw
 
 Finding = tuple[str, str]  # its kind, and what was seen
+
+MISS_ALLOWANCE = 0.001  # of the cost
 
 
 def trial(
@@ -40,10 +43,7 @@ def trial(
         if not run.result:
             return
         write_result(place / "result", run.result)
-        # Priced overloads are no part of what other checkers know.
-        if not any("overload_price" in area.get("network", ()) for area in draw.areas.values()):
-            for text in objections(checker, place / "study", place / "result"):
-                yield "invalid result", text
+        yield from judge_levels_and_ask(checker, draw, setting, place)
         setting = replace(setting, base=run, from_period=draw.pick(*range(draw.periods)))
         draw.revise(setting.from_period)
 
@@ -72,6 +72,37 @@ def _judge(study: Study, setting: Setting, run: Rehearsal) -> Iterator[Finding]:
             yield "false bound", f"{run.gap_bound:.6g}, but {least:.8g} is {excess:.6g} cheaper"
 
 
+def judge_levels_and_ask(
+    checker: str | None, draw: Draw, setting: Setting, place: Path
+) -> Iterator[Finding]:
+    """Another checker knows no priced overloads, and no final level that gives way."""
+    study, result = place / "study", place / "result"
+    if setting.base and (misses := Misses(draw, read_result(result))).mwh:
+        yield from judge_misses(load_study(study), setting, misses)
+        misses.excused().write(study := place / "study-with-levels-reached")
+    if not any("overload_price" in area.get("network", ()) for area in draw.areas.values()):
+        for text in objections(checker, study, result):
+            yield "invalid result", text
+
+
+def judge_misses(study: Study, setting: Setting, misses: Misses) -> Iterator[Finding]:
+    """A level rightly gives way if it would cost more than its price to come any nearer."""
+    assert setting.base
+    first = setting.from_period
+    problems = _problems(study, first, setting.base.result)
+    missing, refilling = (
+        _optimum(misses.allowed(problems, priced=priced), joint_limits(study, first))
+        for priced in (False, True)
+    )
+    assert missing, "the central solve cannot reach the result's levels"
+    assert refilling
+    saving = missing.cost + misses.least_penalty - refilling.cost
+    if saving > MISS_ALLOWANCE * abs(missing.cost):
+        yield "needless miss", f"of {misses.mwh} MWh: to come nearer saves {saving:.6g}"
+    else:
+        yield "level gave way", ""
+
+
 class Optimum(NamedTuple):
     """The cheapest schedule of the open periods."""
 
@@ -86,7 +117,13 @@ def central_cost(study: Study, first: int = 0, base: Result | None = None) -> fl
 
 def central_optimum(study: Study, first: int = 0, base: Result | None = None) -> Optimum | None:
     """None if there is no schedule."""
+    try:
+        return _optimum(_problems(study, first, base), joint_limits(study, first))
+    except InfeasibleAreaError:
+        return None
 
+
+def _problems(study: Study, first: int, base: Result | None) -> dict[str, AreaProblem]:
     def inputs(area: str) -> AreaInputs:
         if not base:
             return AreaInputs.from_study(study, area)
@@ -94,11 +131,14 @@ def central_optimum(study: Study, first: int = 0, base: Result | None = None) ->
         starting = starting_flows(study, area, first, base)
         return AreaInputs.from_study(study, area, first, plan, starting)
 
+    return {area: build_problem(inputs(area)) for area in study.areas}
+
+
+def _optimum(problems: Mapping[str, AreaProblem], limits: Sequence[JointLimit]) -> Optimum | None:
     try:
-        problems = {area: build_problem(inputs(area)) for area in study.areas}
-        model = JointModel(problems, joint_limits(study, first))
+        model = JointModel(problems, limits)
         best = model.dispatch(model.commit(model.nothing_fixed(), Effort(60, 1e-7, 1)))
-    except (InfeasibleAreaError, InfeasibleError):
+    except InfeasibleError:
         return None
     shed_mw = sum(
         float(mw.sum())

@@ -6,10 +6,10 @@ from collections import Counter
 BLACK_BOX = " beside a black box"  # ends the kind of a finding from a study that has a slow one
 FAULTS = {
     *("invalid result", "wrong price", "false bound", "false proof", "failure"),
-    *("needless shedding", "dear", "dear without a flag"),
+    *("needless shedding", "needless miss", "dear", "dear without a flag"),
     *("dearer when warm", "dearer under a wider limit"),
 }
-HARMLESS = {"published", "costed", "costed" + BLACK_BOX, "proved", "proven"}
+HARMLESS = {"published", "costed", "costed" + BLACK_BOX, "proved", "proven", "level gave way"}
 # Whole units rule out a promise for every run, so these are limited to one in so many.
 RUNS_FOR_ONE_UNFINISHED, RUNS_FOR_ONE_UNPROVEN = 1000, 100
 BLACK_BOXES_FOR_ONE_SHEDDING, BLACK_BOXES_FOR_ONE_DEAR = 500, 100

@@ -21,6 +21,10 @@ PUMP = {"discharge_mw": 100, "charge_mw": 100, "capacity_mwh": 400, "initial_mwh
 TRIP = {"outages": {"large": {"from": 4}}}
 
 
+class RefusedError(Exception):
+    pass
+
+
 def area(demand, scale=1, **units):
     thermal = {name: unit_document(0, mw, scale * price) for name, (mw, price) in units.items()}
     return {"time_periods": 8, "demand": demand, "reserves": 0, "thermal_generators": thermal}
@@ -28,16 +32,20 @@ def area(demand, scale=1, **units):
 
 @pytest.fixture
 def run(negotiator, tmp_path):
-    def one(a, b, base=None, first=0, program=False, **more):
+    def one(a, b, base=None, first=0, program=False, reactance=None, **more):
         """Returns the run, its audit and the final level of a's store."""
         ties = {"t": {"from": "b", "to": "a", "limit_mw": 200}}
+        if reactance:
+            ties["t"]["reactance"] = reactance
+            a, b = (file | {"share_market_flows": True} for file in (a, b))
         write_json(tmp_path / "grid.json", {"periods": 8, "areas": ["a", "b"], "ties": ties})
         write_json(tmp_path / "areas/a.json", {"storage": {"s": PUMP}} | a)
         write_json(tmp_path / "areas/b.json", b)
         setting = Setting(negotiator, base=base, from_period=first, processor_limit_s=60, **more)
         study = load_study(tmp_path).with_programs(programs([f"b={COMMAND}"] * program, "60s"))
         done = rehearse(study, setting)
-        assert done.result, done.reason
+        if not done.result:
+            raise RefusedError(done.reason)
         checked = audit(study, done.result, first, base and base.result, also=wrong_prices)
         assert checked.violations == ()
         return (
@@ -203,31 +211,53 @@ def with_pocket(demand_mw, tie_bus):
     return area([100] * 7 + [demand_mw], g=(500, 30)) | more
 
 
-def shed_beside_a_twin(run, usual_price):
-    """After a trip, b's program could refill the store only by shedding at 500, in every period."""
+def beside_a_twin(run, usual_price, shedding_price=500, large_mw=1e-3, **stated):
+    """After a trip, b's program could refill the store only by shedding, in every period."""
 
     def b(large_mw):
-        own = area(100, large=(large_mw, usual_price), peaker=(150, 250)) | {"shedding_price": 500}
-        return own | OWN | {"solver": "program", "twin": own}
+        own = area(100, large=(large_mw, usual_price), peaker=(150, 250))
+        own["shedding_price"] = shedding_price
+        return own | OWN | {"solver": "program", "twin": own} | stated
 
     a, engine = area([280] * 4 + [0] * 4), {"program": True, "improve_for_s": 0}
-    return run(a, b(1e-3), run(a, b(300), **engine)[0], 4, **engine)[1].shed_mwh
+    return run(a, b(large_mw), run(a, b(300), **engine)[0], 4, **engine)
 
 
-def test_nor_does_it_when_scarcity_raises_the_typical_price_itself(run):
-    assert shed_beside_a_twin(run, 30) < 2
+STATEMENTS = pytest.mark.parametrize("stated", [{}, {"least_shedding_price": 500}], ids=str)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue W1633: An area whose file is in a program's or a class's own format can "
-    "shed load to refill a neighbour's store, if shedding costs it less than 855 a MWh and less "
-    "than three times the last version's typical price. Have the neighbour lower the store's final "
-    "level, and run again.",
-)
-def test_nor_does_it_when_power_is_usually_dear(run):
-    assert shed_beside_a_twin(run, 200) < 2
+@STATEMENTS
+def test_nor_does_it_when_scarcity_raises_the_typical_price_itself(run, stated):
+    assert beside_a_twin(run, 30, **stated)[1].shed_mwh < 2
+
+
+@STATEMENTS
+def test_nor_does_it_when_power_is_usually_dear(run, stated):
+    assert beside_a_twin(run, 200, **stated)[1].shed_mwh < 2
+
+
+def test_a_program_whose_shedding_is_stated_to_be_dear_spares_an_ordinary_update_the_steps(run):
+    def update(**stated):
+        done, checked, level_mwh = beside_a_twin(run, 200, 3000, 250, **stated)
+        assert (level_mwh, checked.shed_mwh) == pytest.approx((400, 0), abs=2)
+        return [line.stage for line in done.history]
+
+    stages = update(least_shedding_price=3000)
+    assert "price" not in stages[stages.index("confirm") :]
+    assert len(update()) > len(stages)
+
+
+@pytest.mark.parametrize("solver", ["program", f"{__name__}:MeritOrder"], ids=["program", "class"])
+def test_but_not_one_in_which_a_levels_price_is_above_it(run, solver):
+    """The unit at 400 puts that at 1,600."""
+    a, engine = area([310] * 4 + [10] * 4, dear=(10, 400)), {"program": solver == "program"}
+    if not engine["program"]:
+        allow_solver(solver)
+    b = OWN | {"solver": solver, "shedding_price": 1000, "least_shedding_price": 1000}
+    base = run(a, b | area(100, large=(300, 30), peaker=(150, 250)), improve_for_s=0, **engine)[0]
+    after = b | area(100, large=(1e-3, 30), peaker=(150, 250))
+    _, checked, level_mwh = run(a, after, base, 4, **engine, **HURRIED | {"deadline_s": 300})
+    assert (level_mwh, checked.shed_mwh) == pytest.approx((4 * 50, 0), abs=2)
 
 
 def test_an_areas_own_store_relieves_a_line_before_load_is_shed_behind_it(run):
@@ -237,7 +267,9 @@ def test_an_areas_own_store_relieves_a_line_before_load_is_shed_behind_it(run):
     assert max(done.result.end_prices["t"]["to"]) < 50
 
 
-@pytest.mark.parametrize("setting", [{}, HURRIED], ids=["in time", "hurried"])
+@pytest.mark.parametrize(
+    "setting", [{}, HURRIED, HURRIED | {"deadline_s": 40}], ids=["in time", "hurried", "barely"]
+)
 def test_so_does_a_neighbours_store(run, setting):
     a = area(0) | {"storage": {"s": PUMP | {"charge_mw": 0}}}
     base = run(a, with_pocket(100, "y"))[0]
@@ -245,21 +277,35 @@ def test_so_does_a_neighbours_store(run, setting):
     assert (level_mwh, checked.shed_mwh) == pytest.approx((400 - 40, 0), abs=2)
 
 
+def shed_in_a_far_pocket(run, share, short_mw, **setting):
+    """Its unit can serve 100 * (1 + 2 * share) MW, and each MW at y adds `share` of one."""
+    a = area(0) | {"storage": {"s": PUMP | {"charge_mw": 0}}}
+    calm, short = with_pocket(100, "y"), with_pocket(100 * (1 + 2 * share) + short_mw, "y")
+    for b in calm, short:
+        b["network"]["lines"]["xy"]["reactance"] = share
+        b["network"]["lines"]["yz"]["reactance"] = 1 - share
+        b["network"]["lines"]["xz"]["reactance"] = 2 * share
+    return run(a, short, run(a, calm)[0], 4, **setting)[1].shed_mwh
+
+
+@pytest.mark.parametrize("setting", [{}, HURRIED], ids=["in time", "hurried"])
+def test_even_if_only_a_twentieth_of_its_power_gets_there(run, setting):
+    assert shed_in_a_far_pocket(run, 1 / 20, 3, **setting) < 2
+
+
+def test_or_half_a_per_cent(run):
+    assert shed_in_a_far_pocket(run, 1 / 200, 0.4) < 0.2
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="known issue W1201: An area can shed load behind a congested line although a "
-    "neighbour's store could relieve it, if so little of an import gets there that its end prices "
-    "stay under three times the typical price. Have the neighbour lower the store's final level, "
-    "and run again.",
+    reason="known issue W1711: An update that is short of time can shed load behind a line "
+    "although a neighbour's store could relieve it, if under about 1% of the store's power gets "
+    "there. It has no `gap_bound`, and `gap_note` says why. Run again with a later deadline.",
 )
-def test_even_if_only_a_twentieth_of_its_power_gets_there(run):
-    a = area(0) | {"storage": {"s": PUMP | {"charge_mw": 0}}}
-    calm, short = with_pocket(100, "y"), with_pocket(113, "y")
-    for b in calm, short:  # So its unit can serve 110 MW, and each 20 MW at y add 1 MW.
-        b["network"]["lines"]["xy"]["reactance"] = 0.05
-        b["network"]["lines"]["yz"]["reactance"] = 0.95
-    assert run(a, short, run(a, calm)[0], 4)[1].shed_mwh < 2
+def test_or_half_a_per_cent_in_a_hurry(run):
+    assert shed_in_a_far_pocket(run, 1 / 200, 0.4, **HURRIED | {"deadline_s": 25}) < 0.2
 
 
 def test_nor_is_load_shed_for_a_level_when_there_is_time_for_one_negotiation_only(run):
@@ -270,15 +316,24 @@ def test_nor_is_load_shed_for_a_level_when_there_is_time_for_one_negotiation_onl
     assert done.gap_bound is None
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue W1300: If only an update's finished plans show that load may be shed for "
-    "a store's final level, and time runs out or a solver goes down before a second agreement, the "
-    "first is published. It has no `gap_bound`, and `gap_note` says why. Run again with a later "
-    "deadline, or lower the final level.",
-)
-def test_nor_is_it_behind_a_line_when_there_is_time_for_one_negotiation_only(run):
+@pytest.mark.parametrize("reactance", [None, 0.1])
+def test_nor_is_it_behind_a_line_and_with_even_less_time_the_run_is_refused(run, reactance):
+    a, hurried = area(0) | {"storage": {"s": PUMP | {"charge_mw": 0}}}, {"reactance": reactance}
+    base = run(a, with_pocket(100, "y"), **hurried)[0]
+
+    def shed_mwh(demand_mw, deadline_s):
+        setting = HURRIED | hurried | {"deadline_s": deadline_s}
+        return run(a, with_pocket(demand_mw, "y"), base, 4, **setting)[1].shed_mwh
+
+    assert shed_mwh(170, 22) < 2
+    assert shed_mwh(140, 16) < 2
+    with pytest.raises(RefusedError, match="deadline"):
+        shed_mwh(170, 16)
+
+
+def test_a_calm_update_with_lines_keeps_its_level_and_its_bound(run):
     a = area(0) | {"storage": {"s": PUMP | {"charge_mw": 0}}}
-    base = run(a, with_pocket(100, "y"))[0]
-    assert run(a, with_pocket(170, "y"), base, 4, **HURRIED | {"deadline_s": 22})[1].shed_mwh < 2
+    done, checked, level_mwh = run(a, with_pocket(140, "y"), run(a, with_pocket(100, "y"))[0], 4)
+    assert (level_mwh, checked.shed_mwh) == pytest.approx((400, 0), abs=0.1)
+    assert checked.cost == pytest.approx(30 * (3 * 100 + 140), rel=0.001)
+    assert done.gap_bound is not None

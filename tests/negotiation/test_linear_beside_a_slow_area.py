@@ -1,10 +1,11 @@
-"""Studies without decisions, in which one area takes 40 s a call."""
+"""Studies without decisions, in which one area is slow."""
 
 import pytest
 from tieline.reference.audit import audit
 from tieline.study import load_study
 
 from bench.rehearsal import Setting, rehearse
+from tests.differential.costs import linear_trial
 from tests.differential.lumpy import LumpyDraw
 from tests.differential.trial import central_cost
 
@@ -26,3 +27,25 @@ def test_the_first_attempt_reaches_the_optimum(seed, scarce, tmp_path, negotiato
     run = rehearse(study, setting)
     assert run.result, run.reason
     assert audit(study, run.result).cost == pytest.approx(central_cost(study), rel=1e-3)
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [170121, 170134, 830433],
+    ids=[
+        "the version's bound was at loose prices",
+        "the root of the search takes many rounds",
+        "the version needed no search",
+    ],
+)
+def test_an_update_is_no_dearer_than_a_first_run(seed, tmp_path, negotiator):
+    assert list(dict(linear_trial(seed, tmp_path, negotiator))) == ["published"]
+
+
+@pytest.mark.xfail(
+    reason="known issue W1720: Beside an engine at 40 s a call, the search of a tiny study's "
+    "update can stop 0.4% of the value traded dearer than a first run on the same files.",
+    strict=True,
+)
+def test_an_update_beside_a_slow_engine_is_no_dearer(tmp_path, negotiator):
+    assert list(dict(linear_trial(830626, tmp_path, negotiator))) == ["published"]

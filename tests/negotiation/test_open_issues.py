@@ -10,6 +10,7 @@ from tieline.study.documents import write_json
 
 from bench.rehearsal import Setting, rehearse
 from tests.differential.costs import cost_trial
+from tests.differential.lumpy import LumpyDraw
 from tests.differential.verdict import HARMLESS
 from tests.negotiation.test_mismatched_past import day_ahead
 
@@ -24,7 +25,22 @@ def known_issue(reason):
     " Give that area a twin, more workers or a later deadline."
 )
 def test_a_tiny_study_beside_a_slow_black_box_is_nearly_the_cheapest(tmp_path, negotiator):
-    assert dict(cost_trial(7701, tmp_path, negotiator)).keys() <= HARMLESS
+    assert dict(cost_trial(810129, tmp_path, negotiator, periods=12)).keys() <= HARMLESS
+
+
+def test_a_tiny_study_is_not_refused_for_circling_round_a_slow_areas_band(tmp_path, negotiator):
+    findings = dict(cost_trial(7701, tmp_path, negotiator))
+    assert "published" in findings
+    assert findings.keys() <= HARMLESS, findings
+
+
+def test_nor_is_one_of_twelve_periods(tmp_path, negotiator):
+    """A limit keeps a flow 10 MW short of what the slow area's only unit gives at its minimum."""
+    LumpyDraw(810129, 12).write(tmp_path)
+    setting = Setting(negotiator, floor=lambda area, _: 40 if area == "a" else 0.25)
+    assert rehearse(
+        load_study(tmp_path), replace(setting, floors_only=True, improve_for_s=0)
+    ).result
 
 
 def test_a_small_study_beside_a_slow_area_is_priced_in_time(negotiator):

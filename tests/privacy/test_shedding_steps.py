@@ -12,10 +12,12 @@ from tests.catalogue.handmade import unit_document
 STORE = {"discharge_mw": 10, "capacity_mwh": 40, "initial_mwh": 20}
 
 
-def confirmed(demand_mw, *, rolled=True, **more):
+def confirmed(demand_mw, *, rolled=True, reactance=None, **more):
     """Its answer at no flow, and the MW that it sheds."""
     brief = Brief(periods=1, period_ms=900_000, rolled=rolled)
     brief.ties.add(name="t", from_area="a", to_area="b", limit_mw=[0], reverse_limit_mw=[0])
+    if reactance:
+        brief.ties[0].reactance, more["share_market_flows"] = reactance, True
     units = {"g": unit_document(0, 100, 10, must_run=1)}
     file = {"time_periods": 1, "demand": demand_mw, "reserves": 0, "thermal_generators": units}
     inputs = GetInputsResponse(area="a", brief=brief, area_json=json.dumps(file | more).encode())
@@ -47,7 +49,12 @@ def test_an_area_with_lines_says_the_same_whether_or_not_it_sheds_behind_them(de
     network |= {"generator_bus": {"g": "x"}, "tie_bus": {"t": "x"}}
     answer, shed_mw = confirmed(demand_mw, shedding_price=1000, network=network)
     assert shed_mw == pytest.approx(max(demand_mw - 80, 0), abs=0.01)
-    assert answer.steps == Answer.STEPS_AT_HIGH_PRICES
+    assert answer.steps == Answer.STEPS_ALWAYS
+
+
+@pytest.mark.parametrize("demand_mw", [50, 150])
+def test_so_does_one_whose_prices_come_from_the_joint_dispatch(demand_mw):
+    assert confirmed(demand_mw, reactance=0.1, shedding_price=1000)[0].steps == Answer.STEPS_ALWAYS
 
 
 def test_an_area_without_shedding_or_stores_says_nothing():

@@ -139,3 +139,12 @@ def test_the_file_of_a_stored_version_still_opens(file: dict[str, Any]) -> None:
     assert AreaInputs.from_message(used, stored=True).file.demand.tolist() == [50, 50]
     with pytest.raises(InputError):
         AreaInputs.from_message(used)
+
+
+def test_negative_reserves_are_rejected_but_a_stored_version_is_still_read(tmp_path: Path) -> None:
+    write(tmp_path, area(), {"reserves": [0, -5]})
+    load_study(tmp_path)
+    with pytest.raises(InputError, match=r"s/areas/a.json: reserves: is negative in period 1"):
+        load_study(tmp_path, "s")
+    stored = json.dumps(area() | {"reserves": -5}).encode()
+    parse_area("a", Brief(periods=2, period_ms=3_600_000), stored, b"", stored=True)

@@ -102,6 +102,27 @@ func (t *Tree) open(n Node) {
 	t.Nodes = append(t.Nodes, &n)
 }
 
+// Confine gives an empty tree a node with only the periods from one until another open. In the others every area stays within some MW
+// of what these flows give it. Its bounds then hold only for those schedules.
+func (t *Tree) Confine(c *coupling.Coupling, flowsMW table.Table, roomMW float64, from, until int) {
+	root := t.Root
+	root.Bound, root.Estimate, t.ClosedBound, t.ClosedEstimate = math.Inf(-1), math.Inf(-1), math.Inf(1), math.Inf(1)
+	for area := range t.Areas {
+		a, keptMW := &t.Areas[area], WithDraw(c, area, c.Exports(area, flowsMW))
+		first, end := a.rows(keptMW)
+		for row := first; row < end; row++ {
+			for period, mw := range keptMW[row] {
+				if period < from || until <= period {
+					root.Splits = append(root.Splits, Split{area, row, period, mw - roomMW, true}, Split{area, row, period, mw + roomMW, false})
+				}
+			}
+		}
+		lowMW, highMW := root.Ranges(c, area)
+		a.Columns = slices.DeleteFunc(a.Columns, func(k Column) bool { return k.OutsideMW(lowMW, highMW) > missedMW })
+	}
+	t.open(root)
+}
+
 func (t *Tree) remove(n *Node) {
 	t.Nodes = slices.DeleteFunc(t.Nodes, func(other *Node) bool { return other == n })
 }

@@ -18,6 +18,7 @@ import (
 	"tieline/internal/host/machine"
 	"tieline/internal/host/once"
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/frozen"
 	"tieline/internal/protocol/gateway/areafiles"
 	"tieline/internal/protocol/publish"
 	"tieline/internal/protocol/publish/participant"
@@ -69,6 +70,9 @@ func tryToAdopt(ctx context.Context, area participant.Area, request *pb.AdoptPla
 		planned = newest.FromPeriod
 	}
 	isOutdated := err == nil && known.MeasuredBetween(s.Own.Brief, int(planned), int(from))
+	if err == nil && !isOutdated {
+		isOutdated, err = isUnfit(ctx, area, s, from)
+	}
 	if newest.GetAdopted() && !(isOutdated && request.FromPeriod != nil) {
 		plans, err := PlansOf(ctx, area, s, newest)
 		return shown(ctx, adoptionOf(s, turn, plans, newest.FromPeriod, false)), err
@@ -93,6 +97,19 @@ func tryToAdopt(ctx context.Context, area participant.Area, request *pb.AdoptPla
 	from = max(from, newest.GetFromPeriod())
 	response := shown(ctx, adoptionOf(s, turn, plans, from, true))
 	return response, storeAdoption(ctx, area, s, turn, plans, from, adoptionNote(response, revision))
+}
+
+// isUnfit reports whether the newest plan cannot be followed from a period, as for a scenario's measurement.
+func isUnfit(ctx context.Context, area participant.Area, s Standing, from uint32) (bool, error) {
+	if s.Newest().GetState() == Failed {
+		return false, nil
+	}
+	plans, err := PlansOf(ctx, area, s, s.Newest())
+	if err != nil {
+		return false, err
+	}
+	unfit, err := frozen.UnfitOpenings(plans.PlanGzip)
+	return slices.Contains(unfit, from-uint32(frozen.ShiftBetween(s.Own.Brief, plans.Brief))), err
 }
 
 // periodToAdoptFrom counts from the start of the vote's horizon, as the list of replans does.

@@ -3,7 +3,6 @@ package absence
 import (
 	"bytes"
 	"context"
-	"errors"
 
 	"google.golang.org/protobuf/proto"
 
@@ -31,16 +30,11 @@ type ConfirmedEarlier struct {
 	gap *frozen.Gap
 	// hasOtherFiles says that the vote's own plans were confirmed on other files.
 	hasOtherFiles bool
-	// A plan from the later of two such periods may begin with a step, and so cannot be published from the earlier.
-	measuredBetween func(horizon *pb.Brief, earlier, later int) bool
 }
 
 func ReadConfirmed(ctx context.Context, area participant.Area, brief *pb.Brief) (c *ConfirmedEarlier, err error) {
 	c = &ConfirmedEarlier{}
-	var events []byte
-	c.Standing, err = ReadStanding(ctx, area, store.One(participant.InputsKey(brief), &c.Files), store.One(AdoptedKey(brief), &c.departed), store.Bytes(areafiles.EventsKey, &events))
-	known, unread := areafiles.ReadEvents(events)
-	c.measuredBetween, err = known.MeasuredBetween, errors.Join(err, unread)
+	c.Standing, err = ReadStanding(ctx, area, store.One(participant.InputsKey(brief), &c.Files), store.One(AdoptedKey(brief), &c.departed))
 	s, files := c.Standing, areafiles.FilesDigest(c.Files)
 	if err != nil || s.Vote == nil || s.Own == nil || brief.BackToVersion != 0 || s.Vote.Version > brief.BaseVersion {
 		return c, err
@@ -67,8 +61,12 @@ func ReadConfirmed(ctx context.Context, area participant.Area, brief *pb.Brief) 
 }
 
 // LeadsInto reports whether the periods that a run keeps were confirmed on its files, and its plan continues them without a step.
-func (c *ConfirmedEarlier) LeadsInto(plan []byte, brief *pb.Brief) bool {
-	return c.Plans != nil && (bytes.Equal(plan, c.Plans.PlanGzip) || !c.measuredBetween(brief, int(c.Plans.Vote.FromPeriod), int(brief.FromPeriod)))
+func (c *ConfirmedEarlier) LeadsInto(plan []byte) (bool, error) {
+	if c.Plans == nil {
+		return false, nil
+	}
+	measured, err := frozen.MeasuredAfter(plan, c.Plans.Vote.FromPeriod)
+	return !measured, err
 }
 
 // plansForFiles returns the last plans that were made for some files, or else the vote's own, on the horizon in force.

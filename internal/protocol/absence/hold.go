@@ -78,10 +78,10 @@ func versionsPlan(ctx context.Context, area participant.Area, version *pb.Versio
 			if gap := frozen.Covers(confirmed, runOf(brief)); gap != nil {
 				return nil, gap.Reply, nil
 			}
+			if fits, err := fittedFrom(ctx, area, number, brief.FromPeriod); !fits {
+				return nil, pb.Vote_VOTE_OTHER_PERIODS, err
+			}
 			return plan, pb.Vote_VOTE_PLAN_STANDS, nil
-		}
-		if known.measuredBetween(brief, int(brief.FromPeriod), int(then.Brief.FromPeriod)) && !slices.Contains(then.Brief.Held, area.Name) {
-			return nil, pb.Vote_VOTE_OTHER_PERIODS, nil
 		}
 		earlier := publish.PastVersion(then.Brief)
 		if earlier >= number {
@@ -89,6 +89,15 @@ func versionsPlan(ctx context.Context, area participant.Area, version *pb.Versio
 		}
 		number = earlier
 	}
+}
+
+// fittedFrom asks the plan of the version that confirmed a period. A later one that keeps the period notes nothing of it.
+func fittedFrom(ctx context.Context, area participant.Area, number uint64, first uint32) (bool, error) {
+	_, plan, err := PlanOf(ctx, area, number)
+	if err != nil {
+		return false, err
+	}
+	return frozen.FitsFrom(plan, first)
 }
 
 // compareSources compares what a plan was made from with a run's files and brief.

@@ -23,8 +23,11 @@ func (l *Leader) settingsFor(r *run) *method.Settings {
 	return settings
 }
 
-// withheld is for the reason of a run that misses its deadline although it has an agreement.
+// withheld is for the reason of a run that misses its deadline although it has an agreement, or has set one aside.
 func withheld(negotiation Negotiation) string {
+	if settler, can := negotiation.(Settler); can && settler.OwesSteps() {
+		return ", while making sure that no load is shed for the sake of a store's final level"
+	}
 	if n, can := negotiation.(interface{ Withholds() bool }); can && n.Withholds() {
 		return ", while trying to better a schedule that may be far too dear (--improve-for 0s would have published it)"
 	}

@@ -94,7 +94,8 @@ func (run Run) sameInLoops(a, b *pb.Tie) bool {
 }
 
 // WithoutRemovedTies leaves out the closed ties that a run lacks, if they carry nothing on its horizon. A tie that has been
-// removed stays in the versions only while they keep a period in which it was used.
+// removed stays in the versions only while they keep a period in which it was used. The periods that a roll drops do not
+// count: for a plan that was made at frozen flows, the limits there are those flows.
 func (c Confirmed) WithoutRemovedTies(run Run) Confirmed {
 	shift, ties, flows := max(ShiftBetween(c.Horizon, run.Horizon), 0), c.Ties, c.Flows
 	if len(ties) == len(run.Ties) || len(ties) != len(flows) {
@@ -104,7 +105,7 @@ func (c Confirmed) WithoutRemovedTies(run Run) Confirmed {
 	for k, tie := range ties {
 		flowMW := slices.Concat(flows[k].Mw, flows[k].TailMw)
 		used := slices.ContainsFunc(flowMW[min(shift, len(flowMW)):], func(mw float64) bool { return mw != 0 })
-		if used || !IsClosed(tie) || slices.ContainsFunc(run.Ties, func(other *pb.Tie) bool { return other.Name == tie.Name }) {
+		if used || !isClosedFrom(tie, shift) || slices.ContainsFunc(run.Ties, func(other *pb.Tie) bool { return other.Name == tie.Name }) {
 			c.Ties, c.Flows = append(c.Ties, tie), append(c.Flows, flows[k])
 		}
 	}
@@ -112,8 +113,14 @@ func (c Confirmed) WithoutRemovedTies(run Run) Confirmed {
 }
 
 // IsClosed reports whether a tie can carry nothing in any period.
-func IsClosed(tie *pb.Tie) bool {
-	return !slices.ContainsFunc(slices.Concat(tie.LimitMw, tie.ReverseLimitMw), func(mw float64) bool { return mw != 0 })
+func IsClosed(tie *pb.Tie) bool { return isClosedFrom(tie, 0) }
+
+// isClosedFrom counts the last period in any case.
+func isClosedFrom(tie *pb.Tie, period int) bool {
+	isOpen := func(limitMW []float64) bool {
+		return slices.ContainsFunc(limitMW[max(min(period, len(limitMW)-1), 0):], func(mw float64) bool { return mw != 0 })
+	}
+	return !isOpen(tie.LimitMw) && !isOpen(tie.ReverseLimitMw)
 }
 
 // voteCounts checks the standing vote, which an area needs in order to be absent or to be held across a roll.

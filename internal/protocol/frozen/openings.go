@@ -8,27 +8,60 @@ import (
 	"tieline/internal/protocol/gzipped"
 )
 
-// A plan does not count a measurement that lay ahead of its first open period. Under unfitKey, its worker has noted the later
-// periods from which the validator rejects it for that. No version that opens at one of those may have it.
-const unfitKey = "x-unfit_openings"
-
-// UnfitOpenings returns those periods of a gzipped plan, or of nil.
-func UnfitOpenings(planGzip []byte) (periods []uint32, err error) {
-	plan, err := gzipped.Decompress(planGzip)
-	if err != nil || !bytes.Contains(plan, []byte(unfitKey)) {
-		return nil, err
+// measurements is what a plan says of its area's. Only the plan has them all: a gateway knows none of a scenario's, and
+// drops old ones.
+type measurements struct {
+	// A plan does not count one that lay ahead of its first open period. Its worker has noted the later periods from which
+	// the validator rejects it for that.
+	UnfitOpenings []uint32 `json:"x-unfit_openings"`
+	// Initial has those that it has counted.
+	Initial struct {
+		Units  map[string]struct{ Reading reading }    `json:"x-units"`
+		Stores map[string]struct{ Readings []reading } `json:"x-accounts"`
 	}
-	var parts map[string]json.RawMessage
-	if err = json.Unmarshal(plan, &parts); err == nil && parts[unfitKey] != nil {
-		err = json.Unmarshal(parts[unfitKey], &periods)
-	}
-	return periods, err
 }
 
-// FitsFrom reports whether a version with some first open period may have a gzipped plan.
+type reading struct {
+	Period      int
+	CountedFrom *int `json:"counted_from"`
+}
+
+func measurementsOf(planGzip []byte) (m measurements, err error) {
+	plan, err := gzipped.Decompress(planGzip)
+	if bytes.Contains(plan, []byte(`"x-unfit_openings"`)) || bytes.Contains(plan, []byte(`"counted_from"`)) { // Most need not be decoded.
+		err = json.Unmarshal(plan, &m)
+	}
+	return m, err
+}
+
+func (m measurements) countedAfter(period uint32) bool {
+	var all []reading
+	for _, unit := range m.Initial.Units {
+		all = append(all, unit.Reading)
+	}
+	for _, store := range m.Initial.Stores {
+		all = append(all, store.Readings...)
+	}
+	return slices.ContainsFunc(all, func(r reading) bool { return r.CountedFrom != nil && r.Period > int(period) })
+}
+
+// UnfitOpenings returns the periods that a gzipped plan, or nil, has noted as such.
+func UnfitOpenings(planGzip []byte) ([]uint32, error) {
+	m, err := measurementsOf(planGzip)
+	return m.UnfitOpenings, err
+}
+
+// MeasuredAfter reports whether a gzipped plan has counted a measurement that a run from some period would not. The plan may
+// have a step there.
+func MeasuredAfter(planGzip []byte, first uint32) (bool, error) {
+	m, err := measurementsOf(planGzip)
+	return m.countedAfter(first), err
+}
+
+// FitsFrom reports whether a version with some first open period may have a gzipped plan, as far as measurements go.
 func FitsFrom(planGzip []byte, first uint32) (bool, error) {
-	unfit, err := UnfitOpenings(planGzip)
-	return err == nil && !slices.Contains(unfit, first), err
+	m, err := measurementsOf(planGzip)
+	return err == nil && !slices.Contains(m.UnfitOpenings, first) && !m.countedAfter(first), err
 }
 
 // Moved counts some periods from a start that is so many later. It returns those from 0 up to an end, in order and once each.

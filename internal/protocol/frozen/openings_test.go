@@ -1,9 +1,11 @@
 package frozen
 
 import (
+	"slices"
 	"testing"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/gzipped"
 )
 
 func TestAVoteCoversNoRunAtAnUnfitOpeningOnEitherHorizon(t *testing.T) {
@@ -22,6 +24,25 @@ func TestAVoteCoversNoRunAtAnUnfitOpeningOnEitherHorizon(t *testing.T) {
 					t.Errorf("%+v: %v", run, gap)
 				}
 			}
+		}
+	}
+}
+
+func TestAPlanFitsNoOpeningThatItNotesOrThatIsBehindAMeasurementWhichItCounted(t *testing.T) {
+	for plan, want := range map[string][]uint32{
+		`{"initial": {"thermal": {}}}`: {0, 1, 2, 3},
+		`{"x-unfit_openings": [1, 2]}`: {0, 3},
+		`{"initial": {"x-units": {"coal": {"reading": {"period": 2, "counted_from": 3}}}}}`:                      {2, 3},
+		`{"initial": {"x-units": {"coal": {"reading": {"period": -1, "counted_from": 0}}}}}`:                     {0, 1, 2, 3},
+		`{"initial": {"x-units": {"coal": {"reading": null, "replaced": [{"period": 2, "counted_from": 2}]}}}}`:  {0, 1, 2, 3},
+		`{"initial": {"x-accounts": {"lake": {"readings": [{"period": 1, "counted_from": 1}, {"period": 3}]}}}}`: {1, 2, 3},
+	} {
+		fitting := slices.DeleteFunc([]uint32{0, 1, 2, 3}, func(first uint32) bool {
+			fits, _ := FitsFrom(gzipped.Compress([]byte(plan)), first)
+			return !fits
+		})
+		if !slices.Equal(fitting, want) {
+			t.Errorf("%s fits from %v, and not %v", plan, fitting, want)
 		}
 	}
 }

@@ -74,7 +74,9 @@ func (l *Leader) offerWith(ctx context.Context, b ballot, plan []byte) (*records
 		}
 	}
 	from := brief.FromPeriod
-	if known.LeadsInto(plan, brief) {
+	if leadsInto, err := known.LeadsInto(plan); err != nil {
+		return nil, err
+	} else if leadsInto {
 		from = min(from, known.Plans.Vote.FromPeriod)
 	}
 	offer := &records.StandingPlan{

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/testonly/toy"
@@ -37,4 +39,23 @@ func TestAnAbsentAreaIsNotPublishedWithThePricesOfAnOlderPlan(t *testing.T) {
 		t.Skip("known issue B397: If an absent area has planned again, the public schedule still has the prices that it last stated.")
 	}
 	t.Errorf("known issue B397 is gone, if the open periods have 90: %s", prices)
+}
+
+// The unit gives 7 MW by the new file, and nothing by that of the vote.
+func TestNoMissedVersionGoesBackToOlderFiles(t *testing.T) {
+	s := newWithAUnit(t, evening)
+	s.lose(s.north)
+	if s.setOutput(7); s.adoptFrom(proto.Uint32(2)) != nil {
+		t.Fatal("the plan was not adopted")
+	}
+	first := s.wantAbsent(s.submit(keeping(2)), absentAfter, "north")
+	second := s.wantAbsent(s.submit(keeping(1)), absentAfter, "north")
+	s.bringBack(s.north)
+	hasNewFile := func(run *pb.Run) bool {
+		return byMinute(s.readPlan(ofVersion(run.Version)).Json)[minuteOf(evening.UnixMilli())+2] == 7
+	}
+	if hasNewFile(first) && !hasNewFile(second) {
+		t.Skip("known issue B1740: A version that an absent area has missed can rest on older files than the one before, if the plan that it has adopted is not valid from that version's first open period. Follow `schedule --in-force`, which keeps the adopted plan.")
+	}
+	t.Error("known issue B1740 is gone")
 }

@@ -154,8 +154,8 @@ func gridContent(grid *pb.Grid) string {
 	return ""
 }
 
-// auditFiles checks that each version's files are no older than those of the one before. An absent area's may be, if the
-// version opens earlier periods than that one did. They are then no older than those of any version that opened them too.
+// auditFiles checks that each version's files are no older than those of the one before. By B1740, an absent area's
+// may be if the version opens earlier periods than that one did. They are then no older than those of any that opened them too.
 func (p *promises) auditFiles() {
 	for _, g := range p.world.groups() {
 		type resting struct {

@@ -11,6 +11,8 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import TYPE_CHECKING, Self
 
+from tieline.api import arguments
+from tieline.api.daily_work import DailyWork
 from tieline.api.delivery_day import delivery_day
 from tieline.api.schedule import Schedule
 from tieline.api.trace import Trace
@@ -26,17 +28,16 @@ from tieline.client import (
 )
 from tieline.client.coordinator import what_is_in_force
 from tieline.client.improving import improvement
-from tieline.common.bad_request import not_utf8
 from tieline.operations.cluster import Cluster, Settings, loading
 from tieline.v1.coordinator_pb2 import Run
 from tieline.v1.gateway_pb2 import AdoptPlanResponse
 
 if TYPE_CHECKING:
-    from tieline.api.benefit import Benefit, Progress
+    from pandas import DataFrame
+
+    from tieline.api.benefit import Benefit, Progress, Question
     from tieline.api.explanations import Explanations
     from tieline.api.report import Report
-    from tieline.study.documents import Source
-    from tieline.study.forecast.sheet import Notation
 
 
 class RefusedError(Exception):
@@ -60,13 +61,10 @@ def _check_version(name: str, number: int | None) -> None:
 
 
 def _check_text(name: str, text: str) -> None:
-    try:
-        str(text).encode()
-    except UnicodeEncodeError:
-        raise not_utf8(name, text) from None
+    arguments.text(name, str(text))
 
 
-class Client:
+class Client(DailyWork):
     """Takes the folder that the command line takes as `--dir`. It holds nothing open.
 
     Every call waits through a failover. It may raise BadRequestError or UnavailableError.
@@ -218,22 +216,40 @@ class Client:
         end: datetime,
         area: str | None = None,
         *,
-        baseline: Path | str | Source | None = None,
-        notation: Notation | None = None,
+        baseline: DataFrame | Path | str | None = None,
         shortage_per_mwh: float | None = None,
+        zone: tzinfo | str | None = None,
+        row_minutes: int | None = None,
         progress: Progress | None = None,
     ) -> Benefit:
-        """What an area has gained between two times, against closed ties or a CSV file of flows.
+        """What an area has gained between two times, against closed ties or a table of flows.
 
         It takes that area's keys, and plans the baseline in this process.
         """
         from tieline.api.benefit import Question
         from tieline.study.documents import Source
-        from tieline.study.forecast.sheet import Notation
 
-        area = self.access.own_area(area)
-        table = Source.read(Path(baseline)) if isinstance(baseline, Path | str) else baseline
-        question = Question(area, start, end, table, notation or Notation(), shortage_per_mwh)
-        latest = self.schedule()
-        with self._versions_room() as room, Gateway(self.access.endpoint(area)) as gateway:
+        times = arguments.time("start", start), arguments.time("end", end)
+        if shortage_per_mwh is not None:
+            shortage_per_mwh = arguments.number("shortage_per_mwh", shortage_per_mwh)
+        notation, rows = arguments.notation(zone, row_minutes), None
+        if baseline is None or isinstance(baseline, Path | str):
+            table = None if baseline is None else Source.read(Path(baseline))
+        else:
+            from tieline.api import frames
+
+            # The report itself says which of the numbers that it needs are missing.
+            frame = frames.of_series("baseline", baseline, notation, skip_nan=True)
+            table, rows = frame.source, frame.rows
+            notation = frame.notation._replace(zone=notation.zone)  # That is the days' too.
+        with arguments.in_python_terms(rows, {"--from": "start", "--to": "end"}):
+            question = Question(
+                self.access.own_area(area), *times, table, notation, shortage_per_mwh
+            )
+            return self.answer(question, progress)
+
+    def answer(self, question: Question, progress: Progress | None) -> Benefit:
+        """What `benefit` and `tieline report` do once they have read their arguments."""
+        latest, endpoint = self.schedule(), self.access.endpoint(question.area)
+        with self._versions_room() as room, Gateway(endpoint) as gateway:
             return question.answer(room, gateway, latest, progress)

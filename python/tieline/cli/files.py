@@ -28,10 +28,7 @@ def files(
 
     from tieline.client import stored_files
 
-    if version is None:
-        found = stored_files.in_force(access)
-    else:
-        found = stored_files.of_version(access, version)
+    found = stored_files.read(access, version)
     found.write(out, overwrite=overwrite)
     lines = [f"{out} has the files {f'of version {version}' if version else 'in force'}."]
     if found.revisions:

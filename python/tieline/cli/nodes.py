@@ -108,12 +108,9 @@ def status(folder: options.Dir, as_json: options.Json = False) -> None:
     It warns of links that are cut or slow, and says when each series runs out. Of another party's
     area it shows only the connection to the coordinator.
     """
-    from tieline.cli import health
+    from tieline.operations.health import review
 
-    if Cluster.is_in(folder):
-        seen = health.of_local(Cluster.open(folder))
-    else:
-        seen = health.of_remote(Access.open(folder))
+    seen = review.of_folder(folder)
     if as_json:
         print(json.dumps(asdict(seen)))
     else:

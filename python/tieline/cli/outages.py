@@ -2,20 +2,19 @@
 
 from __future__ import annotations
 
-import json
 from datetime import datetime
 from typing import TYPE_CHECKING, Annotated
 
 from typer import Argument, Option
 
 from tieline.cli import options
-from tieline.client import Access, BadRequestError, Coordinator, Gateway
-from tieline.client.results import ask_gateways, in_reach
-from tieline.client.unit_outages import Outage, describe, without_marks
+from tieline.cli.exits import tell
+from tieline.client import Access, BadRequestError
+from tieline.client.unit_outages import Outage, describe
 
-# That module is slow to import, so the functions that need it import it themselves.
-if TYPE_CHECKING:
-    from tieline.client.outages import Change
+if TYPE_CHECKING:  # These are slow to import.
+    from tieline.client.outages import UnitOutages
+    from tieline.operations.daily.outages import Listed
 
 
 def outage(
@@ -53,18 +52,22 @@ def outage(
 ) -> None:
     """Take a unit or a tie out of service or put it back, and list the outages."""
     from tieline.client.outages import Change
+    from tieline.operations.daily import outages
 
     access = Access.open(folder)
     if name is None:
         if since or until or over:
             raise BadRequestError("UNIT or TIE: is needed with --from, --until and --over")
-        _list(access, area, as_json=as_json)
+        is_one_area = bool(area) or len(access.areas) == 1
+        _show(outages.listed(access, area), is_one_area=is_one_area, as_json=as_json)
         return
     change = Change(_moment("--from", since), _moment("--until", until), over)
-    if owner := _area_of(access, area, name):
-        _change_unit(access, owner, name, change, as_json=as_json)
+    found = outages.change(access, area, name, change)
+    if found.ties is None:
+        (held,) = found.areas.values()
+        tell(_text(held.outages, name), _facts(held), as_json=as_json)
     else:
-        _change_tie(access, name, change, as_json=as_json)
+        tell(_text(found.ties, name), {"ties": found.ties}, as_json=as_json)
 
 
 def _moment(option: str, text: str) -> int | datetime | None:
@@ -77,78 +80,18 @@ def _moment(option: str, text: str) -> int | datetime | None:
     return int(text)
 
 
-def _area_of(access: Access, area: str | None, name: str) -> str | None:
-    """The area whose unit has this name, or None for a tie. If there are both, --area decides."""
-    from tieline.client.outages import TieOutages, UnitOutages
-    from tieline.common.known_fields import suggestion
-
-    known: list[str] = []
-    if area or access.is_one_area():
-        # A unit's outage must not depend on the coordinator.
-        with Gateway(access.endpoint(area := access.own_area(area))) as gateway:
-            known = UnitOutages.read(gateway).names
-        if name in known:
-            return area
-    if access.coordinator:
-        with Coordinator(access.endpoint()) as coordinator:
-            ties = TieOutages.read(coordinator).names
-        if name in ties and access.is_one_area():
-            raise BadRequestError(f"{name}: is a tie, whose outages a dispatcher records")
-        if name in ties:
-            return None
-        known += ties
-    if not area and len(access.areas) == 1:
-        return access.areas[0]
-    if not area:
-        hint = suggestion(name, known) or "; for a unit, give --area"
-        raise BadRequestError(f"{name}: is not a tie{hint}")
-    hint = suggestion(name, known) or "; an area with its own solver revises its file instead"
-    raise BadRequestError(
-        f"{name}: is neither a generator, store or line of {area} nor a tie{hint}"
-    )
+def _show(found: Listed, *, is_one_area: bool, as_json: bool) -> None:
+    by_area = {area: _facts(held) for area, held in found.areas.items()}
+    facts: dict[str, object] = next(iter(by_area.values())) if is_one_area else {"areas": by_area}
+    outages = {f"{u} in {a}": own for a, h in found.areas.items() for u, own in h.outages.items()}
+    if found.ties is not None:
+        facts["ties"] = found.ties
+        outages |= {f"Tie {tie}": own for tie, own in found.ties.items()}
+    tell(_text(outages), facts, as_json=as_json)
 
 
-def _change_unit(access: Access, area: str, unit: str, change: Change, *, as_json: bool) -> None:
-    from tieline.client.outages import UnitOutages, change_unit
-
-    with Gateway(access.endpoint(area)) as gateway:
-        change_unit(gateway, unit, change, access.coordinator)
-        held = UnitOutages.read_current(gateway)
-    facts = {"revision": held.revision, "outages": held.outages}
-    print(json.dumps(facts) if as_json else _text(held.outages, unit))
-
-
-def _change_tie(access: Access, tie: str, change: Change, *, as_json: bool) -> None:
-    from tieline.client.outages import change_tie
-
-    with Coordinator(access.endpoint()) as coordinator:
-        change_tie(coordinator, tie, change)
-        outages = _current_of_ties(coordinator)
-    print(json.dumps({"ties": outages}) if as_json else _text(outages, tie))
-
-
-def _current_of_ties(coordinator: Coordinator) -> dict[str, list[Outage]]:
-    from tieline.client.outages import TieOutages
-
-    held = TieOutages.read(coordinator)
-    return without_marks(held.periods.without_past(held.outages))
-
-
-def _list(access: Access, area: str | None, *, as_json: bool) -> None:
-    """With --area, that area's units. Otherwise the ties, and every area that the keys reach."""
-    from tieline.client.outages import UnitOutages
-
-    areas = [access.own_area(area)] if area else in_reach(access)
-    held = ask_gateways(access, areas, lambda gateway, _: UnitOutages.read_current(gateway))
-    by_area = {a: {"revision": h.revision, "outages": h.outages} for a, h in held.items()}
-    is_one = area or len(access.areas) == 1
-    facts: dict[str, object] = {**by_area[areas[0]]} if is_one else {"areas": by_area}
-    outages = {f"{unit} in {a}": own for a, h in held.items() for unit, own in h.outages.items()}
-    if access.coordinator and not area:
-        with Coordinator(access.endpoint()) as coordinator:
-            facts["ties"] = ties = _current_of_ties(coordinator)
-        outages |= {f"Tie {tie}": own for tie, own in ties.items()}
-    print(json.dumps(facts) if as_json else _text(outages))
+def _facts(held: UnitOutages) -> dict[str, object]:
+    return {"revision": held.revision, "outages": held.outages}
 
 
 def _text(outages: dict[str, list[Outage]], changed: str = "") -> str:

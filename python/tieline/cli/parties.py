@@ -284,7 +284,8 @@ def status(folder: Own, as_json: options.Json = False) -> None:
     It is 3 if they have, but a certificate or an authority expires within 30 days, or a
     revocation is not in force yet.
     """
-    from tieline.cli import expiries, screen
+    from tieline.cli import screen
+    from tieline.operations.health import expiries
     from tieline.operations.party import blind, expiry
     from tieline.operations.party.group import catch_up
     from tieline.operations.party.party import Party

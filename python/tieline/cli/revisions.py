@@ -1,6 +1,5 @@
 """`revise`: what an operator tells its own gateway while the service runs."""
 
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -8,7 +7,8 @@ from typer import Argument, Option
 
 from tieline.cli import options, tables
 from tieline.cli.exits import tell
-from tieline.client import Access, BadRequestError, Coordinator, Gateway
+from tieline.client import Access, BadRequestError, Coordinator
+from tieline.operations.daily.revisions import Reviser
 
 if TYPE_CHECKING:
     from tieline.study.forecast.sheet import Notation
@@ -69,45 +69,20 @@ def revise(
             raise BadRequestError("--grid: takes a CSV file, and no --area, --patch or --scenario")
         _revise_grid(access, path, tables.notation(*of_table, has_table=True), as_json=as_json)
         return
-    area, before = access.own_area(area), None
-    if scenario or not patch:  # All that is slow comes after this, so that a rival is noticed.
-        with Gateway(access.endpoint(area)) as gateway:
-            before = gateway.area()
+    reviser = Reviser(access, area, scenario=scenario, patch=patch, replace=replace)
 
-    from tieline.client import outages, revising
-    from tieline.client.recorded_events import recorded_events
-    from tieline.client.reviewing import ReviewingGateway
-    from tieline.study.documents import Source
     from tieline.study.forecast.patch import is_forecast
     from tieline.study.model_file import read_area_source
 
-    file = Source(f"revision {back_to}", b"")
-    if path:
-        file = read_area_source(path, is_patch=patch or bool(scenario))
-    notation = tables.notation(*of_table, has_table=is_forecast(file))
-    replace |= back_to is not None  # The tenfold change may be what is being undone.
-    with ReviewingGateway(access.endpoint(area), file.name, replace=replace) as gateway:
-        if back_to is not None:
-            revision = revising.go_back(gateway, back_to, access.coordinator, before)
-        elif is_forecast(file):
-            origin = partial(outages.horizon_start, gateway, access.coordinator)
-            revision = revising.load_forecast(
-                gateway, file, notation, origin, scenario, access.coordinator, before
-            )
-        elif scenario:
-            revision = revising.load_patch(gateway, scenario, file, access.coordinator, before)
-        elif patch:
-            revision = revising.patch_file(gateway, file, access.coordinator)
-        else:
-            revision = revising.replace_file(gateway, file, access.coordinator, before)
-        events = [] if scenario else recorded_events(gateway, revision)
-    report: dict[str, object] = {"area": area, "revision": revision, "scenario": scenario or None}
-    loaded = f"scenario {scenario} on revision" if scenario else "revision"
-    changes = gateway.comparison
-    text = "\n".join(
-        [f"{area} now has {loaded} {revision}.", *events, *(changes.lines() if changes else ())]
-    )
-    tell(text, report | {"changes": changes and changes.facts(), "events": events}, as_json=as_json)
+    file = read_area_source(path, is_patch=patch or bool(scenario)) if path else None
+    notation = tables.notation(*of_table, has_table=bool(file and is_forecast(file)))
+    if not file:
+        loaded = reviser.go_back(back_to or 0)
+    elif is_forecast(file):
+        loaded = reviser.load_table(file, notation)
+    else:
+        loaded = reviser.load_file(file)
+    tell(str(loaded), loaded.facts(), as_json=as_json)
 
 
 def _revise_grid(access: Access, path: Path, notation: "Notation", *, as_json: bool) -> None:

@@ -11,7 +11,7 @@ from typing import Annotated
 
 from typer import Option
 
-from tieline.cli import options, votes
+from tieline.cli import options
 from tieline.cli.outcome import frozen_notes, lapse_note
 from tieline.client import (
     Access,
@@ -25,6 +25,7 @@ from tieline.client import (
     results,
 )
 from tieline.client.improving import gap_note_of
+from tieline.operations.health import votes
 from tieline.v1.coordinator_pb2 import Schedule
 
 log = logging.getLogger(__name__)

@@ -159,7 +159,7 @@ def validate(
     as_json: options.Json = False,
 ) -> None:
     """Check a study's files, and every scenario's. It needs no cluster."""
-    from tieline.cli.outlook import Outlook
+    from tieline.operations.health.outlook import Outlook
     from tieline.study import load_study, scenario_names
     from tieline.study.remarks import remarks_on
 

@@ -202,13 +202,16 @@ def report(
             raise BadRequestError(
                 "VERSION, --plan, --congestion and --no-alone: are for one version, without --from"
             )
+        from tieline.api.benefit import Question
         from tieline.cli import benefit
+        from tieline.study.documents import Source
 
         times = options.time("--from", start), options.time("--to", end)
         notation = notation._replace(zone=options.zone(zone) if zone else None)
         os.nice(BACKGROUND_NICENESS)
-        ask = partial(client.benefit, *times, area, baseline=baseline, notation=notation)
-        benefit.report(partial(ask, shortage_per_mwh=shortage_value), plot, as_json=as_json)
+        table = Source.read(baseline) if baseline else None
+        question = Question(area, *times, table, notation, shortage_value)
+        benefit.report(partial(client.answer, question), plot, as_json=as_json)
         return
     if any(
         given is not None for given in (start, end, baseline, shortage_value, plot, zone or None)

@@ -6,6 +6,7 @@ from typing import Any
 
 from tieline.client.endpoint import Endpoint
 from tieline.client.gateway import Gateway
+from tieline.study import measurements
 from tieline.study.changes import Comparison
 from tieline.study.documents import merge_patch
 from tieline.study.remarks import remarks_on
@@ -25,6 +26,21 @@ def review(
     return comparison
 
 
+def _without_kept(old: Document, new: Document) -> Document:
+    """The gateway keeps a measurement with a date that the next file leaves out."""
+    if not (measurements.takes_measurements(old) and old.get("solver") == new.get("solver")):
+        return old
+    restated = measurements.statements(new, solver := old.get("solver"))
+    kept = {
+        place: said
+        for place, said in measurements.statements(old, solver).items()
+        if place not in restated
+        and isinstance(said, dict)
+        and (old.get("start") or isinstance(said.get("at"), str))
+    }
+    return measurements.restated(old, kept, {})
+
+
 def warn_of(name: str, new: Document, old: Document | None = None) -> None:
     known = remarks_on(name, old) if old else []
     for remark in (remark for remark in remarks_on(name, new) if remark not in known):
@@ -41,7 +57,7 @@ class ReviewingGateway(Gateway):
 
     def load_area(self, content: bytes, scenario: str = "", *args: Any, **options: Any) -> int:
         old, new = json.loads(self.area().json or b"{}"), json.loads(content)
-        new = merge_patch(old, new) if scenario else new
+        old, new = (old, merge_patch(old, new)) if scenario else (_without_kept(old, new), new)
         for grid in [file for file in self.acceptance().files if not file.scenario][-1:]:
             periods = grid.period_ms, grid.periods
             self.comparison = review(self._name, old, new, *periods, option=self._option)

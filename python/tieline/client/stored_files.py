@@ -24,7 +24,7 @@ _PARTS = "grid.json", "areas/*.json", "scenarios/*/grid.json", "scenarios/*/area
 class StoredFiles:
     """As much of a study as one holder of keys may read."""
 
-    contents: dict[str, bytes]  # by their paths in the study
+    contents: dict[str, bytes] = field(repr=False)  # by their paths in the study
     missing_areas: list[str]
     revisions: dict[str, int] = field(default_factory=dict)  # by area, of files in force
     version: int = 0
@@ -55,6 +55,10 @@ class StoredFiles:
 
 def has_written(folder: Path) -> bool:
     return (folder / _DIGESTS).exists()
+
+
+def read(access: Access, version: int | None) -> StoredFiles:
+    return in_force(access) if version is None else of_version(access, version)
 
 
 def in_force(access: Access) -> StoredFiles:

@@ -1,1 +1,1 @@
-"""Running the service: an organisation's keys and nodes, and a whole cluster on one machine."""
+"""Running the service: an organisation's keys and nodes, a cluster on one machine, daily work."""

@@ -104,11 +104,14 @@ class Events:
         return bool(self.units or self.stores or self.outages)
 
     def placed(self, gauge: Gauge | None, brief: Brief, day_began_after: int) -> list[Placed]:
-        """Oldest first, and one for each period. Without times, a day begins with a run from
-        period 0, which followed that version, and a measurement is for the day of its load."""
+        """Oldest first. A period has the one that stands, or else all that were withdrawn.
+
+        Without times, a day begins with a run from period 0, which followed that version, and a
+        measurement is for the day of its load.
+        """
         start, length = start_of(brief) or self.file_start, brief.period_ms * MS
         found = []
-        for order, (entry, measured) in enumerate(gauge.entries if gauge else ()):
+        for entry, measured in gauge.entries if gauge else ():
             assert gauge
             at, origin = measured.at, entry.counted_from
             if isinstance(at, datetime) and start is None:
@@ -137,17 +140,13 @@ class Events:
                 held = min(max(int(period - place(measured.since) + 1e-9), 0), LARGEST_COUNT)
             elif isinstance(measured, InitialConditions):
                 held = measured.periods
-            found.append(
-                (
-                    place(at),
-                    order,
-                    Placed(period, measured, entry.withdrawn, held, entry.of_scenario),
-                )
-            )
-        # The last word on one time counts. Of several times in one period, the latest does.
-        by_time = {at: placed for at, _, placed in sorted(found, key=lambda each: each[:2])}
-        ranked = sorted(by_time.values(), key=lambda placed: (placed.period, not placed.withdrawn))
-        return [*{placed.period: placed for placed in ranked}.values()]
+            placed = Placed(period, measured, entry.withdrawn, held, entry.of_scenario)
+            found.append((place(at), placed))
+        # Of several times in one period the latest counts, and of one time the last word.
+        ranked = [placed for _, placed in sorted(found, key=lambda each: each[0])]
+        standing = {placed.period: placed for placed in ranked if not placed.withdrawn}
+        withdrawn = [placed for placed in ranked if placed.period not in standing]
+        return sorted([*standing.values(), *withdrawn], key=lambda placed: placed.period)
 
 
 def _is_of_the_day(entry: _Entry, brief: Brief, day_began_after: int) -> bool:

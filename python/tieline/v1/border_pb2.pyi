@@ -1431,9 +1431,8 @@ class Answer(_message.Message):
         """It has no shedding that it could cap."""
         STEPS_AT_SCARCITY: Answer._Steps.ValueType  # 1
         """Its shedding costs 900 a MWh or more, and so shows in its end prices."""
-        STEPS_AT_HIGH_PRICES: Answer._Steps.ValueType  # 2
-        """It has lines, or does not know its price of shedding. So shedding may raise its end prices by much less."""
         STEPS_ALWAYS: Answer._Steps.ValueType  # 3
+        """Its shedding may not show so: it costs less, its price is not known, or the area has lines or a tie with a reactance."""
 
     class Steps(_Steps, metaclass=_StepsEnumTypeWrapper):
         """Steps says when the area wants the run to take all of them. It follows from its files alone, and never from a plan."""
@@ -1442,9 +1441,8 @@ class Answer(_message.Message):
     """It has no shedding that it could cap."""
     STEPS_AT_SCARCITY: Answer.Steps.ValueType  # 1
     """Its shedding costs 900 a MWh or more, and so shows in its end prices."""
-    STEPS_AT_HIGH_PRICES: Answer.Steps.ValueType  # 2
-    """It has lines, or does not know its price of shedding. So shedding may raise its end prices by much less."""
     STEPS_ALWAYS: Answer.Steps.ValueType  # 3
+    """Its shedding may not show so: it costs less, its price is not known, or the area has lines or a tie with a reactance."""
 
     STEPS_FIELD_NUMBER: _builtins.int
     HAS_LEVELS_FIELD_NUMBER: _builtins.int

@@ -29,6 +29,7 @@ def exports_mw(
     demand_mw: float = 0,
     limit_mw: float = 80,
     what_if: bool = True,
+    base_version: int = 0,
 ) -> float:
     """The first answer of a new run, in an area with one unit of 100 MW."""
     limits = [limit_mw] * PERIODS
@@ -40,6 +41,7 @@ def exports_mw(
         "thermal_generators": {"g": unit_document(20, 100, 10)},
     }
     brief = Brief(run=run, scenario=run, periods=PERIODS, ties=[tie], what_if=what_if)
+    brief.base_version = base_version
     inputs = GetInputsResponse(area="a", brief=brief, area_json=json.dumps(document).encode())
     responder = models.responder(inputs)
     reply = responder.answer(
@@ -80,3 +82,10 @@ def test_publishing_runs_share_nothing(builds: Mock) -> None:
     for run in "first", "second":
         exports_mw(models, run, what_if=False)
     assert builds.call_count == 2
+
+
+def test_the_models_of_a_superseded_version_are_let_go(builds: Mock) -> None:
+    models = RecentModels("default")
+    for run, version in enumerate((1, 2, 1, 2)):
+        exports_mw(models, str(run), base_version=version)
+    assert builds.call_count == 3  # The late one builds again, and costs the newer one nothing.

@@ -1,7 +1,9 @@
 """A worker's connections, before a stand-in for a replica."""
 
+import gc
 import select
 import threading
+import tracemalloc
 from contextlib import closing
 from dataclasses import replace
 
@@ -77,3 +79,21 @@ def test_another_authority_or_name_is_distrusted(server, tmp_path):
         with replicas, pytest.raises(grpc.RpcError) as raised:
             area_of(replicas, "a")
         assert describe_failure(raised.value) == DISTRUSTED
+
+
+def test_failed_attempts_do_not_pile_up_their_requests(server):
+    """A worker offers its plan to a dead gateway thirty times a second, and the collector of
+    cycles seldom runs in it."""
+    request, attempts = pb.GetInputsRequest(inputs="x" * 2**20), 20
+    gc.disable()
+    tracemalloc.start()
+    try:
+        with dial(server, only="another name") as replicas:
+            for _ in range(attempts):
+                attempt = replicas.stubs()[0].GetInputs.future(request, timeout=PATIENCE_S)
+                assert attempt.exception(PATIENCE_S).code() == grpc.StatusCode.UNAVAILABLE
+        held_bytes, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+        gc.enable()
+    assert held_bytes < attempts / 4 * request.ByteSize()

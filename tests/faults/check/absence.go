@@ -104,15 +104,15 @@ func (h *history) noVoteOfLatestCovers(r *run) bool {
 	for tie, mw := range h.share(h.flows(base.Flows), area) {
 		unfit = unfit || strings.Contains(r.Reason, " "+tie+" ") && slices.ContainsFunc(mw, func(mw float64) bool { return mw != 0 })
 	}
-	otherTies := r.request.Scenario != base.request.Scenario || r.request.Scenario != given.request.Scenario && h.shift(base, r) > 0
-	for tie := range h.mayBeClosed(r) { // The others may need any tie to meet its flows.
-		otherTies = otherTies || r.Refusal == "no agreement" || strings.Contains(r.Reason, " "+tie+" ")
-	}
-	return revoked || h.revokedItself(area, given) || r.Latest >= given.Version+record.VoteLasts || unfit && otherTies ||
-		h.opensUnconfirmed(area, given, r)
+	otherScenario := r.request.Scenario != base.request.Scenario || r.request.Scenario != given.request.Scenario && h.shift(base, r) > 0
+	// The others may need any tie to meet its flows. Proofs judges whether they could have.
+	cannotMeet := r.Refusal == "no agreement" && len(h.mayBeClosed(r)) > 0
+	return revoked || h.revokedItself(area, given) || r.Latest >= given.Version+record.VoteLasts || unfit && otherScenario ||
+		cannotMeet || h.tripsAFrozenTie(area, base, r) || h.opensUnconfirmed(area, given, r)
 }
 
-// opensUnconfirmed reports whether a run plans periods beyond the end of an area's vote, or before its beginning.
+// opensUnconfirmed reports whether a run plans periods beyond the end of an area's vote, or before its beginning, or from
+// a state that the vote's plan does not have.
 func (h *history) opensUnconfirmed(area string, given, r *run) bool {
 	shift := h.shift(given, r)
 	if shift+int(r.FromPeriod) < int(given.FromPeriod) && strings.Contains(r.Reason, "is confirmed only from period") {
@@ -120,6 +120,9 @@ func (h *history) opensUnconfirmed(area string, given, r *run) bool {
 	}
 	if h.Setup.Day == nil {
 		return false
+	}
+	if strings.Contains(r.Reason, "is not confirmed for a run that opens at period") {
+		return judge{history: h, area: area, facts: h.factsOf(area), limits: h.limitsIn(area)}.measuredOffItsPlan(given, r)
 	}
 	noTail := h.sawVote(area, given, func(_ record.Call, v record.Vote) bool { return !v.CoversRoll }) &&
 		!h.sawVote(area, given, func(c record.Call, v record.Vote) bool { return v.CoversRoll && h.group(c) == record.Coordinator })

@@ -92,12 +92,27 @@ def closed_for_outages(study: Study, read: Read) -> Study:
     return replace(study, grid=grid.model_copy(update={"ties": ties}))
 
 
+def with_frozen_ties(study: Study, read: Read) -> Study | None:
+    """For a study over the run's horizon. There is none if a frozen flow passes its limit."""
+    ties = dict(study.grid.ties)
+    for name, flows_mw in read.get("frozen_mw", {}).items():
+        mw = np.array(flows_mw)
+        limits = {"limit_mw": mw, "reverse_limit_mw": -mw}
+        excess_mw = [limit - getattr(ties[name], field) for field, limit in limits.items()]
+        if np.array(excess_mw)[:, read["from_period"] :].max() > 0:
+            return None
+        ties[name] = ties[name].model_copy(update=limits)
+    return replace(study, grid=study.grid.model_copy(update={"ties": ties}))
+
+
 def rival_cost(study: Study, read: Read, base: Result | None) -> float | None:
     """The cost of a valid schedule from the same past, if a central solve finds one."""
     study, from_period = closed_for_outages(study, read), read["from_period"]
+    if (frozen := with_frozen_ties(study, read)) is None:
+        return None
     inputs = {
         area: AreaInputs.from_study(
-            study,
+            frozen,
             area,
             from_period,
             Plan.from_json(area, study.grid.periods, base.plan_json[area]) if base else None,
@@ -149,7 +164,15 @@ def is_false_proof(folder: Path, spool: Path, read: Read) -> bool:
             return False
         study = revised(folder, read | {"files": dict(zip(choices, files, strict=True))})
         has_past = read["from_period"] or "start" in read
-        if rival_cost(study, read, as_result(before) if before and has_past else None) is None:
+        claim = read
+        if frozen := {*read.get("frozen", ())}:
+            if before is None or start_of(before) != start_of(read):
+                return False  # No client knows the flows of a tail.
+            ties = (
+                n for n, tie in study.grid.ties.items() if {tie.from_area, tie.to_area} & frozen
+            )
+            claim = read | {"frozen_mw": {name: before["flows"][name] for name in ties}}
+        if rival_cost(study, claim, as_result(before) if before and has_past else None) is None:
             return False
     return True
 

@@ -3,6 +3,7 @@ package check_test
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,6 +100,51 @@ func TestAnAreaThatWasAbsentCannotStateAnyStart(t *testing.T) {
 	s.publish(2, 0, 1, "north", s.plan(0, 300, `[300, 300, 300, 300]`, ""))
 	s.publish(3, 20, 0, "", s.plan(20, 250, `[300, 300, 300, 300]`, `}, "followed": {`))
 	s.wantCarried(t, false)
+}
+
+// withTie gives a plan a tie, with its flow before the horizon and in it.
+func (s operated) withTie(plan string, initialMW float64, mw string) string {
+	text := strings.Replace(string(s.Bodies[plan]), `"initial": {`, fmt.Sprintf(`"flows": {"ns": %s}, "initial": {"flows": {"ns": %v}, `, mw, initialMW), 1)
+	s.Bodies[plan] = []byte(text)
+	return plan
+}
+
+// Version 1 has the tie at 10, 20, 30 and 40 MW, from 5 MW before.
+func TestATieContinuesFromItsFlowOnRecord(t *testing.T) {
+	for _, c := range []struct {
+		name             string
+		start, initialMW float64
+		from             uint32
+		mw               string
+		kept             bool
+	}{
+		{"a roll", 20, 20, 0, `[0, 0, 0, 0]`, true},
+		{"a roll from the first horizon's start", 20, 5, 0, `[0, 0, 0, 0]`, false},
+		{"a roll from one period later", 20, 30, 0, `[0, 0, 0, 0]`, false},
+		{"a roll from a little more", 20, 20.01, 0, `[0, 0, 0, 0]`, false},
+		{"a roll by a whole horizon", 40, 40, 0, `[0, 0, 0, 0]`, true},
+		{"that from nothing", 40, 0, 0, `[0, 0, 0, 0]`, false},
+		{"kept periods", 0, 5, 2, `[10, 20, 0, 0]`, true},
+		{"a kept period changes", 0, 5, 2, `[10, 21, 0, 0]`, false},
+		{"kept periods after a roll", 20, 20, 1, `[30, 0, 0, 0]`, true},
+		{"they are those of the old numbers", 20, 20, 1, `[10, 0, 0, 0]`, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newOperated()
+			s.withTie(s.first(record.ReadPlan).Body, 5, `[10, 20, 30, 40]`)
+			s.publish(2, c.start, c.from, "", s.withTie(s.plan(c.start, 300, `[300, 300, 300, 300]`, ""), c.initialMW, c.mw))
+			s.wantCarried(t, c.kept)
+		})
+	}
+}
+
+func TestAMissedVersionHasTheTiesOfThePlanInForce(t *testing.T) {
+	for mw, kept := range map[string]bool{`[10, 20, 30, 40]`: true, `[10, 20, 30, 41]`: false} {
+		s := newOperated()
+		s.withTie(s.first(record.ReadPlan).Body, 5, `[10, 20, 30, 40]`)
+		s.publish(2, 0, 1, "north", s.withTie(s.plan(0, 300, `[300, 300, 300, 300]`, ""), 5, mw))
+		s.wantCarried(t, kept)
+	}
 }
 
 func TestARunStartsFromWhatWasAcknowledged(t *testing.T) {

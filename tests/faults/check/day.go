@@ -237,7 +237,7 @@ func (h *history) seenBefore(version uint64, t time.Time) bool {
 }
 
 // checkNeverOlder takes the revision that an area used for each version whose inputs were read. Within one absence,
-// a version that opens earlier periods than another may have an older one, since the newer plan was not confirmed for them.
+// a version that opens earlier periods than another may have an older one. That is the known issue B1740.
 func (h *history) checkNeverOlder(area string, used map[uint64]uint64, complain complain) {
 	var earlier []uint64
 	for _, version := range slices.Sorted(maps.Keys(used)) {

@@ -15,7 +15,7 @@ func withEvents(name string, check func(*history, complain)) promise {
 }
 
 // passedHours: a run that names no period keeps those that have begun by its decision.
-// It keeps no others, unless it has taken so long that it was late twice, and has allowed itself more time.
+// It keeps no others, unless it has missed two gates. It then allows itself 1.5 times as long as it had between them.
 func passedHours(h *history, complain complain) {
 	for _, r := range h.runs {
 		before := h.byVersion[r.Version-1]
@@ -23,13 +23,19 @@ func passedHours(h *history, complain complain) {
 			continue
 		}
 		opens, lead := h.plansFrom(r), h.period()+2*skew
-		if took := r.Decided.Sub(r.Submitted); took > h.period() {
-			lead += took * 3 / 2
+		firstGate, lastGate := h.periodBegan(r.Submitted).Add(h.period()), h.periodBegan(r.Decided.Add(skew))
+		if lastGate.After(firstGate) {
+			lead += min(lastGate.Sub(firstGate)+skew, r.Decided.Sub(r.Submitted)) * 3 / 2
 		}
 		if opens.Before(r.Decided) || r.FromPeriod > 0 && opens.Sub(r.Decided) > lead {
 			complain("%s, decided at %s, plans from %s", r, clock(r.Decided), clock(opens))
 		}
 	}
+}
+
+// periodBegan is when the period that has some time did.
+func (h *history) periodBegan(t time.Time) time.Time {
+	return t.Add(-time.Duration(t.UnixNano() % int64(h.period())))
 }
 
 // nothingLeftToPlan reports whether a plain run was rightly turned away: every period of a version

@@ -3,6 +3,7 @@ package check_test
 import (
 	"testing"
 
+	"tieline/tests/faults/check"
 	"tieline/tests/faults/record"
 )
 
@@ -117,4 +118,25 @@ func TestDoctoredEventsBreakExactlyTheirPromises(t *testing.T) {
 		}, []string{"deleted"}},
 		{"a scenario is lost before its deletion", func(s *story) { s.first(record.DeleteScenario).Span = span(95, 96) }, []string{"survives"}},
 	})
+}
+
+// Periods begin every 10 s. Run "2" is submitted at second 20, so its first gate closes at 30.
+func TestAPlainRunAllowsItselfMoreTimeOnlyAfterItsSecondGate(t *testing.T) {
+	for _, c := range []struct {
+		decided  float64
+		lastFrom uint32
+	}{{29, 3}, {31, 4}, {39, 4}, {41, 6}, {49, 7}, {51, 9}} {
+		for from := uint32(c.decided/10) + 1; from <= c.lastFrom+1; from++ {
+			s := faithfulEvents()
+			s.makePlain(from, 620)
+			s.ofSecond(func(call *record.Call) {
+				if call.Run.Outcome != "" {
+					call.Run.Decided = at(c.decided)
+				}
+			})
+			if evidence := check.Evidence(&s.Record, "passed hours"); (evidence == nil) != (from <= c.lastFrom) {
+				t.Errorf("decided at %v, from period %d: %q", c.decided, from, evidence)
+			}
+		}
+	}
 }

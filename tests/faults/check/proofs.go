@@ -13,13 +13,12 @@ import (
 func (h *history) proofs() (claims []Result) {
 	seen := h.sightings()
 	for _, r := range h.runs {
-		// With a held area the claim is only about that area's present flows.
-		if r.Refusal != "no agreement" || h.Setup.FullSize || strings.Contains(r.Reason, "cannot be held") {
+		if r.Refusal != "no agreement" || h.Setup.FullSize {
 			continue
 		}
 		claim := Result{
 			Name: r.request.Key, Scenario: r.studyScenario(), FromPeriod: r.request.FromPeriod, Start: r.Start,
-			Closed: h.mayBeClosed(r), Reason: r.Reason, PossibleFiles: h.filesDuring(r.known),
+			Closed: h.mayBeClosed(r), Reason: r.Reason, PossibleFiles: h.filesDuring(r.known), Frozen: h.mayBeFrozen(r),
 		}
 		for base := seen.before(record.Call{Span: r.known}).version; base <= r.Latest; base++ {
 			if base > 0 || r.request.FromPeriod == 0 {

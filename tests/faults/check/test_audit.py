@@ -27,6 +27,7 @@ class Spool:
         closed = {tie: {"limit_mw": 0, "reverse_limit_mw": 0} for tie in self.ties}
         write_json(self._study / "scenarios/closed/grid.json", {"ties": closed})
         write_json(self._study / "scenarios/short/areas/south.json", {"demand": 1e6})
+        write_json(self._study / "scenarios/idle/areas/south.json", {"demand": 0})
         resting = {"thermal_generators": {"unit-1": {"time_down_minimum": 2, "time_down_t0": 1}}}
         write_json(self._study / "scenarios/resting/areas/north.json", resting)
         write_json(self._study / "scenarios/no-exports/areas/north.json", resting)
@@ -88,6 +89,19 @@ def test_a_proof_is_refuted_only_if_a_schedule_exists(spool: Spool) -> None:
     assert len(spool.broken("proofs", claim)) == 1
     assert len(spool.broken("proofs", claim | {"start": ROLLED, "from_period": 1})) == 1
     assert spool.broken("proofs", claim | {"scenario": "short"}) == []
+
+
+def test_a_proof_beside_a_frozen_area_is_refuted_only_by_a_schedule_at_its_flows(spool):
+    """The north exports in version 1. A schedule without that exists, but not at those flows."""
+    assert spool.broken("", spool.optimum(1)) == []
+    claim = {"name": "run", "possible_bases": [1], "reason": "north cannot be held"}
+    frozen = {"frozen": ["north"]}
+    assert len(spool.broken("proofs", claim | frozen)) == 1
+    assert len(spool.broken("proofs", claim | frozen | {"from_period": 2})) == 1
+    for change in ({"scenario": "idle"}, {"closed": {spool.ties[0]: [0, 1, 2, 3]}}):
+        assert len(spool.broken("proofs", claim | change)) == 1
+        assert spool.broken("proofs", claim | change | frozen) == []
+    assert spool.broken("proofs", claim | frozen | {"start": ROLLED}) == []
 
 
 @pytest.mark.parametrize("bound", [{"unbounded": True}, {"gap_bound": 1e9}])

@@ -49,6 +49,8 @@ type Result struct {
 	Reason        string                       `json:"reason,omitempty"`
 	PossibleBases []uint64                     `json:"possible_bases,omitempty"`
 	PossibleFiles map[string][]json.RawMessage `json:"possible_files,omitempty"`
+	// With Frozen areas, its claim is only about the flows that those had in its base version.
+	Frozen []string `json:"frozen,omitempty"`
 }
 
 // Validate returns what is wrong with the results, each as "PROMISE: evidence".

@@ -516,9 +516,8 @@ const (
 	Answer_STEPS_UNSPECIFIED Answer_Steps = 0
 	// Its shedding costs 900 a MWh or more, and so shows in its end prices.
 	Answer_STEPS_AT_SCARCITY Answer_Steps = 1
-	// It has lines, or does not know its price of shedding. So shedding may raise its end prices by much less.
-	Answer_STEPS_AT_HIGH_PRICES Answer_Steps = 2
-	Answer_STEPS_ALWAYS         Answer_Steps = 3
+	// Its shedding may not show so: it costs less, its price is not known, or the area has lines or a tie with a reactance.
+	Answer_STEPS_ALWAYS Answer_Steps = 3
 )
 
 // Enum value maps for Answer_Steps.
@@ -526,14 +525,12 @@ var (
 	Answer_Steps_name = map[int32]string{
 		0: "STEPS_UNSPECIFIED",
 		1: "STEPS_AT_SCARCITY",
-		2: "STEPS_AT_HIGH_PRICES",
 		3: "STEPS_ALWAYS",
 	}
 	Answer_Steps_value = map[string]int32{
-		"STEPS_UNSPECIFIED":    0,
-		"STEPS_AT_SCARCITY":    1,
-		"STEPS_AT_HIGH_PRICES": 2,
-		"STEPS_ALWAYS":         3,
+		"STEPS_UNSPECIFIED": 0,
+		"STEPS_AT_SCARCITY": 1,
+		"STEPS_ALWAYS":      3,
 	}
 )
 
@@ -6836,7 +6833,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"exports_mw\x18\x01 \x03(\x01R\texportsMw\x12\x1d\n" +
 	"\n" +
-	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\x8d\x0e\n" +
+	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xf9\r\n" +
 	"\x06Answer\x12/\n" +
 	"\x05steps\x18\xb0\t \x01(\x0e2\x18.tieline.v1.Answer.StepsR\x05steps\x12\x1e\n" +
 	"\n" +
@@ -6898,12 +6895,11 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x12SOURCE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vSOURCE_TWIN\x10\x01\x12\x15\n" +
 	"\x11SOURCE_REDISPATCH\x10\x02\x12\x11\n" +
-	"\rSOURCE_ENGINE\x10\x03\"a\n" +
+	"\rSOURCE_ENGINE\x10\x03\"M\n" +
 	"\x05Steps\x12\x15\n" +
 	"\x11STEPS_UNSPECIFIED\x10\x00\x12\x15\n" +
-	"\x11STEPS_AT_SCARCITY\x10\x01\x12\x18\n" +
-	"\x14STEPS_AT_HIGH_PRICES\x10\x02\x12\x10\n" +
-	"\fSTEPS_ALWAYS\x10\x03B\v\n" +
+	"\x11STEPS_AT_SCARCITY\x10\x01\x12\x10\n" +
+	"\fSTEPS_ALWAYS\x10\x03\"\x04\b\x02\x10\x02B\v\n" +
 	"\t_base_mvaB\x12\n" +
 	"\x10_residual_changeB\x0f\n" +
 	"\r_least_changeJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +

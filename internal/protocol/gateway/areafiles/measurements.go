@@ -16,8 +16,8 @@ import (
 	"tieline/internal/host/store"
 )
 
-// measurementsKept is for each unit and store. A run takes the latest that is not ahead of it, and plans remember those
-// that they have counted.
+// measurementsKept is how many times each unit and store keeps, and how many statements for each of those. A run takes the
+// latest that is not ahead of it, and plans remember those that they have counted.
 const measurementsKept = 4
 
 // A meter may be wrong by this share of a unit's maximum, and a gauge by that share of a store's capacity.
@@ -56,6 +56,19 @@ func (m measurement) String() string {
 	return fmt.Sprintf("period %v", m.Measured["at"])
 }
 
+// repeats reports whether two say the same, however they spell it.
+func (m measurement) repeats(other measurement) bool {
+	says := func(m measurement) string {
+		on, since := m.Measured["on"], m.Measured["since"]
+		if at := timeOf(since); !at.IsZero() {
+			since = timeText(at)
+		}
+		mw, _ := m.Measured["mw"].(float64)
+		return fmt.Sprintln(m, on == true || on == 1.0, since, mw, m.Measured["level_mwh"])
+	}
+	return says(m) == says(other)
+}
+
 // gauges has the measurements of each unit, or of each store, in the order in which they were stated.
 type gauges map[string][]measurement
 
@@ -68,10 +81,18 @@ func (all gauges) hasUndated() bool {
 	return false
 }
 
-// add replaces any for the same time.
+// add keeps those that m corrects, since they count again if it is withdrawn, and a plan may have counted them.
 func (all gauges) add(name string, m measurement) {
-	own := slices.DeleteFunc(all[name], func(other measurement) bool { return other.String() == m.String() })
-	all[name] = append(own[max(len(own)+1-measurementsKept, 0):], m)
+	own := append(slices.DeleteFunc(all[name], m.repeats), m)
+	var kept []measurement
+	byTime := map[string]int{}
+	for _, each := range slices.Backward(own) {
+		if n := byTime[each.String()]; n < measurementsKept && (n > 0 || len(byTime) < measurementsKept) {
+			kept, byTime[each.String()] = append(kept, each), n+1
+		}
+	}
+	slices.Reverse(kept)
+	all[name] = kept
 }
 
 // addFirst is for the horizon's beginning, unless that has been measured.

@@ -38,9 +38,9 @@ def alternatives_of_own(engine: Engine, brief: Brief) -> Answer.Alternatives.Val
 
 
 def _is_tiny(units: int, stores: int, periods: int, settings: SearchSettings) -> bool:
-    is_small = (units + stores) * periods <= settings.alternatives_size
+    size = (units + stores) * min(periods, settings.proven_periods)
     return (
-        is_small
+        size <= settings.alternatives_size
         and units <= settings.alternatives_units
         and periods <= settings.alternatives_periods
     )

@@ -37,7 +37,7 @@ from tieline.area.model.plan import Plan
 from tieline.common.arrays import Bools, Floats
 from tieline.solvers.backed import BackedDispatcher, BackedRelaxation
 from tieline.solvers.columns.hybrid import is_large_mesh
-from tieline.solvers.columns.reach import least_exports
+from tieline.solvers.columns.reach import least_exports, least_shortfall_mw
 from tieline.solvers.outlets import with_outlets
 from tieline.solvers.plain.whole_units import WholeUnitModel
 from tieline.solvers.problem import AreaProblem, without_costs
@@ -61,6 +61,8 @@ from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask, Task
 
 # When costs are ignored, a MW of shortfall must count for more than any MW of export.
 _SHORTFALL_WITHOUT_COSTS = 100
+# With so much short there is no plan, and then any number bounds the plans' exports from below.
+_PROVEN_SHORT_MW, _WITHOUT_A_PLAN_MW = 0.1, 1e12
 _MOST_BRANCHED_SIZE = 100_000
 _POCKET_SHARE = 0.1  # of the residual: what must be at stake in a pocket that is to be searched
 
@@ -142,6 +144,9 @@ class BuiltinEngine:
 
     def least_exports(self, direction: Floats, shortfall_price: float) -> float:
         if isinstance(self._solver, BackedRelaxation) and self._is_large:
+            # The slack of other areas' rough bounds would hide a small shortfall in their sum.
+            if self._least_shortfall_mw > _PROVEN_SHORT_MW:
+                return _WITHOUT_A_PLAN_MW
             return least_exports(self._problem, direction, _SHORTFALL_WITHOUT_COSTS)
         solver = choose_solver(self._solver_name)(without_costs(self._problem))
         return solver.bound(direction, _SHORTFALL_WITHOUT_COSTS)
@@ -249,6 +254,10 @@ class BuiltinEngine:
     @cached_property
     def _solver(self) -> Relaxation:
         return choose_solver(self._solver_name)(self._problem)
+
+    @cached_property
+    def _least_shortfall_mw(self) -> float:
+        return least_shortfall_mw(self._problem, self.terms.shape, _SHORTFALL_WITHOUT_COSTS)
 
     @cached_property
     def _descender(self) -> Descender:

@@ -104,9 +104,11 @@ class SearchSettings:
     # Up to so many units, periods, and units and stores times periods, it gives alternatives, each
     # within so long. A larger fleet or a longer day would need too many of them.
     alternatives_units: int = 6
-    alternatives_periods: int = 10
+    alternatives_periods: int = 24
     alternatives_size: int = 64
     alternative_search_s: float = 5
+    # A longer day is searched a few periods at a time, so no more count in that size.
+    proven_periods: int = 10
 
     # An area with so many units or buses makes no offers. An exact search would take too long, and
     # its supply curve is smooth enough for a penalty.

@@ -9,7 +9,7 @@ Every later call is solved.
 from tieline.area.tasks.responder import Responder
 from tieline.v1.worker_pb2 import GetInputsResponse
 
-# The model of a large area takes about 10 MB.
+# The model of a large area takes up to 50 MB.
 _MODELS_KEPT = 4
 
 
@@ -21,6 +21,9 @@ class RecentModels:
         self._models: list[tuple[GetInputsResponse, Responder]] = []  # the last used is last
 
     def responder(self, inputs: GetInputsResponse) -> Responder:
+        # No later what-if starts from a version that has been superseded.
+        version = inputs.brief.base_version
+        self._models = [each for each in self._models if each[0].brief.base_version >= version]
         earlier = self._take(_content(inputs)) if inputs.brief.what_if else None
         return (earlier and earlier.twin()) or Responder(inputs, self._solver)
 

@@ -21,6 +21,7 @@ from tieline.area.tasks.answers import round_up
 from tieline.area.validator import validate
 from tieline.common.engine_error import EngineError
 from tieline.study import OwnFile
+from tieline.study.statements import stated_shedding_price
 from tieline.study.times import hours
 from tieline.v1.border_pb2 import Answer, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
@@ -29,7 +30,8 @@ Do = Callable[[Job], FinishJobRequest]
 
 _SCARCITY_PER_MWH = 900  # as border.proto has it
 # In the step with dear shedding, a MWh of it costs so much more than a level's usual price.
-_PREMIUM_IN_LEVEL_PRICES = 10
+# Behind a line, it may take many MWh from a store to serve one.
+_PREMIUM_IN_LEVEL_PRICES, _PREMIUM_BEHIND_LINES = 10, 100
 # A tie's two ends agree only to a tolerance, so the caps themselves may leave no common flow.
 _ROOM_MW = 0.1
 # The published prices are marginal costs under the area's own files, which have no caps.
@@ -88,7 +90,9 @@ class SheddingSteps:
             inputs = replace(self._inputs, ignores_levels=is_free, caps=_read(caps))
             if step == Task.STEP_DEAR_SHEDDING:
                 usual = level_price((), inputs.past.typical_per_mwh) or _SCARCITY_PER_MWH
-                inputs = inputs.with_dearer_shedding(_PREMIUM_IN_LEVEL_PRICES * usual)
+                _, has_lines = _shedding_price_and_lines(self._inputs)
+                factor = _PREMIUM_BEHIND_LINES if has_lines else _PREMIUM_IN_LEVEL_PRICES
+                inputs = inputs.with_dearer_shedding(factor * usual)
             self._later = (step, caps), doer_for(inputs)
         return self._later[1]
 
@@ -105,23 +109,24 @@ class SheddingSteps:
 
     @cached_property
     def _steps(self) -> Answer.Steps.ValueType:
-        inputs, content = self._inputs, self._inputs.content
-        if not isinstance(content, OwnFile):
-            price = content.shedding_price
-            per_mwh = math.inf if price is None else price / hours(inputs.brief)
-            return _steps_for(per_mwh, has_lines=bool(content.network))
-        if isinstance(solver := inputs.own_solver(), PutsSheddingFirst):
-            return _steps_for(solver.least_shedding_price(), has_lines=solver.has_network)
-        can_shed = content.document.get("shedding")
-        return Answer.STEPS_AT_HIGH_PRICES if can_shed else Answer.STEPS_UNSPECIFIED
+        """Behind a line, shedding may barely move the end prices. With a reactance they come from
+        the joint dispatch, which may leave them unknown."""
+        per_mwh, has_lines = _shedding_price_and_lines(self._inputs)
+        if per_mwh == math.inf:
+            return Answer.STEPS_UNSPECIFIED
+        is_joined = any(tie.reactance for tie in self._inputs.brief.ties)
+        shows = round(per_mwh) >= _SCARCITY_PER_MWH and not (has_lines or is_joined)
+        return Answer.STEPS_AT_SCARCITY if shows else Answer.STEPS_ALWAYS
 
 
-def _steps_for(per_mwh: float, *, has_lines: bool) -> Answer.Steps.ValueType:
-    if per_mwh == math.inf:
-        return Answer.STEPS_UNSPECIFIED
-    if round(per_mwh) < _SCARCITY_PER_MWH:
-        return Answer.STEPS_ALWAYS
-    return Answer.STEPS_AT_HIGH_PRICES if has_lines else Answer.STEPS_AT_SCARCITY
+def _shedding_price_and_lines(inputs: AreaInputs) -> tuple[float, bool]:
+    """The least for a MWh, and whether the area has more than one bus."""
+    if not isinstance(content := inputs.content, OwnFile):
+        price = content.shedding_price
+        return math.inf if price is None else price / hours(inputs.brief), bool(content.network)
+    if isinstance(solver := inputs.own_solver(), PutsSheddingFirst):
+        return solver.least_shedding_price(), solver.has_network
+    return stated_shedding_price(content.document), solver.has_network
 
 
 def _read(caps: bytes) -> Caps | None:

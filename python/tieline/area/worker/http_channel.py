@@ -186,6 +186,8 @@ class _Method:
     def _carry_out(self, call: _Call, body: bytes, timeout_s: float) -> None:
         try:
             call.set_result(self.decode(self.channel.post(call, self.path, body, timeout_s)))
+        except CallError as error:  # Its traceback would keep the call and the body in a cycle.
+            call.set_exception(CallError(error.code(), error.details()))
         except Exception as error:
             call.set_exception(error)
 

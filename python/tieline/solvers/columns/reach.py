@@ -9,7 +9,7 @@ from tieline.solvers.columns.equilibrium import Equilibrium
 from tieline.solvers.problem import AreaProblem, Renewable, without_costs
 
 _TYPICAL_PRICE = 0.5  # a direction's largest element is 1
-_STRICTNESS = 0.1
+_STRICTNESS, _STRICTNESS_OF_SHORTFALLS = 0.1, 100
 
 
 def least_exports(problem: AreaProblem, direction: Floats, shortfall_price: float) -> float:
@@ -22,6 +22,15 @@ def least_exports(problem: AreaProblem, direction: Floats, shortfall_price: floa
         problem = _without_rows(problem, ~np.asarray(direction.any(axis=0)))
     solver = Equilibrium(without_costs(problem), _TYPICAL_PRICE)
     return solver.bound(direction, shortfall_price, _STRICTNESS)
+
+
+def least_shortfall_mw(
+    problem: AreaProblem, shape: tuple[int, ...], shortfall_price: float
+) -> float:
+    """Return a proven lower bound on what is short whatever the exports, over all periods."""
+    solver = Equilibrium(without_costs(problem), _TYPICAL_PRICE)
+    bound = solver.bound(np.zeros(shape), shortfall_price, _STRICTNESS_OF_SHORTFALLS)
+    return bound / shortfall_price
 
 
 def _without_rows(problem: AreaProblem, periods: Bools) -> AreaProblem:

@@ -8,8 +8,8 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 
-from tieline.cli.outlook import Outlook, check_statements
 from tieline.client import ControlRoom, Coordinator, Endpoint, Gateway
+from tieline.operations.health.outlook import Outlook, check_statements
 from tieline.study import InputError
 from tieline.study.fitness import horizon_of, judge
 from tieline.study.times import time_text

@@ -4,11 +4,12 @@ from collections.abc import Collection, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
+from pathlib import Path
 
-from tieline.cli import expiries, stores, votes
 from tieline.client import Access, ControlRoom, Coordinator, Endpoint, Gateway, UnavailableError
 from tieline.operations.cluster import Cluster, processes
 from tieline.operations.cluster.survey import awaits_confirmation, survey
+from tieline.operations.health import expiries, stores, votes
 from tieline.v1.control_room_pb2 import GetHealthResponse
 from tieline.v1.coordinator_pb2 import GetStatusResponse, StoreHealth
 from tieline.v1.trust_pb2 import Expiry
@@ -121,7 +122,7 @@ class Health:
             )
 
     def review_grid(self, coordinator: Endpoint, gateways: Mapping[str, Endpoint]) -> None:
-        from tieline.cli.readiness import review
+        from tieline.operations.health.readiness import review
 
         found = review(coordinator, gateways, _PATIENCE_S, with_areas=not self.obstacles)
         self.obstacles += found.obstacles
@@ -153,6 +154,12 @@ class Health:
         faulty |= any(node["state"] not in ("leader", "ready") for node in self.nodes)
         despite = ", despite the faults above" if faulty else ""
         return "\n".join([*self.notes, *self.warnings, f"The cluster can take a run{despite}."])
+
+
+def of_folder(folder: Path) -> Health:
+    return (
+        of_local(Cluster.open(folder)) if Cluster.is_in(folder) else of_remote(Access.open(folder))
+    )
 
 
 def of_local(cluster: Cluster) -> Health:

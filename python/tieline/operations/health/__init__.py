@@ -1,0 +1,1 @@
+"""What `status` says: the health of the nodes, and whether the next runs will work."""
