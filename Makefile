@@ -197,8 +197,8 @@ proto: go ## Regenerate the Go and Python code from proto/, and then the referen
 	$(call generate,.)
 	$(MAKE) references
 
-references: install ## Regenerate the pages of commands, the API and known issues, and docs/openapi.json
-	python -m docs.site.reference docs
+references: install ## Regenerate the pages of commands and the API, docs/openapi.json and the README's known issues
+	python -m docs.site.reference .
 
 requirements: ## Pin the dependencies in pyproject.toml (needs uv)
 	uv pip compile pyproject.toml --extra analysis --extra dev --extra pglib --python-version 3.11 \

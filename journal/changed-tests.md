@@ -171,7 +171,7 @@ This reader wrote none of them. Only `planted/catch` had changed since 2311b5bf,
 
 The two tightened judges were read as the next section says. With them `tests/chains` passed, and so did eleven of twelve unseen chains with standing votes, from 84002 to 84023. Those had only one revocation.
 Chain 84003 **failed** elsewhere. A store's capacity had been cut from 900 to 400 MWh, and its gateway was then restored without its plans. `load` rejected its true level of 502 MWh, as over 5% above that capacity.
-The chain is right: that is H566 in [the known issues](../docs/known-issues.md).
+The chain is right: that is H566 in [the known issues](../README.md#known-issues).
 
 ## Checks that were corrected after a failed run
 

@@ -76,5 +76,5 @@ A reader who had written none of them compared the documents with those of 5489f
 | A replica needs room for two more copies when it rejoins, and one when it starts. The allowance is unchanged. | [L5](bugs/l5-damage-spread.md) |
 | Relief can extend the default time for improving, and an unwanted call's second of grace can last longer. | [W17](bugs/w17-engines-stop-too-soon.md), [B23](bugs/b23-restarts-under-overload.md) |
 
-None of these counts as a fix. Every other new exception is one of [the known issues](../docs/known-issues.md), and its promise stands.
+None of these counts as a fix. Every other new exception is one of [the known issues](../README.md#known-issues), and its promise stands.
 One had been written in as a rule, and is now [B57](bugs/b57-an-ends-first-step.md).

@@ -112,7 +112,7 @@ that part is [an open bug](#limits-that-could-be-fixed).
 
 ## Limits that could be fixed
 
-These are [open bugs](../docs/known-issues.md). None of the ways out has been tried.
+These are [open bugs](../README.md#known-issues). None of the ways out has been tried.
 
 | Bug | Limit | A way out |
 |---|---|---|

@@ -661,7 +661,7 @@ All these verdicts are of 4c4ef3d7, and each of the 251 promises is named once: 
 
 This names each of the 251 promises once: 33 are broken, 82 kept, 14 kept in part, and 122 not checked. The later tables are history.
 
-A promise is *broken* if [a known issue](../docs/known-issues.md) contradicts it in any case, however rare, even though the runs above kept it in the cases that they met. That verdict comes from reading the known issues at the commit given.
+A promise is *broken* if [a known issue](../README.md#known-issues) contradicts it in any case, however rare, even though the runs above kept it in the cases that they met. That verdict comes from reading the known issues at the commit given.
 Where the list marks a promise as **Weaker** in the documents, a verdict of *kept* does not remove that shortfall.
 
 | Verdict | Promises | Commit | Why |
@@ -709,7 +709,7 @@ Where the list marks a promise as **Weaker** in the documents, a verdict of *kep
 
 ### After the sixth check
 
-Promises that are not named here have the verdict of the next table. [The known issues](../docs/known-issues.md) say which bugs are still open, and a run that keeps a promise did not meet their cases.
+Promises that are not named here have the verdict of the next table. [The known issues](../README.md#known-issues) say which bugs are still open, and a run that keeps a promise did not meet their cases.
 
 | Verdict | Promises |
 |---|---|
@@ -721,7 +721,7 @@ Promises that are not named here have the verdict of the next table. [The known 
 
 ### After the fifth check
 
-Promises that are not named here have the verdict of the next table. [The known issues](../docs/known-issues.md) say which bugs are still open.
+Promises that are not named here have the verdict of the next table. [The known issues](../README.md#known-issues) say which bugs are still open.
 
 | Verdict | Promises |
 |---|---|
@@ -735,7 +735,7 @@ Promises that are not named here have the verdict of the next table. [The known 
 
 ### After the fourth check
 
-Promises that are not named here have the verdict of the next table. [The known issues](../docs/known-issues.md) say which bugs are still open.
+Promises that are not named here have the verdict of the next table. [The known issues](../README.md#known-issues) say which bugs are still open.
 
 | Verdict | Promises |
 |---|---|
@@ -754,7 +754,7 @@ Promises that are not named here have the verdict of the next table.
 |---|---|
 | **Broken** in run 29 (4204ead8), as the recorder judges it | P65, for a what-if while an area's only worker is mostly down |
 | **Broken** on purpose since 1e580b15, as a cost of [W17's fix](bugs/w17-engines-stop-too-soon.md). No run times it. | P76, by about two calls when an agreement strains an area |
-| **Broken** by [an open bug](../docs/known-issues.md), besides those in the next table | P186 (W13). P197, for an earlier release's archive (W1). |
+| **Broken** by [an open bug](../README.md#known-issues), besides those in the next table | P186 (W13). P197, for an earlier release's archive (W1). |
 | **Kept** in run 31 (dba2d208), outside the cases that are broken, and most of them again in the later runs | P1 to P8, P12, P13, P16 to P24, P26 to P28, P30 to P38, P49, P51, P52, P54, P57 to P60, P65, P66, P68 to P72, P75, P82, P89, P90, P95, P99, P128, P137, P147, P155, P156, P163, P175, P176. P194 and P200, as far as the list says that a fault run checks them. |
 | **Kept** in the run that is made for them | P83, P169, P172 and P185, in run 33 (58b36296). P96 to P98 and P167, for the coordinator, in run 34 (58b36296). P45 to P47, beside an integer-only area, in run 35 (58b36296). P136, in run 36 (49694461). |
 | **Kept** by the recorder in runs 28 and 29 (4204ead8), and most of them again in run 32 (58b36296) | P1 to P8, P16 to P18, P23, P26 to P31, P33, P34, P36, P37, P45, P46, P57 to P59, P69, P72, P95 |
@@ -765,7 +765,7 @@ Promises that are not named here have the verdict of the next table.
 
 | Verdict | Promises |
 |---|---|
-| **Broken** by [an open bug](../docs/known-issues.md). Runs 19 and on did not meet these cases. | P6 and P150, for an area that is expelled while it is cut off (W13). P97 and P162, for an earlier founding's backup (L4). P97, for a wait after a restore from before version 1 (L19). P178, at the first `up` after an upgrade (L8). P153 (W8). P99, for an earlier release's archive (W1). P168, for memory that runs away (H1). P23 and P160, in a page fault (H3). P10 and P11, in a few studies (H19, W17, W10). P15 and P157, by a residual at multipliers of zero (S13). P103, for the workers of a gateway of one (B15). P73, now and then (B16). P65, with one replica dead and another crashed (B19). P75, on overloaded cores (B35). |
+| **Broken** by [an open bug](../README.md#known-issues). Runs 19 and on did not meet these cases. | P6 and P150, for an area that is expelled while it is cut off (W13). P97 and P162, for an earlier founding's backup (L4). P97, for a wait after a restore from before version 1 (L19). P178, at the first `up` after an upgrade (L8). P153 (W8). P99, for an earlier release's archive (W1). P168, for memory that runs away (H1). P23 and P160, in a page fault (H3). P10 and P11, in a few studies (H19, W17, W10). P15 and P157, by a residual at multipliers of zero (S13). P103, for the workers of a gateway of one (B15). P73, now and then (B16). P65, with one replica dead and another crashed (B19). P75, on overloaded cores (B35). |
 | **Broken** in others' runs, and since fixed. `make faults-events` kept them at b1eb9c5d. | P65, P70 and P147 at 26765f4 (B25). P51 and P52 at 370d71f (B26). |
 | **Kept** in run 19 (e861da4), and most of them again in the later runs | P1 to P8, P12, P13, P16 to P24, P26 to P28, P30 to P35, P38, P41, P65, P66, P68 to P72, P75, P89, P95, P137, P147, P155, P156, P163 |
 | **Kept** in the run that is made for them | P14 with 40 what-ifs on a small cluster, and P67, in run 20. P45 to P47, in run 21. P74, in run 22. P73, in run 23. P4 and P32 beside an integer-only area, in run 24. P40, in run 25. P57 to P59, P82, P90, P99 and P165, in run 26. P160, in run 27. |

@@ -59,7 +59,7 @@ The leaders that were killed were those of the coordinator, of a slow area and o
 The validator and a second checker that shares no code with it accepted all 11 versions and all 127 what-ifs. A what-if has no plan for the absent area, and the second checker
 was excused that one file. Prices were not judged.
 
-This is one seed. On one machine, three slow areas on seed 43050 were [refused at 300 s](../docs/known-issues.md), so the cold run's 275 s does not hold for every study.
+This is one seed. On one machine, three slow areas on seed 43050 were [refused at 300 s](../README.md#known-issues), so the cold run's 275 s does not hold for every study.
 
 ## What went wrong
 

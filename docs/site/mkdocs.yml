@@ -27,6 +27,7 @@ theme:
 
 markdown_extensions:
   - tables
+  - md_in_html
   - pymdownx.highlight
   - pymdownx.superfences
   - pymdownx.arithmatex: {generic: true}
@@ -64,7 +65,6 @@ nav:
       - docs/limits.md
   - Evaluate it:
       - docs/guarantees.md
-      - docs/known-issues.md
       - docs/performance.md
       - docs/method.md
       - docs/architecture.md

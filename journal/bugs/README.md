@@ -2,7 +2,7 @@
 
 Each file here has one bug: how it showed, its cause, and its fix. They are a record, and no more are added.
 [The journal's index](../README.md#kinds-of-bug) has a page for each large kind, which is the better place to begin.
-The open ones are in [the known issues](../../docs/known-issues.md).
+The open ones are in [the known issues](../../README.md#known-issues).
 
 ## Bugs of commit a60cfe41
 
@@ -23,7 +23,7 @@ See also [checks that see](../checks-that-see.md), [how the fixes were checked t
 ## Bugs of commit 5489f1a
 
 A review of that commit found most of these. Each has a file that says how it showed, what caused it, how it was fixed, which test shows it and what
-the fix cost. [The known issues](../../docs/known-issues.md) are those that are still open. See also [the checks of the promises](../promise-checks.md),
+the fix cost. [The known issues](../../README.md#known-issues) are those that are still open. See also [the checks of the promises](../promise-checks.md),
 [the verdicts on the tests that changed](../changed-tests.md), [the limits that have no fix](../limits-without-a-fix.md) and [what the corrections cost the main job](../cost-of-the-corrections.md).
 
 | | |

@@ -29,9 +29,9 @@ def test_they_are_current_on_any_machine(tmp_path, elsewhere):
         env=os.environ | {"PYTHONPATH": str(ROOT)} | (ELSEWHERE if elsewhere else {}),
         check=True,
     )
-    for name in "api.md", "commands.md", "known-issues.md", "openapi.json":
+    for name in "docs/api.md", "docs/commands.md", "docs/openapi.json", "README.md":
         text = (tmp_path / name).read_text()
-        assert text == (ROOT / "docs" / name).read_text(), "run `make references`"
+        assert text == (ROOT / name).read_text(), "run `make references`"
         assert not re.search(rf"[\s`]{re.escape(str(ROOT))}[/`]", text)
 
 
