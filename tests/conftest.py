@@ -4,7 +4,14 @@ from pathlib import Path
 
 import pytest
 
+from tests.known_issues import excuses_too_much
+
 ROOT = Path(__file__).parents[1]
+
+
+def pytest_runtest_setup(item: pytest.Item) -> None:
+    if any(map(excuses_too_much, item.iter_markers("xfail"))):
+        raise pytest.UsageError("mark an open bug with `known_issue`, from tests/known_issues.py")
 
 
 @pytest.fixture(scope="module")

@@ -8,6 +8,7 @@ from tests.chains.absence import Absence
 from tests.chains.chain import Chain, Request
 from tests.chains.conftest import DAYS
 from tests.chains.system import PERIODS, Measurement, System, UnitState
+from tests.known_issues import known_issue
 
 TOMORROW = range(PERIODS, 2 * PERIODS)
 
@@ -96,10 +97,8 @@ def test_a_plan_is_frozen_only_where_a_measured_unit_can_follow_it(
     assert chain.counts["refused since it is measured off its plan"] == (not goes_on)
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    strict=True,
-    reason="known issue H1752: An outage can revoke a standing vote if the unit would have to stop"
+@known_issue(
+    "known issue H1752: An outage can revoke a standing vote if the unit would have to stop"
     " before it, to have rested when the next horizon needs it. The next run gives another vote.",
 )
 def test_a_unit_stops_before_its_outage_to_have_rested_for_the_tail(chain: Chain) -> None:

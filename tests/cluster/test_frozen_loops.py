@@ -9,6 +9,7 @@ from tieline.study import read_result
 
 from tests.cluster.rig import write_json
 from tests.cluster.test_meshed_borders import rig_of
+from tests.known_issues import known_issue
 from tests.negotiation.meshed_studies import meshed_files
 from tests.negotiation.test_border_security import detour, study_of
 
@@ -98,10 +99,8 @@ def test_a_hold_is_refused_if_its_flows_break_the_loop_law(tmp_path):
         assert "the loop law" in rig.run("--allow-hold").json(3)["reason"]
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    strict=True,
-    reason="known issue H1635: An area that carries loop flows cannot be held or absent in a"
+@known_issue(
+    "known issue H1635: An area that carries loop flows cannot be held or absent in a"
     " run that opens within an outage of one of those ties, if that lasts to the horizon's end"
     " and its last run opened before it. Run from a period before the outage, or with that area.",
 )

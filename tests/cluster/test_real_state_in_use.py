@@ -12,6 +12,7 @@ from tieline.operations.cluster import Cluster
 
 from tests.cluster.rig import NORTH, tieline, write_json
 from tests.cluster.test_real_state import FORMATS, STOPPED, North, hour, measured
+from tests.known_issues import expect, known_issue
 from tests.waiting import eventually
 
 AFTER_A_TRIP_AT_2 = [300, 300, 0, 0, 0, 100, 200, 300]
@@ -125,10 +126,8 @@ def test_no_area_is_held_at_a_new_plan_that_ignores_a_measurement(tmp_path):
         assert "cannot be held" in refused["reason"]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue H1012: A measurement for a later time than the first open period can "
+@known_issue(
+    "known issue H1012: A measurement for a later time than the first open period can "
     "revoke a standing vote, until the next run. Load it once a run can start from it.",
 )
 def test_a_measurement_that_lies_ahead_revokes_no_vote(tmp_path):
@@ -136,4 +135,4 @@ def test_a_measurement_that_lies_ahead_revokes_no_vote(tmp_path):
         north.coal_mw()
         north.patch_coal(measured(7, 0, 7)).json()
         adopted = north.rig("adopt", "--area", NORTH, "--json").json()
-        assert adopted["until"] == hour(16)  # It has a tail.
+        expect(adopted["until"] == hour(16), "the plan has no tail")

@@ -2,11 +2,11 @@
 
 import json
 
-import pytest
 from tieline.client import Access, Gateway
 
 from tests.catalogue.handmade import unit_document
 from tests.cluster.rig import NORTH, Rig, tieline, write_json
+from tests.known_issues import expect, known_issue
 
 
 def test_a_change_is_shown_and_a_tenfold_one_needs_replace(tmp_path):
@@ -50,10 +50,8 @@ def test_a_change_is_shown_and_a_tenfold_one_needs_replace(tmp_path):
         assert demand("b") == 3000
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue B1024: `load` and `run --scenario` take a patch in scenarios/ that changes "
+@known_issue(
+    "known issue B1024: `load` and `run --scenario` take a patch in scenarios/ that changes "
     "demand tenfold without asking. Load it with `revise --scenario`, which checks that.",
 )
 def test_a_scenarios_demand_in_gigawatts_needs_replace(tmp_path):
@@ -61,4 +59,5 @@ def test_a_scenarios_demand_in_gigawatts_needs_replace(tmp_path):
         demand = json.loads((rig.study / f"areas/{NORTH}.json").read_text())["demand"]
         patch = {"demand": [mw / 1000 for mw in demand]}
         write_json(rig.study / f"scenarios/cold/areas/{NORTH}.json", patch)
-        rig("load").assert_bad_input("scenarios/cold", "--replace")
+        expect((done := rig("load")).status, "it was loaded")
+        done.assert_bad_input("scenarios/cold", "--replace")

@@ -4,11 +4,17 @@ import pytest
 
 from tests.catalogue.handmade import unit_document
 from tests.cluster.rig import Rig, write_json
+from tests.known_issues import expect, known_issue
 
-RISING = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue H1021: A roll without an absent area is refused if a neighbour cannot meet "
+
+def roll_without_a(rig, known_refusal):
+    done = rig.run("--allow-hold", "--start", "2090-01-02T00:00Z")
+    expect(known_refusal not in done.stdout, done.stdout)
+    assert done.json()["absent"] == ["a"]
+
+
+RISING = known_issue(
+    "known issue H1021: A roll without an absent area is refused if a neighbour cannot meet "
     "the tail's flows, which differ from the day before and which it was never asked about. Roll "
     "when the area is back.",
 )
@@ -29,13 +35,11 @@ def test_a_day_that_repeats_can_be_rolled_to_without_an_area(tmp_path, first_mw)
     with rig.running():
         rig.run().json()
         rig.kill("a-gateway-0")
-        assert rig.run("--allow-hold", "--start", "2090-01-02T00:00Z").json()["absent"] == ["a"]
+        roll_without_a(rig, "b is short in periods 0-1")
 
 
-TIGHTER = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue KH5: A tail repeats the day before's flows, and an area that cannot meet "
+TIGHTER = known_issue(
+    "known issue KH5: A tail repeats the day before's flows, and an area that cannot meet "
     "them is offered no others. That is one area in ten on generated days. A roll is refused "
     "while such an area is absent. `status` names it beforehand. Roll when it is back.",
 )
@@ -59,4 +63,4 @@ def test_an_exporter_can_be_absent_in_the_roll_to_a_tighter_day(tmp_path, later_
         for _ in range(3):  # Each version could try another tail.
             rig.run().json()
         rig.kill("a-gateway-0")
-        assert rig.run("--allow-hold", "--start", "2090-01-02T00:00Z").json()["absent"] == ["a"]
+        roll_without_a(rig, "does not cover this run's periods")

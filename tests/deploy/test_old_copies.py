@@ -12,6 +12,7 @@ from tieline.operations.party import authority, cards, enrolment
 from tieline.operations.party.party import Party
 
 from tests.deploy.parties import Organisation, new_host
+from tests.known_issues import expect, known_issue
 from tests.waiting import eventually
 
 
@@ -156,17 +157,15 @@ def test_a_blind_revocation_waits_for_a_stopped_replica_to_take_up_its_new_key(s
     service.await_ready()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue H495: A drill's copy of `party/` changes the real group, if it can reach"
+@known_issue(
+    "known issue H495: A drill's copy of `party/` changes the real group, if it can reach"
     " it. Its `move` revokes the real replica.",
 )
 def test_a_drills_copy_of_the_folder_leaves_the_real_group_alone(service):
     drill = Service(service.begin(1).root / "drill", None)
     shutil.copytree(service.folder, drill.folder)
     drill.party("move", "coordinator-0", new_host(), status=None)
-    assert not Trust.read(service.machines["coordinator-0"]).own.revoked
+    expect(not Trust.read(service.machines["coordinator-0"]).own.revoked)
 
 
 def test_a_rotation_made_blind_with_an_old_copy_must_be_repeated(service):

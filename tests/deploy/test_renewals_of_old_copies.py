@@ -21,6 +21,7 @@ from tieline.v1.trust_pb2_grpc import TrustServiceStub, add_TrustServiceServicer
 from tests.deploy.test_keys_of_old_copies import NAME, admit, await_seen, use_serials
 from tests.deploy.test_old_copies import Service, is_let_in
 from tests.deploy.test_party import Answering
+from tests.known_issues import expect, known_issue
 from tests.waiting import eventually
 
 
@@ -91,10 +92,8 @@ def test_a_wrong_clock_does_not_outlast_its_grant(tmp_path, monkeypatch, years, 
     assert {issued.certificate for issued in backup.revoke_superseded(["desk"])} == {*replaced}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue S648: If a copy of `party/` grants a key without knowing of another "
+@known_issue(
+    "known issue S648: If a copy of `party/` grants a key without knowing of another "
     "copy's grant, and one of the two had a wrong clock, `revoke --superseded` can revoke"
     " the new key and keep the replaced one. Check the clock, and run `party status` in a"
     " restored folder, before you enrol.",
@@ -108,7 +107,8 @@ def test_a_backup_whose_clock_is_behind_grants_the_newest_key(tmp_path, monkeypa
         behind.setattr(time, "time_ns", lambda: now() - 3600 * 10**9)
         backup.enrol(tmp_path / "new", "dispatcher", "desk")
     backup.learn([old.certificate])
-    assert [i.certificate for i in backup.revoke_superseded(["desk"])] == [old.certificate]
+    (revoked,) = backup.revoke_superseded(["desk"])
+    expect(revoked.certificate == old.certificate)
 
 
 def test_a_revocation_that_is_finished_while_it_is_published_asks_for_the_card(

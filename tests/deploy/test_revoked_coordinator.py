@@ -6,13 +6,12 @@ import pytest
 from tieline.operations.party.party import Party
 
 from tests.deploy.test_old_copies import is_let_in
+from tests.known_issues import known_issue
 from tests.waiting import eventually
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="known issue S1082: An area's commands and Python clients trust a revoked replica of "
+@known_issue(
+    "known issue S1082: An area's commands and Python clients trust a revoked replica of "
     "the coordinator, even once its gateway knows better. Have each area run `tieline party admit` "
     "on the service's new card.",
 )

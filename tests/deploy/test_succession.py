@@ -2,8 +2,9 @@
 
 from itertools import combinations, product
 
-import pytest
 from tieline.operations.party.succession import Granted, following, in_order
+
+from tests.known_issues import expect, known_issue
 
 
 def test_one_folders_grants_keep_their_order_whatever_its_clock_says():
@@ -35,11 +36,9 @@ def test_the_clocks_decide_in_a_circle():
     assert in_order([Granted(1, (2,)), Granted(2, (1,))]) == [1, 2]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue S648: no known grant names the first"
-)
+@known_issue("known issue S648: no known grant names the first")
 def test_a_grant_follows_those_before_a_gap_in_what_its_copy_knows():
     first = following([], 10)
     third = following([first, following([first], 20)], 30)
     behind = following([third], 5)
-    assert in_order([first, third, behind])[-1] == behind.at_us
+    expect(in_order([first, third, behind])[-1] == behind.at_us)

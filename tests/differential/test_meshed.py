@@ -4,6 +4,7 @@ import pytest
 
 from bench.rehearsal import build_negotiator
 from tests.differential.meshed import faults_among, meshed_trial
+from tests.known_issues import expect, known_issue
 
 
 @pytest.fixture(scope="module")
@@ -29,13 +30,12 @@ def test_a_tie_that_its_direction_holds_at_zero_leaves_no_price_unknown(tmp_path
     assert {kind for kind, _ in findings} == {"published", "price"}
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="known issue B1043: Where prices are negative beside ties with losses and ramps, the"
+@known_issue(
+    "known issue B1043: Where prices are negative beside ties with losses and ramps, the"
     " joint dispatch may not settle, and most prices of areas with a reactance are then null."
     " The schedule is not affected.",
 )
 def test_negative_prices_beside_losses_and_ramps_are_known(tmp_path, negotiator):
-    findings = meshed_trial(70291, tmp_path, negotiator, improve_for_s=0)
-    assert all(kind != "unknown price" for kind, _ in findings)
+    findings = dict(meshed_trial(70291, tmp_path, negotiator, improve_for_s=0))
+    assert findings.keys() - {"unknown price"} <= {"published", "price"}, findings
+    expect("unknown price" not in findings)

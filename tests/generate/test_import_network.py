@@ -14,6 +14,8 @@ from tieline.generate.grid_model import Choices, import_network
 from tieline.generate.grid_model.raw_ratings import emergency_factors
 from tieline.study import InputError, load_study
 
+from tests.known_issues import expect, known_issue
+
 powsybl = pytest.importorskip("pypowsybl")
 pytestmark = pytest.mark.filterwarnings("ignore:Column .* is deprecated")
 
@@ -336,10 +338,8 @@ def test_an_older_network_that_is_put_back_is_named_by_the_next_import(study):
     ]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue B1610: If `files --overwrite` replaces an import that was never loaded, "
+@known_issue(
+    "known issue B1610: If `files --overwrite` replaces an import that was never loaded, "
     "importing again keeps the older network, and only names the differences. Fetch the files "
     "before you import, or delete `.imported`.",
 )
@@ -350,4 +350,4 @@ def test_an_older_network_that_is_put_back_follows_the_model_again(study):
     imported(model := changed(RAW, study, ("^(1,2,.*)0.0,600.0", r"\g<1>0.0,450.0")), study)
     older.write(study, overwrite=True)
     imported(model, study)
-    assert read(study, "areas/NORTH")["network"]["lines"]["L-1-2-1"]["limit_mw"] == 450
+    expect(read(study, "areas/NORTH")["network"]["lines"]["L-1-2-1"]["limit_mw"] == 450)

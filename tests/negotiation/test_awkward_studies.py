@@ -97,11 +97,9 @@ def excess_cost(study: Study, run: Rehearsal) -> float:
     if not run.result:
         raise RefusedError(run.reason)
     cost, least = audit(study, run.result).cost, solve_central(study).cost
-    # These are no assertions, since no known issue excuses them.
-    if cost is None or least is None:
-        pytest.fail("the schedule is invalid, or the study has none")
-    if run.gap_bound is not None and not run.gap_bound >= cost - least - 1e-3:
-        pytest.fail(f"the gap is {cost - least}, but its bound is {run.gap_bound}")
+    assert cost is not None, "the schedule is invalid"
+    assert least is not None, "the study has no schedule"
+    assert run.gap_bound is None or run.gap_bound >= cost - least - 1e-3, "the bound is false"
     return cost / least - 1
 
 

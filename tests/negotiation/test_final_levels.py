@@ -15,6 +15,7 @@ from tieline.study import load_study
 from bench.rehearsal import Setting, rehearse
 from tests.catalogue.handmade import unit_document
 from tests.cluster.rig import write_json
+from tests.known_issues import expect, known_issue
 from tests.negotiation.merit_order import COMMAND, sources
 
 PUMP = {"discharge_mw": 100, "charge_mw": 100, "capacity_mwh": 400, "initial_mwh": 400}
@@ -297,15 +298,13 @@ def test_or_half_a_per_cent(run):
     assert shed_in_a_far_pocket(run, 1 / 200, 0.4) < 0.2
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue W1711: An update that is short of time can shed load behind a line "
+@known_issue(
+    "known issue W1711: An update that is short of time can shed load behind a line "
     "although a neighbour's store could relieve it, if under about 1% of the store's power gets "
     "there. It has no `gap_bound`, and `gap_note` says why. Run again with a later deadline.",
 )
 def test_or_half_a_per_cent_in_a_hurry(run):
-    assert shed_in_a_far_pocket(run, 1 / 200, 0.4, **HURRIED | {"deadline_s": 25}) < 0.2
+    expect(shed_in_a_far_pocket(run, 1 / 200, 0.4, **HURRIED | {"deadline_s": 25}) < 0.2)
 
 
 def test_nor_is_load_shed_for_a_level_when_there_is_time_for_one_negotiation_only(run):

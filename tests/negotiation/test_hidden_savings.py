@@ -9,7 +9,7 @@ from tieline.study.documents import write_json
 
 from bench.rehearsal import Rehearsal, Setting, rehearse
 from tests.catalogue.handmade import unit_document
-from tests.negotiation.test_open_issues import known_issue
+from tests.known_issues import expect, known_issue
 
 OFF = {"unit_on_t0": 0, "power_output_t0": 0, "time_up_t0": 0, "time_down_t0": 9}
 CHANGES = {
@@ -71,7 +71,7 @@ def test_an_update_starts_a_unit_that_now_fits(
     path, patch = CHANGES[change]
     write_json(tmp_path / "scenarios/later" / path, patch)
     update = rehearse(load_study(tmp_path, "later"), Setting(negotiator, base=base))
-    assert cheap_unit_runs(update) == [1] * 4  # which saves about 12,000 of 15,000 a period
+    expect(cheap_unit_runs(update) == [1] * 4)  # which saves about 12,000 of 15,000 a period
 
 
 def test_a_repeated_run_keeps_a_tiny_studys_flows_and_its_narrow_bound(

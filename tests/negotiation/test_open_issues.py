@@ -4,19 +4,15 @@ import json
 from dataclasses import replace
 from pathlib import Path
 
-import pytest
 from tieline.study import load_study
 from tieline.study.documents import write_json
 
 from bench.rehearsal import Setting, rehearse
 from tests.differential.costs import cost_trial
 from tests.differential.lumpy import LumpyDraw
-from tests.differential.verdict import HARMLESS
+from tests.differential.verdict import BLACK_BOX, HARMLESS
+from tests.known_issues import expect, known_issue
 from tests.negotiation.test_mismatched_past import day_ahead
-
-
-def known_issue(reason):
-    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
 
 
 @known_issue(
@@ -25,7 +21,10 @@ def known_issue(reason):
     " Give that area a twin, more workers or a later deadline."
 )
 def test_a_tiny_study_beside_a_slow_black_box_is_nearly_the_cheapest(tmp_path, negotiator):
-    assert dict(cost_trial(810129, tmp_path, negotiator, periods=12)).keys() <= HARMLESS
+    findings = dict(cost_trial(810129, tmp_path, negotiator, periods=12))
+    symptoms = {"dear" + BLACK_BOX, "needless shedding" + BLACK_BOX}
+    assert findings.keys() <= HARMLESS | symptoms, findings
+    expect(symptoms.isdisjoint(findings), findings)
 
 
 def test_a_tiny_study_is_not_refused_for_circling_round_a_slow_areas_band(tmp_path, negotiator):
@@ -65,4 +64,6 @@ def test_an_ends_first_step_keeps_a_ramp_of_a_tenth_of_a_mw(tmp_path, negotiator
     setting = Setting(negotiator, base=base, from_period=2, improve_for_s=0)
     result = rehearse(load_study(tmp_path, "later"), setting).result
     assert result
-    assert abs(json.loads(result.plan_json["a"])["flows"]["link"][2] - own_mw) <= 0.105
+    step_mw = abs(json.loads(result.plan_json["a"])["flows"]["link"][2] - own_mw)
+    assert step_mw <= 0.1 + 0.255
+    expect(step_mw <= 0.105, step_mw)

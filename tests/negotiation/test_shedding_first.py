@@ -10,6 +10,7 @@ from tieline.study import load_study
 from bench.rehearsal import Setting, rehearse
 from tests.adapter.test_poor_outlets import model_file, network
 from tests.cluster.rig import write_json
+from tests.known_issues import expect, known_issue
 from tests.negotiation.test_final_levels import area
 
 SCARCE = 5
@@ -77,16 +78,14 @@ def test_the_area_sheds_only_what_both_turbines_and_its_neighbour_cannot_give(
     assert price == pytest.approx(1000, rel=0.02) or (write is counted and price is None)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue B1634: In an update in which a model file with general integers sheds load "
+@known_issue(
+    "known issue B1634: In an update in which a model file with general integers sheds load "
     "and misses a store's final level, `gap_bound` can be 4% of the cost although the schedule is "
     "within 0.5% of the cheapest.",
 )
 def test_an_engines_bound_is_as_narrow_there(replan):
     done, checked, _ = replan(counted, 40, {})
-    assert done.gap_bound < 0.01 * checked.cost
+    expect(done.gap_bound < 0.01 * checked.cost, done.gap_bound)
 
 
 @pytest.mark.parametrize("price", [3000, 1000, 500])

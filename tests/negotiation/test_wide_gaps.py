@@ -6,11 +6,8 @@ from tieline.study import load_study
 
 from tests.adapter.example import patch_file
 from tests.cluster.rig import tieline
+from tests.known_issues import known_issue
 from tests.negotiation.test_awkward_studies import area, play, study, unit
-
-
-def known_issue(reason):
-    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
 
 
 def demand_gap(folder, negotiator, share):

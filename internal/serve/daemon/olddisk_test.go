@@ -383,8 +383,9 @@ func TestALoneCoordinatorThatRestartsDuringAnAbsenceGoesOn(t *testing.T) {
 		t.Skip("known issue H37: A coordinator of one replica that restarts while an area is absent commits nothing until that area returns.")
 	}
 	if seen.GetSchedule().GetVersion() != 1 || c.goOn("north") != 2 {
-		t.Errorf("it gives %v and %v", seen, err)
+		t.Fatalf("it gives %v and %v", seen, err)
 	}
+	t.Error("known issue H37 is gone")
 }
 
 func TestALoneCoordinatorOnAnOldDiskDoesNotReuseANumberThatOnlyAnAbsentAreaKnows(t *testing.T) {

@@ -12,6 +12,7 @@ from tieline.v1.worker_pb2 import FrozenTask, GetInputsResponse, Job
 
 from tests.adapter.example import ENGINES
 from tests.catalogue.handmade import unit_document
+from tests.known_issues import expect, known_issue
 
 DAY, PERIODS, DAY_MS = 3, 6, 86_400_000
 START = datetime(2030, 1, 1, tzinfo=UTC)
@@ -333,10 +334,8 @@ def test_no_vote_rests_on_what_a_class_states_to_be_shed_load(monkeypatch):
     assert "it would shed load" in reply.failure
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue B802: A tail is rounded briskly, and can stop a cheap, lightly loaded unit "
+@known_issue(
+    "known issue B802: A tail is rounded briskly, and can stop a cheap, lightly loaded unit "
     "that ramps slowly in favour of a dear one. Look at `next-roll` before you follow it.",
 )
 def test_a_tail_keeps_a_cheap_slow_unit_on(monkeypatch):
@@ -346,4 +345,4 @@ def test_a_tail_keeps_a_cheap_slow_unit_on(monkeypatch):
     slow |= {"unit_on_t0": 1, "power_output_t0": 100, "time_up_t0": 9, "time_down_t0": 0}
     units = {"slow": slow, "quick": unit_document(0, 400, 9)}
     file = FILE | {"time_periods": 72, "demand": 80, "thermal_generators": units}
-    assert all(plan_of(tail(file, confirmed(file), mw=20))["thermal"]["slow"]["on"])
+    expect(all(plan_of(tail(file, confirmed(file), mw=20))["thermal"]["slow"]["on"]))
