@@ -256,7 +256,7 @@ def test_a_folder_with_a_measurement_loads_after_later_ones(tmp_path):
     with North(tmp_path).running(coal=measured(0, 1, 0, mw=300)) as north:
         north.coal_mw()
         north.patch_coal(measured(2, 0, 1)).json()
-        assert north.rig("load", "--json").json()["kept"] == []
+        expect(north.rig("load", "--json").json()["kept"] == [], "the same file is a conflict")
         edited = north.file(measured(0, 1, 0, mw=300), demand=341)
         write_json(north.rig.study / f"areas/{NORTH}.json", edited)
         expect(north.rig("load", "--json").json()["kept"] == [], "the edited file was not loaded")
