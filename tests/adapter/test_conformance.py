@@ -8,7 +8,20 @@ from tieline.study import load_study
 
 from tests.adapter.example import EXAMPLE, engines_study, example_study, faults
 from tests.adapter.outsiders.study import write_study
-from tests.cluster.rig import tieline
+from tests.adapter.test_openings import hourly, packed
+from tests.cluster.rig import tieline, write_json
+
+
+@pytest.mark.parametrize("ends", ["ab", "ba"])
+@pytest.mark.parametrize("least_mw", [0, 250])
+def test_a_model_may_let_supply_exceed_demand(tmp_path, ends, least_mw):
+    tie = {"from": ends[0], "to": ends[1], "limit_mw": 60}
+    write_json(tmp_path / "grid.json", {"periods": 8, "areas": ["a", "b"], "ties": {"t": tie}})
+    costs = " + ".join(f"40 gas_{t}" for t in range(1, 9))
+    bounds = "\n".join(f"out_{t} free\n{least_mw} <= gas_{t} <= 300" for t in range(1, 9))
+    (areas := tmp_path / "areas").mkdir()
+    packed(areas, costs, hourly("gas_{t} - out_{t} >= 100"), bounds)
+    assert faults(load_study(tmp_path, only=["a"]), "a") == {}
 
 
 @pytest.mark.parametrize(

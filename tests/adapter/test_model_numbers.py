@@ -41,6 +41,29 @@ def test_a_lake_gives_what_it_has_in_any_units(tmp_path, per_mw, per_mwh, noise)
     assert not validate(inputs(small_lake(tmp_path, per_mw, per_mwh, 5.5, noise)), plan).valid
 
 
+@pytest.mark.parametrize(("stores", "mwh"), [({"share_{t}": {"mwh": 1e5}}, 0.2), ({}, 1)])
+def test_a_level_from_0_to_1_is_checked_in_mwh(tmp_path, stores, mwh):
+    def file(opens):
+        rows = [f"b{t}: gas_{t} + hydro_{t} - out_{t} = 100" for t in HOURS]
+        rows += [f"w{t}: share_{t} - share_{t - 1} + 1e-5 hydro_{t} = 0" for t in HOURS]
+        rows += [f"opens: share_0 = {opens}", "ends: share_8 >= 0.496"]
+        bounds = "\n".join(f"share_{t} <= 1" for t in (0, *HOURS))
+        return packed(tmp_path, GAS, rows, bounds, stores=stores)
+
+    plan = by_own_model(inputs(file(0.5)))
+    assert plan.series["hydro_{t}"].sum() == pytest.approx(400)
+    assert not validate(inputs(file(0.5 - mwh / 1e5)), plan).valid
+
+
+def test_so_is_an_output_from_0_to_1(tmp_path):
+    def file(most):
+        rows = [f"b{t}: gas_{t} + 500 load_{t} - out_{t} >= 500" for t in HOURS]
+        bounds = "\n".join(f"load_{t} <= 1" for t in HOURS)
+        return packed(tmp_path, GAS, [*rows, *hourly(f"load_{{t}} <= {most}")], bounds)
+
+    assert not validate(inputs(file(0.799)), by_own_model(inputs(file(0.8)))).valid
+
+
 def test_a_coefficient_that_no_unit_saves_from_being_dropped_is_rejected(tmp_path):
     rows = [*BALANCES, *hourly("gas_{t} - size <= 0")[:-1], "cap: gas_8 - 1e-10 size <= 100"]
     with pytest.raises(InputError, match="row cap gives size so small a coefficient"):

@@ -101,6 +101,19 @@ def test_a_statement_that_the_model_contradicts_is_rejected(tmp_path, patch, mes
         inputs(merge_patch(model_file(tmp_path, STYLES["PuLP"], SYSTEM), patch), hour=0)
 
 
+@pytest.mark.parametrize("name", ["Pyomo", "GAMS", "linopy", "random"])
+@pytest.mark.parametrize("kind", ["mw", "on", "start", "stop"])
+def test_two_units_lines_cannot_be_swapped(tmp_path, name, kind):
+    style, twins = STYLES[name], SYSTEM._replace(units=dict.fromkeys("ab", SYSTEM.units["a"]))
+    file = model_file(tmp_path, style, twins)
+    own, other = (style.series(f"{kind}_{unit}") for unit in "ab")
+    inputs(file, hour=0)
+    for line in (line for line in file["carried"].values() if isinstance(line, dict)):
+        line["from"] = {own: other, other: own}.get(line["from"], line["from"])
+    with pytest.raises(InputError, match=r"carried\..*from: .*in its place"):
+        inputs(file, hour=0)
+
+
 def as_stored(plan, style):
     """Earlier builds had no variable for a last level that is a number, and at first no marks."""
     name = style.series("lake")

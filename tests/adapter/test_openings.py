@@ -101,6 +101,18 @@ def test_a_final_level_that_refers_to_the_opening_still_binds_on_a_new_day(tmp_p
     assert water_on_the_second_day(model(tmp_path, "- lake_0 = 0", more=rows)) == pytest.approx(100)
 
 
+@pytest.mark.parametrize("first", [1, 2, 3])
+def test_a_cycle_keeps_an_opening_with_a_negative_number(tmp_path, first):
+    rows = ["cycle: lake_7 - lake__1 = 0", "w0: lake_0 - lake__1 + hydro_0 = 10"]
+    rows += [f"w{t}: lake_{t} - lake_{t - 1} + hydro_{t} = 10" for t in range(1, PERIODS)]
+    rows += [f"b{t}: gas_{t} + hydro_{t} - out_{t} = 200" for t in range(PERIODS)]
+    costs = " + ".join(f"{90 - t} gas_{t}" for t in range(PERIODS))
+    file = packed(tmp_path, costs, rows, "lake__1 <= 300", **opened_by("lake__{-t}"))
+    plan = by_own_model(inputs(file, by_own_model(inputs(file, hour=0)), first, hour=0))
+    assert plan.series["hydro_{t}"].sum() == pytest.approx(80)
+    assert plan.series["lake_{t}"][-1] >= 70
+
+
 @pytest.mark.parametrize("left", [1000, 996, 950])
 @pytest.mark.parametrize(("first", "later"), [(20, range(21, 28)), (55, [20] * 7)], ids=str)
 def test_a_declared_first_inflow_lets_a_new_day_go_on_from_what_was_left(

@@ -100,6 +100,26 @@ def test_such_a_level_is_found_by_the_last_periods_own_coefficients(tmp_path, ba
     assert second.series["lake_{t}"][0] == pytest.approx(700)
 
 
+@pytest.mark.parametrize("capacity", ["<= 1500", "- size <= 0", "- size_{t} <= 0"])
+@pytest.mark.parametrize("final", [1500, 700])
+def test_what_a_full_lake_spills_is_not_in_such_a_level(tmp_path, final, capacity):
+    """It is full as the last period begins, and gets 300 MWh of which it can use 150 at most."""
+    rows = [f"w{t}: lake_{t + 1} - lake_{t} + hydro_{t} <= 300" for t in range(1, 8)]
+    rows += [
+        f"w8: hydro_8 - lake_8 <= {300 - final}",
+        "open: lake_1 = 1500",
+        "full: lake_8 >= 1500",
+    ]
+    rows += [f"size{t}: lake_{t} {capacity.format(t=t)}" for t in range(2, 9)]
+    rows += [f"built{t}: size_{t} = 1500" for t in range(1, 9)]
+    rows += ["late: hydro_8 <= 150", "built: size = 1500"]
+    stated = lake(at="beginning", last_inflow=300) | {"carried": {"size": "as_stated"}}
+    file = valley(tmp_path, rows, **stated)
+    assert report_of(file).levels["lake_{t}"][-1] == pytest.approx(1500)
+    second = by_own_model(inputs(file, by_own_model(inputs(file, hour=0)), hour=PERIODS))
+    assert second.series["lake_{t}"][0] == pytest.approx(1500)
+
+
 def test_such_a_level_is_shown_where_a_day_has_ended_within_the_kept_periods(tmp_path):
     rows = ["open: lake_1 = 1500", "w1: lake_2 + hydro_1 - lake_1 = 0", *FROM_THE_SECOND[:-1]]
     file = valley(

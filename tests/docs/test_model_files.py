@@ -5,7 +5,9 @@ import sys
 
 import pytest
 from tieline.adapter.model_file.file import Carry, ModelFile, Moves, Store
+from tieline.study import load_study
 
+from tests.adapter.example import faults
 from tests.cluster.rig import tieline
 from tests.docs.markdown import ROOT, blocks
 from tests.docs.test_examples import run
@@ -35,6 +37,11 @@ def test_the_second_day_goes_on_from_the_first(tmp_path):
     facts = json.loads((tmp_path / "report.json").read_bytes())
     assert facts["cost"] == pytest.approx(55 * sum(second["gas({t})"]), abs=1)
     assert (facts["shed_mwh"], facts["reserve_short_mwh"]) == (pytest.approx(0, abs=1e-3), None)
+
+
+def test_the_example_conforms(tmp_path):
+    run([sys.executable, "-c", blocks(PAGE)[0][1]], tmp_path)
+    assert faults(load_study(tmp_path / "study"), "valley") == {}
 
 
 @pytest.mark.parametrize("model", [ModelFile, Store, Carry, Moves])

@@ -15,7 +15,7 @@ from scipy import sparse
 from tieline.adapter.big_m import BigMs, Rows
 from tieline.adapter.search import Found, Search
 from tieline.adapter.switched import implied_rows
-from tieline.common.arrays import Floats, Ints
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.common.solver_interface import Charge, Request, Solution
 from tieline.solvers.builder import Builder
 from tieline.solvers.conflict import conflict
@@ -43,6 +43,17 @@ class Matrix(Rows):
         tight = replace(self, rows=rows, row_lower=up * row_lower, row_upper=up * row_upper)
         implied, most = implied_rows(tight)
         return tight.with_rows(implied, np.full(len(most), -np.inf), most)
+
+    def shifted(self, shifts: Floats) -> Self:
+        return replace(self, row_lower=self.row_lower + shifts, row_upper=self.row_upper + shifts)
+
+    def without(self, rows: Bools) -> Self:
+        """They keep their places, with no limits."""
+        lower, upper = (
+            np.where(rows, -np.inf, self.row_lower),
+            np.where(rows, np.inf, self.row_upper),
+        )
+        return replace(self, row_lower=lower, row_upper=upper)
 
     def with_rows(self, sums: sparse.csr_array, low: Floats, high: Floats) -> Self:
         """Add ranges for sums, which may leave out the last variables."""

@@ -74,11 +74,10 @@ class Carried:
             )
             raise FieldError(reason, _KEY, name, "from")
         level, lag = self._levels.get(series), carry.lag or 1
-        shift = level.shift if level else 0
         if shape.names[variable] == series:
-            lag = first + shift - shape.number_of.get(variable, first)
+            lag = first - shape.number_of.get(variable, first)
         elif NEGATIVE in texts:
-            lag = first + shift + int(texts[NEGATIVE])
+            lag = first + (level.shift if level else 0) + int(texts[NEGATIVE])
         elif shape.names[variable] in self._whole_series and shape.number_of[variable] != first:
             raise FieldError(f"belongs to the series {shape.names[variable]}", _KEY, name)
         if lag < 1 or lag != (carry.lag or lag):
@@ -95,6 +94,25 @@ class Carried:
             raise FieldError(reason, _KEY, name, "in_a_gap")
         return Opening(series, lag, carry.in_a_gap or STAYS)
 
+    def check(self) -> None:
+        """Raise FieldError if later periods' rows have another series in an opening's place."""
+        shape = self._shape
+        for variable, (series, lag, _) in self.openings.items():
+            rows = shape.rows(variable) if shape.names[variable] != series else ()
+            shown = {shape.names[v] for row in rows for v in self._in_place_of(variable, row, lag)}
+            if shown and series not in shown:
+                reason = f"is {series!r}, but later periods' rows have {min(shown)!r} in its place"
+                raise FieldError(reason, _KEY, shape.named.variables[variable], "from")
+
+    def _in_place_of(self, variable: int, row: int, lag: int) -> Iterator[int]:
+        """The first period's variables that a like row has there, so many periods later."""
+        shape, terms = self._shape, self._shape.terms(row)
+        moved = {shape.moved(v, lag): x for v, x in terms.items() if v not in self.openings}
+        for other in shape.rows(next((v for v in moved if v not in terms), None)):
+            if len(later := shape.terms(other)) == len(terms) and moved.items() <= later.items():
+                same = (v for v in later if v not in moved and later[v] == terms[variable])
+                yield from (v for v in same if shape.number_of.get(v) == shape.numbers[0])
+
     def is_opened(self, level: Level) -> bool:
         """Whether the file or the model says where the store's opening level is."""
         is_variable = level.opening is not None or any(
@@ -108,6 +126,7 @@ class Carried:
         shape = self._shape
         is_earlier = shape.has_period.copy()
         is_earlier[[v for v, n in shape.number_of.items() if n >= shape.numbers[-1]]] = False
+        is_earlier[[*self.openings]] = False
         found = shape.variables_in(shape.rows_with(is_earlier)) & ~shape.has_period
         for name, variables in shape.named.numbered.items():
             # Pyomo writes `coal[-1]` as `coal(_1)`, and PuLP writes `coal_-1` as `coal__1`.
@@ -151,7 +170,6 @@ class Carried:
         is_open[[*self.listed, *self.unlisted()]] = False
         counts = is_open[entries.col]
         for level in self._levels.values():
-            periods[[*shape.named.numbered[level.name].values()]] -= level.shift
             if not level.chain:  # Its rows add up all flows since the opening.
                 counts &= ~np.isin(
                     entries.row, [r for v in level.ends.values() for r in shape.rows(v)]

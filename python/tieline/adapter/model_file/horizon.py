@@ -10,7 +10,7 @@ from tieline.adapter import Area
 from tieline.adapter.matrix import ABSENT, Matrix
 from tieline.adapter.model_file.continuation import Continuation
 from tieline.adapter.model_file.file import ModelFile
-from tieline.adapter.model_file.past import LACKED
+from tieline.adapter.model_file.past import LACKED, OPENING
 from tieline.adapter.model_file.shape import Shape
 from tieline.adapter.model_file.stores import Level
 from tieline.area.validator.findings import TOLERANCE_MW
@@ -37,13 +37,13 @@ class Horizon:
         self._stores, self._continuation, self._start = stores, continuation, area.from_period
         self._numbers = shape.numbers[: self._start + area.periods]
         self.last_number = self._numbers[-1]
-        self.whole = {
-            name: np.array([variables.get(number, ABSENT) for number in self._numbers])
-            for name, variables in shape.named.numbered.items()
-            if any(number in self._numbers for number in variables)
-        }
+        # A plan has the levels by the numbers in their names.
+        shifts = {name: level.shift for name, level in stores.items()}
+        tables = {name: self._table(name, shifts.get(name, 0)) for name in shape.named.numbered}
+        self.whole = {name: row for name, row in tables.items() if (row != ABSENT).any()}
         # A variable of none of these periods is a series of its own, and is in all of them.
         placed = {variable for row in self.whole.values() for variable in row.tolist()}
+        placed |= {level.added for level in stores.values() if level.stated.last_inflow is None}
         for name, variable in shape.index.items():
             if variable not in placed:
                 self.whole[name] = np.full(len(self._numbers), variable)
@@ -52,48 +52,74 @@ class Horizon:
         closed = np.full(area.periods, ABSENT)
         self.exports = {tie: self.open.get(file.exports.get(tie, ""), closed) for tie in area.ties}
         self.whole_exports = np.array([self.whole[n] for n in file.exports.values()], np.int64)
+        numbered_before = shape.among(shape.number_of) & ~shape.has_period
+        self._is_opening = numbered_before | shape.among(continuation.openings)
         # Each variable's period. One without is put in the last, so that it is never past.
-        periods = np.zeros(len(shape.names) + 1, np.int64)
-        for row in self.whole.values():
-            np.maximum.at(periods, row, np.arange(len(row)))
-        self.periods: Ints = periods[:-1]
+        numbers = np.array([shape.number_of.get(v, self.last_number) for v in shape.index.values()])
+        self.periods: Ints = (
+            numbers.clip(max=self.last_number) - self._numbers[0]
+        ) * ~self._is_opening
+        self._is_past = (self.periods < self._start) & ~self._is_opening
         # How many of the model's past periods the published plans cover.
         self._known = min(self._start, max(map(len, area.past.values()), default=0))
         # The same name in a model that starts at another time is another variable.
         self._folder = f"{HISTORY}{time_text(file.start) if file.start else ''}/"
 
-    @cached_property
-    def series(self) -> dict[str, Ints]:
-        """All of a plan's. It carries a level at each period's end, since a later run is given
-        only the periods that are over."""
-        carried = self._binding_past | self.reached
-        series = self.open | {n: np.full(self._area.periods, v) for n, v in carried.items()}
-        for name, level in self._stores.items():
-            if level.shift:
-                ends = [level.ends.get(number, ABSENT) for number in self._numbers[self._start :]]
-                series[CLOSING + name] = np.array(ends)
-        return series
+    def _table(self, name: str, shift: int = 0) -> Ints:
+        variables = self._shape.named.numbered[name]
+        return np.array([variables.get(number - shift, ABSENT) for number in self._numbers])
 
     @cached_property
-    def reached(self) -> dict[str, int]:
-        """The past variables that a gap has left open, by the names under which plans have them."""
-        names, earlier = self._shape.named.variables, self._continuation.earlier
-        return {
-            f"{HISTORY}reached/{names[v]}": v
-            for v, (low, high) in earlier.items()
-            if low < high and self.periods[v] < self._start
+    def series(self) -> dict[str, Ints]:
+        """All of a plan's."""
+        stores, carried = self._stores, {**self._binding_past}
+        carried |= {
+            OPENING + n: s.ends[self._shape.numbers[-1]] for n, s in stores.items() if s.cycle
         }
+        for variable, (name, lag, _) in self._continuation.openings.items():
+            carried |= {OPENING + name: variable} if name in stores and lag == 1 else {}
+        return (
+            self.open
+            | self.further
+            | {n: np.full(self._area.periods, v) for n, v in carried.items()}
+        )
+
+    @cached_property
+    def further(self) -> dict[str, Ints]:
+        """The series of the variables that no open one has, which earlier builds' plans may lack.
+
+        A later run is given only the periods that are over, and needs their closing levels.
+        """
+        names, found = self._shape.named.variables, dict[str, int | Ints]()
+        is_loose = self._is_opening & ~self._is_pinned if self._start else self._is_past
+        is_loose |= self._shape.among(
+            v for v, r in self._continuation.earlier.items() if r[0] < r[1]
+        )
+        for variable in np.setdiff1d(np.flatnonzero(is_loose), [*self.open.values()]).tolist():
+            found[f"{HISTORY}reached/{names[variable]}"] = variable
+        for name, level in self._stores.items():
+            if level.shift:
+                found[CLOSING + name] = self._table(name)[self._start :]
+            if level.added is not None:
+                found[CLOSING + names[level.added]] = level.added
+        return {name: np.full(self._area.periods, v) for name, v in found.items()}
 
     @cached_property
     def is_settled(self) -> Bools:
-        is_earlier = np.isin(np.arange(len(self.periods)), [*self._continuation.earlier])
-        return np.asarray(is_earlier | (self.periods < self._start))
+        return self._shape.among(self._continuation.earlier) | self._is_past
+
+    @cached_property
+    def _is_pinned(self) -> Bools:
+        """An opening is past once a period is. The rows decide one whose value nobody has kept."""
+        is_known = self._shape.is_fixed | ~np.isnan(self._published)
+        return np.asarray(self.is_settled | (self._is_opening & is_known & (self._start > 0)))
 
     def matrix(self, costs: Floats) -> Matrix:
-        """The past is fixed and costs nothing, and rows of the past alone no longer bind."""
+        """The past is pinned and costs nothing. A row goes only if it has nothing else."""
         shape, area, start = self._shape, self._area, self._start
         matrix = self._continuation.applied_to(shape.matrix)
-        fixed, values = np.append(self.periods < start, False), self._published.copy()
+        is_stated = self._is_opening & shape.is_fixed
+        values = np.where(is_stated, shape.bounds.lower, np.nan_to_num(self._published))
         unknown = EngineError(f"no published plan covers the model's first {start} periods")
         if start and not self._known:
             raise unknown
@@ -102,40 +128,43 @@ class Horizon:
                 if name not in area.past:
                     raise unknown
                 values[variable] = max(area.past[name], key=abs)  # It is 0 before it was carried.
+        fixed = np.append(self._is_pinned & ~shape.among(self._continuation.earlier), False)
         for tie in self._file.exports.keys() - {*area.ties}:  # the grid has lost this tie
             fixed[self.open[self._file.exports[tie]]] = True
-        is_opening = ~shape.has_period & np.isin(np.arange(len(values)), [*shape.number_of])
-        is_opening[self._continuation.openings] = True
-        # An opening that the model leaves free, as in a cycle, is past once a period is.
-        for variable in np.flatnonzero(is_opening & ~shape.is_fixed).tolist() if start else ():
-            if (row := area.past.get(shape.named.variables[variable])) is not None:
-                fixed[variable], values[variable] = True, row[-1]
-        fixed[[*self._continuation.earlier]] = False
-        fixed, binds = fixed[:-1], np.full(len(matrix.row_lower), True)
-        if start:  # A constant keeps no row open but its own.
-            is_constant = shape.is_fixed & ~shape.has_period & ~is_opening & ~self.is_settled
-            is_open = ~(self.is_settled | is_opening | is_constant)
-            binds = (abs(matrix.rows) @ is_open > 0) | ~shape.rows_with(~is_constant)
+        fixed = fixed[:-1]
         # Later periods cost nothing and trade freely, so they only show that their rows can be met.
-        costs = np.where(fixed | self.is_settled, 0, costs)
-        costs[
-            [v for v, n in shape.number_of.items() if n in shape.numbers[len(self._numbers) :]]
-        ] = 0
+        later = shape.numbers[len(self._numbers) :]
+        is_later = shape.among(v for v, number in shape.number_of.items() if number in later)
         lower, upper = (np.where(fixed, values, x) for x in (matrix.lower, matrix.upper))
-        is_decided = (fixed | self.is_settled) & (lower == upper)
-        return replace(
+        matrix = replace(
             matrix,
-            costs=costs,
+            costs=np.where((fixed & ~is_stated) | self.is_settled | is_later, 0, costs),
             lower=lower,
             upper=upper,
-            row_lower=np.where(binds, matrix.row_lower, -np.inf),
-            row_upper=np.where(binds, matrix.row_upper, np.inf),
-            integers=matrix.integers[~is_decided[matrix.integers]],
+            integers=matrix.integers[~(self._is_pinned & (lower == upper))[matrix.integers]],
         )
+        is_over = shape.rows_of_only(self._is_pinned)
+        for name in self._continuation.cycles if start else ():
+            is_over[self._stores[name].cycle] = True
+        return self._with_sums_restarted(matrix, is_over).without(is_over)
+
+    def _with_sums_restarted(self, matrix: Matrix, is_over: Bools) -> Matrix:
+        """A level that adds up all flows since the opening goes on from the last published one."""
+        shifts, numbers = np.zeros(len(is_over)), self._numbers
+        for level in self._stores.values() if self._start else ():
+            if level.chain or self._continuation.past.level(level, 1) is None:
+                continue
+            for row in level.lone_balances(numbers[self._start - 1], numbers[0])[:1]:
+                limit = min(matrix.row_lower[row], matrix.row_upper[row], key=abs)
+                if is_over[row] and np.isfinite(limit):
+                    off = (matrix.rows[[row]] @ matrix.lower)[0] - limit
+                    for later, share in level.sums_after(row, numbers[self._start - 1]).items():
+                        shifts[later] += off * share
+        return matrix.shifted(shifts)
 
     def carried_on(self, plan: Mapping[str, Floats]) -> Iterator[tuple[int, float]]:
         """Later runs rely on what a plan carries, and its end may come from an older plan."""
-        is_known = self.periods >= self._start - self._known
+        is_known = self._is_opening | (self.periods >= self._start - self._known)
         for variable in np.flatnonzero(is_known).tolist() if self._file.start else ():
             series = plan.get(self._folder + self._shape.named.variables[variable])
             if series is not None and series[-1]:
@@ -149,6 +178,8 @@ class Horizon:
         """
         area, none = self._area, np.full(self._area.periods, ABSENT)
         marks = {LACKED + name: np.zeros(area.periods) for name in self._spilling}
+        for name, left in self._continuation.cycles.items():  # Its end may have given way.
+            marks[OPENING + name] = np.full(area.periods, left)
         for name in dict.fromkeys([*self.open, *area.past]):
             absent = self.open.get(name, none) == ABSENT
             ended = absent & ((name in area.past) | np.logical_or.accumulate(~absent))
@@ -160,7 +191,7 @@ class Horizon:
         """A plan has zeros for whatever its model lacked. That is the truth for a unit's output,
         but a store that is added, comes back or is renamed would be taken for empty."""
         shape, is_listed = self._shape, self._file.stores is not None
-        is_open = shape.rows_with(self.periods >= self._start)
+        is_open = shape.rows_with(~self._is_past & ~self._is_opening)
         for variable in np.flatnonzero(self._unfollowed).tolist():
             name = shape.names[variable]
             beside = {v for r in shape.rows(variable) if is_open[r] for v in shape.terms(r)}
@@ -183,18 +214,21 @@ class Horizon:
         past, start, known = self._area.past, self._start, self._known
         found = np.zeros(len(self.periods) + 1, bool)
         for name, row in self.whole.items() if known else ():
-            marks = past.get(LACKED + name, np.empty(0))[-known:]
-            found[row[start - len(marks) : start]] = marks > 0
-            found[row[:start]] |= name not in past
+            if name in self._stores:
+                found[self._table(name)[start - known : start]] = np.isnan(self._levels[name])
+            else:
+                marks = past.get(LACKED + name, np.empty(0))[-known:]
+                found[row[start - len(marks) : start]] = marks > 0
+                found[row[:start]] |= name not in past
             if name in self._spilling and name in past and LACKED + name not in past:
-                levels = row[start - known : start]
+                levels = self._table(name)[start - known : start]
                 found[levels[self._vanished(levels) :]] = True
-        return np.asarray(found[:-1] & (self.periods < start))
+        return np.asarray(found[:-1] & self._is_past)
 
     def _vanished(self, levels: Ints) -> int:
         """In a plan that was stored without marks, the level from which on all of a store's energy
         was gone, although its flows had not taken it."""
-        shape, values = self._shape, self._published
+        shape, values = self._shape, np.nan_to_num(self._published)
         filled = np.flatnonzero(abs(values[levels]) > TOLERANCE_MW)
         if filled.size and (since := int(filled[-1]) + 1) < len(levels):
             for row in shape.balances(levels[since - 1], levels[since]):
@@ -211,13 +245,21 @@ class Horizon:
 
     @cached_property
     def _published(self) -> Floats:
-        """Each variable's value in the known periods, and zero for all others."""
-        start, values = self._start, np.zeros(len(self.periods) + 1)
+        """Each variable's value in the known periods, and NaN for all others."""
+        start, values = self._start, np.full(len(self.periods) + 1, np.nan)
         for name, row in self.whole.items():
             if self._known and name in self._area.past:
                 past = self._area.past[name][-self._known :]  # A series that is new has less.
                 values[row[start - len(past) : start]] = past
+        for name, levels in self._levels.items():
+            values[self._table(name)[start - self._known : start]] = levels
         return values[:-1]
+
+    @cached_property
+    def _levels(self) -> dict[str, Floats]:
+        """As the known periods ended, with NaN where a plan lacked the store."""
+        level, backs = self._continuation.past.level, range(self._known, 0, -1)
+        return {n: np.array([level(s, b) for b in backs], float) for n, s in self._stores.items()}
 
     @cached_property
     def _binding_past(self) -> dict[str, int]:
@@ -226,7 +268,7 @@ class Horizon:
         A run is given one horizon of its past, and a budget in a longer model reaches further back.
         Any model with a `start` may be replaced by a longer one.
         """
-        shape, is_past = self._shape, self.periods < self._start
+        shape, is_past = self._shape, self._is_past
         is_longer = len(shape.numbers) > len(self._numbers) or self._known < self._start
         if not (self._start and (self._file.start or is_longer)):
             return {}

@@ -103,26 +103,42 @@ class Levels:
             floor, ceiling = without_peaks(lows)[1], -without_peaks(-highs)[1]
             if floor < lows[1] or ceiling > highs[1]:
                 hard.row_lower[rows], hard.row_upper[rows] = -np.inf, np.inf
-                hard.lower[variable], hard.upper[variable] = floor, ceiling
+                hard.lower[self._names(variable)], hard.upper[self._names(variable)] = (
+                    floor,
+                    ceiling,
+                )
                 self.aims.append(_Aim(store, variable, lows[1], highs[1]))
+
+    def _names(self, level: int) -> list[int]:
+        """A level's variable, and those without a period that equal it, as `lake_final`."""
+        shape, run, found = self._shape, self._stated, [level]
+        for row in filter(shape.is_equation, shape.rows(level)):
+            if len(terms := shape.terms(row)) == 2 and not (
+                sum(terms.values()) or shape.constant(row)
+            ):
+                found += [
+                    v for v in terms if v not in shape.number_of and run.lower[v] < run.upper[v]
+                ]
+        return found
 
     def _limits(self, level: int) -> tuple[list[int], float, float]:
         """The rows that do nothing but limit a level in this run, and its range.
 
         A row that every period has with other periods' variables, as on a drawdown, is no such.
         """
-        shape, run, rows = self._shape, self._stated, []
+        shape, run, rows, names = self._shape, self._stated, [], self._names(level)
         matrix = shape.matrix if level in self._settled else run
-        low, high, number = matrix.lower[level], matrix.upper[level], shape.number_of[level]
+        low, high = matrix.lower[names].max(), matrix.upper[names].min()
+        number = shape.number_of[level]
         near = {shape.named.numbered[shape.names[level]].get(number + step) for step in (-1, 1)}
-        for row, weight in shape.rows(level).items():
-            others = {v: x for v, x in shape.terms(row).items() if v != level}
+        for name, row, weight in ((v, *entry) for v in names for entry in shape.rows(v).items()):
+            others = {v: x for v, x in shape.terms(row).items() if v != name}
             numbers = {shape.number_of[v] for v in others if v in shape.number_of}
             if any(run.lower[v] < run.upper[v] or v in near for v in others):
                 continue
             if number in numbers or (numbers & {*shape.numbers} and shape.recurs(row)):
                 continue
-            if matrix.rows[row, level]:  # A new day's cycle has left its first balance.
+            if matrix.rows[row, name]:  # A new day's cycle has left its first balance.
                 rest = sum(x * run.lower[v] for v, x in others.items())
                 limits = matrix.row_lower[row], matrix.row_upper[row]
                 ends = sorted((limit - rest) / weight for limit in limits)

@@ -11,6 +11,7 @@ from tieline.adapter.model_file.stores import Level
 from tieline.common.solver_interface import CLOSING, GAP, HISTORY
 
 LACKED = f"{HISTORY}lacked/"  # begins a series that is 1 where the model lacked the one so named
+OPENING = f"{HISTORY}opening/"  # begins one that has the level at which a store's day began
 
 Range = tuple[float, float]
 
@@ -20,6 +21,7 @@ class Past:
 
     def __init__(self, shape: Shape, area: Area) -> None:
         self._shape, self._series, self._hours = shape, area.past, area.period_hours
+        self._kept = area.from_period
 
     def value(self, name: str, back: int) -> float | None:
         row = self._series.get(name, ())
@@ -56,31 +58,43 @@ class Past:
 
     def level(self, level: Level, back: int) -> float | None:
         """A store's level as a period ended, or None if that period's model lacked the store."""
-        name, was_number = level.name, level.stated.last_inflow is not None
+        name, shift, numbers = level.name, level.shift, self._shape.numbers
         if back in self.gap and self.value(name, self.gap.stop + 1) is not None:
             back = self.gap.stop
         if self.value(name, back) is None:
-            return None
-        if self.value(LACKED + name, back):
-            is_last = was_number and not (level.shift or self.value(LACKED + name, back + 1))
-            return self._by_balance(level, back) if is_last else None
-        if closing := self.value(CLOSING * level.shift + name, back):
+            return self._opening(level) if back == self._kept + 1 else None
+        days_last = numbers[: max(round(24 / self._hours), 1)][-1]
+        number = numbers[self._kept - back] if back <= self._kept else days_last
+        # Earlier builds' plans have a zero for a level that had no variable.
+        last = CLOSING + self._shape.named.variables[level.added or 0]
+        may_lack = level.added == level.ends.get(number, -1) and last not in self._series
+        if self.value(LACKED + name, back) and (not shift or number - 1 in level.ends):
+            is_last = may_lack and not (shift or self.value(LACKED + name, back + 1))
+            return self._by_balance(level, back, number) if is_last else None
+        if closing := self.value(CLOSING * shift + name, back):
             return closing
-        is_noted = not level.shift or self._series.get(CLOSING + name, np.zeros(0)).any()
-        return 0 if is_noted and not was_number else self._by_balance(level, back)
+        if shift:  # They have no closing levels at all, if the next beginnings contradict those.
+            closings = self._series.get(CLOSING + name)
+            may_lack |= closings is None or (any(self._series[name][1:]) and not any(closings))
+        return self._by_balance(level, back, number) if may_lack else 0
 
-    def _by_balance(self, level: Level, back: int) -> float | None:
-        """For a plan that was stored without the level at a day's end."""
-        shape = self._shape
-        number = shape.numbers[: max(round(24 / self._hours), 1)][-1]
-        if (row := level.chain.get(number)) is None:
+    def _opening(self, level: Level) -> float | None:
+        """On the first day, that which the day's first plan chose."""
+        if self.value(level.name, self._kept) is None:
             return None
-        terms = shape.terms(row)
+        if level.shift and level.opening is not None:
+            return self.value(level.name, self._kept)
+        return self.value(OPENING + level.name, 1)
+
+    def _by_balance(self, level: Level, back: int, number: int) -> float | None:
+        shape, rows = self._shape, level.balances(number) or level.lone_balances(number, number)
+        if not rows:
+            return None
+        terms = shape.terms(rows[0])
         weight, rest = terms.pop(level.ends[number]), 0.0
         for variable, x in terms.items():
-            earlier = number - shape.number_of.get(variable, number)
-            rest += x * (self.value(shape.names[variable], back + earlier) or 0)
-        constant = min(shape.matrix.row_lower[row], shape.matrix.row_upper[row], key=abs)
-        variables = [*level.ends.values()]
+            name, earlier = shape.names[variable], number - shape.number_of.get(variable, number)
+            rest += x * (self.value(name, back + earlier - level.shift * (name == level.name)) or 0)
+        variables = [v for v in level.ends.values() if v != level.added or shape.is_fixed[v]]
         limits = shape.bounds.lower[variables].min(), shape.bounds.upper[variables].max()
-        return float(np.clip((constant - rest) / weight, *limits))
+        return float(np.clip((shape.constant(rows[0]) - rest) / weight, *limits))

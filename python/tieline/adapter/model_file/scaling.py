@@ -20,19 +20,20 @@ from tieline.study.errors import FieldError
 # Units are powers of this. So scaling rounds nothing, and leaves most models as they are.
 _STEP = 1024.0
 _DROPPED = 1e-9  # HiGHS's `small_matrix_value`
+_ACCURACY = 1e-6  # HiGHS's `mip_feasibility_tolerance`
 _NEGLIGIBLE_MW = 1e-3
 _REWEIGHTINGS = 4
 
 
 @lru_cache(maxsize=4)
-def units_of(shape: Shape) -> Floats:
+def units_of(shape: Shape, *stores: str) -> Floats:
     """For each variable, how much of it goes with a MW. Exports and whole numbers have 1.
 
     The coefficients are brought nearest to 1 in logarithms (Curtis and Reid, 1972), with one unit
     for each series. Least absolute deviations keep a few tiny coefficients from counting.
     """
     matrix, entries = shape.matrix, shape.matrix.rows.tocoo()
-    is_amount = ~(matrix.is_switch() & (matrix.upper == 1))
+    is_amount = ~(matrix.is_switch() & (matrix.upper == 1)) | np.isin(shape.names, stores)
     is_amount[matrix.integers] = False
     kept = is_amount[entries.col]
     rows, variables, sizes = entries.row[kept], entries.col[kept], _steps(entries.data[kept])
@@ -70,6 +71,15 @@ def scaled(matrix: Matrix, units: Floats) -> tuple[Matrix, Floats]:
 def tolerances_for(units: Floats) -> Floats:
     """A large unit may have been rounded up, and that must not loosen the check."""
     return TOLERANCE_MW * np.where(units > 1, units / np.sqrt(_STEP), units)
+
+
+def row_tolerances(matrix: Matrix, units: Floats) -> Floats:
+    """Nothing shows what a share of 0 to 1 is worth, so a row of shares has a solver's accuracy."""
+    in_mw, divisors = scaled(matrix, units)
+    is_free, is_share = in_mw.lower < in_mw.upper, in_mw.is_switch()
+    amounts, shares = (abs(in_mw.rows) @ (is_free & kind) for kind in (~is_share, is_share))
+    most = np.where((shares > 0) & (amounts == 0), _ACCURACY * divisors, np.inf)
+    return np.asarray(most.clip(max=tolerances_for(divisors) * in_mw.scales().clip(max=1)))
 
 
 def check_small_coefficients(shape: Shape, units: Floats) -> None:

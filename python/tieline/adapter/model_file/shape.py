@@ -1,7 +1,9 @@
 """Looking up a model's rows by variable, series and period."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
+from dataclasses import replace
 from functools import cached_property
+from typing import Any
 
 import numpy as np
 
@@ -23,6 +25,9 @@ class Shape:
         self.exports = np.array([v for n in exports for v in named.numbered[n].values()], np.int64)
         self.period_hours, self.integers = period_hours, {*named.matrix.integers.tolist()}
 
+    def having(self, **changes: Any) -> "Shape":
+        return Shape(replace(self.named, **changes), self.numbers, self._exports, self.period_hours)
+
     def rows(self, variable: int | None) -> Terms:
         if variable is None:
             return {}
@@ -35,8 +40,19 @@ class Shape:
         entries = slice(*rows.indptr[row : row + 2])
         return dict(zip(rows.indices[entries].tolist(), rows.data[entries].tolist(), strict=True))
 
+    def constant(self, row: int) -> float:
+        return float(min(self.matrix.row_lower[row], self.matrix.row_upper[row], key=abs))
+
+    def among(self, variables: Iterable[int]) -> Bools:
+        return np.isin(np.arange(len(self.names)), [*variables])
+
     def rows_with(self, variables: Bools) -> Bools:
         return np.asarray(abs(self.matrix.rows) @ variables > 0)
+
+    def rows_of_only(self, variables: Bools) -> Bools:
+        """The rows that have some of these, and nothing else but constants."""
+        is_constant = self.is_fixed & ~self.has_period
+        return self.rows_with(variables) & ~self.rows_with(~variables & ~is_constant)
 
     def variables_in(self, rows: Bools) -> Bools:
         return np.asarray(abs(self._columns).T @ rows > 0)
@@ -51,14 +67,14 @@ class Shape:
         """Whether the period before or the next has a row of the same form."""
         terms = self.terms(row)
         for shift in -1, 1:
-            moved = {self._moved(variable, shift): x > 0 for variable, x in terms.items()}
+            moved = {self.moved(variable, shift): x > 0 for variable, x in terms.items()}
             for other in self.rows(next(iter(moved.keys() - terms), None)):
                 signs = {variable: x > 0 for variable, x in self.terms(other).items()}
                 if signs == moved and self.is_equation(other) == self.is_equation(row):
                     return True
         return False
 
-    def _moved(self, variable: int, shift: int) -> int | None:
+    def moved(self, variable: int, shift: int) -> int | None:
         if self.number_of.get(variable) not in self.numbers:
             return variable
         return self.named.numbered[self.names[variable]].get(self.number_of[variable] + shift)
@@ -109,9 +125,7 @@ class Shape:
     @cached_property
     def has_period(self) -> Bools:
         """By variable. One beyond the last period has one too."""
-        found = np.zeros(len(self.names), bool)
-        found[[v for v, number in self.number_of.items() if number >= self.numbers[0]]] = True
-        return found
+        return self.among(v for v, number in self.number_of.items() if number >= self.numbers[0])
 
     @cached_property
     def bounds(self) -> Matrix:

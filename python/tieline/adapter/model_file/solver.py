@@ -22,17 +22,19 @@ from tieline.adapter.model_file.objective import (
     stated_totals,
     unbounded,
 )
+from tieline.adapter.model_file.ordinary_form import in_ordinary_form
 from tieline.adapter.model_file.questions import questions
 from tieline.adapter.model_file.reading import read_model
 from tieline.adapter.model_file.row_prices import as_planned, row_duals
 from tieline.adapter.model_file.scaling import (
     check_small_coefficients,
+    row_tolerances,
     scaled,
     tolerances_for,
     units_of,
 )
 from tieline.adapter.model_file.shape import Shape
-from tieline.adapter.model_file.stores import Level, stated_stores
+from tieline.adapter.model_file.stores import stated_stores
 from tieline.area.engines.own.model import INTEGER_TOLERANCE
 from tieline.area.explain.rows import PricedRow
 from tieline.area.model.assemble import DECIMALS
@@ -58,15 +60,18 @@ class ModelFileSolver(Solver):
         self.has_network = not file.single_bus
         self.time_limit_s = max(self.time_limit_s, file.time_limit_s)
         self.search_limit_s = file.time_limit_s
-        self._shape, self._stores = shape, stores = _read(file, area)
+        named = read_model(file.model_file, file.packed_model, file.period_pattern)
+        numbers, exports = period_numbers(file, named, area), (*file.exports.values(),)
+        self._written = _shape_of(named, numbers, exports, area.period_hours)
+        shape, stores = in_ordinary_form(self._written, *stated_stores(file, self._written).items())
+        self._shape, self._stores = shape, stores
         self._carried = Carried(shape, file.carried or {}, stores)
         self._shedding = shedding_among(area.file, shape.named.numbered) or {}
         self._costs, self._constant = direct_costs(shape, self._totals())
         continuation = Continuation(shape, self._carried, stores, area)
         self._horizon = horizon = Horizon(shape, file, area, stores, continuation)
-        check_periods(
-            file, shape.named, shape.numbers, horizon.periods, horizon.whole_exports, shape.exports
-        )
+        periods = horizon.periods[: len(named.variables)]
+        check_periods(file, named, numbers, periods, horizon.whole_exports, shape.exports)
         self._check_big_ms()
         self._typical_per_mwh: float | None = None  # set if final levels give way
         self._ignores_levels, self._most = False, dict[str, Floats]()
@@ -82,6 +87,10 @@ class ModelFileSolver(Solver):
             return None
         units, series = np.append(self._units, 1), self._horizon.series
         plan = {name: units[series[name]] * row for name, row in solution.plan.items()}
+        for level in self._stores.values():
+            if level.stated.last_inflow is not None:
+                last = level.unspilled(self._values(Dispatch({}, plan)))
+                plan = {n: np.where(series[n] == level.added, last, x) for n, x in plan.items()}
         return replace(solution, plan=plan | self._horizon.marks)
 
     def conflict(self, first_period: int) -> str:
@@ -108,9 +117,9 @@ class ModelFileSolver(Solver):
         # What those tolerances let pass must not be multiplied by a large coefficient.
         values = values.clip(matrix.lower, matrix.upper)
         values[matrix.integers] = values[matrix.integers].round()
-        sums, (in_mw, divisors) = matrix.rows @ values, scaled(matrix, self._units)
+        sums = matrix.rows @ values
         off_rows = np.maximum(matrix.row_lower - sums, sums - matrix.row_upper)
-        for row in np.flatnonzero(off_rows > tolerances_for(divisors) * in_mw.scales().clip(max=1)):
+        for row in np.flatnonzero(off_rows > row_tolerances(matrix, self._units)):
             period = horizon.periods[matrix.rows[[row]].indices].max(initial=0)
             yield f"row {named.rows[row]} is broken by {off_rows[row]:.4g} in period {period}"
 
@@ -191,10 +200,11 @@ class ModelFileSolver(Solver):
 
     def check_plannable(self) -> None:
         shape = self._shape
-        if found := by_longer_periods(shape.named, shape.numbers, shape.exports):
+        if found := by_longer_periods(self._written.named, shape.numbers, shape.exports):
             raise FieldError("does not find the period of {}, {}".format(*found), "period_pattern")
         for level in self._stores.values():
             level.check()
+        self._carried.check()
         check_small_coefficients(shape, self._units)
         if reason := self._unbounded(replace(shape.matrix, costs=self._costs), shape.exports):
             raise FieldError(reason, "model_file")
@@ -229,7 +239,7 @@ class ModelFileSolver(Solver):
 
     @cached_property
     def _units(self) -> Floats:
-        return units_of(self._shape)
+        return units_of(self._shape, *self._stores)
 
     @cached_property
     def _matrix(self) -> Matrix:
@@ -275,28 +285,15 @@ class ModelFileSolver(Solver):
     def _values(self, dispatch: Dispatch) -> Floats:
         """Every variable, with the exports as the neighbours will see them."""
         values, horizon = np.append(self._matrix.lower, 0), self._horizon
-        for name in horizon.reached.keys() & dispatch.plan.keys():
-            values[horizon.reached[name]] = dispatch.plan[name][-1]
+        for name in horizon.further.keys() & dispatch.plan.keys():
+            values[horizon.further[name]] = dispatch.plan[name]
         for name, row in horizon.open.items():
             values[row] = dispatch.plan[name]
-        for tie, row in horizon.exports.items():
-            mw = dispatch.exports_mw[tie]  # It has fewer decimals than its own series.
+        for tie, mw in dispatch.exports_mw.items():  # It has fewer decimals than its own series.
+            row = horizon.exports[tie]
             values[row] = np.where(np.abs(values[row] - mw) < 10.0**-DECIMALS, values[row], mw)
         return values[:-1]
 
     def _placed(self, variable: int) -> str:
         period = self._horizon.periods[variable]
         return f"{self._shape.named.variables[variable]}, in period {period},"
-
-
-def _read(file: ModelFile, area: Area) -> tuple[Shape, dict[str, Level]]:
-    named = read_model(file.model_file, file.packed_model, file.period_pattern)
-    numbers, exports = period_numbers(file, named, area), (*file.exports.values(),)
-    shape = _shape_of(named, numbers, exports, area.period_hours)
-    stores = stated_stores(file, shape)
-    for name, store in stores.items():
-        if store.last_inflow is not None:
-            named = Level(shape, name, store).with_last_level(named)
-    if named is not shape.named:
-        shape = Shape(named, numbers, exports, area.period_hours)
-    return shape, {name: Level(shape, name, store) for name, store in stores.items()}

@@ -10,6 +10,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
 from copy import deepcopy
 from dataclasses import dataclass, replace
+from itertools import product
 
 import numpy as np
 
@@ -23,11 +24,12 @@ from tieline.common.arrays import Floats
 from tieline.common.engine_error import EngineError
 from tieline.common.time_limit import watched_while_loading
 from tieline.study import InputError
+from tieline.v1.border_pb2 import Tie
 
 # Prices for exports, in typical prices: one that no area refuses, and one that none accepts.
 SELLING, BUYING = 100.0, -100.0
 NEAR_MW = 0.1
-_TAMPERING_MW = 1.0
+_TAMPERING_MW, _VAST_MW = 1.0, 1e6
 _WIDE_GAP_SHARE = 0.01  # of the money at stake
 _USUAL_DEADLINE_S = 900
 
@@ -158,17 +160,23 @@ class Examination(ABC):
             yield f"Its gap is {f'up to {gap:.1%}' if gap < np.inf else 'unknown'}. {MUST_SAY}."
 
     def _check(self) -> Iterator[str]:
+        """A model may let supply exceed demand. Only a far higher export need then break it."""
         plan, last = self._plan_at(1.0), self._shape[1] - 1
-        for tie in self._ties:
-            for period in {0, last}:
-                flow_mw = plan.flows_mw[tie.name].copy()
-                flow_mw[period] += _TAMPERING_MW
-                tampered = replace(plan, flows_mw={**plan.flows_mw, tie.name: flow_mw})
-                if not any(v.rule == "own" for v in validate(self._inputs, tampered).violations):
-                    yield (
-                        f"Its check accepts a plan whose flow on {tie.name} in period {period} is "
-                        f"{_TAMPERING_MW:g} MW higher, and that is otherwise the same."
-                    )
+
+        def accepts(tie: Tie, period: int, more_mw: float) -> bool:
+            flow_mw = plan.flows_mw[tie.name].copy()
+            flow_mw[period] += more_mw if tie.from_area == self._inputs.name else -more_mw
+            tampered = replace(plan, flows_mw={**plan.flows_mw, tie.name: flow_mw})
+            return not any(v.rule == "own" for v in validate(self._inputs, tampered).violations)
+
+        for tie, period in product(self._inputs.brief.ties, {0, last}):
+            if accepts(tie, period, _TAMPERING_MW) and (
+                accepts(tie, period, _VAST_MW) or not accepts(tie, period, -_VAST_MW)
+            ):
+                yield (
+                    f"Its check accepts a plan whose export on {tie.name} in period {period} is "
+                    f"{_TAMPERING_MW:g} MW higher, and that is otherwise the same."
+                )
 
     def _past(self) -> Iterator[str]:
         """A past and its continuation must together pass the check of the whole horizon."""

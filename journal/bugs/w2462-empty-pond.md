@@ -1,0 +1,11 @@
+# W2462: an empty pond opened the next day with water
+
+**Found by** an independent test of the clients and connectors.
+
+**How it showed.** With `"at": "beginning"`, a pond that had been empty all day opened with 300 MWh from the new forecast.
+
+**Cause.** Closing levels that were all zero were taken for a plan without any, and worked out from yesterday's flows and today's inflow. A last level that is the number 0 went the same way.
+
+**Fix.** Zeros count unless the plan's own beginnings contradict them, as in a plan from before closing levels were stored. A plan also notes a last level that was a number.
+
+**Test.** `test_every_style_agrees_through_new_forecasts_rolls_lapses_and_gaps`, whose lake may open and end empty.
