@@ -106,7 +106,7 @@ class Horizon:
 
     @cached_property
     def is_settled(self) -> Bools:
-        return self._shape.among(self._continuation.earlier) | self._is_past
+        return np.asarray(self._shape.among(self._continuation.earlier) | self._is_past)
 
     @cached_property
     def _is_pinned(self) -> Bools:
