@@ -10,7 +10,8 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.validator import validate
 from tieline.client import unit_outages
 from tieline.client.errors import BadRequestError
-from tieline.client.outages import Change, change_unit
+from tieline.client.outage_change import Change
+from tieline.client.outages import change_unit
 from tieline.study import InputError
 from tieline.v1.border_pb2 import Flow
 from tieline.v1.coordinator_pb2 import Schedule

@@ -124,7 +124,7 @@ class Chain:
         self.system = system.with_outages(name, (*system.outages()[name], outage))
 
     def cancel_outage(self, name: str, outage: range) -> None:
-        self._outage(name, outage, "--over")
+        self._outage(name, outage, "--over", "--until", self.system.when(outage.start))
         others = tuple(each for each in self.system.outages()[name] if each != outage)
         self.system = self.system.with_outages(name, others)
 

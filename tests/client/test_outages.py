@@ -3,15 +3,25 @@
 import json
 from collections.abc import Callable
 from contextlib import nullcontext, suppress
+from copy import deepcopy
+from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from typing import Any
 from unittest import mock
 
 import pytest
-from tieline.client import BadRequestError
-from tieline.client.outages import Change, Periods, _change_in_file
+from tieline.client import BadRequestError, UnavailableError
+from tieline.client.outage_change import Change, Periods
+from tieline.client.outages import change_unit
+from tieline.client.outages_in_file import change_in_file
 from tieline.client.revising import patch_file
-from tieline.client.unit_outages import ACTUAL_FROM, in_force, warn_of_replacing, without_marks
+from tieline.client.unit_outages import (
+    ACTUAL_FROM,
+    ENDED,
+    in_force,
+    warn_of_replacing,
+    without_marks,
+)
 from tieline.client.unit_outages import BOOKED as MARK
 from tieline.study.area_file import AreaFile, parse_area
 from tieline.study.documents import Source
@@ -219,7 +229,7 @@ def test_an_outage_stays_while_a_queued_what_if_may_plan_it(days_ago: int) -> No
     then = now - timedelta(days=days_ago)
     file: dict[str, Any] = {"thermal_generators": {"g": {}}}
     for start in then, now:  # The horizon rolls between the two commands.
-        _change_in_file(file, "g", Change(start + hour, start + 2 * hour), Periods(start, 60, 24))
+        change_in_file(file, "g", Change(start + hour, start + 2 * hour), Periods(start, 60, 24))
     assert len(in_force(file)["g"]) == 2
 
 
@@ -228,7 +238,7 @@ def test_a_file_forgets_only_the_oldest_of_its_past_outages() -> None:
     ends = [now - back * hour for back in range(1002)]
     past = [{"from": time_text(end - hour), "until": time_text(end)} for end in ends]
     file: dict[str, Any] = {"recorded_outages": {"g": past[::2], "h": past[1::2]}}
-    _change_in_file(file, "i", Change(), Periods(now, 60, 24))
+    change_in_file(file, "i", Change(), Periods(now, 60, 24))
     assert without_marks(in_force(file)) == {
         "g": past[:1000:2],
         "h": past[1:1000:2],
@@ -276,7 +286,7 @@ def test_a_run_that_goes_back_to_a_forgotten_outage_is_refused(
     plain["thermal_generators"] = {}
     file = plain | {"recorded_outages": {"g": past[:-1]}}
     for change in Change(starts[-1], now), Change():  # The first forgets one more.
-        _change_in_file(file, "h", change, Periods(now, 60, 24))
+        change_in_file(file, "h", change, Periods(now, 60, 24))
     start_ms = int((starts[0] + begins * hour).timestamp()) * 1000
     brief = Brief(periods=24, period_ms=3_600_000, start_unix_ms=start_ms, from_period=from_period)
     revised = json.dumps(file).encode()
@@ -291,25 +301,25 @@ def test_over_spares_a_closure_that_a_file_states_in_a_study_without_times() -> 
     stated = {"outages": {"g": [{"from": 20}]}}
     file: dict[str, Any] = {**stated}
     for change in Change(8), Change(until=12, over=True), Change(over=True):
-        _change_in_file(file, "g", change, UNTIMED)
+        change_in_file(file, "g", change, UNTIMED)
     assert file == stated
     with pytest.raises(BadRequestError, match="give its --from"):
-        _change_in_file(file, "g", Change(over=True), UNTIMED)
-    _change_in_file(file, "g", Change(20, over=True), UNTIMED)
+        change_in_file(file, "g", Change(over=True), UNTIMED)
+    change_in_file(file, "g", Change(20, over=True), UNTIMED)
     assert file == {}
 
 
 @pytest.mark.parametrize("trip", [{"from": 0}, {"from": 8, MARK: False}])
 def test_over_ends_a_trip_that_a_file_states(trip: dict[str, Any]) -> None:
     file: dict[str, Any] = {"outages": {"g": trip}}
-    _change_in_file(file, "g", Change(over=True), UNTIMED)
+    change_in_file(file, "g", Change(over=True), UNTIMED)
     assert file == {}
 
 
 def test_over_ends_a_trip_that_was_recorded_before_the_periods_had_times() -> None:
     file: dict[str, Any] = {}
-    _change_in_file(file, "g", Change(), Periods(None, 0))
-    _change_in_file(file, "g", Change(over=True), _tomorrow())
+    change_in_file(file, "g", Change(), Periods(None, 0))
+    change_in_file(file, "g", Change(over=True), _tomorrow())
     assert file == {}
 
 
@@ -319,7 +329,7 @@ def test_over_leaves_a_recorded_outage_recorded_though_the_file_states_it_too(
 ) -> None:
     file: dict[str, Any] = {"outages": {"g": [{"from": 20, "until": 24}]}}
     for change in Change(20, 24), Change(1), Change(over=True):
-        _change_in_file(file, "g", change, periods)
+        change_in_file(file, "g", change, periods)
     later: dict[str, Any] = file | {"outages": {}}
     booked = {"from": periods.moment(20), "until": periods.moment(24)}
     assert without_marks(in_force(later)) == {"g": [booked]}
@@ -328,7 +338,7 @@ def test_over_leaves_a_recorded_outage_recorded_though_the_file_states_it_too(
 def test_a_trip_stays_recorded_when_it_is_given_the_end_of_a_stated_outage() -> None:
     file: dict[str, Any] = {"outages": {"g": [{"from": 20, "until": 30}]}}
     for change in Change(20), Change(until=30, over=True):
-        _change_in_file(file, "g", change, UNTIMED)
+        change_in_file(file, "g", change, UNTIMED)
     assert file["recorded_outages"] == {
         "g": [{"from": 20, "until": 30, MARK: False, ACTUAL_FROM: 20}]
     }
@@ -344,13 +354,13 @@ def test_a_change_leaves_the_other_undated_outages_to_repeat(key: str) -> None:
     file: dict[str, Any] = {key: {"g": [{"from": 2, "until": 4}, {"from": 6, "until": 7}]}}
     periods = _tomorrow_at(1)  # The file's periods count from midnight, and a command's from here.
     for change in Change(10, 12), Change(10, over=True), Change(5, over=True):
-        _change_in_file(file, "g", change, periods)
+        change_in_file(file, "g", change, periods)
     assert file == {key: {"g": [{"from": 2, "until": 4}]}}
 
 
 def test_an_undated_outage_gets_its_date_when_it_is_recorded_again() -> None:
     file: dict[str, Any] = {"recorded_outages": {"g": [{"from": 2, "until": 4}]}}
-    _change_in_file(file, "g", Change(2, 4), periods := _tomorrow_at(0))
+    change_in_file(file, "g", Change(2, 4), periods := _tomorrow_at(0))
     assert without_marks(in_force(file)) == {
         "g": [{"from": periods.moment(2), "until": periods.moment(4)}]
     }
@@ -364,3 +374,72 @@ def test_a_trip_after_a_mistaken_roll_is_out_now_and_not_only_on_that_horizon() 
     assert Change().applied("g", earlier, ahead) == earlier
     for repair in Change(over=True), Change(0, over=True):
         assert repair.applied("g", outages, ahead) == []
+
+
+def _live(hours_since_start: float) -> Periods:
+    now = datetime.now(UTC).replace(microsecond=0)
+    return Periods(now - timedelta(hours=hours_since_start), 60, 24, now, is_live=True)
+
+
+@pytest.mark.parametrize("hours_since_start", [-5, 8, 30])
+def test_a_trip_corrects_from_the_present_wherever_the_horizon_lies(hours_since_start):
+    change_in_file(file := {}, "g", Change(), periods := _live(hours_since_start))
+    assert file["recorded_outages"]["g"][0][ACTUAL_FROM] == time_text(periods.present)
+
+
+def test_a_trip_corrects_nothing_in_a_study_of_other_days():
+    change_in_file(file := {}, "g", Change(), replace(_live(8), is_live=False))
+    assert ACTUAL_FROM not in file["recorded_outages"]["g"][0]
+
+
+@pytest.mark.parametrize("until", [None, 31])
+def test_a_repair_in_a_lapse_leaves_yesterdays_outage_alone(until):
+    periods, file = _live(30), {}
+    for change in Change(0, 1), Change(29), Change(until=until, over=True):
+        change_in_file(file, "g", change, periods)
+    spans = [(o["from"], o["until"]) for o in in_force(file)["g"]]
+    assert spans == [(*map(periods.moment, span),) for span in [(0, 1), (29, until)] if span[1]]
+
+
+def test_a_stated_outage_that_is_given_an_end_still_corrects_the_past():
+    periods = _live(8)
+    file = {"outages": {"g": {"from": periods.moment(6)}}}
+    change_in_file(file, "g", Change(until=8, over=True), periods)
+    since, until = periods.moment(6), periods.moment(8)
+    assert file == {
+        "recorded_outages": {"g": [{"from": since, "until": until, ACTUAL_FROM: since}]}
+    }
+
+
+def test_a_repair_spares_a_daily_outage_that_is_under_way():
+    midnight = datetime(2030, 1, 1, tzinfo=UTC)
+    periods = Periods(midnight, 60, 24, midnight + timedelta(hours=9), is_live=True)
+    daily = {"outages": {"g": [{"from": 8, "until": 12}]}}
+    file = deepcopy(daily)
+    for change in Change(8), Change(over=True):
+        change_in_file(file, "g", change, periods)
+    assert file == daily
+    change_in_file(file, "g", Change(56, over=True), periods)
+    assert file == {}
+
+
+def test_an_end_at_its_beginning_takes_back_an_outage_that_has_been_ended():
+    since, until = map((periods := _live(8)).moment, (6, 7))
+    ended = {"from": since, "until": until, ACTUAL_FROM: since, ENDED: True}
+    file = {"recorded_outages": {"g": [ended]}}
+    with pytest.raises(BadRequestError, match="has no outage"):
+        change_in_file(file, "g", Change(6, over=True), periods)
+    change_in_file(file, "g", Change(6, 6, over=True), periods)
+    assert file == {"recorded_outages": {"g": [{"from": since, "until": since}]}}
+
+
+def test_an_outage_needs_no_version_that_the_gateway_lacks():
+    file = {"time_periods": 24, "demand": 0, "reserves": 0}
+    file["thermal_generators"] = {"g": unit_document(20, 100, 10)}
+    held = GetAreaResponse(json=json.dumps(file).encode(), present={"period_minutes": 60})
+    gateway = mock.Mock(**{"area.return_value": held})
+    gateway.status.return_value.standing_votes = [mock.Mock(version=2)]
+    gateway.schedule.side_effect = [UnavailableError("cut off"), BadRequestError("not found")]
+    change_unit(gateway, "g", Change(3, 5), None)
+    stored = json.loads(gateway.load_area.call_args.args[0])
+    assert without_marks(in_force(stored)) == {"g": [{"from": 3, "until": 5}]}

@@ -15,6 +15,7 @@ from tieline.client import (
     outages,
     revising,
 )
+from tieline.client.outage_change import Change
 from tieline.operations.cluster import Cluster, folder_load
 from tieline.study import load_study
 from tieline.v1.acceptance_pb2 import WhatIfCap
@@ -61,8 +62,8 @@ def test_a_late_copy_of_any_change_succeeds_and_undoes_nothing(rig: Rig) -> None
             (public, lambda: public.delete_scenario("x"), lambda: public.load_scenario("x")),
             (
                 public,
-                lambda: outages.change_tie(public, tie, outages.Change()),
-                lambda: outages.change_tie(public, tie, outages.Change(over=True)),
+                lambda: outages.change_tie(public, tie, Change()),
+                lambda: outages.change_tie(public, tie, Change(over=True)),
             ),
             (own, lambda: own.load_area(file + b" "), lambda: own.load_area(file)),
             (
@@ -84,10 +85,10 @@ def test_a_late_copy_of_any_change_succeeds_and_undoes_nothing(rig: Rig) -> None
 
 def test_an_outage_that_is_recorded_again_outlives_a_repair_that_was_held_up(rig: Rig) -> None:
     with Coordinator(Cluster.open(rig.folder).endpoint()) as public:
-        tie, over = public.tie_outages().ties[1], outages.Change(over=True)
-        outages.change_tie(public, tie, outages.Change())
+        tie, over = public.tie_outages().ties[1], Change(over=True)
+        outages.change_tie(public, tie, Change())
         repair = tapped(public, lambda: outages.change_tie(public, tie, over), delivered=False)
-        outages.change_tie(public, tie, outages.Change())
+        outages.change_tie(public, tie, Change())
         with pytest.raises(BadRequestError, match="in between"):
             repair()
         assert [outage.tie for outage in public.tie_outages().outages] == [tie]

@@ -14,6 +14,7 @@ import pytest
 from tieline.cli import exits
 from tieline.cli.nodes import load
 from tieline.client import BadRequestError, Coordinator, Gateway, outages
+from tieline.client.outage_change import Change
 from tieline.client.replicas import Replicas
 from tieline.common import changed
 from tieline.generate import Networks, Settings, generate
@@ -452,7 +453,7 @@ def test_a_dated_outage_that_a_study_without_times_has_taken_can_be_ended(
         unit = min(json.loads((rig.study / AREA).read_bytes())["thermal_generators"])
         # A gateway of one that has restarted alone knows no latest version, and so takes any date.
         monkeypatch.setattr(outages, "_latest", lambda *_: Schedule())
-        booked = outages.Change(datetime(2100, 1, 1, tzinfo=UTC), datetime(2100, 1, 2, tzinfo=UTC))
+        booked = Change(datetime(2100, 1, 1, tzinfo=UTC), datetime(2100, 1, 2, tzinfo=UTC))
         with Gateway(Cluster.open(rig.folder).endpoint(NORTH)) as gateway:
             outages.change_unit(gateway, unit, booked, None)
         rig.run().assert_bad_input(unit, "has a time")

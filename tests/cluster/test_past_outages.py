@@ -76,7 +76,7 @@ def test_a_run_over_forgotten_outages_is_refused(tmp_path: Path) -> None:
         access = Access.open(rig.folder)
         with Gateway(access.endpoint(NORTH)) as gateway:
             recorded = {"recorded_outages": {"coal": past}}
-            revising.change_file(gateway, "the past", lambda file: file.update(recorded))
+            revising.change_file(gateway, "the past", lambda file, _: file.update(recorded))
         listed = rig("outage", "gas", "--area", NORTH, "--from", 1, "--json").json()
         assert [*listed["outages"]] == ["gas"]
         with Gateway(access.endpoint(NORTH)) as gateway:

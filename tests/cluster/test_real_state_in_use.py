@@ -136,3 +136,26 @@ def test_a_measurement_that_lies_ahead_revokes_no_vote(tmp_path):
         north.patch_coal(measured(7, 0, 7)).json()
         adopted = north.rig("adopt", "--area", NORTH, "--json").json()
         expect(adopted["until"] == hour(16), "the plan has no tail")
+
+
+def test_a_repair_keeps_the_time_out_until_that_is_taken_back(tmp_path):
+    """No run has counted the outage by the repair. The unit then rests for three periods."""
+    with North(tmp_path).running() as north:
+        north.coal_mw()
+        north.coal_mw(first=3)
+        outage = "outage", "coal", "--area", NORTH
+        north.rig(*outage, "--from", 2, "--json").json()
+        said = north.rig(*outage, "--over").stdout
+        assert f"--over --from {hour(2)} --until {hour(2)}" in said
+        assert north.coal_mw(None, 3, "--what-if")[3:] == AFTER_A_TRIP_AT_2[3:]
+        north.rig(*outage, "--over", "--from", hour(2), "--until", hour(2), "--json").json()
+        assert north.coal_mw(first=3) == [300] * 8
+
+
+def test_going_back_to_a_revision_states_nothing_and_answers_for_no_later_one(tmp_path):
+    with North(tmp_path).running() as north:
+        north.coal_mw()
+        north.revise(north.file(STOPPED, start=hour(9))).json()
+        assert north.rig("revise", "--back-to", 1, "--area", NORTH, "--json").json()["events"] == []
+        assert north.coal_mw(first=1) == [300] * 8
+        north.patch_coal(STOPPED).assert_bad_input("initial_state: is missing")

@@ -16,9 +16,16 @@ type measurements struct {
 	UnfitOpenings []uint32 `json:"x-unfit_openings"`
 	// Initial has those that it has counted.
 	Initial struct {
-		Units  map[string]struct{ Reading reading }    `json:"x-units"`
-		Stores map[string]struct{ Readings []reading } `json:"x-accounts"`
+		Units  map[string]account `json:"x-units"`
+		Stores map[string]account `json:"x-accounts"`
 	}
+}
+
+type account struct {
+	MeasuredAt *int `json:"measured_at"`
+	// The plans of format 8 have these instead, for a unit and for a store.
+	Reading  reading
+	Readings []reading
 }
 
 type reading struct {
@@ -28,21 +35,23 @@ type reading struct {
 
 func measurementsOf(planGzip []byte) (m measurements, err error) {
 	plan, err := gzipped.Decompress(planGzip)
-	if bytes.Contains(plan, []byte(`"x-unfit_openings"`)) || bytes.Contains(plan, []byte(`"counted_from"`)) { // Most need not be decoded.
+	has := func(field string) bool { return bytes.Contains(plan, []byte(`"`+field+`"`)) }
+	if has("x-unfit_openings") || has("measured_at") || has("counted_from") { // Most need not be decoded.
 		err = json.Unmarshal(plan, &m)
 	}
 	return m, err
 }
 
 func (m measurements) countedAfter(period uint32) bool {
-	var all []reading
-	for _, unit := range m.Initial.Units {
-		all = append(all, unit.Reading)
+	isLater := func(r reading) bool { return r.CountedFrom != nil && r.Period > int(period) }
+	for _, accounts := range []map[string]account{m.Initial.Units, m.Initial.Stores} {
+		for _, a := range accounts {
+			if a.MeasuredAt != nil && *a.MeasuredAt > int(period) || isLater(a.Reading) || slices.ContainsFunc(a.Readings, isLater) {
+				return true
+			}
+		}
 	}
-	for _, store := range m.Initial.Stores {
-		all = append(all, store.Readings...)
-	}
-	return slices.ContainsFunc(all, func(r reading) bool { return r.CountedFrom != nil && r.Period > int(period) })
+	return false
 }
 
 // UnfitOpenings returns the periods that a gzipped plan, or nil, has noted as such.

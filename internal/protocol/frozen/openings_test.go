@@ -30,8 +30,9 @@ func TestAVoteCoversNoRunAtAnUnfitOpeningOnEitherHorizon(t *testing.T) {
 
 func TestAPlanFitsNoOpeningThatItNotesOrThatIsBehindAMeasurementWhichItCounted(t *testing.T) {
 	for plan, want := range map[string][]uint32{
-		`{"initial": {"thermal": {}}}`: {0, 1, 2, 3},
-		`{"x-unfit_openings": [1, 2]}`: {0, 3},
+		`{"initial": {"thermal": {}}}`:                                                                           {0, 1, 2, 3},
+		`{"x-unfit_openings": [1, 2]}`:                                                                           {0, 3},
+		`{"initial": {"x-accounts": {"lake": {"measured_at": 2}}}}`:                                              {2, 3},
 		`{"initial": {"x-units": {"coal": {"reading": {"period": 2, "counted_from": 3}}}}}`:                      {2, 3},
 		`{"initial": {"x-units": {"coal": {"reading": {"period": -1, "counted_from": 0}}}}}`:                     {0, 1, 2, 3},
 		`{"initial": {"x-units": {"coal": {"reading": null, "replaced": [{"period": 2, "counted_from": 2}]}}}}`:  {0, 1, 2, 3},

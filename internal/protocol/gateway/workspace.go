@@ -47,7 +47,7 @@ func allResults(run string) []store.Span {
 // results so far. The run keeps these copies, whatever the operator loads later, until it is overtaken.
 func joinRun(ctx context.Context, area participant.Area, order *pb.Order) ([]*records.Result, error) {
 	s, brief := area.Store, order.Brief
-	if err := areafiles.NoteFirstStart(ctx, s, brief); err != nil {
+	if err := areafiles.NoteHorizon(ctx, s, brief); err != nil {
 		return nil, err
 	}
 	var inputs records.Inputs

@@ -111,7 +111,9 @@ func (s *Service) GetArea(ctx context.Context, request *pb.GetAreaRequest) (*pb.
 	case request.Revision != 0:
 		file, err = areafiles.ReadRevision(ctx, s.area, request.Revision)
 	default:
-		file, err = areafiles.ReadArea(ctx, s.area.Store)
+		if file, err = areafiles.ReadArea(ctx, s.area.Store); err == nil {
+			file.Present, err = areafiles.Present(s.dated(ctx), s.area.Store)
+		}
 	}
 	if err == nil {
 		file.Mark, file.ForProgram = mark, s.leadership.plansByProgram()

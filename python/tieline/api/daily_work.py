@@ -136,7 +136,7 @@ class DailyWork:
     def _change_outages(
         self, name: str, area: str | None, since: object, until: object, *, over: bool
     ) -> list[Outage]:
-        from tieline.client.outages import Change
+        from tieline.client.outage_change import Change
         from tieline.operations.daily import outages
 
         wanted = Change(arguments.moment("since", since), arguments.moment("until", until), over)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from datetime import datetime
 from typing import TYPE_CHECKING, Annotated
 
@@ -45,13 +46,14 @@ def outage(
         Option(
             "--over",
             help="End the outages that are under way, or were recorded as trips. To cancel one "
-            "that is booked ahead, name it with --from.",
+            "that is booked ahead, name it with --from. The time that a unit was out still counts, "
+            "unless --until is at its beginning.",
         ),
     ] = False,
     as_json: options.Json = False,
 ) -> None:
     """Take a unit or a tie out of service or put it back, and list the outages."""
-    from tieline.client.outages import Change
+    from tieline.client.outage_change import Change
     from tieline.operations.daily import outages
 
     access = Access.open(folder)
@@ -65,7 +67,7 @@ def outage(
     found = outages.change(access, area, name, change)
     if found.ties is None:
         (held,) = found.areas.values()
-        tell(_text(held.outages, name), _facts(held), as_json=as_json)
+        tell(_text(held.outages, name, held.ended.get(name, [])), _facts(held), as_json=as_json)
     else:
         tell(_text(found.ties, name), {"ties": found.ties}, as_json=as_json)
 
@@ -94,10 +96,15 @@ def _facts(held: UnitOutages) -> dict[str, object]:
     return {"revision": held.revision, "outages": held.outages}
 
 
-def _text(outages: dict[str, list[Outage]], changed: str = "") -> str:
+def _text(outages: dict[str, list[Outage]], changed: str = "", ended: Sequence[Outage] = ()) -> str:
     lines = [f"{name} is out {describe(o)}." for name, own in outages.items() for o in own]
     if changed and changed not in outages:
         lines.append(f"{changed} has no outage.")
+    lines += [f"{changed} was out {describe(outage)}." for outage in ended]
     if changed:
         lines.append("The runs that start from now on take this into account.")
+    for since in [outage["from"] for outage in ended[-1:]]:
+        lines.append(
+            f"If it was never out, take that back with --over --from {since} --until {since}."
+        )
     return "\n".join(lines) or "There are no outages."

@@ -31,6 +31,7 @@ class Gateway(Replicas[GatewayServiceStub]):
         mark: str = "",
         *,
         revised: bool = False,
+        states_nothing: bool = False,
     ) -> int:
         """Stores the area's file, or a scenario's patch on it, which may be empty.
 
@@ -43,6 +44,7 @@ class Gateway(Replicas[GatewayServiceStub]):
             replaces=replaces,
             outage_changes=outage_changes,
             revised=revised,
+            states_nothing=states_nothing,
             ticket=self._ticket(mark),
         )
         return self.change(lambda stub: stub.LoadArea, request, self._patience_s).revision

@@ -30,7 +30,7 @@ from tieline.study.patch_start import check_start_is_stated
 from tieline.study.times import MS
 from tieline.study.unit_table import is_unit_table, unit_patch
 from tieline.v1.border_pb2 import Brief, Tie
-from tieline.v1.gateway_pb2 import GetAreaResponse
+from tieline.v1.gateway_pb2 import GetAreaResponse, Present
 
 log = logging.getLogger(__name__)
 
@@ -66,7 +66,8 @@ def go_back(
     file = to_load_again(stated := earlier.decode(), json.loads(before.json))
     if file != stated:
         earlier = Source(earlier.name, json.dumps(file).encode())
-    return replace_file(gateway, earlier, coordinator, before)
+    _check_revision(gateway, coordinator, earlier, for_program=before.for_program)
+    return load_keeping_outages(gateway, earlier.content, before, states_nothing=True)
 
 
 def patch_file(gateway: Gateway, patch: Source, coordinator: Endpoint | None = None) -> int:
@@ -149,7 +150,11 @@ def load_patch(
 
 
 def load_keeping_outages(
-    gateway: Gateway, checked: bytes, before: GetAreaResponse | None = None
+    gateway: Gateway,
+    checked: bytes,
+    before: GetAreaResponse | None = None,
+    *,
+    states_nothing: bool = False,
 ) -> int:
     """A new forecast must not put a broken unit back in service.
 
@@ -164,7 +169,9 @@ def load_keeping_outages(
         unit_outages.warn_of_replacing(json.loads(held.json or b"{}"), new)
         if unit_outages.takes_outages(new) and new.pop(unit_outages.RECORDED, None) is not None:
             checked = json.dumps(new).encode()
-    return gateway.load_area(checked, replaces=held.revision, mark=held.mark)
+    return gateway.load_area(
+        checked, replaces=held.revision, mark=held.mark, states_nothing=states_nothing
+    )
 
 
 def _unrecorded(held: GetAreaResponse) -> dict[str, Any]:
@@ -184,14 +191,16 @@ def misfit(gateway: Gateway, brief: Brief) -> str:
     return ""
 
 
-def change_file(gateway: Gateway, name: str, change: Callable[[dict[str, Any]], None]) -> int:
+def change_file(
+    gateway: Gateway, name: str, change: Callable[[dict[str, Any], Present], None]
+) -> int:
     """Lets a function edit the file in force, and returns the new revision. Errors use `name`."""
     held, file = _held(gateway)
-    change(document := file.decode())
-    changed = Source(name, json.dumps(document).encode())
+    change(document := file.decode(), held.present)
     # An outage must not wait for a file that fits newly accepted ties, or that can be planned with.
-    _check(None, changed, stored=True)
-    return _load(gateway, changed.content, held)
+    as_stored = Source(name, json.dumps(unit_outages.without_withdrawals(document)).encode())
+    _check(None, as_stored, stored=True)
+    return _load(gateway, json.dumps(document).encode(), held)
 
 
 def _load(gateway: Gateway, content: bytes, held: GetAreaResponse) -> int:

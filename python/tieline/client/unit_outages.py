@@ -20,6 +20,9 @@ LEFT_OUT = f"%s: {RECORDED}: is left out, since only `tieline outage` changes th
 BOOKED = "x-booked"
 # Since when the unit is known to have been out. Without that, an outage corrects no kept period.
 ACTUAL_FROM = "x-actual_from"
+# The gateway's mark on the time that an outage had lasted when it was ended.
+ENDED = "x-ended"
+DAILY = "x-daily"
 
 Document = dict[str, Any]
 # As a file has it: `from`, and perhaps `until`, `counted_from` and the marks above.
@@ -57,8 +60,35 @@ def store(file: Document, key: str, by_unit: dict[str, list[Outage]]) -> None:
 
 def in_force(file: Document) -> dict[str, list[Outage]]:
     stated, recorded = listed(file, STATED), listed(file, RECORDED)
-    units = sorted({*stated, *recorded} - {FORGOTTEN})
-    return {unit: stated.get(unit, []) + recorded.get(unit, []) for unit in units}
+    by_unit = {
+        unit: stated.get(unit, []) + [o for o in recorded.get(unit, []) if _stands(o)]
+        for unit in sorted({*stated, *recorded} - {FORGOTTEN})
+    }
+    return {unit: own for unit, own in by_unit.items() if own}
+
+
+def ended(file: Document) -> dict[str, list[Outage]]:
+    by_unit = {u: [o for o in own if o.get(ENDED)] for u, own in listed(file, RECORDED).items()}
+    return {unit: own for unit, own in by_unit.items() if own}
+
+
+def _stands(recorded: Outage) -> bool:
+    return not (recorded.get(ENDED) or _withdraws(recorded))
+
+
+def _withdraws(outage: Outage) -> bool:
+    return bool(outage["from"] == outage.get("until"))
+
+
+def withdrawal(since: int | str) -> Outage:
+    """It tells the gateway that an outage which began then has never been."""
+    return {"from": since, "until": since}
+
+
+def without_withdrawals(file: Document) -> Document:
+    if not (recorded := listed(file, RECORDED)):
+        return file
+    return file | {RECORDED: {u: [o for o in recorded[u] if not _withdraws(o)] for u in recorded}}
 
 
 def unmarked(outage: Outage) -> Outage:
@@ -130,7 +160,7 @@ def describe(outage: Outage) -> str:
 
     until = "further notice" if outage.get("until") is None else when(outage["until"])
     counted = f", counted from {outage['counted_from']}" if outage.get("counted_from") else ""
-    counted += ", every day" if outage.get("x-daily") else ""
+    counted += ", every day" if outage.get(DAILY) else ""
     return f"from {when(outage['from'])} until {until}{counted}"
 
 
@@ -147,6 +177,6 @@ def describe_changes(old: Document, new: Document) -> str:
 def _dated(outage: Outage, start: str | None) -> Outage:
     """An outage by period must go on meaning the same hours in a file with another start."""
     by_period = not isinstance(outage["from"], str)
-    if start and by_period and not (outage.get("counted_from") or outage.get("x-daily")):
+    if start and by_period and not (outage.get("counted_from") or outage.get(DAILY)):
         return outage | {"counted_from": start}
     return outage

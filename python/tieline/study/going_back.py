@@ -36,19 +36,4 @@ def _without_its_events(earlier: Document, in_force: Document) -> Document:
             if place in places and isinstance(said, dict) and not isinstance(said.get("at"), str)
         }
     file = measurements.restated(earlier, measurements.statements(earlier, solver), kept)
-    file = {field: value for field, value in file.items() if field not in _OUTAGES}
-    then, now = _initial_conditions(earlier), _initial_conditions(in_force)
-    differ = any(then[unit] != now[unit] for unit in then.keys() & now.keys())
-    if differ or file.get("initial_state") == "measured":  # They would count as news.
-        file["initial_state"] = "planned"
-    return file
-
-
-def _initial_conditions(file: Document) -> dict[str, Document]:
-    units = file.get("generators" if "solver" in file else "thermal_generators")
-    if not (measurements.takes_measurements(file) and isinstance(units, dict)):
-        return {}
-    return {
-        name: {f: value for f, value in unit.items() if f.endswith(("_t0", "_before", "p_init"))}
-        for name, unit in units.items()
-    }
+    return {field: value for field, value in file.items() if field not in _OUTAGES}

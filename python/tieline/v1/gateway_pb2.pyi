@@ -32,6 +32,7 @@ class LoadAreaRequest(_message.Message):
     REPLACES_FIELD_NUMBER: _builtins.int
     OUTAGE_CHANGES_FIELD_NUMBER: _builtins.int
     REVISED_FIELD_NUMBER: _builtins.int
+    STATES_NOTHING_FIELD_NUMBER: _builtins.int
     TICKET_FIELD_NUMBER: _builtins.int
     scenario: _builtins.str
     """The scenario whose JSON Merge Patch this is, or empty for the area's file itself."""
@@ -47,6 +48,8 @@ class LoadAreaRequest(_message.Message):
     """
     revised: _builtins.bool
     """The patch belongs to no study's folder, so the end of a `tieline load` does not stop this request."""
+    states_nothing: _builtins.bool
+    """The file is an earlier revision that is loaded again, so its initial conditions and measurements are no news."""
     @_builtins.property
     def ticket(self) -> _ticket_pb2.Ticket: ...
     def __init__(
@@ -57,11 +60,12 @@ class LoadAreaRequest(_message.Message):
         replaces: _builtins.int = ...,
         outage_changes: _builtins.str = ...,
         revised: _builtins.bool = ...,
+        states_nothing: _builtins.bool = ...,
         ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["json", b"json", "outage_changes", b"outage_changes", "replaces", b"replaces", "revised", b"revised", "scenario", b"scenario", "ticket", b"ticket"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["json", b"json", "outage_changes", b"outage_changes", "replaces", b"replaces", "revised", b"revised", "scenario", b"scenario", "states_nothing", b"states_nothing", "ticket", b"ticket"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -119,6 +123,7 @@ class GetAreaResponse(_message.Message):
     JSON_FIELD_NUMBER: _builtins.int
     HAS_MOVED_FIELD_NUMBER: _builtins.int
     FOR_PROGRAM_FIELD_NUMBER: _builtins.int
+    PRESENT_FIELD_NUMBER: _builtins.int
     MARK_FIELD_NUMBER: _builtins.int
     revision: _builtins.int
     json: _builtins.bytes
@@ -129,6 +134,10 @@ class GetAreaResponse(_message.Message):
     """A worker that is in touch with this replica plans with a program, which cannot take every field of a pglib-uc file."""
     mark: _builtins.str
     """For the Ticket of a change."""
+    @_builtins.property
+    def present(self) -> Global___Present:
+        """Only with the file in force, once the area has a version."""
+
     def __init__(
         self,
         *,
@@ -136,15 +145,62 @@ class GetAreaResponse(_message.Message):
         json: _builtins.bytes = ...,
         has_moved: _builtins.bool = ...,
         for_program: _builtins.bool = ...,
+        present: Global___Present | None = ...,
         mark: _builtins.str = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["present", b"present"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["for_program", b"for_program", "has_moved", b"has_moved", "json", b"json", "mark", b"mark", "revision", b"revision"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["for_program", b"for_program", "has_moved", b"has_moved", "json", b"json", "mark", b"mark", "present", b"present", "revision", b"revision"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___GetAreaResponse: _TypeAlias = GetAreaResponse  # noqa: Y015
+
+@_typing.final
+class Present(_message.Message):
+    """Present is where a study stands, by the last version that the gateway has. It needs no coordinator."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    START_FIELD_NUMBER: _builtins.int
+    PERIOD_MINUTES_FIELD_NUMBER: _builtins.int
+    PERIODS_FIELD_NUMBER: _builtins.int
+    LIVE_FIELD_NUMBER: _builtins.int
+    AT_FIELD_NUMBER: _builtins.int
+    FIRST_START_FIELD_NUMBER: _builtins.int
+    period_minutes: _builtins.float
+    periods: _builtins.int
+    live: _builtins.bool
+    """The study runs by the clock, since a version was decided before its horizon's end and at most a week before its start."""
+    @_builtins.property
+    def start(self) -> _timestamp_pb2.Timestamp:
+        """That version's horizon. `start` is unset in a study without times."""
+
+    @_builtins.property
+    def at(self) -> _timestamp_pb2.Timestamp:
+        """The gateway's clock if it does, and otherwise when that version's first open period begins. Unset without times."""
+
+    @_builtins.property
+    def first_start(self) -> _timestamp_pb2.Timestamp:
+        """The start of the study's first horizon with times, if anything was loaded without a date before that."""
+
+    def __init__(
+        self,
+        *,
+        start: _timestamp_pb2.Timestamp | None = ...,
+        period_minutes: _builtins.float = ...,
+        periods: _builtins.int = ...,
+        live: _builtins.bool = ...,
+        at: _timestamp_pb2.Timestamp | None = ...,
+        first_start: _timestamp_pb2.Timestamp | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["at", b"at", "first_start", b"first_start", "start", b"start"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["at", b"at", "first_start", b"first_start", "live", b"live", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Present: _TypeAlias = Present  # noqa: Y015
 
 @_typing.final
 class GetPlanRequest(_message.Message):

@@ -137,8 +137,9 @@ class GatewayServiceServicer:
     def LoadArea(self, request, context):
         """LoadArea stores the area's file, or one scenario's patch. The outages in force stay. To end a recorded
         one, edit `recorded_outages` in the result of GetArea, even if that leaves it empty, and give that
-        result's revision as `replaces`. A run keeps the files that it started with, unless another version
-        overtakes it.
+        result's revision as `replaces`. The time that it has lasted stays there, marked `x-ended`. To take that
+        back too, give the outage an `until` that is not after its `from`. A run keeps the files that it started
+        with, unless another version overtakes it.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')

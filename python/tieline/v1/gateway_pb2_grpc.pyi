@@ -39,8 +39,9 @@ class GatewayServiceStub:
     LoadArea: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.LoadAreaRequest, _gateway_pb2.LoadAreaResponse]
     """LoadArea stores the area's file, or one scenario's patch. The outages in force stay. To end a recorded
     one, edit `recorded_outages` in the result of GetArea, even if that leaves it empty, and give that
-    result's revision as `replaces`. A run keeps the files that it started with, unless another version
-    overtakes it.
+    result's revision as `replaces`. The time that it has lasted stays there, marked `x-ended`. To take that
+    back too, give the outage an `until` that is not after its `from`. A run keeps the files that it started
+    with, unless another version overtakes it.
     """
     GetArea: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.GetAreaRequest, _gateway_pb2.GetAreaResponse]
     """GetArea reads the area's file as it was last loaded, or an earlier revision."""
@@ -93,8 +94,9 @@ class GatewayServiceAsyncStub(GatewayServiceStub):
     LoadArea: _aio.UnaryUnaryMultiCallable[_gateway_pb2.LoadAreaRequest, _gateway_pb2.LoadAreaResponse]  # type: ignore[assignment]
     """LoadArea stores the area's file, or one scenario's patch. The outages in force stay. To end a recorded
     one, edit `recorded_outages` in the result of GetArea, even if that leaves it empty, and give that
-    result's revision as `replaces`. A run keeps the files that it started with, unless another version
-    overtakes it.
+    result's revision as `replaces`. The time that it has lasted stays there, marked `x-ended`. To take that
+    back too, give the outage an `until` that is not after its `from`. A run keeps the files that it started
+    with, unless another version overtakes it.
     """
     GetArea: _aio.UnaryUnaryMultiCallable[_gateway_pb2.GetAreaRequest, _gateway_pb2.GetAreaResponse]  # type: ignore[assignment]
     """GetArea reads the area's file as it was last loaded, or an earlier revision."""
@@ -150,8 +152,9 @@ class GatewayServiceServicer(metaclass=_abc_1.ABCMeta):
     ) -> _typing.Union[_gateway_pb2.LoadAreaResponse, _abc.Awaitable[_gateway_pb2.LoadAreaResponse]]:
         """LoadArea stores the area's file, or one scenario's patch. The outages in force stay. To end a recorded
         one, edit `recorded_outages` in the result of GetArea, even if that leaves it empty, and give that
-        result's revision as `replaces`. A run keeps the files that it started with, unless another version
-        overtakes it.
+        result's revision as `replaces`. The time that it has lasted stays there, marked `x-ended`. To take that
+        back too, give the outage an `until` that is not after its `from`. A run keeps the files that it started
+        with, unless another version overtakes it.
         """
 
     @_abc_1.abstractmethod

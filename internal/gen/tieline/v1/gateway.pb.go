@@ -37,7 +37,9 @@ type LoadAreaRequest struct {
 	// file is stored with no outages but its own.
 	OutageChanges string `protobuf:"bytes,10,opt,name=outage_changes,json=outageChanges,proto3" json:"outage_changes,omitempty"`
 	// The patch belongs to no study's folder, so the end of a `tieline load` does not stop this request.
-	Revised       bool    `protobuf:"varint,61,opt,name=revised,proto3" json:"revised,omitempty"`
+	Revised bool `protobuf:"varint,61,opt,name=revised,proto3" json:"revised,omitempty"`
+	// The file is an earlier revision that is loaded again, so its initial conditions and measurements are no news.
+	StatesNothing bool    `protobuf:"varint,11,opt,name=states_nothing,json=statesNothing,proto3" json:"states_nothing,omitempty"`
 	Ticket        *Ticket `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -104,6 +106,13 @@ func (x *LoadAreaRequest) GetOutageChanges() string {
 func (x *LoadAreaRequest) GetRevised() bool {
 	if x != nil {
 		return x.Revised
+	}
+	return false
+}
+
+func (x *LoadAreaRequest) GetStatesNothing() bool {
+	if x != nil {
+		return x.StatesNothing
 	}
 	return false
 }
@@ -223,6 +232,8 @@ type GetAreaResponse struct {
 	HasMoved bool `protobuf:"varint,3,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`
 	// A worker that is in touch with this replica plans with a program, which cannot take every field of a pglib-uc file.
 	ForProgram bool `protobuf:"varint,4,opt,name=for_program,json=forProgram,proto3" json:"for_program,omitempty"`
+	// Only with the file in force, once the area has a version.
+	Present *Present `protobuf:"bytes,5,opt,name=present,proto3" json:"present,omitempty"`
 	// For the Ticket of a change.
 	Mark          string `protobuf:"bytes,60,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -287,11 +298,107 @@ func (x *GetAreaResponse) GetForProgram() bool {
 	return false
 }
 
+func (x *GetAreaResponse) GetPresent() *Present {
+	if x != nil {
+		return x.Present
+	}
+	return nil
+}
+
 func (x *GetAreaResponse) GetMark() string {
 	if x != nil {
 		return x.Mark
 	}
 	return ""
+}
+
+// Present is where a study stands, by the last version that the gateway has. It needs no coordinator.
+type Present struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That version's horizon. `start` is unset in a study without times.
+	Start         *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	PeriodMinutes float64                `protobuf:"fixed64,2,opt,name=period_minutes,json=periodMinutes,proto3" json:"period_minutes,omitempty"`
+	Periods       uint32                 `protobuf:"varint,3,opt,name=periods,proto3" json:"periods,omitempty"`
+	// The study runs by the clock, since a version was decided before its horizon's end and at most a week before its start.
+	Live bool `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
+	// The gateway's clock if it does, and otherwise when that version's first open period begins. Unset without times.
+	At *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=at,proto3" json:"at,omitempty"`
+	// The start of the study's first horizon with times, if anything was loaded without a date before that.
+	FirstStart    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=first_start,json=firstStart,proto3" json:"first_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Present) Reset() {
+	*x = Present{}
+	mi := &file_tieline_v1_gateway_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Present) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Present) ProtoMessage() {}
+
+func (x *Present) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_gateway_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Present.ProtoReflect.Descriptor instead.
+func (*Present) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Present) GetStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Present) GetPeriodMinutes() float64 {
+	if x != nil {
+		return x.PeriodMinutes
+	}
+	return 0
+}
+
+func (x *Present) GetPeriods() uint32 {
+	if x != nil {
+		return x.Periods
+	}
+	return 0
+}
+
+func (x *Present) GetLive() bool {
+	if x != nil {
+		return x.Live
+	}
+	return false
+}
+
+func (x *Present) GetAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *Present) GetFirstStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstStart
+	}
+	return nil
 }
 
 type GetPlanRequest struct {
@@ -313,7 +420,7 @@ type GetPlanRequest struct {
 
 func (x *GetPlanRequest) Reset() {
 	*x = GetPlanRequest{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[4]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +432,7 @@ func (x *GetPlanRequest) String() string {
 func (*GetPlanRequest) ProtoMessage() {}
 
 func (x *GetPlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[4]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +445,7 @@ func (x *GetPlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPlanRequest.ProtoReflect.Descriptor instead.
 func (*GetPlanRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{4}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetPlanRequest) GetOf() isGetPlanRequest_Of {
@@ -419,7 +526,7 @@ type GetPlanResponse struct {
 
 func (x *GetPlanResponse) Reset() {
 	*x = GetPlanResponse{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[5]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +538,7 @@ func (x *GetPlanResponse) String() string {
 func (*GetPlanResponse) ProtoMessage() {}
 
 func (x *GetPlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[5]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +551,7 @@ func (x *GetPlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPlanResponse.ProtoReflect.Descriptor instead.
 func (*GetPlanResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{5}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetPlanResponse) GetVersion() uint64 {
@@ -487,7 +594,7 @@ type AdoptPlanRequest struct {
 
 func (x *AdoptPlanRequest) Reset() {
 	*x = AdoptPlanRequest{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[6]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +606,7 @@ func (x *AdoptPlanRequest) String() string {
 func (*AdoptPlanRequest) ProtoMessage() {}
 
 func (x *AdoptPlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[6]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +619,7 @@ func (x *AdoptPlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptPlanRequest.ProtoReflect.Descriptor instead.
 func (*AdoptPlanRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{6}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AdoptPlanRequest) GetFromPeriod() uint32 {
@@ -546,7 +653,7 @@ type AdoptPlanResponse struct {
 
 func (x *AdoptPlanResponse) Reset() {
 	*x = AdoptPlanResponse{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[7]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +665,7 @@ func (x *AdoptPlanResponse) String() string {
 func (*AdoptPlanResponse) ProtoMessage() {}
 
 func (x *AdoptPlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[7]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +678,7 @@ func (x *AdoptPlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptPlanResponse.ProtoReflect.Descriptor instead.
 func (*AdoptPlanResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{7}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AdoptPlanResponse) GetVersion() uint64 {
@@ -618,7 +725,7 @@ type GetFailureRequest struct {
 
 func (x *GetFailureRequest) Reset() {
 	*x = GetFailureRequest{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[8]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +737,7 @@ func (x *GetFailureRequest) String() string {
 func (*GetFailureRequest) ProtoMessage() {}
 
 func (x *GetFailureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[8]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +750,7 @@ func (x *GetFailureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFailureRequest.ProtoReflect.Descriptor instead.
 func (*GetFailureRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{8}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetFailureRequest) GetRun() string {
@@ -662,7 +769,7 @@ type GetFailureResponse struct {
 
 func (x *GetFailureResponse) Reset() {
 	*x = GetFailureResponse{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[9]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +781,7 @@ func (x *GetFailureResponse) String() string {
 func (*GetFailureResponse) ProtoMessage() {}
 
 func (x *GetFailureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[9]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +794,7 @@ func (x *GetFailureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFailureResponse.ProtoReflect.Descriptor instead.
 func (*GetFailureResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{9}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetFailureResponse) GetText() string {
@@ -707,7 +814,7 @@ type GetBulletinRequest struct {
 
 func (x *GetBulletinRequest) Reset() {
 	*x = GetBulletinRequest{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[10]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +826,7 @@ func (x *GetBulletinRequest) String() string {
 func (*GetBulletinRequest) ProtoMessage() {}
 
 func (x *GetBulletinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[10]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +839,7 @@ func (x *GetBulletinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBulletinRequest.ProtoReflect.Descriptor instead.
 func (*GetBulletinRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{10}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetBulletinRequest) GetVersion() uint64 {
@@ -756,7 +863,7 @@ type GetBulletinResponse struct {
 
 func (x *GetBulletinResponse) Reset() {
 	*x = GetBulletinResponse{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[11]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +875,7 @@ func (x *GetBulletinResponse) String() string {
 func (*GetBulletinResponse) ProtoMessage() {}
 
 func (x *GetBulletinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[11]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +888,7 @@ func (x *GetBulletinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBulletinResponse.ProtoReflect.Descriptor instead.
 func (*GetBulletinResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{11}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetBulletinResponse) GetBulletin() *Bulletin {
@@ -814,7 +921,7 @@ type GetReachedLimitsRequest struct {
 
 func (x *GetReachedLimitsRequest) Reset() {
 	*x = GetReachedLimitsRequest{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[12]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +933,7 @@ func (x *GetReachedLimitsRequest) String() string {
 func (*GetReachedLimitsRequest) ProtoMessage() {}
 
 func (x *GetReachedLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[12]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +946,7 @@ func (x *GetReachedLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReachedLimitsRequest.ProtoReflect.Descriptor instead.
 func (*GetReachedLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{12}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetReachedLimitsRequest) GetVersion() uint64 {
@@ -858,7 +965,7 @@ type GetReachedLimitsResponse struct {
 
 func (x *GetReachedLimitsResponse) Reset() {
 	*x = GetReachedLimitsResponse{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[13]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +977,7 @@ func (x *GetReachedLimitsResponse) String() string {
 func (*GetReachedLimitsResponse) ProtoMessage() {}
 
 func (x *GetReachedLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[13]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +990,7 @@ func (x *GetReachedLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReachedLimitsResponse.ProtoReflect.Descriptor instead.
 func (*GetReachedLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetReachedLimitsResponse) GetLimits() *ReachedLimits {
@@ -904,7 +1011,7 @@ type ForgetEpochRequest struct {
 
 func (x *ForgetEpochRequest) Reset() {
 	*x = ForgetEpochRequest{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[14]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1023,7 @@ func (x *ForgetEpochRequest) String() string {
 func (*ForgetEpochRequest) ProtoMessage() {}
 
 func (x *ForgetEpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[14]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1036,7 @@ func (x *ForgetEpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetEpochRequest.ProtoReflect.Descriptor instead.
 func (*ForgetEpochRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{14}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ForgetEpochRequest) GetEpoch() uint64 {
@@ -954,7 +1061,7 @@ type ForgetEpochResponse struct {
 
 func (x *ForgetEpochResponse) Reset() {
 	*x = ForgetEpochResponse{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[15]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1073,7 @@ func (x *ForgetEpochResponse) String() string {
 func (*ForgetEpochResponse) ProtoMessage() {}
 
 func (x *ForgetEpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[15]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1086,7 @@ func (x *ForgetEpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetEpochResponse.ProtoReflect.Descriptor instead.
 func (*ForgetEpochResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 type LeaveRequest struct {
@@ -991,7 +1098,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[16]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1110,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[16]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1123,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LeaveRequest) GetTicket() *Ticket {
@@ -1034,7 +1141,7 @@ type LeaveResponse struct {
 
 func (x *LeaveResponse) Reset() {
 	*x = LeaveResponse{}
-	mi := &file_tieline_v1_gateway_proto_msgTypes[17]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1153,7 @@ func (x *LeaveResponse) String() string {
 func (*LeaveResponse) ProtoMessage() {}
 
 func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_gateway_proto_msgTypes[17]
+	mi := &file_tieline_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1166,7 @@ func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveResponse.ProtoReflect.Descriptor instead.
 func (*LeaveResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 var File_tieline_v1_gateway_proto protoreflect.FileDescriptor
@@ -1067,27 +1174,37 @@ var File_tieline_v1_gateway_proto protoreflect.FileDescriptor
 const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x18tieline/v1/gateway.proto\x12\n" +
-	"tieline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btieline/v1/acceptance.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\x1a\x17tieline/v1/worker.proto\"\xca\x01\n" +
+	"tieline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btieline/v1/acceptance.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\x1a\x17tieline/v1/worker.proto\"\xf1\x01\n" +
 	"\x0fLoadAreaRequest\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12\x12\n" +
 	"\x04json\x18\x02 \x01(\fR\x04json\x12\x1a\n" +
 	"\breplaces\x18\x03 \x01(\x04R\breplaces\x12%\n" +
 	"\x0eoutage_changes\x18\n" +
 	" \x01(\tR\routageChanges\x12\x18\n" +
-	"\arevised\x18= \x01(\bR\arevised\x12*\n" +
+	"\arevised\x18= \x01(\bR\arevised\x12%\n" +
+	"\x0estates_nothing\x18\v \x01(\bR\rstatesNothing\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\".\n" +
 	"\x10LoadAreaResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\"H\n" +
 	"\x0eGetAreaRequest\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\x93\x01\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xc2\x01\n" +
 	"\x0fGetAreaResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04json\x18\x02 \x01(\fR\x04json\x12\x1b\n" +
 	"\thas_moved\x18\x03 \x01(\bR\bhasMoved\x12\x1f\n" +
 	"\vfor_program\x18\x04 \x01(\bR\n" +
-	"forProgram\x12\x12\n" +
-	"\x04mark\x18< \x01(\tR\x04mark\"\xc4\x01\n" +
+	"forProgram\x12-\n" +
+	"\apresent\x18\x05 \x01(\v2\x13.tieline.v1.PresentR\apresent\x12\x12\n" +
+	"\x04mark\x18< \x01(\tR\x04mark\"\xf9\x01\n" +
+	"\aPresent\x120\n" +
+	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
+	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x18\n" +
+	"\aperiods\x18\x03 \x01(\rR\aperiods\x12\x12\n" +
+	"\x04live\x18\x04 \x01(\bR\x04live\x12*\n" +
+	"\x02at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12;\n" +
+	"\vfirst_start\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"firstStart\"\xc4\x01\n" +
 	"\x0eGetPlanRequest\x12\x1a\n" +
 	"\aversion\x18\x01 \x01(\x04H\x00R\aversion\x12 \n" +
 	"\vwhat_if_run\x18\x02 \x01(\tH\x00R\twhatIfRun\x12\x1f\n" +
@@ -1173,103 +1290,108 @@ func file_tieline_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_gateway_proto_rawDescData
 }
 
-var file_tieline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_tieline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tieline_v1_gateway_proto_goTypes = []any{
 	(*LoadAreaRequest)(nil),          // 0: tieline.v1.LoadAreaRequest
 	(*LoadAreaResponse)(nil),         // 1: tieline.v1.LoadAreaResponse
 	(*GetAreaRequest)(nil),           // 2: tieline.v1.GetAreaRequest
 	(*GetAreaResponse)(nil),          // 3: tieline.v1.GetAreaResponse
-	(*GetPlanRequest)(nil),           // 4: tieline.v1.GetPlanRequest
-	(*GetPlanResponse)(nil),          // 5: tieline.v1.GetPlanResponse
-	(*AdoptPlanRequest)(nil),         // 6: tieline.v1.AdoptPlanRequest
-	(*AdoptPlanResponse)(nil),        // 7: tieline.v1.AdoptPlanResponse
-	(*GetFailureRequest)(nil),        // 8: tieline.v1.GetFailureRequest
-	(*GetFailureResponse)(nil),       // 9: tieline.v1.GetFailureResponse
-	(*GetBulletinRequest)(nil),       // 10: tieline.v1.GetBulletinRequest
-	(*GetBulletinResponse)(nil),      // 11: tieline.v1.GetBulletinResponse
-	(*GetReachedLimitsRequest)(nil),  // 12: tieline.v1.GetReachedLimitsRequest
-	(*GetReachedLimitsResponse)(nil), // 13: tieline.v1.GetReachedLimitsResponse
-	(*ForgetEpochRequest)(nil),       // 14: tieline.v1.ForgetEpochRequest
-	(*ForgetEpochResponse)(nil),      // 15: tieline.v1.ForgetEpochResponse
-	(*LeaveRequest)(nil),             // 16: tieline.v1.LeaveRequest
-	(*LeaveResponse)(nil),            // 17: tieline.v1.LeaveResponse
-	(*Ticket)(nil),                   // 18: tieline.v1.Ticket
-	(*GetInputsResponse)(nil),        // 19: tieline.v1.GetInputsResponse
+	(*Present)(nil),                  // 4: tieline.v1.Present
+	(*GetPlanRequest)(nil),           // 5: tieline.v1.GetPlanRequest
+	(*GetPlanResponse)(nil),          // 6: tieline.v1.GetPlanResponse
+	(*AdoptPlanRequest)(nil),         // 7: tieline.v1.AdoptPlanRequest
+	(*AdoptPlanResponse)(nil),        // 8: tieline.v1.AdoptPlanResponse
+	(*GetFailureRequest)(nil),        // 9: tieline.v1.GetFailureRequest
+	(*GetFailureResponse)(nil),       // 10: tieline.v1.GetFailureResponse
+	(*GetBulletinRequest)(nil),       // 11: tieline.v1.GetBulletinRequest
+	(*GetBulletinResponse)(nil),      // 12: tieline.v1.GetBulletinResponse
+	(*GetReachedLimitsRequest)(nil),  // 13: tieline.v1.GetReachedLimitsRequest
+	(*GetReachedLimitsResponse)(nil), // 14: tieline.v1.GetReachedLimitsResponse
+	(*ForgetEpochRequest)(nil),       // 15: tieline.v1.ForgetEpochRequest
+	(*ForgetEpochResponse)(nil),      // 16: tieline.v1.ForgetEpochResponse
+	(*LeaveRequest)(nil),             // 17: tieline.v1.LeaveRequest
+	(*LeaveResponse)(nil),            // 18: tieline.v1.LeaveResponse
+	(*Ticket)(nil),                   // 19: tieline.v1.Ticket
 	(*timestamppb.Timestamp)(nil),    // 20: google.protobuf.Timestamp
-	(*Bulletin)(nil),                 // 21: tieline.v1.Bulletin
-	(*Finding)(nil),                  // 22: tieline.v1.Finding
-	(*ReachedLimits)(nil),            // 23: tieline.v1.ReachedLimits
-	(*ListScenariosRequest)(nil),     // 24: tieline.v1.ListScenariosRequest
-	(*ConfirmFilesRequest)(nil),      // 25: tieline.v1.ConfirmFilesRequest
-	(*GetScheduleRequest)(nil),       // 26: tieline.v1.GetScheduleRequest
-	(*AcceptTiesRequest)(nil),        // 27: tieline.v1.AcceptTiesRequest
-	(*CapWhatIfsRequest)(nil),        // 28: tieline.v1.CapWhatIfsRequest
-	(*GetAcceptanceRequest)(nil),     // 29: tieline.v1.GetAcceptanceRequest
-	(*ListAnsweredRequest)(nil),      // 30: tieline.v1.ListAnsweredRequest
-	(*ListAuditRequest)(nil),         // 31: tieline.v1.ListAuditRequest
-	(*GetStatusRequest)(nil),         // 32: tieline.v1.GetStatusRequest
-	(*ListScenariosResponse)(nil),    // 33: tieline.v1.ListScenariosResponse
-	(*ConfirmFilesResponse)(nil),     // 34: tieline.v1.ConfirmFilesResponse
-	(*GetScheduleResponse)(nil),      // 35: tieline.v1.GetScheduleResponse
-	(*AcceptTiesResponse)(nil),       // 36: tieline.v1.AcceptTiesResponse
-	(*CapWhatIfsResponse)(nil),       // 37: tieline.v1.CapWhatIfsResponse
-	(*GetAcceptanceResponse)(nil),    // 38: tieline.v1.GetAcceptanceResponse
-	(*ListAnsweredResponse)(nil),     // 39: tieline.v1.ListAnsweredResponse
-	(*ListAuditResponse)(nil),        // 40: tieline.v1.ListAuditResponse
-	(*GetStatusResponse)(nil),        // 41: tieline.v1.GetStatusResponse
+	(*GetInputsResponse)(nil),        // 21: tieline.v1.GetInputsResponse
+	(*Bulletin)(nil),                 // 22: tieline.v1.Bulletin
+	(*Finding)(nil),                  // 23: tieline.v1.Finding
+	(*ReachedLimits)(nil),            // 24: tieline.v1.ReachedLimits
+	(*ListScenariosRequest)(nil),     // 25: tieline.v1.ListScenariosRequest
+	(*ConfirmFilesRequest)(nil),      // 26: tieline.v1.ConfirmFilesRequest
+	(*GetScheduleRequest)(nil),       // 27: tieline.v1.GetScheduleRequest
+	(*AcceptTiesRequest)(nil),        // 28: tieline.v1.AcceptTiesRequest
+	(*CapWhatIfsRequest)(nil),        // 29: tieline.v1.CapWhatIfsRequest
+	(*GetAcceptanceRequest)(nil),     // 30: tieline.v1.GetAcceptanceRequest
+	(*ListAnsweredRequest)(nil),      // 31: tieline.v1.ListAnsweredRequest
+	(*ListAuditRequest)(nil),         // 32: tieline.v1.ListAuditRequest
+	(*GetStatusRequest)(nil),         // 33: tieline.v1.GetStatusRequest
+	(*ListScenariosResponse)(nil),    // 34: tieline.v1.ListScenariosResponse
+	(*ConfirmFilesResponse)(nil),     // 35: tieline.v1.ConfirmFilesResponse
+	(*GetScheduleResponse)(nil),      // 36: tieline.v1.GetScheduleResponse
+	(*AcceptTiesResponse)(nil),       // 37: tieline.v1.AcceptTiesResponse
+	(*CapWhatIfsResponse)(nil),       // 38: tieline.v1.CapWhatIfsResponse
+	(*GetAcceptanceResponse)(nil),    // 39: tieline.v1.GetAcceptanceResponse
+	(*ListAnsweredResponse)(nil),     // 40: tieline.v1.ListAnsweredResponse
+	(*ListAuditResponse)(nil),        // 41: tieline.v1.ListAuditResponse
+	(*GetStatusResponse)(nil),        // 42: tieline.v1.GetStatusResponse
 }
 var file_tieline_v1_gateway_proto_depIdxs = []int32{
-	18, // 0: tieline.v1.LoadAreaRequest.ticket:type_name -> tieline.v1.Ticket
-	19, // 1: tieline.v1.GetPlanResponse.inputs:type_name -> tieline.v1.GetInputsResponse
-	18, // 2: tieline.v1.AdoptPlanRequest.ticket:type_name -> tieline.v1.Ticket
-	20, // 3: tieline.v1.AdoptPlanResponse.from:type_name -> google.protobuf.Timestamp
-	20, // 4: tieline.v1.AdoptPlanResponse.until:type_name -> google.protobuf.Timestamp
-	21, // 5: tieline.v1.GetBulletinResponse.bulletin:type_name -> tieline.v1.Bulletin
-	22, // 6: tieline.v1.GetBulletinResponse.findings:type_name -> tieline.v1.Finding
-	23, // 7: tieline.v1.GetReachedLimitsResponse.limits:type_name -> tieline.v1.ReachedLimits
-	18, // 8: tieline.v1.ForgetEpochRequest.ticket:type_name -> tieline.v1.Ticket
-	18, // 9: tieline.v1.LeaveRequest.ticket:type_name -> tieline.v1.Ticket
-	0,  // 10: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
-	2,  // 11: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
-	24, // 12: tieline.v1.GatewayService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	25, // 13: tieline.v1.GatewayService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	26, // 14: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	4,  // 15: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
-	6,  // 16: tieline.v1.GatewayService.AdoptPlan:input_type -> tieline.v1.AdoptPlanRequest
-	8,  // 17: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
-	10, // 18: tieline.v1.GatewayService.GetBulletin:input_type -> tieline.v1.GetBulletinRequest
-	12, // 19: tieline.v1.GatewayService.GetReachedLimits:input_type -> tieline.v1.GetReachedLimitsRequest
-	27, // 20: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
-	28, // 21: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
-	29, // 22: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
-	30, // 23: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
-	16, // 24: tieline.v1.GatewayService.Leave:input_type -> tieline.v1.LeaveRequest
-	14, // 25: tieline.v1.GatewayService.ForgetEpoch:input_type -> tieline.v1.ForgetEpochRequest
-	31, // 26: tieline.v1.GatewayService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	32, // 27: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	1,  // 28: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
-	3,  // 29: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
-	33, // 30: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	34, // 31: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	35, // 32: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	5,  // 33: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
-	7,  // 34: tieline.v1.GatewayService.AdoptPlan:output_type -> tieline.v1.AdoptPlanResponse
-	9,  // 35: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
-	11, // 36: tieline.v1.GatewayService.GetBulletin:output_type -> tieline.v1.GetBulletinResponse
-	13, // 37: tieline.v1.GatewayService.GetReachedLimits:output_type -> tieline.v1.GetReachedLimitsResponse
-	36, // 38: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
-	37, // 39: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
-	38, // 40: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
-	39, // 41: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
-	17, // 42: tieline.v1.GatewayService.Leave:output_type -> tieline.v1.LeaveResponse
-	15, // 43: tieline.v1.GatewayService.ForgetEpoch:output_type -> tieline.v1.ForgetEpochResponse
-	40, // 44: tieline.v1.GatewayService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	41, // 45: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	28, // [28:46] is the sub-list for method output_type
-	10, // [10:28] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	19, // 0: tieline.v1.LoadAreaRequest.ticket:type_name -> tieline.v1.Ticket
+	4,  // 1: tieline.v1.GetAreaResponse.present:type_name -> tieline.v1.Present
+	20, // 2: tieline.v1.Present.start:type_name -> google.protobuf.Timestamp
+	20, // 3: tieline.v1.Present.at:type_name -> google.protobuf.Timestamp
+	20, // 4: tieline.v1.Present.first_start:type_name -> google.protobuf.Timestamp
+	21, // 5: tieline.v1.GetPlanResponse.inputs:type_name -> tieline.v1.GetInputsResponse
+	19, // 6: tieline.v1.AdoptPlanRequest.ticket:type_name -> tieline.v1.Ticket
+	20, // 7: tieline.v1.AdoptPlanResponse.from:type_name -> google.protobuf.Timestamp
+	20, // 8: tieline.v1.AdoptPlanResponse.until:type_name -> google.protobuf.Timestamp
+	22, // 9: tieline.v1.GetBulletinResponse.bulletin:type_name -> tieline.v1.Bulletin
+	23, // 10: tieline.v1.GetBulletinResponse.findings:type_name -> tieline.v1.Finding
+	24, // 11: tieline.v1.GetReachedLimitsResponse.limits:type_name -> tieline.v1.ReachedLimits
+	19, // 12: tieline.v1.ForgetEpochRequest.ticket:type_name -> tieline.v1.Ticket
+	19, // 13: tieline.v1.LeaveRequest.ticket:type_name -> tieline.v1.Ticket
+	0,  // 14: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
+	2,  // 15: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
+	25, // 16: tieline.v1.GatewayService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	26, // 17: tieline.v1.GatewayService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	27, // 18: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	5,  // 19: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
+	7,  // 20: tieline.v1.GatewayService.AdoptPlan:input_type -> tieline.v1.AdoptPlanRequest
+	9,  // 21: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
+	11, // 22: tieline.v1.GatewayService.GetBulletin:input_type -> tieline.v1.GetBulletinRequest
+	13, // 23: tieline.v1.GatewayService.GetReachedLimits:input_type -> tieline.v1.GetReachedLimitsRequest
+	28, // 24: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
+	29, // 25: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
+	30, // 26: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
+	31, // 27: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
+	17, // 28: tieline.v1.GatewayService.Leave:input_type -> tieline.v1.LeaveRequest
+	15, // 29: tieline.v1.GatewayService.ForgetEpoch:input_type -> tieline.v1.ForgetEpochRequest
+	32, // 30: tieline.v1.GatewayService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	33, // 31: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	1,  // 32: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
+	3,  // 33: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
+	34, // 34: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	35, // 35: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	36, // 36: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	6,  // 37: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
+	8,  // 38: tieline.v1.GatewayService.AdoptPlan:output_type -> tieline.v1.AdoptPlanResponse
+	10, // 39: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
+	12, // 40: tieline.v1.GatewayService.GetBulletin:output_type -> tieline.v1.GetBulletinResponse
+	14, // 41: tieline.v1.GatewayService.GetReachedLimits:output_type -> tieline.v1.GetReachedLimitsResponse
+	37, // 42: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
+	38, // 43: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
+	39, // 44: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
+	40, // 45: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
+	18, // 46: tieline.v1.GatewayService.Leave:output_type -> tieline.v1.LeaveResponse
+	16, // 47: tieline.v1.GatewayService.ForgetEpoch:output_type -> tieline.v1.ForgetEpochResponse
+	41, // 48: tieline.v1.GatewayService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	42, // 49: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	32, // [32:50] is the sub-list for method output_type
+	14, // [14:32] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_gateway_proto_init() }
@@ -1283,18 +1405,18 @@ func file_tieline_v1_gateway_proto_init() {
 	file_tieline_v1_coordinator_proto_init()
 	file_tieline_v1_ticket_proto_init()
 	file_tieline_v1_worker_proto_init()
-	file_tieline_v1_gateway_proto_msgTypes[4].OneofWrappers = []any{
+	file_tieline_v1_gateway_proto_msgTypes[5].OneofWrappers = []any{
 		(*GetPlanRequest_Version)(nil),
 		(*GetPlanRequest_WhatIfRun)(nil),
 	}
-	file_tieline_v1_gateway_proto_msgTypes[6].OneofWrappers = []any{}
+	file_tieline_v1_gateway_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_gateway_proto_rawDesc), len(file_tieline_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,7 +2,6 @@ package areafiles
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,11 +9,8 @@ import (
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/host/audit"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/gzipped"
-	"tieline/internal/protocol/publish"
-	"tieline/internal/protocol/publish/participant"
 )
 
 // An outage or a measurement is a fact about the plant, and not about one file. It gets its time once, when it is
@@ -31,6 +27,10 @@ const (
 type events struct {
 	Units  gauges `json:"units,omitempty"`
 	Stores gauges `json:"stores,omitempty"`
+	// Ended has the outages that have been ended in a study without times.
+	Ended map[string][]endedPeriods `json:"ended,omitempty"`
+	// DailyFrom has the first midnight of each unit's daily outages, if they came after a version with times.
+	DailyFrom map[string]string `json:"daily_from,omitempty"`
 	// Undated says that an outage in the file in force, or a measurement, counts from the first start.
 	Undated bool `json:"undated,omitempty"`
 	// Unstated is set by the migration of plans that have no accounts.
@@ -73,20 +73,17 @@ func (all events) MeasuredBetween(horizon *pb.Brief, earlier, later int) bool {
 	return false
 }
 
-// eventsAfter returns the record once the next file has replaced the one in force, and says what has changed in it.
-func (h heldFile) eventsAfter(ctx context.Context, s store.Store, now present, path string, file []byte) (record []byte, changes []string, err error) {
+// takeIn records what a file states that the one before did not, and says what has changed.
+func (all *events) takeIn(ctx context.Context, s store.Store, now present, path string, before, file []byte) (changes []string, err error) {
 	var old, next document
-	_, _ = json.Unmarshal(h.file, &old), json.Unmarshal(file, &next) // There may be no old one, and the next has been read.
-	all, err := ReadEvents(h.events)
+	_, _ = json.Unmarshal(before, &old), json.Unmarshal(file, &next) // There may be no old one, and the next has been read.
 	all.Units, all.Stores = all.Units.unmarked(), all.Stores.unmarked()
-	if err == nil {
-		err = all.takeInitialState(ctx, s, now, path, old, next)
+	if err = all.takeInitialState(ctx, s, now, path, old, next); err == nil {
+		changes, err = all.measure(now, path, old, next)
 	}
-	if err == nil {
-		changes, err = all.measure(ctx, s, now, path, old, next)
-	}
+	all.prune(now)
 	all.Undated = next.hasUndatedOutage() || all.Units.hasUndated() || all.Stores.hasUndated()
-	return all.record(), changes, err
+	return changes, err
 }
 
 // EarlierLevel is a store's measurement from a record of an earlier format. At is a time, or a period from CountedFrom.
@@ -157,82 +154,4 @@ func withEvents(fileGzip, record, firstStart []byte) ([]byte, error) {
 func takesEvents(file []byte) bool {
 	var fields document
 	return !bytes.Contains(file, []byte(`"solver"`)) || json.Unmarshal(file, &fields) == nil && fields.takesOutages()
-}
-
-// present is the horizon in force as a file is loaded. Before the first version it has only the clock.
-type present struct {
-	publish.Horizon
-	version    uint64
-	firstStart time.Time
-	clock      time.Time
-}
-
-// readPresent asks nothing of the coordinator, since an outage must not wait for it.
-func readPresent(ctx context.Context, s store.Store) (now present, err error) {
-	area, first := participant.Area{Store: s}, []byte(nil)
-	if err = store.Read(ctx, s, store.Bytes(firstStartKey, &first)); err == nil {
-		now.version, err = area.Installed(ctx)
-	}
-	now.firstStart, now.clock = timeOf(string(first)), audit.CallerOf(ctx).At
-	if err != nil || now.version == 0 {
-		return now, err
-	}
-	schedule, err := area.Schedule(ctx, now.version)
-	if errors.Is(err, publish.ErrNotFound) {
-		return now, nil
-	} else if err != nil {
-		return now, err
-	}
-	var brief *pb.Brief
-	if len(schedule.Flows) == 0 { // Only the brief then has the number of periods.
-		if brief, err = now.brief(ctx, s); err != nil {
-			return now, err
-		}
-	}
-	now.Horizon = HorizonOf(schedule, brief)
-	return now, nil
-}
-
-// brief returns that of the version in force, or nil if it is no longer kept.
-func (p present) brief(ctx context.Context, s store.Store) (*pb.Brief, error) {
-	sources, err := participant.Area{Store: s}.Sources(ctx, p.version, "")
-	if errors.Is(err, publish.ErrNotFound) {
-		return nil, nil
-	}
-	return sources.GetBrief(), err
-}
-
-func (p present) startOf(period int) time.Time { return p.Start.Add(time.Duration(period) * p.Period) }
-
-// isLive is false in a study of other days than the clock's.
-func (p present) isLive() bool {
-	return p.Timed() && !p.clock.Before(p.Start) && p.clock.Before(p.startOf(p.Periods))
-}
-
-// midnight is where the periods of a file without a start count from.
-func midnight(t time.Time) string { return timeText(t.UTC().Truncate(24 * time.Hour)) }
-
-func timeText(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
-
-// NoteFirstStart comes before a run copies the area's files. Until a version has times, each publishing run that has
-// them may become the first.
-func NoteFirstStart(ctx context.Context, s store.Store, brief *pb.Brief) error {
-	if brief.GetStartUnixMs() == 0 || brief.GetWhatIf() {
-		return nil
-	}
-	var record []byte
-	var patches []string // Any of them may have an outage without a date.
-	if err := store.Read(ctx, s, store.Bytes(EventsKey, &record), store.Names(patchPrefix, &patches)); err != nil {
-		return err
-	}
-	if all, err := ReadEvents(record); err != nil || !all.Undated && len(patches) == 0 {
-		return err
-	}
-	now, err := readPresent(ctx, s)
-	if err != nil || now.Timed() && !now.firstStart.IsZero() {
-		return err
-	}
-	start := cmp.Or(now.Start, time.UnixMilli(brief.StartUnixMs))
-	_, err = s.Write(ctx, store.Change{Put: []store.Entry{{Key: firstStartKey, Value: []byte(timeText(start))}}})
-	return err
 }

@@ -81,13 +81,18 @@ func (h heldFile) next(ctx context.Context, s store.Store, path string, request 
 	if err != nil {
 		return nextFile{}, err
 	}
-	file, aside, outageChanges, err := keepOutages(h.file, h.aside, request, now)
+	all, err := ReadEvents(h.events)
+	if err != nil {
+		return nextFile{}, err
+	}
+	made, err := keepOutages(h.file, h.aside, all.DailyFrom, request, now)
 	if err != nil {
 		return nextFile{}, machine.InputErrorf("%s: %w", path, err)
 	}
+	file := made.file
 	note := audit.Files("loaded revision %d of %s", h.revision+1, path)
-	if outageChanges != "" {
-		note = audit.Note{Subject: pb.AuditEntry_SUBJECT_OUTAGES, Text: note.Text + ": " + outageChanges}
+	if made.changes != "" {
+		note = audit.Note{Subject: pb.AuditEntry_SUBJECT_OUTAGES, Text: note.Text + ": " + made.changes}
 	}
 	marks, err := marksOfMove(ctx, s, h.file, file)
 	if err != nil {
@@ -96,16 +101,22 @@ func (h heldFile) next(ctx context.Context, s store.Store, path string, request 
 	if reclaimed := h.reclaim(file); reclaimed != nil {
 		file, marks = reclaimed, append(marks, store.Entry{Key: mixedKey})
 	}
-	events, measured, err := h.eventsAfter(ctx, s, now, path, file)
+	before := h.file
+	if request.StatesNothing {
+		before = file
+	}
+	measured, err := all.takeIn(ctx, s, now, path, before, file)
 	if err != nil {
 		return nextFile{}, err
 	}
-	if !bytes.Equal(events, h.events) {
+	all.noteEnded(made.ended, now)
+	all.DailyFrom = made.dailyFrom
+	if events := all.record(); !bytes.Equal(events, h.events) {
 		marks = append(marks, store.Entry{Key: EventsKey, Value: events})
 	}
 	note.Text = strings.Join(append([]string{note.Text}, measured...), "; ")
 	compressed, err := pack(path, file)
-	entries := []store.Entry{{Key: AreaKey, Value: compressed}, store.Counter(RevisionKey, h.revision+1), {Key: setAsideKey, Value: aside}}
+	entries := []store.Entry{{Key: AreaKey, Value: compressed}, store.Counter(RevisionKey, h.revision+1), {Key: setAsideKey, Value: made.aside}}
 	kept, expired := h.replaced()
 	return nextFile{file, slices.Concat(entries, marks, kept), expired, note}, err
 }

@@ -189,7 +189,7 @@ func (all *events) takeInitialState(ctx context.Context, s store.Store, now pres
 		return nil // No run can continue it either.
 	}
 	if meaning == "planned" {
-		if !plan.Initial.Carried { // The first horizon began as the file before had it, which a run from period 0 must still know.
+		if !plan.Initial.Carried && slices.Contains(now.periodsAt(timeOf(old.text("start"))), 0) { // The first horizon began as the file before had it, which a run from period 0 must still know.
 			for name := range after {
 				all.Units.addFirst(name, measurement{Measured: before[name].measuredAt(timeText(now.Start))}, now)
 			}

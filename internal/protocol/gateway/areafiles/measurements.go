@@ -3,7 +3,6 @@ package areafiles
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -11,14 +10,10 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 
 	"tieline/internal/host/machine"
-	"tieline/internal/host/store"
 )
-
-// measurementsKept is how many times each unit and store keeps, and how many statements for each of those. A run takes the
-// latest that is not ahead of it, and plans remember those that they have counted.
-const measurementsKept = 4
 
 // A meter may be wrong by this share of a unit's maximum, and a gauge by that share of a store's capacity.
 const meterError, gaugeError = 0.02, 0.05
@@ -35,9 +30,11 @@ type measurement struct {
 }
 
 // place returns its period in a horizon, which may lie outside it.
-func (m measurement) place(h present) float64 {
-	period, byPeriod := m.Measured["at"].(float64)
-	origin := timeOf(m.Measured["at"])
+func (m measurement) place(h present) float64 { return m.placeOf("at", h) }
+
+func (m measurement) placeOf(field string, h present) float64 {
+	period, byPeriod := m.Measured[field].(float64)
+	origin := timeOf(m.Measured[field])
 	if byPeriod {
 		origin = timeOf(m.CountedFrom)
 	}
@@ -45,6 +42,23 @@ func (m measurement) place(h present) float64 {
 		return period
 	}
 	return period + float64(origin.Sub(h.Start))/float64(h.Period)
+}
+
+// boundary is the period from whose beginning it counts: the nearest, the earlier of two, and none before a unit's switch.
+func (m measurement) boundary(h present) int {
+	const rounding = 1e-9
+	period := m.place(h) - 0.5
+	if m.Measured["since"] != nil {
+		period = max(period, m.placeOf("since", h))
+	}
+	return int(math.Ceil(period - rounding))
+}
+
+func (m measurement) isDated() bool { return m.CountedFrom != "" || !timeOf(m.Measured["at"]).IsZero() }
+
+// isAhead reports whether it cannot have been taken yet. Only the clock can tell, and a gauge may be dated by the next period.
+func (m measurement) isAhead(now present) bool {
+	return now.live && m.place(now) > float64(now.elapsed())/float64(now.Period)+1
 }
 
 func (m measurement) String() string {
@@ -74,25 +88,20 @@ type gauges map[string][]measurement
 
 func (all gauges) hasUndated() bool {
 	for _, own := range all {
-		if slices.ContainsFunc(own, func(m measurement) bool { return m.CountedFrom == "" && timeOf(m.Measured["at"]).IsZero() }) {
+		if slices.ContainsFunc(own, func(m measurement) bool { return !m.isDated() }) {
 			return true
 		}
 	}
 	return false
 }
 
-// add keeps those that m corrects, since they count again if it is withdrawn, and a plan may have counted them.
+// add keeps those that m corrects, since they count again if it is withdrawn. To repeat the last one states nothing new.
 func (all gauges) add(name string, m measurement) {
-	own := append(slices.DeleteFunc(all[name], m.repeats), m)
-	var kept []measurement
-	byTime := map[string]int{}
-	for _, each := range slices.Backward(own) {
-		if n := byTime[each.String()]; n < measurementsKept && (n > 0 || len(byTime) < measurementsKept) {
-			kept, byTime[each.String()] = append(kept, each), n+1
-		}
+	own := all[name]
+	if last := len(own) - 1; last >= 0 && m.repeats(own[last]) {
+		own = own[:last]
 	}
-	slices.Reverse(kept)
-	all[name] = kept
+	all[name] = append(own, m)
 }
 
 // addFirst is for the horizon's beginning, unless that has been measured.
@@ -103,23 +112,38 @@ func (all gauges) addFirst(name string, m measurement, now present) {
 }
 
 // withdraw takes back the one that was stated last, and all whose time has yet to come. It returns their times.
-func (all gauges) withdraw(name string, isAhead func(measurement) bool) (times []string) {
+func (all gauges) withdraw(name string, now present) (times []string) {
 	for i, m := range all[name] {
-		if !m.Withdrawn && (i == len(all[name])-1 || isAhead(m)) {
+		if !m.Withdrawn && (i == len(all[name])-1 || m.isAhead(now)) {
 			all[name][i].Withdrawn, times = true, append(times, m.String())
 		}
 	}
 	return times
 }
 
+// checkRecent rejects a measurement that no run could count. An old file may still repeat one that stands, or have one
+// that has long been superseded.
+func (all gauges) checkRecent(said statement, m measurement, now present) error {
+	first := -now.Periods
+	isKnown := func(other measurement) bool {
+		return !other.Withdrawn && (m.repeats(other) || m.place(now) < other.place(now) && other.boundary(now) <= first)
+	}
+	if !now.Timed() || m.boundary(now) >= first || slices.ContainsFunc(all[said.name], isKnown) {
+		return nil
+	}
+	return fmt.Errorf("%s: is %s, which is too old to count. Runs go back one horizon, to %s, so measure %s again",
+		said.timeField, m, timeText(now.startOf(first)), said.name)
+}
+
 // A statement is what a file says of one unit's or store's state. A nil `measured` is a withdrawal.
 type statement struct {
-	name     string
-	field    string // that has its output or level, if that can be judged
-	isStore  bool
-	measured map[string]any
-	start    string  // of the file, if `at` is a period
-	most     float64 // its maximum, or its capacity
+	name      string
+	field     string // that has its output or level, if that can be judged
+	timeField string // that says when it was measured
+	isStore   bool
+	measured  map[string]any
+	start     string  // of the file, if `at` is a period
+	most      float64 // its maximum, or its capacity
 }
 
 // measuredLists has the fields whose items can be measured, in either format.
@@ -157,7 +181,7 @@ func statementsOf(file document) (all []statement) {
 		}
 		units := initialStates(file)
 		for _, name := range slices.Sorted(maps.Keys(units)) {
-			said := statement{name: name, measured: units[name].measuredAt(at), most: units[name].maximumMW}
+			said := statement{name: name, timeField: "start", measured: units[name].measuredAt(at), most: units[name].maximumMW}
 			if said.most > 0 { // Otherwise it trips from whatever it gave.
 				said.field = "initial_state: the output of " + name
 			}
@@ -172,7 +196,7 @@ func statementsOf(file document) (all []statement) {
 		}
 		_ = json.Unmarshal(file[list], &items)
 		for _, name := range slices.Sorted(maps.Keys(items)) {
-			said := statement{name: name, isStore: !strings.HasSuffix(list, "generators")}
+			said := statement{name: name, timeField: list + "." + name + ".measured.at", isStore: !strings.HasSuffix(list, "generators")}
 			if said.field = list + "." + name + ".measured.mw"; said.isStore {
 				said.field = list + "." + name + ".measured.level_mwh"
 			}
@@ -224,12 +248,12 @@ func mostOf(item document, isStore bool) float64 {
 }
 
 // measure takes in the statements that the next file has and the one in force lacks, and says what has changed.
-func (all *events) measure(ctx context.Context, s store.Store, now present, path string, old, next document) (changes []string, err error) {
+func (all *events) measure(now present, path string, old, next document) (changes []string, err error) {
 	known := map[string][]statement{}
 	for _, said := range statementsOf(old) {
 		known[said.name] = append(known[said.name], said)
 	}
-	var reached *float64
+	earlierUnits := sync.OnceValue(func() map[string]initialState { return initialStates(old) })
 	measured := map[string]int{}
 	for _, said := range statementsOf(next) {
 		own := all.Units
@@ -248,15 +272,15 @@ func (all *events) measure(ctx context.Context, s store.Store, now present, path
 			if err := cmp.Or(said.checkPossible(), all.Unstated.check(said, m, now)); err != nil {
 				return nil, machine.InputErrorf("%s: %w", path, err)
 			}
+			if err := own.checkRecent(said, m, now); err != nil {
+				if _, isOld := earlierUnits()[said.name]; isOld || said.timeField != "start" { // A new unit has no other state than its file's.
+					return nil, machine.InputErrorf("%s: %w", path, err)
+				}
+			}
 			own.add(said.name, m)
 			measured[m.String()]++
 		case len(own[said.name]) > 0:
-			if reached == nil {
-				if reached, err = now.reached(ctx, s); err != nil {
-					return nil, err
-				}
-			}
-			for _, at := range own.withdraw(said.name, func(m measurement) bool { return m.place(now) > *reached }) {
+			for _, at := range own.withdraw(said.name, now) {
 				changes = append(changes, fmt.Sprintf("withdrew the measurement of %s at %s", said.name, at))
 			}
 		}
@@ -287,18 +311,6 @@ func (said statement) dated(now present) measurement {
 		m.AfterVersion = now.version
 	}
 	return m
-}
-
-// reached returns the period up to which a measurement can have been taken: by the clock, or else by the latest run.
-func (p present) reached(ctx context.Context, s store.Store) (*float64, error) {
-	brief, err := p.brief(ctx, s)
-	period := float64(brief.GetFromPeriod()) + 0.5
-	if p.isLive() {
-		period = max(period, float64(p.clock.Sub(p.Start))/float64(p.Period)+1)
-	} else if brief == nil {
-		period = math.Inf(1)
-	}
-	return &period, err
 }
 
 // describeMeasured takes the number of new measurements at each time.

@@ -19,21 +19,26 @@ const today = "2030-01-01T00:00Z"
 
 func hourOfToday(n int) time.Time { return timeOf(today).Add(time.Duration(n) * time.Hour) }
 
-// install makes a version of 24 hours the latest. It has no times if its start is zero.
+// install makes a version of 24 hours the latest, as its horizon begins. It has no times if its start is zero.
 func install(t *testing.T, s store.Store, number uint64, start time.Time, plan string) {
+	t.Helper()
+	installFrom(t, s, number, start, plan, &pb.Origin{DecidedUnixMs: start.UnixMilli()})
+}
+
+func installFrom(t *testing.T, s store.Store, number uint64, start time.Time, plan string, origin *pb.Origin) {
 	t.Helper()
 	key := &pb.PlanKey{PeriodMs: 3_600_000}
 	if !start.IsZero() {
 		key.StartUnixMs = start.UnixMilli()
 	}
 	brief := &pb.Brief{StartUnixMs: key.StartUnixMs, PeriodMs: key.PeriodMs, Periods: 24}
-	if err := NoteFirstStart(t.Context(), s, brief); err != nil {
+	if err := NoteHorizon(t.Context(), s, brief); err != nil {
 		t.Fatal(err)
 	}
 	numbered := func(prefix string) string { return fmt.Sprintf("%s/%012d", prefix, number) }
 	_, err := s.Write(t.Context(), store.Change{Put: []store.Entry{
 		store.Counter("installed", number), store.Record(numbered("sources"), &records.Inputs{Brief: brief}),
-		store.Record(numbered("version"), &pb.Version{Number: number, Key: key}),
+		store.Record(numbered("version"), &pb.Version{Number: number, Key: key, Origin: origin}),
 		store.Record(numbered("plan"), &records.Prepared{PlanGzip: gzipped.Compress([]byte(plan))}),
 	}})
 	if err != nil {
@@ -82,11 +87,11 @@ func TestAMeasurementStaysOnRecordUntilItIsWithdrawn(t *testing.T) {
 		"a file without it":           {[]string{at(8, 8), at(9, 9), plain}, "8=8 9=9"},
 		"tomorrow's file":             {[]string{at(9, 9), file(tomorrow, "")}, "9=9"},
 		"tomorrow's at the same hour": {[]string{at(9, 9), strings.Replace(at(9, 9), today, tomorrow, 1)}, "9=9 33=9"},
-		"an old file again":           {[]string{at(8, 8), at(9, 9), at(8, 8)}, "9=9 8=8"},
+		"an old file again":           {[]string{at(8, 8), at(9, 9), at(8, 8)}, "8=8 9=9 8=8"},
 		"a corrected level":           {[]string{at(9, 9), at(9, 90), plain}, "9=9 9=90"},
 		"a withdrawn correction":      {[]string{at(9, 9), at(9, 90), null, plain, null}, "9=9"},
 		"one that is spelt twice":     {[]string{at(8, 8), file(today, `,"measured":{"at":"2030-01-01T09:00Z","level_mwh":9}`), file(today, `,"measured":{"at":"2030-01-01T10:00+01:00","level_mwh":9.0}`), null}, "8=8"},
-		"many corrections":            {[]string{at(8, 8), at(9, 1), at(9, 2), at(9, 3), at(9, 4), at(9, 5)}, "8=8 9=2 9=3 9=4 9=5"},
+		"many corrections":            {[]string{at(8, 8), at(9, 1), at(9, 2), at(9, 3), at(9, 4), at(9, 5)}, "8=8 9=4 9=5"},
 		"one ahead of the clock":      {[]string{at(29, 9), plain}, "29=9"},
 		"a faulty one":                {[]string{at(9, 9), file(today, `,"measured":{"at":"noon"}`), plain}, "9=9"},
 		"the store's absence":         {[]string{at(9, 9), `{}`, plain}, "9=9"},
@@ -95,7 +100,7 @@ func TestAMeasurementStaysOnRecordUntilItIsWithdrawn(t *testing.T) {
 		"null again":                  {[]string{at(8, 8), at(9, 9), null, null + " ", plain, null}, "8=8"},
 		"null after two mistakes":     {[]string{at(8, 8), at(29, 9), at(30, 9), null}, "8=8"},
 		"stated again after null":     {[]string{at(9, 9), null, at(9, 9)}, "9=9"},
-		"many":                        {[]string{at(3, 3), at(4, 4), at(5, 5), at(6, 6), at(7, 7)}, "4=4 5=5 6=6 7=7"},
+		"many":                        {[]string{at(3, 3), at(4, 4), at(5, 5), at(6, 6), at(7, 7)}, "3=3 4=4 5=5 6=6 7=7"},
 	} {
 		s := storetest.Memory{}
 		ctx := audit.WithCaller(t.Context(), audit.Caller{At: hourOfToday(9)})

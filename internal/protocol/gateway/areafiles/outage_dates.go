@@ -23,6 +23,11 @@ func (o outage) awaitsDate(key string) bool {
 	return o.lacksDate() && (key == recorded || o["until"] == nil)
 }
 
+// isDaily is for an outage of this kind in a file with that start, or none.
+func (o outage) isDaily(key, start string) bool {
+	return o[daily] == true || start == "" && o.lacksDate() && !o.awaitsDate(key)
+}
+
 func (d document) hasUndatedOutage() bool {
 	for _, key := range []string{stated, recorded} {
 		all, _ := d.outages(key)
@@ -61,7 +66,7 @@ func dateNew(old, next document, key string, own outagesByUnit, now present) {
 
 // keepHours is for an outage that passes from a file with one start, or none, to a file with another. It may change its kind.
 func (o outage) keepHours(key, nextKey, start, nextStart string, now present) {
-	wasDaily := o[daily] == true || start == "" && o.lacksDate() && !o.awaitsDate(key)
+	wasDaily := o.isDaily(key, start)
 	switch {
 	case wasDaily && now.Timed() && nextKey == recorded: // Only a file can have a profile.
 		delete(o, daily)
@@ -89,8 +94,34 @@ func (o outage) isOver(key, start string, now present) bool {
 			ends = origin.Add(time.Duration(periods) * now.Period)
 		}
 	}
-	if now.Timed() && !now.isLive() {
-		return !ends.IsZero() && !ends.After(now.Start)
+	by := now.clock
+	if now.Timed() && !now.live {
+		by = now.Start
 	}
-	return !ends.IsZero() && !ends.After(now.clock)
+	return o[ended] == true || !ends.IsZero() && !ends.After(by)
+}
+
+// dailyFromAfter returns for each unit the midnight from which its daily outages count. New ones say nothing of earlier
+// days. Those that came before the study had times have none.
+func dailyFromAfter(dailyFrom map[string]string, old, next document, own outagesByUnit, now present) map[string]string {
+	dailyOnes := func(outages []outage, of document) (texts []string) {
+		for _, o := range outages {
+			if o.isDaily(stated, of.text("start")) {
+				texts = append(texts, o.String())
+			}
+		}
+		return texts
+	}
+	earlier, _ := old.outages(stated) // No run has used what cannot be read.
+	after := map[string]string{}
+	for unit, outages := range own {
+		switch texts := dailyOnes(outages, next); {
+		case len(texts) == 0 || !now.Timed():
+		case !slices.Equal(texts, dailyOnes(earlier[unit], old)):
+			after[unit] = midnight(now.startOf(now.bound() + now.Periods))
+		case dailyFrom[unit] != "":
+			after[unit] = dailyFrom[unit]
+		}
+	}
+	return after
 }

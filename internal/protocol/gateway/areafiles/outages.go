@@ -84,12 +84,19 @@ func (o outage) String() string {
 // replaced. An own solver's file has no place for them, and a run that goes back may need them.
 const setAsideKey = "outages-set-aside"
 
-// keepOutages returns the file to store for a request, what to set aside, and how the outages differ from those in force.
-func keepOutages(current, aside []byte, request *pb.LoadAreaRequest, now present) (file, setAside []byte, changes string, err error) {
+// withOutages is a request's file as it is to be stored.
+type withOutages struct {
+	file, aside []byte
+	ended       []endedOutage
+	dailyFrom   map[string]string
+	changes     string // how its outages differ from those in force
+}
+
+func keepOutages(current, aside []byte, dailyFrom map[string]string, request *pb.LoadAreaRequest, now present) (made withOutages, err error) {
 	var old, next document
 	_ = json.Unmarshal(current, &old) // There may be none.
 	if err := json.Unmarshal(request.Json, &next); err != nil || next == nil {
-		return nil, nil, "", fmt.Errorf("is not a JSON object: %w", cmp.Or(err, errors.New("it is null")))
+		return made, fmt.Errorf("is not a JSON object: %w", cmp.Or(err, errors.New("it is null")))
 	}
 	from, asked := old, request
 	if !old.takesOutages() || len(aside) > 0 && old["solver"] != nil && request.OutageChanges == "" { // The caller has not seen what was set aside, and cannot mean to end it.
@@ -98,19 +105,22 @@ func keepOutages(current, aside []byte, request *pb.LoadAreaRequest, now present
 	}
 	if !next.takesOutages() {
 		if err := old.checkOutagesOver(now); err != nil {
-			return nil, nil, "", err
+			return made, err
 		}
-		setAside, _ = json.Marshal(document{"start": from["start"], recorded: from[recorded]})
+		made.aside, _ = json.Marshal(document{"start": from["start"], recorded: from[recorded]})
 	}
 	kept, given := map[string]outagesByUnit{}, map[string][]byte{}
 	for _, key := range []string{stated, recorded} {
 		if kept[key], err = next.outages(key); err != nil {
-			return nil, nil, "", err
+			return made, err
 		}
 		given[key], _ = json.Marshal(kept[key]) // They were JSON a moment ago.
 		dateNew(from, next, key, kept[key], now)
 	}
 	carryOver(from, next, kept, asked, now)
+	made.dailyFrom = dailyFromAfter(dailyFrom, from, next, kept[stated], now)
+	made.ended = endDropped(from, next, kept, dailyFrom, made.dailyFrom, now)
+	kept[recorded].recordEnded(made.ended, now)
 	isEdited := next[eventsField] != nil && next.takesOutages() // That is a copy of the gateway's.
 	delete(next, eventsField)
 	for key, own := range kept {
@@ -118,15 +128,15 @@ func keepOutages(current, aside []byte, request *pb.LoadAreaRequest, now present
 			next[key], isEdited = text, true
 		}
 	}
-	if file = request.Json; isEdited {
-		file, _ = json.Marshal(next)
+	if made.file = request.Json; isEdited {
+		made.file, _ = json.Marshal(next)
 	}
-	return file, setAside, describeOutageChanges(old, next), nil
+	made.changes = strings.Join(append(describeOutageChanges(old, next), describeEnded(old, next, now)...), "; ")
+	return made, nil
 }
 
-func describeOutageChanges(old, next document) string {
+func describeOutageChanges(old, next document) (lines []string) {
 	before, after := old.describeOutages(), next.describeOutages()
-	var lines []string
 	for _, text := range before {
 		if !slices.Contains(after, text) {
 			lines = append(lines, "removed the outage of "+text)
@@ -137,7 +147,7 @@ func describeOutageChanges(old, next document) string {
 			lines = append(lines, "added the outage of "+text)
 		}
 	}
-	return strings.Join(lines, "; ")
+	return lines
 }
 
 // checkOutagesOver is for a change to a format in which only the operator can say that a unit is out.
@@ -160,11 +170,11 @@ func (d document) checkOutagesOver(now present) error {
 // keepsStated reports whether a file states no outages, and to load it would keep all that the file in force states.
 func (h heldFile) keepsStated(source []byte) bool {
 	var fields document
-	next, _, _, err := keepOutages(h.file, h.aside, &pb.LoadAreaRequest{Json: source}, present{})
+	next, err := keepOutages(h.file, h.aside, nil, &pb.LoadAreaRequest{Json: source}, present{})
 	if err != nil || json.Unmarshal(source, &fields) != nil || fields[stated] != nil {
 		return false
 	}
-	kept := outagesIn(next, stated)
+	kept := outagesIn(next.file, stated)
 	for unit, outages := range outagesIn(h.file, stated) {
 		if len(kept[unit]) < len(outages) {
 			return false
@@ -191,6 +201,9 @@ func carryOver(old, next document, kept map[string]outagesByUnit, request *pb.Lo
 			own := kept[into]
 			for _, o := range outages {
 				own[unit] = slices.DeleteFunc(own[unit], func(copied outage) bool { return copied.String() == o.String() })
+				if key != into {
+					o[actualFrom] = o["from"]
+				}
 				if o.keepHours(key, into, old.text("start"), next.text("start"), now); !own.has(unit, o) {
 					own[unit] = append(own[unit], o)
 				}
@@ -201,10 +214,9 @@ func carryOver(old, next document, kept map[string]outagesByUnit, request *pb.Lo
 
 // equipment returns all in the file that can have an outage, by name.
 func (d document) equipment() map[string]json.RawMessage {
-	var network document
-	_ = json.Unmarshal(d["network"], &network)
 	all := document{}
-	for _, table := range []json.RawMessage{d["thermal_generators"], d["renewable_generators"], d["storage"], network["lines"]} {
+	maps.Copy(all, d.lines())
+	for _, table := range []json.RawMessage{d["thermal_generators"], d["renewable_generators"], d["storage"]} {
 		var items document
 		_ = json.Unmarshal(table, &items)
 		maps.Copy(all, items)
@@ -218,7 +230,9 @@ func (d document) describeOutages() (texts []string) {
 		delete(all, forgotten)
 		for _, unit := range slices.Sorted(maps.Keys(all)) {
 			for _, o := range all[unit] {
-				texts = append(texts, unit+" "+o.String())
+				if o[ended] != true {
+					texts = append(texts, unit+" "+o.String())
+				}
 			}
 		}
 	}

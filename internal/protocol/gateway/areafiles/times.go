@@ -14,6 +14,9 @@ var timeGrammar = regexp.MustCompile(`^(\d{4})-?(?:(\d\d)-?(\d\d)|W(\d\d)(?:-?(\
 // timeOf reads a time of an area's file, or returns zero. The client has checked the ranges of its numbers.
 func timeOf(value any) time.Time {
 	text, _ := value.(string)
+	if usual, err := time.Parse(time.RFC3339, text); err == nil && usual.Nanosecond() == 0 { // A record has thousands.
+		return usual.UTC()
+	}
 	found := timeGrammar.FindStringSubmatch(text)
 	if found == nil {
 		return time.Time{}

@@ -24,3 +24,10 @@ func TestAnOutageWithoutADateIsListedAtItsHoursOfTheDay(t *testing.T) {
 		}
 	}
 }
+
+func TestADailyOutageIsListedOnEveryDayOfALongHorizon(t *testing.T) {
+	twoDays := publish.Horizon{Start: hourOfToday(0), Period: time.Hour, Periods: 48}
+	if got := (outage{"from": 22.0, "until": 26.0}).spans(twoDays, time.Time{}); !slices.Equal(got, [][2]int{{0, 2}, {22, 26}, {46, 48}}) {
+		t.Errorf("it lies in %v", got)
+	}
+}

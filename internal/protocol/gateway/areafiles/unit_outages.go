@@ -33,6 +33,9 @@ func UnitOutages(file []byte, h publish.Horizon) (listed []*pb.GetChangesRespons
 		delete(all, forgotten)
 		for _, unit := range slices.Sorted(maps.Keys(all)) {
 			for _, o := range all[unit] {
+				if o[ended] == true {
+					continue
+				}
 				origin := start
 				if o[daily] == true {
 					origin = time.Time{}
@@ -48,15 +51,22 @@ func UnitOutages(file []byte, h publish.Horizon) (listed []*pb.GetChangesRespons
 	return listed
 }
 
-// spans returns the periods of a horizon in which an outage lies. Periods with no date count from midnight, and recur
-// with the file's series.
+// spans returns the periods of a horizon in which an outage lies. Periods with no date count from every midnight.
 func (o outage) spans(h publish.Horizon, fileStart time.Time) (spans [][2]int) {
-	const day = 24 * time.Hour
-	midnight, days := h.Start.Truncate(day), (time.Duration(h.Periods)*h.Period+day-1)/day
-	for _, begins := range []time.Time{midnight, midnight.Add(days * day)} {
-		from, until := o.periods(h, cmp.Or(timeOf(o["counted_from"]), fileStart, begins))
-		if from < until && (len(spans) == 0 || spans[0][1] < until) {
+	add := func(origin time.Time) {
+		if from, until := o.periods(h, origin); from < until && (len(spans) == 0 || spans[len(spans)-1][1] < until) {
 			spans = append(spans, [2]int{from, until})
+		}
+	}
+	ends, recurs := o["until"].(float64)
+	if origin := cmp.Or(timeOf(o["counted_from"]), fileStart); !origin.IsZero() || !h.Timed() || !o.lacksDate() && o[daily] != true {
+		add(origin)
+	} else if !recurs {
+		add(h.Start.Truncate(day))
+	} else {
+		end := h.Start.Add(time.Duration(h.Periods) * h.Period)
+		for origin := h.Start.Add(-min(time.Duration(ends)*h.Period, mostLead)).Truncate(day); origin.Before(end); origin = origin.Add(day) {
+			add(origin)
 		}
 	}
 	return spans

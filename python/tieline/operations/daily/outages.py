@@ -3,7 +3,8 @@
 from dataclasses import dataclass
 
 from tieline.client import Access, BadRequestError, Coordinator, Gateway
-from tieline.client.outages import Change, TieOutages, UnitOutages, change_tie, change_unit
+from tieline.client.outage_change import Change
+from tieline.client.outages import TieOutages, UnitOutages, change_tie, change_unit
 from tieline.client.results import ask_gateways, in_reach
 from tieline.client.unit_outages import Outage, without_marks
 from tieline.common.known_fields import suggestion
@@ -20,7 +21,7 @@ class Listed:
 def listed(access: Access, area: str | None) -> Listed:
     """One area's units. Without an area, the ties and every area that the keys reach."""
     areas = [access.own_area(area)] if area else in_reach(access)
-    held = ask_gateways(access, areas, lambda gateway, _: UnitOutages.read_current(gateway))
+    held = ask_gateways(access, areas, lambda gateway, _: UnitOutages.read(gateway))
     if area or not access.coordinator:
         return Listed(held)
     with Coordinator(access.endpoint()) as coordinator:
@@ -32,7 +33,7 @@ def change(access: Access, area: str | None, name: str, wanted: Change) -> Liste
     if owner := _area_of(access, area, name):
         with Gateway(access.endpoint(owner)) as gateway:
             change_unit(gateway, name, wanted, access.coordinator)
-            return Listed({owner: UnitOutages.read_current(gateway)})
+            return Listed({owner: UnitOutages.read(gateway)})
     with Coordinator(access.endpoint()) as coordinator:
         change_tie(coordinator, name, wanted)
         return Listed({}, _current_of_ties(coordinator))

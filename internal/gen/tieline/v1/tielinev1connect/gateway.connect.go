@@ -91,8 +91,9 @@ const (
 type GatewayServiceClient interface {
 	// LoadArea stores the area's file, or one scenario's patch. The outages in force stay. To end a recorded
 	// one, edit `recorded_outages` in the result of GetArea, even if that leaves it empty, and give that
-	// result's revision as `replaces`. A run keeps the files that it started with, unless another version
-	// overtakes it.
+	// result's revision as `replaces`. The time that it has lasted stays there, marked `x-ended`. To take that
+	// back too, give the outage an `until` that is not after its `from`. A run keeps the files that it started
+	// with, unless another version overtakes it.
 	LoadArea(context.Context, *v1.LoadAreaRequest) (*v1.LoadAreaResponse, error)
 	// GetArea reads the area's file as it was last loaded, or an earlier revision.
 	GetArea(context.Context, *v1.GetAreaRequest) (*v1.GetAreaResponse, error)
@@ -444,8 +445,9 @@ func (c *gatewayServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusR
 type GatewayServiceHandler interface {
 	// LoadArea stores the area's file, or one scenario's patch. The outages in force stay. To end a recorded
 	// one, edit `recorded_outages` in the result of GetArea, even if that leaves it empty, and give that
-	// result's revision as `replaces`. A run keeps the files that it started with, unless another version
-	// overtakes it.
+	// result's revision as `replaces`. The time that it has lasted stays there, marked `x-ended`. To take that
+	// back too, give the outage an `until` that is not after its `from`. A run keeps the files that it started
+	// with, unless another version overtakes it.
 	LoadArea(context.Context, *v1.LoadAreaRequest) (*v1.LoadAreaResponse, error)
 	// GetArea reads the area's file as it was last loaded, or an earlier revision.
 	GetArea(context.Context, *v1.GetAreaRequest) (*v1.GetAreaResponse, error)

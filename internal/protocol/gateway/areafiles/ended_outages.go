@@ -1,0 +1,221 @@
+package areafiles
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
+
+// A unit that has been out has been so for good. Whoever drops its outage from the file ends it at the present, and the
+// time that it has lasted stays among the recorded ones.
+const (
+	// actualFrom says from when a recorded outage corrects kept periods. Without it, it only closes open ones.
+	actualFrom = "x-actual_from"
+	// ended marks what the gateway keeps of a dropped outage, until no run can need it.
+	ended = "x-ended"
+	// stamped marks an end that only says "repaired by then".
+	stamped = "x-stamped"
+
+	never = time.Duration(math.MaxInt64)
+	// endedKept is for each unit, in a study without times.
+	endedKept = 100
+)
+
+// A stretch is a time out of service, counted from the beginning of the horizon in force.
+type stretch struct{ from, until time.Duration }
+
+// endedOutage is the part of a dropped outage that has elapsed.
+type endedOutage struct {
+	unit string
+	stretch
+	isStamped bool
+}
+
+// endedPeriods is the same in a study without times, where the file's periods would recur every day.
+type endedPeriods struct {
+	From         int    `json:"from"`
+	Until        int    `json:"until"`
+	AfterVersion uint64 `json:"after_version"`
+	Stamped      bool   `json:"stamped,omitempty"`
+}
+
+// outagesNeededFrom leaves a run room to replay from the bound of the plan before the last roll.
+func (p present) outagesNeededFrom() time.Time { return p.startOf(p.bound() - p.Periods) }
+
+// A unitsFile has what dates one unit's outages: its file's start, and the first midnight of its daily ones.
+type unitsFile struct{ start, dailyFrom string }
+
+// stretches returns when an outage of this kind says that its unit has been out. A daily one has one for each day up to
+// the present.
+func (o outage) stretches(key string, in unitsFile, now present) (all []stretch) {
+	from := o["from"]
+	if key == recorded && !o.withdraws() {
+		if from = o[actualFrom]; from == nil {
+			return nil
+		}
+	}
+	counted := func(origin time.Duration) stretch {
+		place := func(moment any) time.Duration {
+			if period, byPeriod := moment.(float64); byPeriod {
+				return origin + time.Duration(period)*now.Period
+			} else if at := timeOf(moment); !at.IsZero() && now.Timed() {
+				return at.Sub(now.Start)
+			}
+			return never
+		}
+		return stretch{place(from), place(o["until"])}
+	}
+	if !now.Timed() {
+		return []stretch{counted(0)}
+	}
+	if !o.isDaily(key, in.start) {
+		origin := cmp.Or(timeOf(o["counted_from"]), timeOf(in.start), cmp.Or(now.firstStart, now.Start).Truncate(day))
+		return []stretch{counted(origin.Sub(now.Start))}
+	}
+	own := counted(0)
+	origin := now.outagesNeededFrom().Add(-min(own.until, mostLead)).Truncate(day)
+	if timeOf(in.dailyFrom).After(origin) {
+		origin = timeOf(in.dailyFrom)
+	}
+	for ; origin.Sub(now.Start)+own.from < now.elapsed(); origin = origin.Add(day) {
+		all = append(all, counted(origin.Sub(now.Start)))
+	}
+	return all
+}
+
+// withdraws reports whether it ends before it begins, which says that the unit has not been out at all.
+func (o outage) withdraws() bool {
+	from, byPeriod := o["from"].(float64)
+	if until, hasEnd := o["until"].(float64); byPeriod {
+		return hasEnd && until <= from
+	}
+	return !timeOf(o["until"]).IsZero() && !timeOf(o["until"]).After(timeOf(o["from"]))
+}
+
+// endDropped returns what has elapsed of the outages that the next file lacks. `kept` has that file's, by kind.
+func endDropped(old, next document, kept map[string]outagesByUnit, dailyFrom, nextDailyFrom map[string]string, now present) (all []endedOutage) {
+	if now.Period == 0 || !next.takesOutages() {
+		return nil
+	}
+	earlier := map[string]outagesByUnit{}
+	for key := range kept {
+		earlier[key], _ = old.outages(key) // No run has used what cannot be read.
+	}
+	start, nextStart := old.text("start"), next.text("start")
+	knownFrom := -never
+	if nextStart != "" && now.Timed() {
+		knownFrom = timeOf(nextStart).Sub(now.Start)
+	}
+	lines := old.lines()
+	for _, key := range []string{stated, recorded} {
+		for _, unit := range slices.Sorted(maps.Keys(earlier[key])) {
+			if unit == forgotten || lines[unit] != nil { // A line has no state to correct.
+				continue
+			}
+			was := unitsFile{start, dailyFrom[unit]}
+			before, after := stretchesOf(earlier, unit, was, now), stretchesOf(kept, unit, unitsFile{nextStart, nextDailyFrom[unit]}, now)
+			added := slices.DeleteFunc(slices.Clone(after), func(s stretch) bool { return slices.Contains(before, s) })
+			for _, o := range earlier[key][unit] {
+				for _, s := range o.stretches(key, was, now) {
+					left := endedOutage{unit, s, o[stamped] == true}
+					if o[ended] != true && s.until > now.elapsed() {
+						left.until, left.isStamped = now.elapsed(), true
+					}
+					if left = left.correctedBy(added, knownFrom); left.from < left.until && !slices.Contains(after, s) && !slices.Contains(all, left) {
+						all = append(all, left)
+					}
+				}
+			}
+		}
+	}
+	return all
+}
+
+func stretchesOf(byKind map[string]outagesByUnit, unit string, in unitsFile, now present) (all []stretch) {
+	for _, key := range []string{stated, recorded} {
+		for _, o := range byKind[key][unit] {
+			all = append(all, o.stretches(key, in, now)...)
+		}
+	}
+	return all
+}
+
+// correctedBy takes a new outage with the same beginning, or for some of the same hours, to restate this one. But a file
+// may know nothing of the hours before its own start.
+func (e endedOutage) correctedBy(added []stretch, knownFrom time.Duration) endedOutage {
+	for _, other := range added {
+		if other.from == e.from {
+			e.until = e.from
+		} else if max(other.from, e.from) < min(other.until, e.until) && knownFrom < e.until {
+			e.until, e.isStamped = knownFrom, false
+		}
+	}
+	return e
+}
+
+// recordEnded puts them among the recorded outages, and clears those of withdrawals and of what no run can need.
+func (all outagesByUnit) recordEnded(dropped []endedOutage, now present) {
+	for _, e := range dropped {
+		from := timeText(now.Start.Add(e.from))
+		o := outage{"from": from, "until": timeText(now.Start.Add(e.until)), actualFrom: from, ended: true}
+		if e.isStamped {
+			o[stamped] = true
+		}
+		if now.Timed() {
+			all[e.unit] = append(all[e.unit], o)
+		}
+	}
+	isSpent := func(o outage) bool {
+		return o.withdraws() || o[ended] == true && now.Timed() && !timeOf(o["until"]).After(now.outagesNeededFrom())
+	}
+	for unit, own := range all {
+		if all[unit] = slices.DeleteFunc(own, isSpent); len(all[unit]) == 0 && len(own) > 0 {
+			delete(all, unit)
+		}
+	}
+}
+
+// noteEnded is recordEnded for a study without times.
+func (all *events) noteEnded(dropped []endedOutage, now present) {
+	if now.Timed() {
+		all.Ended = nil
+		return
+	}
+	for _, e := range dropped {
+		if all.Ended == nil {
+			all.Ended = map[string][]endedPeriods{}
+		}
+		own := append(all.Ended[e.unit], endedPeriods{int(e.from / now.Period), int(e.until / now.Period), now.version, e.isStamped})
+		all.Ended[e.unit] = own[max(len(own)-endedKept, 0):]
+	}
+}
+
+// describeEnded says which times out of service have been kept, and which taken back.
+func describeEnded(old, next document, now present) (lines []string) {
+	describe := func(format string, of, without document) {
+		own, _ := of.outages(recorded)
+		others, _ := without.outages(recorded)
+		for _, unit := range slices.Sorted(maps.Keys(own)) {
+			for _, o := range own[unit] {
+				if o[ended] == true && !others.has(unit, o) && now.Timed() && timeOf(o["until"]).After(now.outagesNeededFrom()) {
+					lines = append(lines, fmt.Sprintf(format, unit, o))
+				}
+			}
+		}
+	}
+	if old.takesOutages() && next.takesOutages() {
+		describe("took back that %s was out %s", old, next)
+		describe("kept that %s was out %s", next, old)
+	}
+	return lines
+}
+
+func (d document) lines() (lines document) {
+	var network struct{ Lines document }
+	_ = json.Unmarshal(d["network"], &network) // There may be none.
+	return network.Lines
+}

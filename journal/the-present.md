@@ -1,0 +1,45 @@
+# The present, and what a gateway keeps of the past
+
+## The problem
+
+Nine bugs came from guessing what "now" is. The client and the gateway each compared their own clock with the last
+horizon that they knew. A horizon that had ended passed for a study of past days, and one that had not begun for a study
+of later days. But a live study has both: it lapses, is rolled early, and rolls without a cut-off area.
+
+The worker also stopped remembering what it had counted, so the gateway's record became the only one.
+
+## The present
+
+A study is *live*, for good, once a version was decided before its horizon's end and at most a week before its start.
+The present is then the gateway's clock. Otherwise it is the latest first open period. `GetArea` tells the client.
+
+| Option | Why not |
+|---|---|
+| Judge by the latest version alone | A mistaken roll by a month would move the present there, and `--over` would end booked maintenance. |
+| Write the flag with each installed version | It needs a migration, and puts a rule of the files into the commit protocol. |
+| A setting in the grid | Every study would have to be told, and the default would be wrong for some. |
+
+So the gateway judges its installed version whenever it is asked, and stores the flag as the next run joins, which is
+before any other version can hide it. Ties correct no state, so their outages still go by the client's clock.
+
+## A dropped outage
+
+Whoever drops an outage from the file ends it at the present: a command, a patch, a new day's file or a program. The
+gateway keeps the elapsed part among the recorded outages, marked `x-ended`, for two horizons. Keeping it in the record
+of events was considered. In the file, workers, `check` and the plans' notes read it with no new code, and a client can
+see it and take it back. Only a study without times needs the record, since its file's periods recur every day.
+
+A new outage with the same beginning, or for some of the same hours, is a correction. A first draft stopped there, and
+would have lost yesterday's hours to each day's file that repeats an outage from its own period 0. So a file corrects
+nothing before its own start.
+
+Listings leave ended outages out, so a program that ends one still sees it gone. A line has no state, and keeps none.
+
+## Measurements
+
+One is dropped only when a later one, which nobody can withdraw, hides it at its own period or behind the bound. That
+alone would keep 150,000 entries for 800 units that are measured every quarter-hour, in each load and each run's copy.
+Nearly all of them could count only in a run that reopens periods, so an area keeps the newest 2,000 of those.
+
+A repeated measurement used to move to the end of the list, so that a withdrawal took both. It is now a new statement,
+unless it repeats the last.
