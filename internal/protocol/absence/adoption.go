@@ -51,9 +51,8 @@ func tryToAdopt(ctx context.Context, area participant.Area, request *pb.AdoptPla
 		return nil, machine.InputErrorf("%s has no standing vote, and so no plan to adopt: the next run will plan for its newest files", area.Name)
 	}
 	var files records.Inputs
-	var revision uint64
 	var measured []byte
-	if err := areafiles.ReadFiles(ctx, area.Store, s.Own.Brief.GetScenario(), &files, store.Count(areafiles.RevisionKey, &revision), store.Bytes(areafiles.EventsKey, &measured)); err != nil {
+	if err := areafiles.ReadFiles(ctx, area.Store, s.Own.Brief.GetScenario(), &files, store.Count(areafiles.RevisionKey, &files.Revision), store.Bytes(areafiles.EventsKey, &measured)); err != nil {
 		return nil, err
 	}
 	newest := s.Newest()
@@ -96,7 +95,7 @@ func tryToAdopt(ctx context.Context, area participant.Area, request *pb.AdoptPla
 	}
 	from = max(from, newest.GetFromPeriod())
 	response := shown(ctx, adoptionOf(s, turn, plans, from, true))
-	return response, storeAdoption(ctx, area, s, turn, plans, from, adoptionNote(response, revision))
+	return response, storeAdoption(ctx, area, s, turn, plans, from, adoptionNote(response, files.Revision))
 }
 
 // isUnfit reports whether the newest plan cannot be followed from a period, as for a scenario's measurement.

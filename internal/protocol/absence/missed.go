@@ -90,6 +90,7 @@ func settle(ctx context.Context, area participant.Area, s Standing, version *pb.
 
 // recordFrom returns the last plans that were in force by a version's first open period and confirmed from there on, on its
 // horizon, and their number. It passes over plans that cover less than the vote does: a later roll would have to do without them.
+// It keeps those that a measurement makes unfit, since the vote's own fit no better and only know less.
 func recordFrom(ctx context.Context, area participant.Area, s Standing, version *pb.Version) (uint64, *records.StandingPlan, error) {
 	opens := frozen.ShiftBetween(s.Own.Brief, version.Key) + int(version.Origin.GetFromPeriod())
 	for _, replan := range slices.Backward(s.Replans.GetReplans()) {
@@ -100,12 +101,9 @@ func recordFrom(ctx context.Context, area participant.Area, s Standing, version 
 		if err != nil {
 			return 0, nil, err
 		}
-		onHorizon, first := publish.PlansFor(plans, version), version.Origin.GetFromPeriod()
-		if onHorizon == nil || onHorizon.Vote.FromPeriod > first || !s.Upholds(plans) {
-			continue
-		}
-		if fits, err := frozen.FitsFrom(onHorizon.PlanGzip, first); err != nil || fits {
-			return replan.Number, onHorizon, err
+		onHorizon := publish.PlansFor(plans, version)
+		if onHorizon != nil && onHorizon.Vote.FromPeriod <= version.Origin.GetFromPeriod() && s.Upholds(plans) {
+			return replan.Number, onHorizon, nil
 		}
 	}
 	return 0, publish.PlansFor(s.Own, version), nil

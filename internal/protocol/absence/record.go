@@ -12,6 +12,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/frozen"
+	"tieline/internal/protocol/gateway/areafiles"
 	"tieline/internal/protocol/gzipped"
 	"tieline/internal/protocol/publish"
 	"tieline/internal/protocol/publish/participant"
@@ -58,6 +59,21 @@ func AdoptedPlans(ctx context.Context, area participant.Area, version *pb.Versio
 	}
 	plans, err = PlansOf(ctx, area, s, s.Record())
 	return cmp.Or(publish.OnHorizon(plans, version.Key), plans), err
+}
+
+// SourcesOfAdopted reads what the plans that AdoptedPlans has returned for the latest version were made from.
+func SourcesOfAdopted(ctx context.Context, area participant.Area, plans *records.StandingPlan) (sources *records.Inputs, err error) {
+	s, err := ReadStanding(ctx, area)
+	if err == nil && s.Record() != nil {
+		err = store.Read(ctx, area.Store, store.One(sourcesOf(s.Own, s.Record().Number), &sources))
+	}
+	if err != nil {
+		return nil, err
+	} else if sources == nil || !bytes.Equal(areafiles.FilesDigest(sources), s.Record().Files) || len(plans.Files) > 0 && !bytes.Equal(plans.Files, s.Record().Files) {
+		return nil, fmt.Errorf("the files behind the adopted plan (they may be very large, or lost in a restore, or another may have been adopted): %w", publish.ErrNotFound)
+	}
+	sources.Brief = plans.Brief
+	return sources, nil
 }
 
 // adoptedUnderEndedVote is the same for the version that a run goes back to, and for the latest after a restore.

@@ -8,9 +8,13 @@
 package frozen
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
 )
@@ -64,7 +68,8 @@ func Covers(c Confirmed, run Run) *Gap {
 	if c = c.WithoutRemovedTies(run); len(c.Flows) != len(c.Ties) || !SameTies(c.Ties, run.Ties) {
 		return gap(pb.Vote_VOTE_OTHER_TIES, "its plan of version %d was confirmed for other ties", c.Version)
 	}
-	if (CarriesLoopFlows(c.Ties) || CarriesLoopFlows(run.Ties)) && !slices.EqualFunc(c.Ties, run.Ties, run.sameInLoops) {
+	inLoops := CarriesLoopFlows(c.Ties) || CarriesLoopFlows(run.Ties)
+	if !slices.EqualFunc(c.Ties, run.Ties, func(a, b *pb.Tie) bool { return proto.Equal(run.reliedOn(a, inLoops), run.reliedOn(b, inLoops)) }) {
 		return gap(pb.Vote_VOTE_OTHER_TIES, "its plan of version %d was confirmed for other reactances, shifts or limits of the ties in its loops", c.Version)
 	}
 	for k, tie := range run.Ties {
@@ -72,7 +77,7 @@ func Covers(c Confirmed, run Run) *Gap {
 		if len(c.Flows[k].Mw) != periods || shift+periods > len(flowMW) {
 			return c.otherPeriods()
 		}
-		if err := CheckTie(tie, flowMW[shift:][:periods], run.FromPeriod); err != nil {
+		if err := cmp.Or(CheckTie(tie, flowMW[shift:][:periods], run.FromPeriod), checkEmergency(c.Ties[k], tie, flowMW, shift, run.FromPeriod)); err != nil {
 			return gap(pb.Vote_VOTE_OTHER_TIES, "its %v", err)
 		}
 	}
@@ -84,13 +89,31 @@ func CarriesLoopFlows(ties []*pb.Tie) bool {
 	return len(slices.DeleteFunc(slices.Clone(ties), func(tie *pb.Tie) bool { return tie.Reactance == nil })) > 1
 }
 
-// sameInLoops reports whether a tie is the same in the open periods, to an area's market flows and its contingencies.
-func (run Run) sameInLoops(a, b *pb.Tie) bool {
-	same := func(a, b []float64) bool {
-		return slices.Equal(a[min(run.FromPeriod, len(a)):], b[min(run.FromPeriod, len(b)):])
+// reliedOn returns all of a tie that a plan may rest on in the open periods. It takes away what is known not to matter, or
+// is checked against the flows instead, so that any other field counts.
+func (run Run) reliedOn(tie *pb.Tie, inLoops bool) *pb.Tie {
+	tie = proto.CloneOf(tie)
+	tie.Kind, tie.RampMw, tie.FlowT0Mw = 0, nil, nil
+	if !inLoops || tie.Reactance == nil { // No loss of a line changes its flow.
+		tie.LimitMw, tie.ReverseLimitMw, tie.EmergencyLimitMw = nil, nil, nil
+		tie.Reactance, tie.ShiftDegrees, tie.BaseMva = nil, nil, 0
 	}
-	return a.Reactance == nil && b.Reactance == nil || a.GetReactance() == b.GetReactance() && a.BaseMva == b.BaseMva &&
-		same(a.ShiftDegrees, b.ShiftDegrees) && same(a.EmergencyLimitMw, b.EmergencyLimitMw) && same(a.LimitMw, b.LimitMw) && same(a.ReverseLimitMw, b.ReverseLimitMw)
+	for _, series := range []*[]float64{&tie.LimitMw, &tie.ReverseLimitMw, &tie.EmergencyLimitMw, &tie.ShiftDegrees} {
+		*series = (*series)[min(run.FromPeriod, len(*series)):]
+	}
+	return tie
+}
+
+// checkEmergency rejects a flow beyond a tie's emergency limit, unless the area has confirmed it beyond that limit too, as
+// one without contingencies may. The flows have their tail, which repeats the first periods.
+func checkEmergency(confirmed, tie *pb.Tie, flowMW []float64, shift, from int) error {
+	for period := from; period < len(tie.EmergencyLimitMw) && tie.Reactance != nil; period++ {
+		mw, was := math.Abs(flowMW[shift+period]), confirmed.EmergencyLimitMw
+		if mw > tie.EmergencyLimitMw[period]+roundingMW && (len(was) == 0 || confirmed.Reactance == nil || mw <= was[(shift+period)%len(was)]+roundingMW) {
+			return fmt.Errorf("flow of %.2f MW on %s in period %d is beyond that tie's new emergency limit of %g MW", mw, tie.Name, period, tie.EmergencyLimitMw[period])
+		}
+	}
+	return nil
 }
 
 // WithoutRemovedTies leaves out the closed ties that a run lacks, if they carry nothing on its horizon. A tie that has been

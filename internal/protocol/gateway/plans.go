@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/absence"
 	"tieline/internal/protocol/frozen"
@@ -15,16 +16,17 @@ import (
 // ReadPlan reads an area's plan for a version or a what-if, and if asked what it was made from.
 func ReadPlan(ctx context.Context, area participant.Area, name string, request *pb.GetPlanRequest) (*pb.GetPlanResponse, error) {
 	response := &pb.GetPlanResponse{}
-	var plan, rolled []byte
+	var plan []byte
+	var adopted *records.StandingPlan
 	var err error
 	if of, ok := request.Of.(*pb.GetPlanRequest_WhatIfRun); ok {
 		plan, err = area.WhatIfPlan(ctx, of.WhatIfRun)
 	} else if request.InForce && request.GetVersion() == 0 {
 		var schedule *pb.Schedule
 		if schedule, _, err = absence.InForce(ctx, area); err == nil && schedule.Version > 0 {
-			plan, rolled, err = adoptedInForce(ctx, area, schedule.Version)
+			adopted, err = adoptedInForce(ctx, area, schedule.Version)
 		}
-		if response.Version = schedule.GetVersion(); err == nil && plan == nil {
+		if response.Version, plan = schedule.GetVersion(), adopted.GetPlanGzip(); err == nil && plan == nil {
 			response.Version, plan, err = absence.PlanOf(ctx, area, response.Version)
 		}
 	} else {
@@ -34,12 +36,17 @@ func ReadPlan(ctx context.Context, area participant.Area, name string, request *
 		response.Json, err = gzipped.Decompress(plan)
 	}
 	if err == nil {
-		response.RolledJson, err = gzipped.Decompress(rolled)
+		response.RolledJson, err = gzipped.Decompress(adopted.GetRolledPlanGzip())
 	}
 	if err != nil || !request.WithInputs {
 		return response, err
 	}
-	sources, err := area.Sources(ctx, response.Version, request.GetWhatIfRun())
+	var sources *records.Inputs
+	if adopted != nil {
+		sources, err = absence.SourcesOfAdopted(ctx, area, adopted)
+	} else {
+		sources, err = area.Sources(ctx, response.Version, request.GetWhatIfRun())
+	}
 	if err != nil {
 		return response, err
 	}
@@ -47,8 +54,8 @@ func ReadPlan(ctx context.Context, area participant.Area, name string, request *
 		response.Inputs, err = unpackFiles(name, sources.Brief, sources)
 		return response, err
 	}
-	basePlan := plan // One that states its own past continues that, and so does one whose base had run out.
-	if _, stated, _ := frozen.Followed(response.Json); !stated && len(publish.Unscheduled(sources.Brief)) == 0 {
+	basePlan := plan // An adopted one, or one that states its own past, continues that, and so does one whose base had run out.
+	if _, stated, _ := frozen.Followed(response.Json); adopted == nil && !stated && len(publish.Unscheduled(sources.Brief)) == 0 {
 		basePlan, err = absence.ContinuedPlan(ctx, area, sources.Brief, nil)
 	}
 	if err == nil {
@@ -58,15 +65,15 @@ func ReadPlan(ctx context.Context, area participant.Area, name string, request *
 }
 
 // adoptedInForce returns the plans that the operator has adopted, over the horizon of the area's last version and that of
-// the next roll. It returns neither if that version's plan is in force.
-func adoptedInForce(ctx context.Context, area participant.Area, number uint64) (plan, rolled []byte, err error) {
+// the next roll. It returns nil if that version's plan is in force.
+func adoptedInForce(ctx context.Context, area participant.Area, number uint64) (*records.StandingPlan, error) {
 	version, err := area.AsInstalled(ctx, number)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	plans, err := absence.AdoptedPlans(ctx, area, version, true)
 	if plans != nil && plans.Brief.StartUnixMs != version.Key.GetStartUnixMs() {
-		return nil, nil, fmt.Errorf("version %d has rolled, and %s", number, endsBeforeRoll)
+		return nil, fmt.Errorf("version %d has rolled, and %s", number, endsBeforeRoll)
 	}
-	return plans.GetPlanGzip(), plans.GetRolledPlanGzip(), err
+	return plans, err
 }

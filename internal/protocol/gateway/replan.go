@@ -164,9 +164,6 @@ func (l *Leader) doubtsWhatHasBegun(p *replan) bool {
 func (l *Leader) beginReplan(p *replan) {
 	p.from = p.opens(l.moment().now(p.standing.Own).Add(l.standing.lead))
 	switch from, periods := p.from-p.standing.Shift(), int(p.given.Brief.Periods); {
-	case frozen.CarriesLoopFlows(p.given.Brief.Ties):
-		p.fail("the files have changed, but " + onlyARun)
-		l.endReplan(p)
 	case p.followed != nil && from < periods:
 		l.offerReplan(p, 0, from, p.followed.PlanGzip, p.followed.PlanGzip)
 	case p.followed.GetRolledPlanGzip() != nil: // Only the tail is still ahead.

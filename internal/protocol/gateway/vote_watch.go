@@ -13,6 +13,7 @@ import (
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/absence"
+	"tieline/internal/protocol/frozen"
 	"tieline/internal/protocol/gateway/areafiles"
 	"tieline/internal/protocol/publish/participant"
 )
@@ -136,7 +137,7 @@ func reviewVote(ctx context.Context, area participant.Area, s absence.Standing, 
 		return nil, nil
 	}
 	p := &replan{standing: s, files: &records.Inputs{}}
-	if err := areafiles.ReadFiles(ctx, area.Store, s.Own.GetBrief().GetScenario(), p.files); err != nil {
+	if err := areafiles.ReadFiles(ctx, area.Store, s.Own.GetBrief().GetScenario(), p.files, store.Count(areafiles.RevisionKey, &p.files.Revision)); err != nil {
 		return nil, err
 	}
 	if s.Own == nil && s.Vote.Revoked {
@@ -150,12 +151,16 @@ func reviewVote(ctx context.Context, area participant.Area, s absence.Standing, 
 			return nil, err
 		}
 	}
-	if !p.standing.AwaitsPlan() {
+	switch { // What no worker can change is revoked at once.
+	case !p.standing.AwaitsPlan():
 		return nil, nil
-	} else if consentOf(p.files).standingVote {
+	case !consentOf(p.files).standingVote:
+		p.why = "the area's file no longer sets standing_vote"
+	case frozen.CarriesLoopFlows(s.Own.Brief.Ties):
+		p.why = "the files have changed, but " + onlyARun
+	default:
 		return p, p.readPlans(ctx, area)
 	}
-	p.why = "the area's file no longer sets standing_vote"
 	if err := p.revoke(ctx, area, p.why); err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/absence"
 	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/gateway/areafiles"
 )
 
 // adoptAt does what `tieline adopt --out` does, at a replica that need not lead. It gives up only between two calls, so an
@@ -276,4 +277,49 @@ func TestAMissedVersionGetsOnlyAPlanThatWasConfirmedForAllItsOpenPeriods(t *test
 	}
 	s.wantCommitted(s.submit(keeping(2)), 7)
 	s.wantOutputs("[0 0 0] after []", "[0 0 7] after []", "[0 0 0] after []", "[0 0 7] after []", "[0 0 0] after []", "[0 0 7] after []")
+}
+
+func TestAMissedVersionKeepsAnAdoptedPlanThatAMeasurementMakesUnfit(t *testing.T) {
+	s := newWithAUnit(t, evening)
+	s.lose(s.north)
+	s.must(func() error { return s.loadAreaWith(s.north, `, "Output": 7, "Unfit": [2]`) })
+	s.adopt()
+	s.wantCommitted(s.submit(mayHold(keeping(1))), 2)
+	s.wantCommitted(s.submit(mayHold(keeping(2))), 3)
+	s.bringBack(s.north)
+	if got := s.planOf(3).Output; got[2] != 7 {
+		t.Errorf("version 3 has gone back to %v", got)
+	}
+}
+
+func TestAnAdoptedPlanComesWithItsOwnFilesAndItsMissedVersionKeepsThem(t *testing.T) {
+	s := newWithAUnit(t, evening)
+	s.lose(s.north)
+	s.adoptOutput(7)
+	if file := s.readPlan(&pb.GetPlanRequest{InForce: true, WithInputs: true}).Inputs.AreaJson; !strings.Contains(string(file), `"Output": 7`) {
+		t.Errorf("the adopted plan comes with %s", file)
+	}
+	s.wantCommitted(s.submit(mayHold(keeping(1))), 2)
+	s.bringBack(s.north)
+	s.planOf(2)
+	s.must(func() error {
+		held, err := areafiles.ReadArea(ctx, s.anyReplica(s.north))
+		for more := range areafiles.RevisionsKept + 1 {
+			err = errors.Join(err, s.loadAreaWith(s.north, fmt.Sprint(`, "x-note": `, more)))
+		}
+		_, lost := areafiles.ReadRevision(ctx, s.gateway(s.north), held.Revision)
+		return errors.Join(err, lost)
+	})
+}
+
+func TestAHoldAsksThePlanThatConfirmedItsFirstPeriod(t *testing.T) {
+	s := newWithAUnit(t, evening)
+	s.must(func() error {
+		_, err := areafiles.LoadArea(ctx, s.anyReplica(s.north), "north", &pb.LoadAreaRequest{Json: []byte(`{"Unfit": [1]}`)})
+		return err
+	})
+	s.wantCommitted(s.submit(from(evening, dayAhead(time.Minute))), 2)
+	s.wantCommitted(s.submit(keeping(2)), 3)
+	s.dismiss(s.north)
+	s.wantNotHeld(s.submit(mayHold(keeping(1))), "does not cover this run's periods")
 }

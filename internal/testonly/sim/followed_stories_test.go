@@ -32,7 +32,10 @@ func solveWithAUnit(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequ
 		brief, baseJSON = job.Frozen.Brief, job.Frozen.BasePlanJson
 	}
 	var plan map[string]any
-	var file struct{ Output, TripsAt int }
+	var file struct {
+		Output, TripsAt int
+		Unfit           []uint32
+	}
 	var base unitPlan
 	if json.Unmarshal(result.PlanJson, &plan) == nil && json.Unmarshal(inputs.AreaJson, &file) == nil {
 		output := slices.Repeat([]int{file.Output}, int(brief.Periods))
@@ -47,7 +50,9 @@ func solveWithAUnit(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequ
 			clear(output[:file.TripsAt])
 			result.ConfirmedFromPeriod = uint32(file.TripsAt)
 		}
-		plan["output"] = output
+		if plan["output"] = output; file.Unfit != nil {
+			plan["x-unfit_openings"] = slices.DeleteFunc(file.Unfit, func(period uint32) bool { return period <= brief.FromPeriod })
+		}
 		result.PlanJson, _ = json.Marshal(plan)
 		if json.Unmarshal(result.EvePlanJson, &plan) == nil && json.Unmarshal(job.Frozen.EveOfPlanJson, &base) == nil {
 			plan["output"] = slices.Concat(base.Output, output)[len(output)-1:][:len(output)]

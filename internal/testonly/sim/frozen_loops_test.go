@@ -70,6 +70,19 @@ func TestNewFilesEndTheVoteOfAnAreaThatCarriesLoopFlows(t *testing.T) {
 	s.wantUncovered(s.goOn(), "revoked")
 }
 
+func TestNoRunUnderWayHoldsBackTheRevocationOfAnAreaThatCarriesLoopFlows(t *testing.T) {
+	s := newWithALoop(t)
+	s.lose(s.south)
+	s.submit(from(evening, dayAhead(5*time.Minute)))
+	s.runFor(time.Second)
+	s.loadConsenting(s.north, `, "x-note": 1`)
+	s.runFor(3 * time.Second)
+	if vote := s.ownVote(s.north); !vote.Revoked {
+		t.Errorf("north's operator is shown %v", vote)
+	}
+	s.bringBack(s.south)
+}
+
 func TestTheVoteOfAnAreaThatCarriesLoopFlowsCoversARoll(t *testing.T) {
 	s := newWithALoop(t)
 	s.lose(s.north)

@@ -50,7 +50,7 @@ func TestARunKeepsTheHoursThatHaveBegunUnlessItIsToldOtherwise(t *testing.T) {
 	told := plain(time.Minute, 1)
 	told.RewritePast = true
 	third := s.wantCommitted(s.submit(told), 3)
-	s.wantWarning(third, "periods 0 to 0 anew")
+	s.wantWarning(third, "periods 0 to 1 anew")
 	if third.Request.FromPeriod != 0 {
 		t.Errorf("the run was told to plan every hour: %v", third)
 	}

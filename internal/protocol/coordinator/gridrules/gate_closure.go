@@ -39,8 +39,8 @@ func KeepClosedPeriods(run *pb.Run, grid *pb.Grid, past publish.Base, now time.T
 		return CheckLapsed(run, h, past, now) // A what-if with no future can only be a study of the past.
 	}
 	if from := int(request.FromPeriod); from > 0 || request.RewritePast {
-		if passed := begun(h, past, now.Add(-h.Period)); from < passed && !request.WhatIf {
-			Warn(run, "the run plans periods %d to %d anew, although they have passed", from, passed-1)
+		if closed := ClosedPeriods(h, past, now); from < closed && !request.WhatIf {
+			Warn(run, "the run plans periods %d to %d anew, although they have passed or their gates have closed", from, closed-1)
 		}
 		return CheckLapsed(run, h, past, now)
 	}

@@ -41,3 +41,15 @@ func TestAWhatIfKeepsTheHoursThatHaveBegunUnlessItHasNoOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestARunThatIsToldToChangeAClosedPeriodWarnsOfIt(t *testing.T) {
+	grid := rampedGrid(nil)
+	grid.Start, grid.Ties, grid.GateClosureMinutes = hour(0), nil, 120
+	version := publish.Base{Version: &pb.Version{Number: 1, Key: &pb.PlanKey{StartUnixMs: midnight.UnixMilli()}}, Basis: &records.Basis{Grid: grid}}
+	for from, warnings := range map[uint32]int{1: 1, 2: 1, 4: 1, 5: 0} { // Period 2 is under way.
+		run := &pb.Run{Request: &pb.SubmitRunRequest{FromPeriod: from}, Submitted: hour(2.5), Deadline: hour(3)}
+		if err := KeepClosedPeriods(run, grid, version, hour(2.5).AsTime()); err != nil || len(run.Warnings) != warnings {
+			t.Errorf("from period %d: got %q, %v", from, run.Warnings, err)
+		}
+	}
+}
