@@ -29,7 +29,7 @@ from tieline.study.errors import InputError
 from tieline.study.placing import place
 from tieline.study.times import time_text, unix_ms
 from tieline.v1.border_pb2 import Brief
-from tieline.v1.gateway_pb2 import GetAreaResponse
+from tieline.v1.gateway_pb2 import GetAreaResponse, Present
 
 from tests.catalogue.handmade import unit_document
 
@@ -383,18 +383,20 @@ def _live(hours_since_start: float) -> Periods:
 
 @pytest.mark.parametrize("hours_since_start", [-5, 8, 30])
 def test_a_trip_corrects_from_the_present_wherever_the_horizon_lies(hours_since_start):
-    change_in_file(file := {}, "g", Change(), periods := _live(hours_since_start))
-    assert file["recorded_outages"]["g"][0][ACTUAL_FROM] == time_text(periods.present)
+    file: dict[str, Any] = {}
+    change_in_file(file, "g", Change(), periods := _live(hours_since_start))
+    assert file["recorded_outages"]["g"][0][ACTUAL_FROM] == time_text(periods.clock())
 
 
 def test_a_trip_corrects_nothing_in_a_study_of_other_days():
-    change_in_file(file := {}, "g", Change(), replace(_live(8), is_live=False))
+    file: dict[str, Any] = {}
+    change_in_file(file, "g", Change(), replace(_live(8), is_live=False))
     assert ACTUAL_FROM not in file["recorded_outages"]["g"][0]
 
 
 @pytest.mark.parametrize("until", [None, 31])
 def test_a_repair_in_a_lapse_leaves_yesterdays_outage_alone(until):
-    periods, file = _live(30), {}
+    periods, file = _live(30), dict[str, Any]()
     for change in Change(0, 1), Change(29), Change(until=until, over=True):
         change_in_file(file, "g", change, periods)
     spans = [(o["from"], o["until"]) for o in in_force(file)["g"]]
@@ -403,7 +405,7 @@ def test_a_repair_in_a_lapse_leaves_yesterdays_outage_alone(until):
 
 def test_a_stated_outage_that_is_given_an_end_still_corrects_the_past():
     periods = _live(8)
-    file = {"outages": {"g": {"from": periods.moment(6)}}}
+    file: dict[str, Any] = {"outages": {"g": {"from": periods.moment(6)}}}
     change_in_file(file, "g", Change(until=8, over=True), periods)
     since, until = periods.moment(6), periods.moment(8)
     assert file == {
@@ -434,9 +436,9 @@ def test_an_end_at_its_beginning_takes_back_an_outage_that_has_been_ended():
 
 
 def test_an_outage_needs_no_version_that_the_gateway_lacks():
-    file = {"time_periods": 24, "demand": 0, "reserves": 0}
+    file: dict[str, Any] = {"time_periods": 24, "demand": 0, "reserves": 0}
     file["thermal_generators"] = {"g": unit_document(20, 100, 10)}
-    held = GetAreaResponse(json=json.dumps(file).encode(), present={"period_minutes": 60})
+    held = GetAreaResponse(json=json.dumps(file).encode(), present=Present(period_minutes=60))
     gateway = mock.Mock(**{"area.return_value": held})
     gateway.status.return_value.standing_votes = [mock.Mock(version=2)]
     gateway.schedule.side_effect = [UnavailableError("cut off"), BadRequestError("not found")]
