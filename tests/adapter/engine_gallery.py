@@ -3,6 +3,7 @@
 import time
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from typing import Any
 
 import numpy as np
 from harbour import Harbour
@@ -132,3 +133,10 @@ class StartsTheDayAgain(Harbour):
     def __init__(self, area: Area) -> None:
         super().__init__(area)
         self.demand_mw = np.array(area.file["demand_mw"])[: area.periods]
+
+
+class SinglePrecision(Mistaken):
+    def misreport(self, result: Result) -> Result:
+        assert result.bound is not None
+        numbers: dict[str, Any] = {"bound": np.float32(result.bound - 1), "timed_out": np.False_}
+        return replace(result, **numbers)

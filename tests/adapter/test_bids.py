@@ -3,11 +3,12 @@ import pytest
 from tieline.area.engines.own.planner import OwnPlanner
 from tieline.area.engines.planner import Bids
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.tasks.answers import round_up
 from tieline.area.validator import validate
 from tieline.common.solver_interface import earnings
 from tieline.study import load_study
 
-from tests.adapter.example import EXAMPLE
+from tests.adapter.example import EXAMPLE, engines_study
 
 
 def test_an_engine_gets_the_bids_that_the_method_made() -> None:
@@ -28,3 +29,14 @@ def test_an_engine_gets_the_bids_that_the_method_made() -> None:
     assert verdict.valid
     assert verdict.cost is not None
     assert answer.bound == pytest.approx(verdict.cost - earned, rel=1e-3)
+
+
+def test_a_bound_may_be_any_of_numpys_numbers(tmp_path) -> None:
+    study = engines_study(tmp_path, solver="tests.adapter.engine_gallery:SinglePrecision")
+    planner = OwnPlanner(AreaInputs.from_study(load_study(study, only=["harbour"]), "harbour"))
+    zeros = np.zeros((*planner.terms.shape, 1))
+    bound = planner.plan(
+        Bids(np.dstack([zeros - 5, zeros + 5]), zeros + 50, zeros[..., 0]), 10
+    ).bound
+    assert bound is not None
+    assert round_up(bound) >= bound

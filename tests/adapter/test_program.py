@@ -44,9 +44,11 @@ def writes(answer: object) -> str:
     return f"echo '{json.dumps(answer)}' > $3"
 
 
-def answer_of(solver: str) -> FinishJobRequest:
+def answer_of(solver: str, *closed_ties: str) -> FinishJobRequest:
     study = load_study(ENGINES, only=["quarry"])
     brief, area_json = study.brief("quarry"), study.area_json["quarry"]
+    for tie in (tie for tie in brief.ties if tie.name in closed_ties):
+        tie.limit_mw[:] = tie.reverse_limit_mw[:] = ZEROS
     inputs = GetInputsResponse(area="quarry", brief=brief, area_json=area_json)
     confirm = ConfirmTask(targets_mw=[0] * 16, multipliers=[-50] * 16, premiums=[10] * 16)
     return Responder(inputs, solver).answer(Job(task=Task(confirm=confirm, typical_price=50)))
@@ -66,6 +68,12 @@ def test_the_published_schema_is_current_and_requests_fit_it(tmp_path: Path) -> 
     answer_of(shell("cp $2 request.json", tmp_path).as_solver())
     text = (tmp_path / "request.json").read_text()
     assert PlanRequest.model_validate_json(text).model_dump(exclude_unset=True) == json.loads(text)
+
+
+def test_a_program_is_told_which_ties_are_closed(tmp_path: Path) -> None:
+    answer_of(shell("cp $2 request.json", tmp_path).as_solver(), "road")
+    request = PlanRequest.model_validate_json((tmp_path / "request.json").read_text())
+    assert request.closed_ties == ["road"]
 
 
 @pytest.mark.parametrize(

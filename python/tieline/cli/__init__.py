@@ -20,11 +20,13 @@ def main() -> None:
     logging.basicConfig(format="tieline: %(message)s")
     from tieline.cli import exits
     from tieline.cli.app import app
+    from tieline.cli.json_output import reserve_stdout
     from tieline.common import time_limit
 
     time_limit.watchers.append(time_limit.exit_unless_heard_within)
     if as_json := "--json" in sys.argv:
         time_limit.print_before_such_an_exit(exits.HUNG_AS_JSON)
+        reserve_stdout()
     try:
         app()
     except Exception as raised:

@@ -32,7 +32,7 @@ def stderr_after(line: str) -> int:
         fcntl.fcntl(ours, fcntl.F_SETPIPE_SZ, 1)
     try:
         command = [sys.executable, "-ISc", _RELAY, line]
-        relay = subprocess.Popen(command, stdin=theirs, start_new_session=True)
+        relay = subprocess.Popen(command, stdin=theirs, stdout=sys.stdout, start_new_session=True)
     finally:
         os.close(theirs)
     relay.wait()

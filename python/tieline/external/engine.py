@@ -81,6 +81,7 @@ class ProgramEngine(Engine):
             "start": area.start,
             "past": _table(area.past),
         }
+        request |= {"closed_ties": area.closed_ties} if area.closed_ties else {}
         try:
             return shape.model_validate_json(self._program.call(verb, to_json(request | fields)))
         except ValidationError as errors:

@@ -50,6 +50,8 @@ class _Request(_Message):
     """When the first open period begins, in a study with times."""
     past: Table
     """The published plan's series before the first open period. The last number is the latest."""
+    closed_ties: list[str] = Field(default_factory=list)
+    """Ties that can carry nothing, so their exports are 0. The file may no longer have them."""
 
 
 class Dispatch(_Message):

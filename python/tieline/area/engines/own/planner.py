@@ -117,17 +117,19 @@ class OwnPlanner:
             whole = series[name].round()
             near = np.abs(series[name] - whole) <= INTEGER_TOLERANCE
             series[name] = np.where(near, whole, series[name])
+        # NumPy's other numbers, such as float32, would spread to whatever is sent.
+        own_bound, gap = (x if x is None else float(x) for x in (result.bound, result.relative_gap))
         bound = None
-        if result.bound is not None and self._overcharge < np.inf:
-            bound = result.bound - self._overcharge - underpaid
+        if own_bound is not None and self._overcharge < np.inf:
+            bound = own_bound - self._overcharge - underpaid
         return WholePlan(
             self._to_plan(exports_mw, series),
             exports_mw,
             prices,
             bound,
             timed_out=stated_ending(self._inputs, timed_out=result.timed_out),
-            own_bound=result.bound,
-            relative_gap=result.relative_gap,
+            own_bound=own_bound,
+            relative_gap=gap,
             dispatch=Dispatch(dict(zip(ties, exports_mw, strict=True)), series),
             redispatched=may_redispatch and bool(result.redispatched),
         )
