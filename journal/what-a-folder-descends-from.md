@@ -34,7 +34,8 @@ in a current folder.
   deleted since its own last load: absent then and absent now had passed for unchanged. Loads now have serial numbers, and
   all 16 pass.
 - A copy with an older id was at first always stopped. But an independent load script makes its folder anew from one
-  template before each load, which is a fair way to regenerate one. So the record notes where its folder was copied from.
+  template before each load, which is a fair way to regenerate one. So the record noted where its folder was copied from,
+  until an old draft passed for such a copy ([U1](bugs/u1-template-copied-again.md)).
 
 ## What cannot be known
 

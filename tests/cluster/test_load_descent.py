@@ -177,9 +177,11 @@ def test_tomorrows_folder_undoes_no_load_when_it_takes_todays_place(rig, tmp_pat
     assert in_force(rig)["shedding_price"] == 900
 
 
-def test_a_folder_can_be_made_anew_from_its_template_for_each_load(rig, tmp_path):
-    for reserves in (2, 3, 4):
-        edit(shutil.copytree(rig.study, tmp_path / "next") / AREA, reserves=reserves)
-        shutil.rmtree(tmp_path / "today", ignore_errors=True)
-        assert load((tmp_path / "next").rename(tmp_path / "today"), keys(rig)).status == 0
-        assert in_force(rig)["reserves"] == reserves
+def test_a_second_copy_of_a_template_undoes_no_load_of_the_first(rig, tmp_path):
+    today = tmp_path / "today"
+    edit(shutil.copytree(rig.study, today) / AREA, shedding_price=900)
+    assert load(today, keys(rig)).status == 0
+    shutil.rmtree(today)
+    edit(shutil.copytree(rig.study, today) / AREA, reserves=3)
+    load(today, keys(rig)).assert_bad_input("differs in reserves, shedding_price")
+    assert in_force(rig)["shedding_price"] == 900

@@ -13,8 +13,7 @@ from typing import Any
 import pytest
 from tieline.cli import exits
 from tieline.cli.nodes import load
-from tieline.client import BadRequestError, Coordinator, Gateway, outages
-from tieline.client.outage_change import Change
+from tieline.client import BadRequestError, Coordinator, Gateway, revising
 from tieline.client.replicas import Replicas
 from tieline.common import changed
 from tieline.generate import Networks, Settings, generate
@@ -30,7 +29,6 @@ from tieline.operations.cluster import (
 )
 from tieline.operations.cluster.folder_load import GroupLoad
 from tieline.operations.cluster.study_files import StudyFiles
-from tieline.v1.coordinator_pb2 import Schedule
 
 from tests.cluster.rig import BASIN, NORTH, PERIODS, Rig, tieline, write_json
 from tests.privacy import nodes
@@ -445,17 +443,14 @@ def test_a_study_without_times_takes_no_dated_outage_before_version_1(tmp_path: 
         assert rig("outage", "--area", NORTH, "--json").json()["outages"] == {}
 
 
-def test_a_dated_outage_that_a_study_without_times_has_taken_can_be_ended(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_a_dated_outage_that_a_study_without_times_has_taken_can_be_ended(tmp_path: Path) -> None:
     with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
         rig.run().json()
         unit = min(json.loads((rig.study / AREA).read_bytes())["thermal_generators"])
-        # A gateway of one that has restarted alone knows no latest version, and so takes any date.
-        monkeypatch.setattr(outages, "_latest", lambda *_: Schedule())
-        booked = Change(datetime(2100, 1, 1, tzinfo=UTC), datetime(2100, 1, 2, tzinfo=UTC))
+        # Before the first version, a cut-off gateway takes any date.
+        booked = {unit: [{"from": "2100-01-01T00:00:00Z", "until": "2100-01-02T00:00:00Z"}]}
         with Gateway(Cluster.open(rig.folder).endpoint(NORTH)) as gateway:
-            outages.change_unit(gateway, unit, booked, None)
+            revising.change_file(gateway, "", lambda file, _: file.update(recorded_outages=booked))
         rig.run().assert_bad_input(unit, "has a time")
         ended = rig("outage", unit, "--area", NORTH, "--over", "--from", "2100-01-01T00:00Z")
         assert ended.status == 0, ended.stderr

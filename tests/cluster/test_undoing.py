@@ -116,6 +116,29 @@ def test_a_folder_that_has_been_loaded_once_can_be_edited_and_loaded(rig):
     assert files(rig)[1]["revisions"][BASIN] == facts["revisions"][BASIN] + 1
 
 
+def test_a_load_of_fetched_files_does_not_undo_going_back(rig):
+    assert rig("load", "--replace", ".").status == 0
+    right = files(rig)[1]["revisions"][NORTH]
+    patch(rig, {"shedding_price": 9999})
+    rig("files", "--out", rig.study, "--overwrite", "--json").json()
+    rig("revise", "--back-to", right, "--area", NORTH, "--json").json()
+    assert rig("load", "--json").json()["kept"] == [f"areas/{NORTH}.json"]
+    assert read(files(rig)[0] / f"areas/{NORTH}.json").get("shedding_price") != 9999
+
+
+def test_going_back_says_that_an_outage_stays_ended_and_not_that_it_has_changed(rig):
+    unit = next(iter(read(rig.study / f"areas/{BASIN}.json")["thermal_generators"]))
+    revise = "revise", "--area", BASIN, "--json"
+    for outages in {unit: {"from": "2090-01-01T00:00Z"}}, None:
+        write_json(path := rig.folder / "patch.json", {"outages": outages})
+        revision = rig(*revise, path, "--patch").json()["revision"]
+    write_json(path, {"outages": {unit: {"from": "2091-01-01T00:00Z"}}})
+    rig(*revise, path, "--patch").json()
+    back = rig(*revise, "--back-to", revision - 1)
+    assert back.json()["changes"]["fields"] == []
+    assert "2090-01-01T00:00Z until further notice. That outage stays ended" in back.stderr
+
+
 def test_what_does_not_exist_is_bad_input(rig):
     for number in (0, 99, -1, 2**64):
         rig("revise", "--back-to", number, "--area", NORTH).assert_bad_input(f"revision {number}")

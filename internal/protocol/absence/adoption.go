@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -181,8 +182,8 @@ func begunBy(at time.Time, own *records.StandingPlan) (period int, isAhead bool)
 // See journal/the-record.md.
 
 const (
-	// endedPrefix has the last adopted plans of the last endedKept votes that had any. A run that undoes a roll needs
-	// them, and so does the first after a restore.
+	// endedPrefix has the last endedKept plans that were the last to be adopted on their horizon under a vote that has ended.
+	// A run that undoes a roll needs them, and so does the first after a restore.
 	endedPrefix = "followed/"
 	endedKept   = 16
 )
@@ -225,8 +226,8 @@ func storeAdoption(ctx context.Context, a participant.Area, s Standing, turn par
 	}
 	adopted, upholds := Standing{Replans: list}.Newest(), s.Upholds(plans)
 	adopted.Adopted, adopted.FromPeriod = true, from
-	change := listing(s, list, func(earlier *records.Replans_Replan) bool { // No missed version can get those.
-		return !earlier.Adopted || upholds && earlier.FromPeriod >= from
+	change := listing(s, list, func(earlier *records.Replans_Replan) bool { // No missed version can get those, nor a run that undoes a roll.
+		return !earlier.Adopted || upholds && s.Shift() == 0 && earlier.FromPeriod >= from
 	})
 	change.If, change.Put = append(change.If, store.CounterAt(publish.InstalledKey, turn.Installed)), append(change.Put, own...)
 	turn.Take(&change)
@@ -240,38 +241,65 @@ func storeAdoption(ctx context.Context, a participant.Area, s Standing, turn par
 // LastAdoptedEarlier reads the name of the last adopted plans that have outlasted their vote, if there are any.
 func LastAdoptedEarlier(into *[]string) store.Query { return store.LastNames(endedPrefix, 1, into) }
 
-// keepAdopted adds the last adopted plans to the change that forgets a vote's replans.
-func keepAdopted(ctx context.Context, a participant.Area, change *store.Change, vote string) error {
-	var s Standing
-	var kept []string
-	var plans []byte
-	err := store.Read(ctx, a.Store, store.One(replansPrefix+vote, &s.Replans), store.Names(endedPrefix, &kept))
-	if record := s.Record(); err == nil && record != nil {
-		key, _ := replanKeys(vote, record.Number)
-		err = store.Read(ctx, a.Store, store.Bytes(key, &plans))
+// lastAdopted reads the last adopted plans of a vote for each horizon, newest first. A mistaken roll may come between two.
+func lastAdopted(ctx context.Context, a participant.Area, vote string) (all []*records.StandingPlan, err error) {
+	var list *records.Replans
+	if err := store.Read(ctx, a.Store, store.One(replansPrefix+vote, &list)); err != nil {
+		return nil, err
 	}
-	if plans != nil {
-		change.Put = append(change.Put, store.Entry{Key: endedPrefix + vote, Value: plans})
-		for _, old := range slices.Sorted(slices.Values(kept))[:max(len(kept)+1-endedKept, 0)] {
-			change.Delete = append(change.Delete, store.Key(endedPrefix+old))
+	for _, replan := range slices.Backward(list.GetReplans()) {
+		if !replan.Adopted {
+			continue
 		}
+		key, _ := replanKeys(vote, replan.Number)
+		plans, err := listedPlans(ctx, a, key)
+		if err != nil {
+			return nil, err
+		}
+		if len(all) == 0 || plans.Brief.StartUnixMs < all[len(all)-1].Brief.StartUnixMs {
+			all = append(all, plans)
+		}
+	}
+	return all, nil
+}
+
+// keepAdopted stores those before a vote's replans are forgotten. Each may need a write of its own.
+func keepAdopted(ctx context.Context, a participant.Area, vote string) error {
+	var kept []string
+	all, err := lastAdopted(ctx, a, vote)
+	if err == nil && len(all) > 0 {
+		err = store.Read(ctx, a.Store, store.Names(endedPrefix, &kept))
+	}
+	for k := 0; k < len(all) && err == nil; k++ {
+		name := vote + strings.Repeat("+", k) // They are read in this order.
+		change := store.Change{If: []store.Condition{store.Exists(replansPrefix + vote)}, Put: []store.Entry{store.Record(endedPrefix+name, all[k])}}
+		for kept = slices.Compact(slices.Sorted(slices.Values(append(kept, name)))); len(kept) > endedKept; kept = kept[1:] {
+			if kept[0] != name {
+				change.Delete = append(change.Delete, store.Key(endedPrefix+kept[0]))
+			}
+		}
+		err = write(ctx, a, change)
 	}
 	return err
 }
 
-// adoptedAfter reads the plans that the operator last adopted under the vote which a version lists, or nil.
-func adoptedAfter(ctx context.Context, a participant.Area, version *pb.Version) (plans *records.StandingPlan, err error) {
-	for version.Unread || version.Repeats != 0 || publish.WentWithout(version, a.Name) {
-		if version, err = a.AsInstalled(ctx, cmp.Or(version.Repeats, version.Number-1)); err != nil {
+// adoptedFor reads the plans that the operator last adopted on a version's horizon, under the vote that it lists, or nil.
+func adoptedFor(ctx context.Context, a participant.Area, version *pb.Version) (_ *records.StandingPlan, err error) {
+	voted := version
+	for voted.Unread || voted.Repeats != 0 || publish.WentWithout(voted, a.Name) {
+		if voted, err = a.AsInstalled(ctx, cmp.Or(voted.Repeats, voted.Number-1)); err != nil {
 			return nil, err
 		}
 	}
-	var s Standing
-	vote := voteName(version.Number, version.Key.GetDigest())
-	err = store.Read(ctx, a.Store, store.One(replansPrefix+vote, &s.Replans), store.One(endedPrefix+vote, &plans))
-	if record := s.Record(); err == nil && record != nil {
-		key, _ := replanKeys(vote, record.Number)
-		return listedPlans(ctx, a, key)
+	vote := voteName(voted.Number, voted.Key.GetDigest())
+	all, err := lastAdopted(ctx, a, vote)
+	if err == nil && len(all) == 0 {
+		err = store.Read(ctx, a.Store, store.All(store.Under(endedPrefix+vote), &all))
 	}
-	return plans, err
+	for _, plans := range all {
+		if onHorizon := publish.PlansFor(plans, version); onHorizon != nil {
+			return onHorizon, err
+		}
+	}
+	return nil, err
 }

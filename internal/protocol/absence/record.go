@@ -83,8 +83,7 @@ func adoptedUnderEndedVote(ctx context.Context, area participant.Area, version *
 	} else if err != nil {
 		return nil, err
 	}
-	plans, err := adoptedAfter(ctx, area, version)
-	return publish.PlansFor(plans, version), err
+	return adoptedFor(ctx, area, version)
 }
 
 // AdoptedPast reads what a run continues besides its base version's plan.

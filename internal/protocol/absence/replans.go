@@ -150,7 +150,7 @@ func ForgetReplans(ctx context.Context, a participant.Area, except []Standing) e
 	for _, name := range names {
 		if err == nil && !slices.ContainsFunc(except, func(s Standing) bool { return s.Own != nil && nameOf(s.Own) == name }) {
 			change := store.Change{Delete: []store.Span{store.Key(replansPrefix + name), store.Under(replannedPrefix + name + "/")}}
-			if err = keepAdopted(ctx, a, &change, name); err == nil {
+			if err = keepAdopted(ctx, a, name); err == nil {
 				err = write(ctx, a, change)
 			}
 		}

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -49,9 +50,8 @@ type lineage struct {
 	seat   string
 	seated *records.FolderLoads
 	// base has the parts as of the last load that the folder descends from. It is nil if that is unknown.
-	base *records.FolderLoads
-	// origin is the last load of the other folder that this one was copied from, if it was.
-	folder, origin string
+	base   *records.FolderLoads
+	folder string
 	// hasLostChoice says that the group does not know a later load than `base` which was told to replace something.
 	hasLostChoice bool
 	// The names of all the records of either kind.
@@ -72,23 +72,13 @@ func trace(ctx context.Context, s store.Store, request *pb.LoadFolderRequest, la
 	if err := store.Read(ctx, s, store.Names(seatPrefix, &l.seats), store.Names(loadPrefix, &l.loads), store.One(seatPrefix+l.seat, &l.seated)); err != nil {
 		return nil, err
 	}
-	isOlder := func(path string) bool {
-		return cmp.Or(request.MadeNs[path], request.MadeNs[""]) < l.seated.GetNotedNs()
-	}
 	for _, id := range slices.Backward(l.ids) {
 		if id == l.seated.GetLastId() { // Only the seat knows of later loads from a folder that is read-only.
-			l.base, l.origin = l.seated, l.seated.OriginId
+			l.base = l.seated
 			return l, nil
 		}
 		if name := recordName(id); slices.Contains(l.loads, name) {
-			err := store.Read(ctx, s, store.One(loadPrefix+name, &l.base))
-			if l.base.GetFolder() != l.folder {
-				l.origin = id
-			}
-			if id == l.seated.GetOriginId() {
-				l.base = l.copiedAgain(latest, who, isOlder)
-			}
-			return l, err
+			return l, store.Read(ctx, s, store.One(loadPrefix+name, &l.base))
 		}
 		l.hasLostChoice = l.hasLostChoice || id != l.id && strings.HasSuffix(id, "!")
 	}
@@ -103,24 +93,13 @@ func trace(ctx context.Context, s store.Store, request *pb.LoadFolderRequest, la
 		l.base = l.seated
 	case slices.Contains(l.ids, l.seated.FirstId): // It branched off so long ago that the load has been forgotten.
 	default: // It has been made anew, perhaps from an old copy. It succeeds only what this person loaded.
-		l.base = doubting(l.seated, latest, func(path string, load *records.LatestLoads_Load) bool { return !who.made(load) || isOlder(path) })
+		l.base = doubting(l.seated, latest, func(path string, load *records.LatestLoads_Load) bool {
+			isOlder := cmp.Or(request.MadeNs[path], request.MadeNs[""]) < l.seated.NotedNs
+			wasFetched := !bytes.Equal(load.Result, l.seated.Parts[path].Result)
+			return !who.made(load) || isOlder || wasFetched
+		})
 	}
 	return l, nil
-}
-
-// copiedAgain returns the base of a folder that has been made anew from its own template. It succeeds the template,
-// and what this person had loaded from here before each part was made.
-func (l *lineage) copiedAgain(latest *records.LatestLoads, who person, isOlder func(path string) bool) *records.FolderLoads {
-	isUnknown := func(path string, load *records.LatestLoads_Load) bool {
-		return !who.made(load) || load.Folder != l.folder || isOlder(path)
-	}
-	base := doubting(l.seated, latest, isUnknown)
-	for path, inTemplate := range l.base.GetParts() {
-		if base.Parts != nil && isUnknown(path, latest.Parts[path]) {
-			base.Parts[path] = inTemplate
-		}
-	}
-	return base
 }
 
 // doubting returns a record that still shows which parts are unchanged, but not that the folder descends from some loads.
@@ -145,7 +124,7 @@ func (l *lineage) record(change *store.Change, parts map[string]*records.FolderL
 	if l.isRecorded(serial) && maps.EqualFunc(parts, l.base.Parts, func(a, b *records.FolderLoads_Load) bool { return proto.Equal(a, b) }) {
 		return
 	}
-	next := &records.FolderLoads{Parts: parts, IsAhead: l.id == "", Serial: serial, Folder: l.folder, OriginId: l.origin, NotedNs: l.notedNs}
+	next := &records.FolderLoads{Parts: parts, IsAhead: l.id == "", Serial: serial, Folder: l.folder, NotedNs: l.notedNs}
 	if len(l.ids) > 0 {
 		next.FirstId, next.LastId = l.ids[0], l.ids[len(l.ids)-1]
 	}

@@ -152,8 +152,12 @@ func (l *Load) after(part Part, result Digest) (*records.FolderLoads_Load, *reco
 	own, latest, verdict := l.own(part), l.latest.Parts[part.Path], l.verdict(part)
 	sourceOnly := &records.FolderLoads_Load{Source: part.Source, Result: part.Source, Outages: own.GetOutages()}
 	switch {
-	case verdict == keep && part.Source == nil:
+	case (verdict == keep || l.request.Fetched) && part.Source == nil:
 		return nil, latest
+	case l.request.Fetched && verdict == same && part.Outages != nil:
+		return &records.FolderLoads_Load{Source: part.Source, Result: part.Source, Outages: part.Outages(result)}, latest
+	case l.request.Fetched:
+		return sourceOnly, latest
 	case (verdict == same || verdict == keep) && latest.GetKeptUnseen() && isLatest(part, latest) && !bytes.Equal(part.Source, result) &&
 		!bytes.Equal(own.GetResult(), latest.Result): // To load the same file again shows no descent from those outages.
 		return sourceOnly, latest

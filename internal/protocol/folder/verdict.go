@@ -82,6 +82,8 @@ func (l *Load) verdict(part Part) Verdict {
 	switch {
 	case bytes.Equal(part.Source, part.InForce):
 		return same
+	case request.Fetched: // It has changed since.
+		return keep
 	case covers(request.Replace, part.Path), request.BringBack && load == add:
 		return load
 	case bytes.Equal(part.Source, own.GetSource()) && bytes.Equal(part.InForce, own.GetResult()):

@@ -81,6 +81,24 @@ func TestARunThatUndoesARollContinuesWhatACutOffAreaHadFollowed(t *testing.T) {
 	}
 }
 
+func TestARunThatUndoesARollContinuesWhatWasAdoptedBeforeItAndNotSince(t *testing.T) {
+	s := newWithAUnit(t, evening)
+	s.lose(s.north)
+	s.adoptOutput(7)
+	s.wantCommitted(s.rollTo(midnight), 2)
+	s.bringBack(s.north)
+	s.adoptOutput(8)
+	for version := range uint64(2) { // The first ends the vote.
+		undo := keeping(2)
+		undo.BackToVersion = 1
+		s.wantCommitted(s.submit(undo), 3+version)
+		if got := s.planOf(3 + version).String(); got != "[0 0 8] after [7 7]" {
+			t.Errorf("version %d has %s", 3+version, got)
+		}
+		s.runFor(time.Minute)
+	}
+}
+
 func TestAVersionThatWasPassedOverBeforeAnUpgradeKeepsItsPlan(t *testing.T) {
 	s := newWithAUnit(t, evening)
 	s.coordinator.shelf = shelf{}

@@ -27,9 +27,12 @@ def files(
     options.check_out(out)
 
     from tieline.client import stored_files
+    from tieline.operations.cluster.fetched import note_fetched
 
     found = stored_files.read(access, version)
     found.write(out, overwrite=overwrite)
+    if version is None:
+        note_fetched(access, out, [*found.revisions])
     lines = [f"{out} has the files {f'of version {version}' if version else 'in force'}."]
     if found.revisions:
         lines.append(f"Revisions: {', '.join(f'{a} {n}' for a, n in found.revisions.items())}.")

@@ -79,6 +79,8 @@ def change_unit(gateway: Gateway, unit: str, change: Change, coordinator: Endpoi
         is_open = not change.over and change.until is None
         is_ahead = isinstance(change.since, datetime) and change.since > datetime.now(UTC)
         change_in_file(file, unit, change, best_known() if is_open and is_ahead else periods)
+        if unit in unit_outages.lines(file) and not (change.over and change.until is None):
+            revising.check_lines(unit_outages.without_withdrawals(file), best_known(), [unit])
 
     revising.change_file(gateway, "the outage", edit)
 
@@ -97,17 +99,6 @@ def _check_name(file: Document, unit: str, change: Change) -> None:
         raise BadRequestError(
             f"{unit}: is the name of {units.count(unit)} components: rename all but one"
         )
-    _check_not_radial(file, unit)
-
-
-def _check_not_radial(file: Document, name: str) -> None:
-    """Such an outage would have every area's runs refused."""
-    if name in unit_outages.lines(file):
-        from tieline.study.network import Network  # It brings SciPy, which is slow to import.
-
-        network = Network.model_validate(file["network"], context={"periods": file["time_periods"]})
-        for bus in network.cut_off_without(name, network.in_service().max(axis=1)):
-            raise BadRequestError(f"{name}: is the only path to bus {bus}: revise the file instead")
 
 
 def horizon_start(gateway: Gateway, coordinator: Endpoint | None) -> datetime | None:

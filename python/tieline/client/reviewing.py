@@ -6,6 +6,7 @@ from typing import Any
 
 from tieline.client.endpoint import Endpoint
 from tieline.client.gateway import Gateway
+from tieline.client.unit_outages import STATED
 from tieline.study import measurements
 from tieline.study.changes import Comparison
 from tieline.study.documents import merge_patch
@@ -58,6 +59,8 @@ class ReviewingGateway(Gateway):
     def load_area(self, content: bytes, scenario: str = "", *args: Any, **options: Any) -> int:
         old, new = json.loads(self.area().json or b"{}"), json.loads(content)
         old, new = (old, merge_patch(old, new)) if scenario else (_without_kept(old, new), new)
+        if not (scenario or STATED in new or options.get("outage_changes")):  # Those stay.
+            old = {field: value for field, value in old.items() if field != STATED}
         for grid in [file for file in self.acceptance().files if not file.scenario][-1:]:
             periods = grid.period_ms, grid.periods
             self.comparison = review(self._name, old, new, *periods, option=self._option)

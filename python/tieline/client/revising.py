@@ -17,6 +17,7 @@ from tieline.client.coordinator import Coordinator
 from tieline.client.endpoint import Endpoint
 from tieline.client.errors import BadRequestError, UnavailableError
 from tieline.client.gateway import Gateway
+from tieline.client.outage_change import Periods
 from tieline.common.engine_error import EngineError
 from tieline.study import measurements, usual_values
 from tieline.study.area_file import AreaFile, parse_area_sources
@@ -63,7 +64,8 @@ def go_back(
     earlier = Source(f"revision {revision}", gateway.area(revision=revision).json)
     if earlier.content == before.json:
         return before.revision
-    file = to_load_again(stated := earlier.decode(), json.loads(before.json))
+    file = to_load_again(stated := earlier.decode(), in_force := json.loads(before.json))
+    unit_outages.warn_of_ended_since(earlier.name, stated, in_force)
     if file != stated:
         earlier = Source(earlier.name, json.dumps(file).encode())
     _check_revision(gateway, coordinator, earlier, for_program=before.for_program)
@@ -116,6 +118,8 @@ def _patch_held(
     if "start" not in patched:
         patched = unit_outages.with_dates(patched, old, changes)
     unit_outages.warn_of_dropped(old, patched)
+    if {"network", unit_outages.STATED} & changes.keys():
+        check_lines(patched, Periods.of(held.present))
     return _load(gateway, json.dumps(patched).encode(), held)
 
 
@@ -164,14 +168,29 @@ def load_keeping_outages(
     if before and before.revision != held.revision and _unrecorded(before) != _unrecorded(held):
         held = before
     # Most files have none, and need not be decoded.
-    if b'outages"' in held.json or unit_outages.RECORDED.encode() in checked:
+    if b'outages"' in held.json or b'outages"' in checked:
         unit_outages.warn_of_copied("the file", new := json.loads(checked))
         unit_outages.warn_of_replacing(json.loads(held.json or b"{}"), new)
+        check_lines_of_new(held, new)
         if unit_outages.takes_outages(new) and new.pop(unit_outages.RECORDED, None) is not None:
             checked = json.dumps(new).encode()
     return gateway.load_area(
         checked, replaces=held.revision, mark=held.mark, states_nothing=states_nothing
     )
+
+
+def check_lines_of_new(held: GetAreaResponse, new: dict[str, Any]) -> None:
+    """For a whole file, together with the outages that the gateway will keep."""
+    whole = unit_outages.with_kept(json.loads(held.json or b"{}"), new)
+    check_lines(whole, Periods.of(held.present))
+
+
+def check_lines(file: dict[str, Any], periods: Periods, names: list[str] | None = None) -> None:
+    """Rejects outages of these lines, by default of any, that split the network."""
+    if out := unit_outages.lines(file).keys() & (names or unit_outages.in_force(file)):
+        from tieline.client.line_outages import check_connected  # SciPy is slow to import.
+
+        check_connected(file, periods, out)
 
 
 def _unrecorded(held: GetAreaResponse) -> dict[str, Any]:

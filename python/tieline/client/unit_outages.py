@@ -5,6 +5,7 @@ A file states its own under `outages`. Those that `tieline outage` adds are unde
 """
 
 import logging
+from collections.abc import Iterator
 from datetime import UTC, datetime
 from typing import Any
 
@@ -49,7 +50,7 @@ def equipment(file: Document) -> list[str]:
 
 
 def lines(file: Document) -> Document:
-    return (file.get("network") or {}).get("lines") or {}
+    return {} if "solver" in file else (file.get("network") or {}).get("lines") or {}
 
 
 def store(file: Document, key: str, by_unit: dict[str, list[Outage]]) -> None:
@@ -103,10 +104,20 @@ def warn_of_replacing(old: Document, new: Document) -> None:
     """For a whole file. The gateway keeps the recorded outages, and the stated ones unless it
     states its own. It rejects a file that has no place for one that is not over."""
     if takes_outages(new):
-        kept = listed(old, RECORDED)
-        for unit, own in listed(old, STATED).items() if STATED not in new else ():
-            kept.setdefault(unit, []).extend(own)
-        warn_of_dropped(old, new | {RECORDED: kept})
+        warn_of_dropped(old, with_kept(old, new))
+
+
+def with_kept(old: Document, new: Document) -> Document:
+    """A whole file, with the old one's outages that stay, at their old hours."""
+    kept: dict[str, list[Outage]] = {}
+    for key in (RECORDED,) if STATED in new else (RECORDED, STATED):
+        for unit, own in listed(old, key).items():
+            for outage in own:
+                is_daily = key == STATED and not old.get("start") and outage.get("until")
+                is_daily = is_daily and not outage.get("counted_from")
+                marked = outage | {DAILY: True} if is_daily else _dated(outage, old.get("start"))
+                kept.setdefault(unit, []).append(marked)
+    return new | {RECORDED: kept}
 
 
 def with_dates(patched: Document, old: Document, patch: Document) -> Document:
@@ -141,11 +152,23 @@ def warn_of_dropped(old: Document, new: Document) -> None:
     for name in sorted(without_outages(new) & remaining.keys()):
         if not all(map(is_over, remaining[name])):
             raise BadRequestError(f"{RECORDED}.{name}: {CANNOT_HONOUR}")
+    for unit, outage in _dropped(old, new):
+        log.warning("this revision ends the outage of %s %s", unit, describe(outage))
+
+
+def warn_of_ended_since(name: str, earlier: Document, latest: Document) -> None:
+    """To go back to a revision brings back none of its outages."""
+    for unit, outage in _dropped(earlier, latest):
+        log.warning("%s had %s out %s. That outage stays ended", name, unit, describe(outage))
+
+
+def _dropped(old: Document, new: Document) -> Iterator[tuple[str, Outage]]:
+    remaining = in_force(new)
     for unit, outages in in_force(old).items():
         ends = [(outage["from"], outage.get("until")) for outage in remaining.get(unit, [])]
         for outage in outages:
             if (outage["from"], outage.get("until")) not in ends and not is_over(outage):
-                log.warning("this revision ends the outage of %s %s", unit, describe(outage))
+                yield unit, outage
 
 
 def is_over(outage: Outage, by: datetime | None = None) -> bool:

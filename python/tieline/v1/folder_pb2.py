@@ -26,7 +26,7 @@ from tieline.v1 import coordinator_pb2 as tieline_dot_v1_dot_coordinator__pb2
 from tieline.v1 import ticket_pb2 as tieline_dot_v1_dot_ticket__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17tieline/v1/folder.proto\x12\ntieline.v1\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\"\x9f\x05\n\x11LoadFolderRequest\x12\x0e\n\x06\x66older\x18\x01 \x01(\t\x12\x0e\n\x06loader\x18\x02 \x01(\t\x12\x1e\n\x04grid\x18\x03 \x01(\x0b\x32\x10.tieline.v1.Grid\x12\x11\n\tarea_gzip\x18\x04 \x01(\x0c\x12?\n\tscenarios\x18\x05 \x03(\x0b\x32,.tieline.v1.LoadFolderRequest.ScenariosEntry\x12\r\n\x05parts\x18\x06 \x03(\t\x12\x0f\n\x07replace\x18\x07 \x03(\t\x12\x0c\n\x04keep\x18\x08 \x03(\t\x12\x12\n\nfirst_load\x18\t \x01(\x08\x12\x14\n\x0ckeep_earlier\x18\n \x01(\x08\x12\x12\n\nbring_back\x18\x0b \x01(\x08\x12\x0f\n\x07lineage\x18\x0c \x03(\t\x12\n\n\x02id\x18\r \x01(\t\x12\x0c\n\x04show\x18\x0e \x01(\t\x12:\n\x07made_ns\x18\x0f \x03(\x0b\x32).tieline.v1.LoadFolderRequest.MadeNsEntry\x12\x10\n\x08noted_ns\x18\x10 \x01(\x03\x12\x14\n\x0c\x66\x65nced_areas\x18\x11 \x03(\t\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\x1aN\n\x08Scenario\x12)\n\ngrid_patch\x18\x01 \x01(\x0b\x32\x15.tieline.v1.GridPatch\x12\x17\n\x0f\x61rea_patch_gzip\x18\x02 \x01(\x0c\x1aX\n\x0eScenariosEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x35\n\x05value\x18\x02 \x01(\x0b\x32&.tieline.v1.LoadFolderRequest.Scenario:\x02\x38\x01\x1a-\n\x0bMadeNsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x03:\x02\x38\x01\"\xa8\x03\n\x12LoadFolderResponse\x12\x32\n\x05parts\x18\x01 \x03(\x0b\x32#.tieline.v1.LoadFolderResponse.Part\x12\x12\n\nfirst_load\x18\x02 \x01(\x08\x12\x0c\n\x04mark\x18< \x01(\t\x1a\xbb\x02\n\x04Part\x12\x0c\n\x04path\x18\x01 \x01(\t\x12<\n\x07verdict\x18\x02 \x01(\x0e\x32+.tieline.v1.LoadFolderResponse.Part.Verdict\x12\x0f\n\x07settled\x18\x03 \x01(\x08\x12\x0f\n\x07\x66oreign\x18\x04 \x01(\x08\x12\x13\n\x0bloaded_from\x18\x05 \x01(\t\x12\x12\n\ndifference\x18\x06 \x01(\t\x12\x15\n\rin_force_json\x18\x07 \x01(\x0c\"\x84\x01\n\x07Verdict\x12\x17\n\x13VERDICT_UNSPECIFIED\x10\x00\x12\x0f\n\x0bVERDICT_ADD\x10\x01\x12\x13\n\x0fVERDICT_REPLACE\x10\x02\x12\x12\n\x0eVERDICT_DELETE\x10\x03\x12\x10\n\x0cVERDICT_KEEP\x10\x04\x12\x14\n\x10VERDICT_CONFLICT\x10\x05\x32\\\n\rFolderService\x12K\n\nLoadFolder\x12\x1d.tieline.v1.LoadFolderRequest\x1a\x1e.tieline.v1.LoadFolderResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17tieline/v1/folder.proto\x12\ntieline.v1\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\"\xb0\x05\n\x11LoadFolderRequest\x12\x0e\n\x06\x66older\x18\x01 \x01(\t\x12\x0e\n\x06loader\x18\x02 \x01(\t\x12\x1e\n\x04grid\x18\x03 \x01(\x0b\x32\x10.tieline.v1.Grid\x12\x11\n\tarea_gzip\x18\x04 \x01(\x0c\x12?\n\tscenarios\x18\x05 \x03(\x0b\x32,.tieline.v1.LoadFolderRequest.ScenariosEntry\x12\r\n\x05parts\x18\x06 \x03(\t\x12\x0f\n\x07replace\x18\x07 \x03(\t\x12\x0c\n\x04keep\x18\x08 \x03(\t\x12\x12\n\nfirst_load\x18\t \x01(\x08\x12\x14\n\x0ckeep_earlier\x18\n \x01(\x08\x12\x12\n\nbring_back\x18\x0b \x01(\x08\x12\x0f\n\x07lineage\x18\x0c \x03(\t\x12\n\n\x02id\x18\r \x01(\t\x12\x0c\n\x04show\x18\x0e \x01(\t\x12:\n\x07made_ns\x18\x0f \x03(\x0b\x32).tieline.v1.LoadFolderRequest.MadeNsEntry\x12\x10\n\x08noted_ns\x18\x10 \x01(\x03\x12\x14\n\x0c\x66\x65nced_areas\x18\x11 \x03(\t\x12\x0f\n\x07\x66\x65tched\x18\x12 \x01(\x08\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\x1aN\n\x08Scenario\x12)\n\ngrid_patch\x18\x01 \x01(\x0b\x32\x15.tieline.v1.GridPatch\x12\x17\n\x0f\x61rea_patch_gzip\x18\x02 \x01(\x0c\x1aX\n\x0eScenariosEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x35\n\x05value\x18\x02 \x01(\x0b\x32&.tieline.v1.LoadFolderRequest.Scenario:\x02\x38\x01\x1a-\n\x0bMadeNsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x03:\x02\x38\x01\"\xa8\x03\n\x12LoadFolderResponse\x12\x32\n\x05parts\x18\x01 \x03(\x0b\x32#.tieline.v1.LoadFolderResponse.Part\x12\x12\n\nfirst_load\x18\x02 \x01(\x08\x12\x0c\n\x04mark\x18< \x01(\t\x1a\xbb\x02\n\x04Part\x12\x0c\n\x04path\x18\x01 \x01(\t\x12<\n\x07verdict\x18\x02 \x01(\x0e\x32+.tieline.v1.LoadFolderResponse.Part.Verdict\x12\x0f\n\x07settled\x18\x03 \x01(\x08\x12\x0f\n\x07\x66oreign\x18\x04 \x01(\x08\x12\x13\n\x0bloaded_from\x18\x05 \x01(\t\x12\x12\n\ndifference\x18\x06 \x01(\t\x12\x15\n\rin_force_json\x18\x07 \x01(\x0c\"\x84\x01\n\x07Verdict\x12\x17\n\x13VERDICT_UNSPECIFIED\x10\x00\x12\x0f\n\x0bVERDICT_ADD\x10\x01\x12\x13\n\x0fVERDICT_REPLACE\x10\x02\x12\x12\n\x0eVERDICT_DELETE\x10\x03\x12\x10\n\x0cVERDICT_KEEP\x10\x04\x12\x14\n\x10VERDICT_CONFLICT\x10\x05\x32\\\n\rFolderService\x12K\n\nLoadFolder\x12\x1d.tieline.v1.LoadFolderRequest\x1a\x1e.tieline.v1.LoadFolderResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -38,19 +38,19 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_LOADFOLDERREQUEST_MADENSENTRY']._loaded_options = None
   _globals['_LOADFOLDERREQUEST_MADENSENTRY']._serialized_options = b'8\001'
   _globals['_LOADFOLDERREQUEST']._serialized_start=95
-  _globals['_LOADFOLDERREQUEST']._serialized_end=766
-  _globals['_LOADFOLDERREQUEST_SCENARIO']._serialized_start=551
-  _globals['_LOADFOLDERREQUEST_SCENARIO']._serialized_end=629
-  _globals['_LOADFOLDERREQUEST_SCENARIOSENTRY']._serialized_start=631
-  _globals['_LOADFOLDERREQUEST_SCENARIOSENTRY']._serialized_end=719
-  _globals['_LOADFOLDERREQUEST_MADENSENTRY']._serialized_start=721
-  _globals['_LOADFOLDERREQUEST_MADENSENTRY']._serialized_end=766
-  _globals['_LOADFOLDERRESPONSE']._serialized_start=769
-  _globals['_LOADFOLDERRESPONSE']._serialized_end=1193
-  _globals['_LOADFOLDERRESPONSE_PART']._serialized_start=878
-  _globals['_LOADFOLDERRESPONSE_PART']._serialized_end=1193
-  _globals['_LOADFOLDERRESPONSE_PART_VERDICT']._serialized_start=1061
-  _globals['_LOADFOLDERRESPONSE_PART_VERDICT']._serialized_end=1193
-  _globals['_FOLDERSERVICE']._serialized_start=1195
-  _globals['_FOLDERSERVICE']._serialized_end=1287
+  _globals['_LOADFOLDERREQUEST']._serialized_end=783
+  _globals['_LOADFOLDERREQUEST_SCENARIO']._serialized_start=568
+  _globals['_LOADFOLDERREQUEST_SCENARIO']._serialized_end=646
+  _globals['_LOADFOLDERREQUEST_SCENARIOSENTRY']._serialized_start=648
+  _globals['_LOADFOLDERREQUEST_SCENARIOSENTRY']._serialized_end=736
+  _globals['_LOADFOLDERREQUEST_MADENSENTRY']._serialized_start=738
+  _globals['_LOADFOLDERREQUEST_MADENSENTRY']._serialized_end=783
+  _globals['_LOADFOLDERRESPONSE']._serialized_start=786
+  _globals['_LOADFOLDERRESPONSE']._serialized_end=1210
+  _globals['_LOADFOLDERRESPONSE_PART']._serialized_start=895
+  _globals['_LOADFOLDERRESPONSE_PART']._serialized_end=1210
+  _globals['_LOADFOLDERRESPONSE_PART_VERDICT']._serialized_start=1078
+  _globals['_LOADFOLDERRESPONSE_PART_VERDICT']._serialized_end=1210
+  _globals['_FOLDERSERVICE']._serialized_start=1212
+  _globals['_FOLDERSERVICE']._serialized_end=1304
 # @@protoc_insertion_point(module_scope)

@@ -109,6 +109,7 @@ class LoadFolderRequest(_message.Message):
     MADE_NS_FIELD_NUMBER: _builtins.int
     NOTED_NS_FIELD_NUMBER: _builtins.int
     FENCED_AREAS_FIELD_NUMBER: _builtins.int
+    FETCHED_FIELD_NUMBER: _builtins.int
     TICKET_FIELD_NUMBER: _builtins.int
     folder: _builtins.str
     """Names the folder among all that load this group, such as by its machine and its path."""
@@ -129,6 +130,8 @@ class LoadFolderRequest(_message.Message):
     show: _builtins.str
     """Return what is in force of this part. Only for a call that loads nothing."""
     noted_ns: _builtins.int
+    fetched: _builtins.bool
+    """The parts have just been fetched from the group. Load nothing, and only record that the folder descends from them."""
     @_builtins.property
     def grid(self) -> _coordinator_pb2.Grid:
         """A gateway needs only the ties that end in its area, in the grid or in any scenario."""
@@ -186,11 +189,12 @@ class LoadFolderRequest(_message.Message):
         made_ns: _abc.Mapping[_builtins.str, _builtins.int] | None = ...,
         noted_ns: _builtins.int = ...,
         fenced_areas: _abc.Iterable[_builtins.str] | None = ...,
+        fetched: _builtins.bool = ...,
         ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid", "ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["area_gzip", b"area_gzip", "bring_back", b"bring_back", "fenced_areas", b"fenced_areas", "first_load", b"first_load", "folder", b"folder", "grid", b"grid", "id", b"id", "keep", b"keep", "keep_earlier", b"keep_earlier", "lineage", b"lineage", "loader", b"loader", "made_ns", b"made_ns", "noted_ns", b"noted_ns", "parts", b"parts", "replace", b"replace", "scenarios", b"scenarios", "show", b"show", "ticket", b"ticket"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area_gzip", b"area_gzip", "bring_back", b"bring_back", "fenced_areas", b"fenced_areas", "fetched", b"fetched", "first_load", b"first_load", "folder", b"folder", "grid", b"grid", "id", b"id", "keep", b"keep", "keep_earlier", b"keep_earlier", "lineage", b"lineage", "loader", b"loader", "made_ns", b"made_ns", "noted_ns", b"noted_ns", "parts", b"parts", "replace", b"replace", "scenarios", b"scenarios", "show", b"show", "ticket", b"ticket"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -123,8 +123,10 @@ type LoadFolderRequest struct {
 	MadeNs  map[string]int64 `protobuf:"bytes,15,rep,name=made_ns,json=madeNs,proto3" json:"made_ns,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	NotedNs int64            `protobuf:"varint,16,opt,name=noted_ns,json=notedNs,proto3" json:"noted_ns,omitempty"`
 	// As in a LoadGridRequest.
-	FencedAreas   []string `protobuf:"bytes,17,rep,name=fenced_areas,json=fencedAreas,proto3" json:"fenced_areas,omitempty"`
-	Ticket        *Ticket  `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	FencedAreas []string `protobuf:"bytes,17,rep,name=fenced_areas,json=fencedAreas,proto3" json:"fenced_areas,omitempty"`
+	// The parts have just been fetched from the group. Load nothing, and only record that the folder descends from them.
+	Fetched       bool    `protobuf:"varint,18,opt,name=fetched,proto3" json:"fetched,omitempty"`
+	Ticket        *Ticket `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +278,13 @@ func (x *LoadFolderRequest) GetFencedAreas() []string {
 		return x.FencedAreas
 	}
 	return nil
+}
+
+func (x *LoadFolderRequest) GetFetched() bool {
+	if x != nil {
+		return x.Fetched
+	}
+	return false
 }
 
 func (x *LoadFolderRequest) GetTicket() *Ticket {
@@ -503,7 +512,7 @@ var File_tieline_v1_folder_proto protoreflect.FileDescriptor
 const file_tieline_v1_folder_proto_rawDesc = "" +
 	"\n" +
 	"\x17tieline/v1/folder.proto\x12\n" +
-	"tieline.v1\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\"\xee\x06\n" +
+	"tieline.v1\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\"\x88\a\n" +
 	"\x11LoadFolderRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x16\n" +
 	"\x06loader\x18\x02 \x01(\tR\x06loader\x12$\n" +
@@ -524,7 +533,8 @@ const file_tieline_v1_folder_proto_rawDesc = "" +
 	"\x04show\x18\x0e \x01(\tR\x04show\x12B\n" +
 	"\amade_ns\x18\x0f \x03(\v2).tieline.v1.LoadFolderRequest.MadeNsEntryR\x06madeNs\x12\x19\n" +
 	"\bnoted_ns\x18\x10 \x01(\x03R\anotedNs\x12!\n" +
-	"\ffenced_areas\x18\x11 \x03(\tR\vfencedAreas\x12*\n" +
+	"\ffenced_areas\x18\x11 \x03(\tR\vfencedAreas\x12\x18\n" +
+	"\afetched\x18\x12 \x01(\bR\afetched\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\x1ah\n" +
 	"\bScenario\x124\n" +
 	"\n" +

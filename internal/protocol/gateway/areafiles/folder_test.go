@@ -204,21 +204,45 @@ func TestACopyWhoseLoadIsForgottenIsStoppedEvenAtTheFoldersOwnPath(t *testing.T)
 	}
 }
 
-func TestAFolderMayBeMadeAnewFromItsTemplateButNotFromItsOwnOldCopy(t *testing.T) {
+func TestACopyOfATemplateUndoesNoLoadFromItsPath(t *testing.T) {
 	s, template := storetest.Memory{}, &study{name: "template", loader: "up", files: map[string]string{"": `{"demand":0}`}}
+	copied := func(file string) *study {
+		return &study{name: "work", loader: "ann", lineage: template.lineage, files: map[string]string{"": file}}
+	}
 	if err := template.load(s); err != nil {
 		t.Fatal(err)
 	}
-	var made []*study
-	for day := 1; day < 4; day++ {
-		f := &study{name: "work", loader: "ann", lineage: template.lineage, files: map[string]string{"": fmt.Sprintf(`{"demand":%d}`, day)}, limitMW: float64(day / 3)}
-		if made = append(made, f); f.load(s) != nil || !maps.Equal(filesOf(t, s), f.files) {
-			t.Errorf("day %d was not loaded", day)
-		}
+	if err := copied(`{"demand":1}`).load(s); err != nil {
+		t.Fatal(err)
 	}
-	made[0].files[""] = `{"demand":9}`
-	if made[0].load(s) == nil {
-		t.Error("a copy from before two loads has undone them")
+	if err := copied(`{"demand":0,"reserves":1}`).load(s); !strings.HasSuffix(fmt.Sprint(err), "differs in demand, reserves") {
+		t.Errorf("the second copy gives %v", err)
+	}
+}
+
+func TestAFetchedFileDescendsFromItsRevisionAndFromNoOther(t *testing.T) {
+	const first, revised, edited = `{"demand":1}`, `{"demand":2}`, `{"demand":2,"reserves":1}`
+	for name, c := range map[string]struct{ beforeNote, afterNote, loaded, want string }{
+		"it is edited":                        {revised, revised, edited, edited},
+		"the revision is undone":              {revised, first, revised, first},
+		"it is undone, and the file edited":   {revised, first, edited, first},
+		"it is undone before the note is due": {first, first, edited, first},
+	} {
+		s, f := storetest.Memory{}, &study{name: "work", loader: "ann", files: map[string]string{"": first}}
+		err := f.load(s)
+		loadAlone(t, s, "", revised)
+		f.files[""] = revised
+		loadAlone(t, s, "", c.beforeNote)
+		note := f.request()
+		note.Id, note.Fetched, f.lineage = "fetched", true, append(f.lineage, "fetched")
+		if err = errors.Join(err, loadAll(s, note)); err != nil {
+			t.Fatal(err)
+		}
+		loadAlone(t, s, "", c.afterNote)
+		f.files[""] = c.loaded
+		if err := f.load(s); filesOf(t, s)[""] != c.want {
+			t.Errorf("%s: %s is in force: %v", name, filesOf(t, s)[""], err)
+		}
 	}
 }
 

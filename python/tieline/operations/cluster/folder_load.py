@@ -61,6 +61,8 @@ class Choices:
     bring_back: bool = False
     # Expelled areas whose gateways are vouched to serve no reads, so that the grid may lack them.
     fenced: Sequence[str] = ()
+    # The files are those in force, so the groups only record that the folder descends from them.
+    fetched: bool = False
     # It is told how each area's new file differs from the one in force.
     on_change: Callable[[str, "Comparison"], None] = lambda _area, _changes: None
 
@@ -90,6 +92,7 @@ class GroupLoad:
             raise BadRequestError(f"--fenced: {staying} is still among the areas of {GRID}")
         self._request.fenced_areas.extend(() if area else choices.fenced)
         self._request.bring_back, self._mark = choices.bring_back, ""
+        self._request.fetched = choices.fetched
         with Folders(self._endpoint) as group:
             self._all_parts = {part.path: part for part in self._ask(group)}
         self.parts = {path: part for path, part in self._all_parts.items() if wanted(part)}
@@ -129,6 +132,7 @@ class GroupLoad:
             bring_back=whole.bring_back,
             fenced_areas=whole.fenced_areas,
             first_load=whole.first_load,
+            fetched=whole.fetched,
         )
 
     def verdict(self, path: str) -> Part.Verdict.ValueType:
@@ -175,11 +179,16 @@ class GroupLoad:
         with Gateway(self._endpoint) as gateway:
             # Periods of another length cannot be compared.
             is_alike = grid.period_ms in (file.period_ms for file in gateway.acceptance().files)
-            old = json.loads(gateway.area().json or b"{}") if is_alike else {}
+            held = gateway.area()
+            old = json.loads(held.json or b"{}") if is_alike else {}
         option = "" if covers(choices.replace, path) else f"--replace {path} to `tieline load`"
         if changes := reviewing.review(path, old, new, grid.period_ms, grid.periods, option=option):
             choices.on_change(self.area, changes)
         reviewing.warn_of(path, new)
+        if b'outages"' in held.json or unit_outages.STATED in new:
+            from tieline.client import revising  # slow to import
+
+            revising.check_lines_of_new(held, new)
 
     def _private(self, path: str) -> bytes:
         """The folder's file or patch, if it has that."""
@@ -190,6 +199,9 @@ class GroupLoad:
 
     def is_due(self) -> bool:
         return bool(self._due)
+
+    def knows_folder(self) -> bool:
+        return not self._request.first_load
 
     def identify(self, note: Note) -> None:
         self._request.id, self._request.noted_ns = note.id, note.at_ns

@@ -36,8 +36,6 @@ type FolderLoads struct {
 	Serial uint64 `protobuf:"varint,5,opt,name=serial,proto3" json:"serial,omitempty"`
 	// As in LoadFolderRequest.
 	Folder string `protobuf:"bytes,6,opt,name=folder,proto3" json:"folder,omitempty"`
-	// The last load of the other folder that this one was copied from.
-	OriginId string `protobuf:"bytes,7,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
 	// As in LoadFolderRequest.
 	NotedNs       int64 `protobuf:"varint,8,opt,name=noted_ns,json=notedNs,proto3" json:"noted_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -112,13 +110,6 @@ func (x *FolderLoads) GetSerial() uint64 {
 func (x *FolderLoads) GetFolder() string {
 	if x != nil {
 		return x.Folder
-	}
-	return ""
-}
-
-func (x *FolderLoads) GetOriginId() string {
-	if x != nil {
-		return x.OriginId
 	}
 	return ""
 }
@@ -357,15 +348,14 @@ var File_tieline_records_v1_loads_proto protoreflect.FileDescriptor
 
 const file_tieline_records_v1_loads_proto_rawDesc = "" +
 	"\n" +
-	"\x1etieline/records/v1/loads.proto\x12\x12tieline.records.v1\"\xb8\x03\n" +
+	"\x1etieline/records/v1/loads.proto\x12\x12tieline.records.v1\"\xa1\x03\n" +
 	"\vFolderLoads\x12@\n" +
 	"\x05parts\x18\x01 \x03(\v2*.tieline.records.v1.FolderLoads.PartsEntryR\x05parts\x12\x19\n" +
 	"\bfirst_id\x18\x02 \x01(\tR\afirstId\x12\x17\n" +
 	"\alast_id\x18\x03 \x01(\tR\x06lastId\x12\x19\n" +
 	"\bis_ahead\x18\x04 \x01(\bR\aisAhead\x12\x16\n" +
 	"\x06serial\x18\x05 \x01(\x04R\x06serial\x12\x16\n" +
-	"\x06folder\x18\x06 \x01(\tR\x06folder\x12\x1b\n" +
-	"\torigin_id\x18\a \x01(\tR\boriginId\x12\x19\n" +
+	"\x06folder\x18\x06 \x01(\tR\x06folder\x12\x19\n" +
 	"\bnoted_ns\x18\b \x01(\x03R\anotedNs\x1aP\n" +
 	"\x04Load\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\fR\x06source\x12\x16\n" +
@@ -374,7 +364,7 @@ const file_tieline_records_v1_loads_proto_rawDesc = "" +
 	"\n" +
 	"PartsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12:\n" +
-	"\x05value\x18\x02 \x01(\v2$.tieline.records.v1.FolderLoads.LoadR\x05value:\x028\x01\"\xa9\x03\n" +
+	"\x05value\x18\x02 \x01(\v2$.tieline.records.v1.FolderLoads.LoadR\x05value:\x028\x01J\x04\b\a\x10\b\"\xa9\x03\n" +
 	"\vLatestLoads\x12@\n" +
 	"\x05parts\x18\x01 \x03(\v2*.tieline.records.v1.LatestLoads.PartsEntryR\x05parts\x1a\xf7\x01\n" +
 	"\x04Load\x12\x18\n" +
