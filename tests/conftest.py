@@ -1,17 +1,41 @@
+import random
 import shutil
 from collections.abc import Iterator
+from itertools import groupby
 from pathlib import Path
 
 import pytest
+from tieline.operations.cluster import Cluster
 
+from tests.cluster.health import await_health
+from tests.cluster.rig import Rig
 from tests.known_issues import excuses_too_much
 
 ROOT = Path(__file__).parents[1]
 
 
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--shuffle", type=int, metavar="SEED", help="shuffle each file's tests")
+
+
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    if (seed := config.getoption("--shuffle")) is not None:
+        files = [list(tests) for _, tests in groupby(items, lambda item: item.path)]
+        draw = random.Random(seed)
+        items[:] = [item for tests in files for item in draw.sample(tests, len(tests))]
+
+
 def pytest_runtest_setup(item: pytest.Item) -> None:
     if any(map(excuses_too_much, item.iter_markers("xfail"))):
         raise pytest.UsageError("mark an open bug with `known_issue`, from tests/known_issues.py")
+
+
+@pytest.fixture(autouse=True)
+def _shared_clusters_are_healthy(request: pytest.FixtureRequest) -> None:
+    """Only fixtures of a wider scope have been set up before this one."""
+    shared = request.node.funcargs.values()
+    for folder in {each.folder for each in shared if isinstance(each, Rig | Cluster)}:
+        await_health(folder)
 
 
 @pytest.fixture(scope="module")

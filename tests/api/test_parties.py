@@ -154,8 +154,10 @@ def test_a_run_is_followed_by_an_operator_and_cancelled_by_the_dispatcher(
 
 
 def test_an_area_that_falls_silent_shows_from_afar(rig: Rig, dispatcher: Path) -> None:
+    def names_it() -> bool:
+        done = tieline("status", "--dir", dispatcher, "--json")
+        return done.status == 4 and any(BASIN in text for text in done.json(4)["obstacles"])
+
     with rig.paused(f"{BASIN}-gateway-0"):
-        eventually(lambda: tieline("status", "--dir", dispatcher).status == 4)
-        obstacles = tieline("status", "--dir", dispatcher, "--json").json(4)["obstacles"]
-    assert any(BASIN in obstacle for obstacle in obstacles)
+        eventually(names_it)
     eventually(lambda: tieline("status", "--dir", dispatcher).status == 0)

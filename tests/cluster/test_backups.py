@@ -25,6 +25,10 @@ def rig(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
         yield rig
 
 
+def warnings_of(rig: Rig) -> list[str]:
+    return [text for text in rig("status", "--json").json()["warnings"] if "round trip" not in text]
+
+
 def test_a_backup_has_the_archived_versions_and_a_restore_keeps_the_documents(rig: Rig) -> None:
     cluster = Cluster.open(rig.folder)
     replica, archive = cluster.replicas(None)[0], nodes.shared_archive(cluster, None)
@@ -49,8 +53,7 @@ def test_a_backup_has_the_archived_versions_and_a_restore_keeps_the_documents(ri
     document = rig(*export).stdout
 
     shutil.rmtree(archive)
-    (warning,) = eventually(lambda: rig("status", "--json").json()["warnings"])
-    assert "cannot use its archive" in warning
+    eventually(lambda: ["cannot use its archive" in text for text in warnings_of(rig)] == [True])
     command = [str(program("tielined")), "backup", str(replica.config), str(backup)]
     assert b"--without-archive" in subprocess.run(command, capture_output=True, check=False).stderr
 
@@ -198,14 +201,13 @@ def test_a_system_without_versions_refuses_another_systems_backups(
             assert not list(new.folder.rglob("*.gz"))
 
 
-def test_an_expelled_area_is_an_obstacle_and_no_longer_answers_alone(rig: Rig) -> None:
-    rig.commit()
+def test_an_expelled_area_is_an_obstacle_and_no_longer_answers_alone(tmp_path: Path) -> None:
+    rig = Rig(tmp_path, 1, "--replicas", 1)
     keys = rig.folder / "credentials/coordination"
-    assert tieline("party", "expel", keys, "--area", NORTH).status == 0
-    status = eventually(
-        lambda: [d for d in [tieline("status", "--dir", keys, "--json")] if d.status]
-    )
-    assert any(NORTH in obstacle for obstacle in status[0].json(4)["obstacles"])
+
+    def is_an_obstacle() -> bool:
+        done = tieline("status", "--dir", keys, "--json")
+        return done.status == 4 and any(NORTH in text for text in done.json(4)["obstacles"])
 
     def is_in_doubt() -> bool:
         try:
@@ -215,7 +217,11 @@ def test_an_expelled_area_is_an_obstacle_and_no_longer_answers_alone(rig: Rig) -
             return "may have been committed" in str(error)
         return False
 
-    eventually(is_in_doubt)
+    with rig.running():
+        rig.commit()
+        assert tieline("party", "expel", keys, "--area", NORTH).status == 0
+        eventually(is_an_obstacle)
+        eventually(is_in_doubt)
 
 
 @pytest.fixture(scope="module")

@@ -8,6 +8,8 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
 from datetime import timedelta
+from functools import partial
+from pathlib import Path
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
@@ -76,9 +78,9 @@ def test_the_monitor_port_has_no_back_door(cluster: Cluster) -> None:
 
 
 def test_the_coordinator_measures_nothing_inside_an_area(cluster: Cluster) -> None:
-    about_north = totals(cluster, "coordinator-0", area=NORTH)
     flags = {"attending": 1, "can_answer": 1, "relayed": 0, "held": 0, "absent": 0}
-    assert about_north == {f"tieline_area_{name}": value for name, value in flags.items()}
+    about_north = {f"tieline_area_{name}": value for name, value in flags.items()}
+    eventually(lambda: totals(cluster, "coordinator-0", area=NORTH) == about_north)
     assert not [
         name for name in totals(cluster, "coordinator-0") if "job" in name or "worker" in name
     ]
@@ -89,7 +91,7 @@ def test_every_role_counts_the_run(rig: Rig, cluster: Cluster) -> None:
     run = rig.run().json()
     jobs = totals(cluster, f"{NORTH}-worker-0", fate="done")["tieline_job_seconds_count"]
     assert jobs > before
-    assert totals(cluster, f"{NORTH}-gateway-0")["tieline_workers"] == 1
+    eventually(lambda: totals(cluster, f"{NORTH}-gateway-0")["tieline_workers"] == 1)
     eventually(lambda: totals(cluster, "coordinator-0")["tieline_latest_version"] == run["version"])
     committed = totals(cluster, "coordinator-0", outcome="committed")
     assert committed["tieline_run_seconds_count"] == run["version"]
@@ -168,41 +170,39 @@ def test_a_worker_without_a_gateway_is_healthy_and_not_ready(rig: Rig, cluster: 
 
 
 def test_an_area_without_a_worker_shows_in_metrics_and_status(rig: Rig, cluster: Cluster) -> None:
-    def can_answer() -> float:
-        return totals(cluster, "coordinator-0", area=NORTH)["tieline_area_can_answer"]
+    def attends_and_can_answer() -> tuple[float, float]:
+        seen = totals(cluster, "coordinator-0", area=NORTH)
+        return seen["tieline_area_attending"], seen["tieline_area_can_answer"]
+
+    def says_so(keys: Path) -> bool:
+        done = tieline("status", "--dir", keys, "--json")
+        return done.status == 4 and f"{NORTH} has no worker" in done.json(4)["obstacles"]
 
     with rig.paused(f"{NORTH}-worker-0"):
-        eventually(lambda: not can_answer())
-        assert totals(cluster, "coordinator-0", area=NORTH)["tieline_area_attending"] == 1
+        eventually(lambda: attends_and_can_answer() == (1, 0))
         eventually(
             lambda: not totals(cluster, f"{NORTH}-gateway-0", to="workers")["tieline_link_up"]
         )
         for keys in (cluster.folder, cluster.organisation(None), cluster.organisation(BASIN)):
-            status = tieline("status", "--dir", keys, "--json").json(4)
-            assert f"{NORTH} has no worker" in status["obstacles"]
-    eventually(can_answer)
+            eventually(partial(says_so, keys))
+    eventually(lambda: attends_and_can_answer() == (1, 1))
 
 
 def test_an_area_that_is_silent_does_not_attend(rig: Rig, cluster: Cluster) -> None:
     """Its stream stays open meanwhile, as it does when the link is cut."""
     with rig.paused(f"{NORTH}-gateway-0"), ControlRoom(cluster.endpoint()) as room:
-        silent = GetHealthResponse.Area.STATE_SILENT
-        eventually(lambda: any(area.state == silent for area in room.health().areas))
+        silent = NORTH, GetHealthResponse.Area.STATE_SILENT
+        eventually(lambda: silent in [(area.name, area.state) for area in room.health().areas])
         assert totals(cluster, "coordinator-0", area=NORTH)["tieline_area_attending"] == 0
     eventually(lambda: rig("status").status == 0)
 
 
-def test_a_replica_without_its_state_is_healthy_and_not_ready(cluster: Cluster) -> None:
-    replica = cluster.node(f"{BASIN}-gateway-0")
-    nodes.stop(replica)
-    shutil.rmtree(replica.data_dir)
-    processes.start(replica)
-
-    def healthy() -> bool:
-        with suppress(ConnectionRefusedError):
-            return get(replica, "/healthz")[0] == 200
-        return False
-
-    eventually(healthy)
-    status, reason = get(replica, "/readyz")
+def test_a_replica_without_its_state_is_healthy_and_not_ready(tmp_path: Path) -> None:
+    with Rig(tmp_path, 1, "--replicas", 1).running() as own:
+        replica = Cluster.open(own.folder).node(f"{BASIN}-gateway-0")
+        nodes.stop(replica)
+        shutil.rmtree(replica.data_dir)
+        processes.start(replica)
+        eventually(lambda: healthy(replica))
+        status, reason = get(replica, "/readyz")
     assert (status, "is waiting" in reason) == (503, True)
