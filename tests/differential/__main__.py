@@ -22,6 +22,18 @@ from tests.differential.verdict import HARMLESS, faults_among
 Trial = Callable[[int, Path, Path], Iterator[Finding]]
 
 
+# A run of twelve seeds has every kind of area and day. The longer studies lie outside the exact
+# search, so they try the heuristics that real studies use.
+SEEDS_A_LENGTH, LENGTHS = 12, (None, None, None, 12, None, None, None, 24)
+
+
+def cost_trial_of_any_length(
+    seed: int, folder: Path, negotiator: Path, periods: int | None
+) -> Iterator[Finding]:
+    periods = periods or LENGTHS[seed // SEEDS_A_LENGTH % len(LENGTHS)]
+    return cost_trial(seed, folder, negotiator, periods)
+
+
 def play(folder: Path, negotiator: Path, trials: list[Trial], seed: int) -> Counter[str]:
     folder /= f"seed-{seed}"
     try:
@@ -33,7 +45,7 @@ def play(folder: Path, negotiator: Path, trials: list[Trial], seed: int) -> Coun
         print(f"seed {seed}: {kind}: {text}", flush=True)
     if not notable:
         shutil.rmtree(folder)
-    return Counter(["studies", *(kind for kind, _ in found)])
+    return Counter(kind for kind, _ in found)
 
 
 def main() -> int:
@@ -43,7 +55,9 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     kinds = "features", "costs", "linear", "prices"
     parser.add_argument("--trials", nargs="+", choices=kinds, default=kinds)
-    parser.add_argument("--periods", type=int, help="in the trial of costs; by default 1 to 6")
+    parser.add_argument(
+        "--periods", type=int, help="in the trial of costs; by default mostly 1 to 6"
+    )
     add_checker_option(parser)
     options = parser.parse_args()
     first, _, end = options.seeds.partition(":")
@@ -51,7 +65,7 @@ def main() -> int:
     (folder := options.folder.absolute()).mkdir(parents=True, exist_ok=True)
     trials: dict[str, Trial] = {
         "features": partial(trial, checker=options.checker),
-        "costs": partial(cost_trial, periods=options.periods),
+        "costs": partial(cost_trial_of_any_length, periods=options.periods),
         "linear": linear_trial,
         "prices": price_trial,
     }
@@ -59,8 +73,11 @@ def main() -> int:
     load_solver("default")  # once, for all the processes that are forked from this one
     with ProcessPoolExecutor(options.jobs) as pool:
         total = sum(pool.map(one, seeds), Counter[str]())
-    print(", ".join(f"{name}: {count}" for name, count in sorted(total.items())))
-    if faults := faults_among(total):
+    print(
+        f"studies: {len(seeds)},",
+        ", ".join(f"{name}: {count}" for name, count in sorted(total.items())),
+    )
+    if faults := faults_among(total, named=not end):
         print(f"failed for: {', '.join(sorted(faults))}")
     return int(bool(faults))
 

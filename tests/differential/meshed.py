@@ -119,6 +119,12 @@ def faults_among(counts: Counter[str]) -> set[str]:
     return counts.keys() - HARMLESS | too_many
 
 
+def verdict(counts: Counter[str]) -> set[str]:
+    """A check of studies that mostly have no schedule has shown next to nothing."""
+    idle = counts["published"] <= counts["no schedule"]
+    return faults_among(counts) | ({"too few schedules"} if idle else set())
+
+
 def play(folder: Path, negotiator: Path, options: argparse.Namespace, seed: int) -> Counter[str]:
     folder /= f"seed-{seed}"
     try:
@@ -152,7 +158,7 @@ def main() -> int:
     with ProcessPoolExecutor(options.jobs) as pool:
         total = sum(pool.map(one, seeds), Counter[str]())
     print(", ".join(f"{name}: {count}" for name, count in sorted(total.items())))
-    if faults := faults_among(total):
+    if faults := verdict(total):
         print(f"failed for: {', '.join(sorted(faults))}")
     return int(bool(faults))
 

@@ -67,13 +67,19 @@ def test_the_judge_knows_a_needless_miss(tmp_path, negotiator):
         ("unproven", 11, True),
         ("dear" + BLACK_BOX, 10, False),
         ("dear" + BLACK_BOX, 11, True),
-        ("needless shedding" + BLACK_BOX, 2, False),
-        ("needless shedding" + BLACK_BOX, 3, True),
+        ("needless shedding" + BLACK_BOX, 1, True),
     ],
 )
 def test_the_check_fails_above_each_rate(kind, count, fails):
-    counts = Counter({"published": 998, "proven": 980, "costed" + BLACK_BOX: 998, kind: count})
+    counts = Counter({"published": 999, "proven": 990, "costed" + BLACK_BOX: 1000, kind: count})
     assert bool(faults_among(counts)) == fails
+    assert faults_among(counts, named=True) == {kind}
+
+
+@pytest.mark.parametrize("kind", ["unfinished", "unproven", "dear" + BLACK_BOX])
+def test_a_short_run_has_no_allowance(kind):
+    counts = Counter({"published": 50, "proven": 50, "costed" + BLACK_BOX: 50, kind: 1})
+    assert faults_among(counts) == {kind}
 
 
 @pytest.mark.parametrize(

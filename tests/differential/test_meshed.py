@@ -3,7 +3,7 @@ from collections import Counter
 import pytest
 
 from bench.rehearsal import build_negotiator
-from tests.differential.meshed import faults_among, meshed_trial
+from tests.differential.meshed import faults_among, meshed_trial, verdict
 from tests.known_issues import expect, known_issue
 
 
@@ -23,6 +23,11 @@ def test_a_meshed_study_is_valid_cheap_and_rightly_priced(seed, tmp_path, negoti
 @pytest.mark.parametrize(("unknown", "faults"), [(5, set()), (6, {"unknown price"})])
 def test_one_price_in_twenty_may_be_unknown(unknown, faults):
     assert faults_among(Counter({"price": 100 - unknown, "unknown price": unknown})) == faults
+
+
+def test_studies_without_schedules_prove_nothing():
+    assert verdict(Counter({"no schedule": 200})) == {"too few schedules"}
+    assert not verdict(Counter({"no schedule": 50, "published": 250}))
 
 
 def test_a_tie_that_its_direction_holds_at_zero_leaves_no_price_unknown(tmp_path, negotiator):

@@ -1,6 +1,5 @@
 """Which findings fail the check."""
 
-import math
 from collections import Counter
 
 BLACK_BOX = " beside a black box"  # ends the kind of a finding from a study that has a slow one
@@ -11,16 +10,15 @@ FAULTS = {
 }
 HARMLESS = {"published", "costed", "costed" + BLACK_BOX, "proved", "proven", "level gave way"}
 # Whole units rule out a promise for every run, so these are limited to one in so many.
-RUNS_FOR_ONE_UNFINISHED, RUNS_FOR_ONE_UNPROVEN = 1000, 100
-BLACK_BOXES_FOR_ONE_SHEDDING, BLACK_BOXES_FOR_ONE_DEAR = 500, 100
+RUNS_FOR_ONE_UNFINISHED, RUNS_FOR_ONE_UNPROVEN, BLACK_BOXES_FOR_ONE_DEAR = 1000, 100, 100
 
 
-def faults_among(counts: Counter[str]) -> set[str]:
-    feasible, black_boxes = counts["published"] + counts["unfinished"], counts["costed" + BLACK_BOX]
-    allowed = dict.fromkeys(FAULTS, 0) | {
-        "unfinished": math.ceil(feasible / RUNS_FOR_ONE_UNFINISHED),
-        "unproven": math.ceil((counts["proven"] + counts["unproven"]) / RUNS_FOR_ONE_UNPROVEN),
-        "needless shedding" + BLACK_BOX: math.ceil(black_boxes / BLACK_BOXES_FOR_ONE_SHEDDING),
-        "dear" + BLACK_BOX: math.ceil(black_boxes / BLACK_BOXES_FOR_ONE_DEAR),
+def faults_among(counts: Counter[str], *, named: bool = False) -> set[str]:
+    """A rate means nothing for seeds that somebody has named, so those have no allowance."""
+    tried = Counter[str]() if named else counts
+    allowed = dict.fromkeys([*FAULTS, "needless shedding" + BLACK_BOX], 0) | {
+        "unfinished": (tried["published"] + tried["unfinished"]) // RUNS_FOR_ONE_UNFINISHED,
+        "unproven": (tried["proven"] + tried["unproven"]) // RUNS_FOR_ONE_UNPROVEN,
+        "dear" + BLACK_BOX: tried["costed" + BLACK_BOX] // BLACK_BOXES_FOR_ONE_DEAR,
     }
     return {kind for kind, most in allowed.items() if counts[kind] > most}

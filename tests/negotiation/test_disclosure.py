@@ -14,20 +14,28 @@ from tests.known_issues import expect, known_issue
 
 
 def test_the_first_inquiries_show_at_most_a_quarter_of_the_sizes(tmp_path, negotiator):
-    assert_few_sizes_show(Setting(negotiator), (1, 6, 7), tmp_path)
+    """Later inquiries must come near the limits that the cheapest schedule is at."""
+    expect_few_sizes(Setting(negotiator), (1, 6, 7), tmp_path, first=10)
+
+
+@known_issue(
+    "known issue U64 (S): Without any consent, the alternatives of an area with up to six units"
+    " show the coordinator the prices of most of those units, and the sizes of about half."
+)
+def test_nor_does_a_whole_run(tmp_path, negotiator):
+    expect_few_sizes(Setting(negotiator), (1, 6, 7), tmp_path)
 
 
 @known_issue(
     "known issue S1350: In a tiny study, the alternatives of an engine or a twin show the sizes of"
-    " most of its units to the coordinator. Use the built-in solver if those must stay private."
+    " most of its units to the coordinator."
 )
 def test_an_engine_shows_no_more(tmp_path, negotiator):
     setting = Setting(negotiator, bids_only=("a", "b"), engine=BIDS_ONLY_MILP)
-    assert_few_sizes_show(setting, (1,), tmp_path)
+    expect_few_sizes(setting, (1,), tmp_path)
 
 
-def assert_few_sizes_show(setting, seeds, tmp_path):
-    """Later inquiries must come near the limits that the cheapest schedule is at."""
+def expect_few_sizes(setting, seeds, tmp_path, first=None):
     setting, seen = replace(setting, floor=lambda *_: 0.25, floors_only=True), Counter[str]()
     for seed in seeds:
         LumpyDraw(seed).write(folder := tmp_path / str(seed))
@@ -38,6 +46,6 @@ def assert_few_sizes_show(setting, seeds, tmp_path):
                 for task, answer in calls
                 if task.alternative.low_mw != task.alternative.high_mw
             ]
-            seen += revealed(study_problem(study, area), inquiries[:10])
+            seen += revealed(study_problem(study, area), inquiries[:first])
     assert seen["units"] >= 4 * len(seeds)
     expect(seen["rough size"] <= seen["units"] / 4, seen)
