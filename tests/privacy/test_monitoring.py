@@ -137,11 +137,15 @@ def test_load_shedding_is_shown_to_its_own_operator_only(rig: Rig, cluster: Clus
     eventually(lambda: measured_mw(BASIN) == 0)
 
 
+def assert_logs_json_lines(node: Node) -> None:
+    lines = [json.loads(line) for line in node.log.read_text().split("\n")[:-1]]
+    assert lines
+    assert all({"time", "level", "msg"} <= line.keys() for line in lines)
+
+
 def test_logs_are_json_lines(cluster: Cluster) -> None:
     for node in cluster.nodes:
-        lines = [json.loads(line) for line in node.log.read_text().splitlines()]
-        assert lines
-        assert all({"time", "level", "msg"} <= line.keys() for line in lines)
+        assert_logs_json_lines(node)
 
 
 @pytest.mark.parametrize("name", ["coordinator-0", f"{NORTH}-worker-0"])
@@ -158,6 +162,7 @@ def test_strangers_cannot_use_up_a_nodes_files(cluster: Cluster, name: str) -> N
             time.sleep(0.002)  # for the node to accept it
             assert process.num_fds() < files + strangers / 2
     eventually(lambda: healthy(node))
+    assert_logs_json_lines(node)  # although they have hung up
 
 
 def test_a_worker_without_a_gateway_is_healthy_and_not_ready(rig: Rig, cluster: Cluster) -> None:

@@ -1,6 +1,8 @@
 """Telling a worker's own area how the worker is. docs/api.md lists the metrics."""
 
 import hmac
+import logging
+import sys
 import threading
 from collections.abc import Callable
 from http import HTTPStatus
@@ -12,6 +14,8 @@ from prometheus_client import CONTENT_TYPE_LATEST, Counter, Gauge, Histogram, ge
 
 from tieline.area.worker.config import Monitor
 from tieline.client import BadRequestError
+
+log = logging.getLogger(__name__)
 
 JOB_SECONDS = Histogram(
     "tieline_job_seconds",
@@ -45,6 +49,11 @@ class _Server(ThreadingTCPServer):
             super().finish_request(request, client_address)
         finally:
             self._places.release()
+
+    def handle_error(self, request: object, client_address: object) -> None:
+        """The default prints a traceback among the log's JSON lines."""
+        if not isinstance(sys.exception(), ConnectionError):  # A caller may hang up.
+            log.exception("a probe could not be answered")
 
 
 def serve(config: Monitor, obstacle: Callable[[], str | None]) -> None:
