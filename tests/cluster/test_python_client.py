@@ -50,6 +50,21 @@ def client(twins):
     return Client(twins[1].folder)
 
 
+@pytest.mark.parametrize(
+    "odd",
+    [
+        {"start": START.replace(tzinfo=None)},
+        {"start": START.date()},
+        {"key": 1},
+        {"from_period": 2.0},
+        {"deadline": "2m"},
+    ],
+)
+def test_a_run_names_an_argument_of_the_wrong_kind(client, odd):
+    with pytest.raises(BadRequestError, match=f"{next(iter(odd))}: must be"):
+        client.run(what_if=True, **odd)
+
+
 @pytest.fixture
 def same_files(twins, client):
     """Returns them, by their paths."""

@@ -60,10 +60,6 @@ def _check_version(name: str, number: int | None) -> None:
         raise BadRequestError(f"{name}: must be a version's number, not {number}")
 
 
-def _check_text(name: str, text: str) -> None:
-    arguments.text(name, str(text))
-
-
 class Client(DailyWork):
     """Takes the folder that the command line takes as `--dir`. It holds nothing open.
 
@@ -103,8 +99,12 @@ class Client(DailyWork):
 
         `good_enough_gap` is an amount of money, or a share of the value traded such as "0.5%".
         """
-        _check_text("scenario", scenario)
-        _check_text("key", key)
+        scenario, key = arguments.text("scenario", scenario), arguments.text("key", key)
+        start = None if start is None else arguments.time("start", start)
+        if from_period is not None:
+            from_period = arguments.whole("from_period", from_period, 0)
+        if not isinstance(deadline, timedelta):
+            raise arguments.wrong("deadline", "a timedelta", deadline)
         wanted = improvement(good_enough_gap, improve_for)
         with Coordinator(self.access.endpoint()) as coordinator:
             submit = partial(
@@ -131,7 +131,7 @@ class Client(DailyWork):
     def schedule(self, version: int = 0, *, run: str = "") -> Schedule:
         """A version, by default the latest, or the schedule of a run such as a what-if."""
         _check_version("version", version)
-        _check_text("run", run)
+        arguments.text("run", run)
         with ControlRoom(self.access.endpoint()) if run else self._versions_room() as room:
             return Schedule.from_message(room.detail(version, run))
 
@@ -167,19 +167,20 @@ class Client(DailyWork):
         with Gateway(self.access.endpoint(self.access.own_area(area))) as gateway:
             return gateway.adopt(from_period)
 
-    def day(self, day: date, zone: tzinfo, as_of: Schedule | None = None) -> Schedule:
+    def day(self, day: date, zone: tzinfo | str, as_of: Schedule | None = None) -> Schedule:
         """One local delivery day, as it stood with a schedule, by default the latest version."""
+        if not isinstance(day, date):
+            raise arguments.wrong("day", "a date", day)
+        day, zone = date(day.year, day.month, day.day), arguments.zone(zone)
         with self._versions_room() as room:
-            return delivery_day(
-                room, date(day.year, day.month, day.day), zone, as_of or self.schedule()
-            )
+            return delivery_day(room, day, zone, as_of or self.schedule())
 
     def _versions_room(self) -> ControlRoom:
         return ControlRoom(self.access.endpoint())
 
     def trace(self, run: str) -> Trace:
         """The rounds that a run has finished, whether it is open, refused or has a schedule."""
-        _check_text("run", run)
+        arguments.text("run", run)
         with Coordinator(self.access.endpoint()) as coordinator:
             return Trace.from_message(coordinator.trace(run))
 
@@ -191,7 +192,7 @@ class Client(DailyWork):
 
         _check_version("version", version)
         _check_version("since", since)
-        _check_text("run", run)
+        arguments.text("run", run)
         return Explanations(self.access, self.access.own_area(area), version, run, since)
 
     def report(self, schedule: Schedule | None = None, area: str | None = None) -> Report:
