@@ -63,6 +63,7 @@ def network(**loads):
         (OLD, OLD | {"start": "2030-03-01T00:00Z", "demand": 0.3}),
         (network(a=100, b=[200] * 24), network(a=0.1, b=[0.2] * 24)),
         (OLD, network(a=3e5)),
+        (OLD, OLD | {"time_periods": 56, "demand": [300] * 48 + [3e8] * 8}),
     ],
 )
 def test_a_tenfold_day_or_a_thousandfold_part_of_one_is_not_taken_unasked(old, new):

@@ -25,6 +25,7 @@ from tieline.study.documents import Source, merge_patch
 from tieline.study.errors import InputError
 from tieline.study.for_program import check_for_program
 from tieline.study.forecast.patch import forecast_patch
+from tieline.study.forecast.scenario import scenario_patch, with_measurements
 from tieline.study.forecast.sheet import Notation
 from tieline.study.going_back import to_load_again
 from tieline.study.patch_start import check_start_is_stated
@@ -90,8 +91,12 @@ def load_forecast(
     held, file = _held(gateway)
     if not (brief := _accepted(gateway, scenario)):
         raise BadRequestError("the length of a period is not known: run `tieline load` first")
+    earlier = json.loads(gateway.area(scenario).json or b"{}") if scenario else {}
     if is_unit_table(forecast):
         patch = unit_patch(forecast, file.decode(), notation, brief.period_ms * MS, horizon_start)
+        patch = with_measurements(earlier, patch)
+    elif scenario:
+        patch = scenario_patch(forecast, file, earlier, brief, notation, horizon_start)
     else:
         patch = forecast_patch(forecast, file, brief, notation, horizon_start)
     if scenario:

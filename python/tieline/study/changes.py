@@ -17,8 +17,8 @@ from tieline.study.usual_values import Document, Path
 _DAY, _HOUR = timedelta(days=1), timedelta(hours=1)
 _NAMED = 8  # in the text, of the series and of the other fields
 _MOST_FACTOR = 10
-# Numbers in kW or GW may be for too few hours to change their day tenfold.
-_THOUSANDFOLD = 300, 3000
+# Numbers in W, kW or GW may be for too few hours to change their day tenfold.
+_THOUSANDFOLD = 300
 _UNSAID = {("recorded_outages",)}  # The gateway keeps those, whatever a file says.
 
 
@@ -109,9 +109,9 @@ class Comparison:
         for day in (days == each for each in np.unique(days)):
             whole = day if day.sum() * self._period >= _DAY / 2 else day & is_known
             changed = day & (before != after) & (after > 0)
-            for part, (least, most) in ((whole, (_MOST_FACTOR, np.inf)), (changed, _THOUSANDFOLD)):
+            for part, factor in ((whole, _MOST_FACTOR), (changed, _THOUSANDFOLD)):
                 low, high = sorted([before[part].sum(), after[part].sum()])
-                if before[part].any() and least <= (high / low if low else np.inf) <= most:
+                if before[part].any() and high >= factor * low:
                     change = str(self._change(("demand",), before, after, part))
                     reason = f"Demand is in MW. If you mean this change, add {option}"
                     raise InputError(name, "demand", f"{change.removeprefix('demand, ')} {reason}")

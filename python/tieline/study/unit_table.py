@@ -37,9 +37,10 @@ def _rank(table: Table) -> tuple[int, ...]:
 
 
 def is_unit_table(source: Source) -> bool:
-    """For a CSV file. No forecast has a column `unit` beside any other of these."""
+    """For a CSV file. No forecast has `unit` beside another of these, but `Unit;MW` is a title."""
     text = source.content[:100_000].decode(errors="replace")
-    return _UNIT in text.lower() and _rank(read_table(text, _rank)) > (1,)
+    fields = {*map(_field, read_table(text, _rank).header)} if _UNIT in text.lower() else set()
+    return _UNIT in fields and bool(fields & {*_COLUMNS} - {_UNIT, "mw"})
 
 
 def unit_patch(
@@ -105,7 +106,8 @@ def _values(
         if values[at] is None:
             raise FieldError(f"{cell!r} is neither 0 nor 1", str(at))
     times = of(*_TIMES)
-    periods = {at: int(cell) for at, cell in times.items() if _PERIOD.fullmatch(cell)}
+    first = notation.count_from or 0
+    periods = {at: int(cell) - first for at, cell in times.items() if _PERIOD.fullmatch(cell)}
     start = horizon_start() if periods else None
     values |= {at: time_text(start + n * period) if start else n for at, n in periods.items()}
     times = {at: cell for at, cell in times.items() if at not in periods}
@@ -127,7 +129,8 @@ def _patch(cells: dict[Cell, str], values: dict[Cell, Any], file: Document) -> D
     for place in measurements.places(file, file.get("solver")):
         places.setdefault(place.name, []).append(place)
     names = {at.line: cell for at, cell in cells.items() if _field(at.column) == _UNIT}
-    rows: dict[int, Document] = {}
+    # A row with only a name could be a footer, which could name another zone.
+    rows: dict[int, Document] = {line: {} for line, name in names.items() if name not in places}
     for at, value in values.items():
         rows.setdefault(at.line, {})[_field(at.column)] = value
     if not rows:

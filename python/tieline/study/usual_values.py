@@ -30,7 +30,7 @@ def usual_values(document: Document) -> dict[Path, Usual]:
     found, notes = {}, document.get(NOTE)
     for note in notes.values() if isinstance(notes, dict) else ():
         with suppress(LookupError, TypeError, ValueError):
-            if note["digest"] == _digest(_at(document, path := tuple(note["series"]))):
+            if note["digest"] == digest(at(document, path := tuple(note["series"]))):
                 found[path] = note.get("value")  # A merge leaves out a null.
     return found
 
@@ -38,7 +38,7 @@ def usual_values(document: Document) -> dict[Path, Usual]:
 def notes_on(document: Document, values: Mapping[Path, Usual]) -> Document:
     """By series, so that a patch's notes merge with the file's, just as its lists do."""
     return {
-        ".".join(path): {"series": [*path], "value": value, "digest": _digest(_at(document, path))}
+        ".".join(path): {"series": [*path], "value": value, "digest": digest(at(document, path))}
         for path, value in values.items()
     }
 
@@ -53,7 +53,7 @@ def lengthened(document: Document, periods: int) -> Document:
     """Gives each such series at least so many periods."""
     longer: Document = {}
     for path, value in usual_values(document).items():
-        series = _at(document, path)
+        series = at(document, path)
         put(longer, path, series + [value] * (periods - len(series)))
     return dict(merge_patch(document, longer))
 
@@ -72,7 +72,7 @@ def follow_patch(old: Document, patch: Document, period: timedelta) -> bool:
         return False
     new = merge_patch(old, patch)
     values = {path: v for path, v in usual_values(new).items() if path in before}
-    left = [path for path in values if not _has(patch, path)]
+    left = [path for path in values if not has(patch, path)]
     try:
         shift = (read_time(new.get("start")) - read_time(old.get("start"))) // period
     except FieldError:  # The check of the patched file judges its start.
@@ -83,23 +83,23 @@ def follow_patch(old: Document, patch: Document, period: timedelta) -> bool:
     if not left or not isinstance(length, int) or length > MOST_PERIODS:
         return False
     for path in left:
-        known = dict(enumerate(_at(old, path), -shift))
+        known = dict(enumerate(at(old, path), -shift))
         put(patch, path, [known.get(k, values[path]) for k in range(length)])
     patch[NOTE] = patch.get(NOTE, {}) | notes_on(merge_patch(old, patch), values)
     return True
 
 
-def _at(document: Document, path: Path) -> Any:
+def at(document: Document, path: Path) -> Any:
     return reduce(getitem, path, document)
 
 
-def _has(document: Document, path: Path) -> bool:
+def has(document: Document, path: Path) -> bool:
     try:
-        return _at(document, path) is not None
+        return at(document, path) is not None
     except KeyError:
         return False
 
 
-def _digest(series: list[Usual]) -> str:
+def digest(series: list[Usual]) -> str:
     numbers = [None if value is None else float(value) for value in series]
     return hashlib.sha256(json.dumps(numbers).encode()).hexdigest()[:16]

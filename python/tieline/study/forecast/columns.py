@@ -75,6 +75,16 @@ def unit_of(path: Path) -> str:
     return next(known, "")
 
 
+def is_line_limit(path: Path) -> bool:
+    is_line = path[:2] == ("network", "lines") or path[0] in ("lines", "transformers")
+    return is_line and path[-1] in ("limit_mw", "emergency_limit_mw", "s_max_pu")
+
+
+def is_state(path: Path) -> bool:
+    """A level or a switch has no mean over a period."""
+    return unit_of(path) == "MWh" or path[-1] in ("e_min_pu", "e_max_pu", "in_service")
+
+
 def _check_unit(given: str, path: Path, field: str) -> None:
     if not (unit := unit_of(path)):
         reason = f"is in {given}, but {'.'.join(path)} is not known to be"

@@ -1,7 +1,7 @@
 """Each period's number, from a column whose rows may be longer or shorter than a period."""
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Iterable, Mapping
 from datetime import datetime, timedelta
 from itertools import pairwise, zip_longest
 from statistics import fmean
@@ -9,30 +9,56 @@ from statistics import fmean
 from tieline.study.errors import FieldError
 from tieline.study.forecast.clock import Span
 from tieline.study.forecast.table import Cell
-from tieline.study.forecast.written_times import HOUR, MINUTE
+from tieline.study.forecast.written_times import DAY, HOUR, MINUTE
+
+# A period's number, from those of the rows that share it and their minutes. None if it has none.
+Joining = Callable[[list[float], list[float]], float | None]
 
 
-def period_means(
+def mean(values: list[float], minutes: list[float]) -> float:
+    return fmean(values, minutes)
+
+
+def least(values: list[float], _minutes: list[float]) -> float:
+    """A flow is constant in its period, so it must meet the limit of each part."""
+    return min(values)
+
+
+def same(_values: list[float], _minutes: list[float]) -> None:
+    return None
+
+
+def row_length(parts: Iterable[Mapping[Cell, Span]], period: timedelta) -> timedelta:
+    """That of the rows which do not say when they end: a period, or the table's least step.
+
+    `parts` has the rows of the table, blank ones too, and the filled ones of each column.
+    """
+    length = period
+    for rows in parts:
+        order = sorted(rows, key=lambda place: rows[place].begins)
+        steps = {a: rows[b].begins - rows[a].begins for a, b in pairwise(order) if not rows[a].ends}
+        _check_is_not_coarser(steps, period)
+        length = min([length, *filter(None, steps.values())])
+    return length
+
+
+def period_numbers(
     rows: Mapping[Cell, Span],
     numbers: Mapping[Cell, float],
     start: datetime,
     period: timedelta,
-    *,
-    is_limit: bool,
+    length: timedelta,
+    joining: Joining,
 ) -> dict[int, float]:
-    """A row that does not say when it ends lasts for a period, or for its column's least step."""
     order = sorted(rows, key=lambda place: rows[place].begins)
-    steps = {a: rows[b].begins - rows[a].begins for a, b in pairwise(order) if not rows[a].ends}
-    _check_is_not_coarser(steps, period)
-    usual = min([period, *filter(None, steps.values())])
     shares: dict[int, dict[Cell, timedelta]] = defaultdict(dict)
-    means = {}
+    found = {}
     for place, following in zip_longest(order, order[1:]):
-        begins, ends = rows[place].begins, rows[place].ends or rows[place].begins + usual
+        begins, ends = rows[place].begins, rows[place].ends or rows[place].begins + length
         if following and rows[following].begins < ends:
             raise FieldError(f"is for a time that line {place.line} has too", str(following))
         if ends - begins == period and not (begins - start) % period:  # as nearly all rows do
-            means[(begins - start) // period] = numbers[place]
+            found[(begins - start) // period] = numbers[place]
             continue
         for k in range((begins - start) // period, -((start - ends) // period)):
             shares[k][place] = min(ends - start, (k + 1) * period) - max(begins - start, k * period)
@@ -40,20 +66,20 @@ def period_means(
         if sum(parts.values(), timedelta()) != period:
             reason = f"the rows fill only part of the {period / MINUTE:g} minutes of its period"
             raise FieldError(f"{reason}: give numbers for all of it, or for none", str(min(parts)))
-        values, weights = [numbers[at] for at in parts], [part / MINUTE for part in parts.values()]
-        # A flow is constant in its period, so it must meet the limit of each part.
-        means[k] = min(values) if is_limit or len({*values}) == 1 else fmean(values, weights)
-    return means
+        values, minutes = [numbers[at] for at in parts], [part / MINUTE for part in parts.values()]
+        if (number := values[0] if len({*values}) == 1 else joining(values, minutes)) is None:
+            raise FieldError("cannot be averaged: give one number a period", str(min(parts)))
+        found[k] = number
+    return found
 
 
 def _check_is_not_coarser(steps: Mapping[Cell, timedelta], period: timedelta) -> None:
     """An hourly forecast must not change just the first quarter of each hour. A longer step is a
-    gap, unless it is repeated, or is whole hours or the only step among shorter periods."""
-    gaps, is_short = [*steps.values()], period < HOUR
+    gap, unless it is repeated, or is whole hours or days, or is the only one and under an hour."""
+    gaps, unit = [*steps.values()], HOUR if period < HOUR else DAY
     for k, (place, gap) in enumerate(steps.items()):
-        is_regular = gaps[k : k + 3 - is_short] == [gap] * (3 - is_short)
-        is_round = is_short and (not gap % HOUR or (gap < HOUR and len(gaps) == 1))
-        if gap > period and (is_regular or is_round):
-            longer, own = (gap if gap % HOUR or not is_short else HOUR) / MINUTE, period / MINUTE
+        is_round, is_repeated = not gap % unit, gaps[k + 1 : k + 2] == [gap]
+        if gap > period and (is_round or is_repeated or (len(gaps) == 1 and gap < HOUR)):
+            longer, own = (unit if is_round else gap) / MINUTE, period / MINUTE
             advice = f"give --row-minutes {longer:g} or --row-minutes {own:g}, or each row's end"
             raise FieldError(f"could be for several periods or for one: {advice}", str(place))

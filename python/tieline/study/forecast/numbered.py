@@ -25,14 +25,18 @@ def day_spans(
         for first in firsts:
             with suppress(FieldError):
                 readings.append(_spans(days, step, first))
-        ends = {span.ends for reading in readings for span in reading.values()}
-        if length or any((midnight + DAY).astimezone(UTC) in ends for midnight in days):
+        is_whole = (len(rows) * step == _length_of(day) for day, rows in days.items())
+        if length or (readings and any(is_whole)):
             if len(readings) > 1:
                 raise FieldError(COUNT_FROM, f"column {place.column}")
             is_from_0 = any(0 in rows.values() for rows in days.values())
             return readings[0] if readings else _spans(days, step, firsts[is_from_0 - 1])
     reason = "does not fill a day: give --row-minutes, and the right --count-from"
     raise FieldError(reason, f"column {place.column}")
+
+
+def _length_of(midnight: datetime) -> timedelta:
+    return (midnight + DAY).astimezone(UTC) - midnight.astimezone(UTC)
 
 
 def _spans(days: Days, step: timedelta, first: int) -> dict[Cell, Span]:

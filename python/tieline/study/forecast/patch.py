@@ -4,14 +4,14 @@ import json
 from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Self
 
 from tieline.study.documents import Source, not_utf8
 from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import MOST_PERIODS
 from tieline.study.forecast.clock import Span
-from tieline.study.forecast.columns import Names, series_of, unit_of
-from tieline.study.forecast.means import period_means
+from tieline.study.forecast.columns import Names, is_line_limit, is_state, series_of
+from tieline.study.forecast.means import least, mean, period_numbers, row_length, same
 from tieline.study.forecast.numbered import COUNT_FROM
 from tieline.study.forecast.sheet import Notation, Sheet, read_sheet
 from tieline.study.forecast.table import Cell
@@ -44,14 +44,24 @@ def forecast_patch(
     `horizon_start` says when period 0 begins, if the study has times. Only numbered rows need it.
     """
     with faults_of(forecast):
-        document = file.decode()
-        start = read_time(document["start"]) if document.get("start") else None
-        axis, series = Axis(start, brief.period_ms * MS, brief.periods), series_of(document)
-        known = _known_periods(document, series, axis)
-        changes, is_dated = read_changes(forecast, series, axis, notation, horizon_start, known)
-        patch = {"start": document["start"]} if start and is_dated else {}
-        patch |= _patch(changes, known, document, series, axis)
+        axis, series = Axis.of(document := file.decode(), brief), series_of(document)
+        changes, patch = read_forecast(forecast, document, series, axis, notation, horizon_start)
+        patch |= patch_of(changes, known_periods(document, series, axis), document, series, axis)
     return Source(forecast.name, json.dumps(patch).encode())
+
+
+def read_forecast(
+    table: Source,
+    document: Document,
+    series: dict[Path, Any],
+    axis: "Axis",
+    notation: Notation,
+    horizon_start: Callable[[], datetime | None],
+) -> tuple[Changes, Document]:
+    """The table's numbers for an area's series, and the `start` that its patch must state."""
+    known, limits = known_periods(document, series, axis), {*filter(is_line_limit, series)}
+    changes, is_dated = read_changes(table, series, axis, notation, horizon_start, known, limits)
+    return changes, {"start": document["start"]} if axis.start and is_dated else {}
 
 
 def read_changes(
@@ -93,6 +103,11 @@ class Axis(NamedTuple):
     horizon_periods: int
     file: str = "the area's file"  # as errors name it
 
+    @classmethod
+    def of(cls, document: Document, brief: Brief) -> Self:
+        start = read_time(document["start"]) if document.get("start") else None
+        return cls(start, brief.period_ms * MS, brief.periods)
+
     def span(self, numbers: range, origin: datetime | None, place: Cell) -> Span:
         """A number counts from the horizon's start, as it does in every command."""
         first, start = min(numbers.start, MOST_PERIODS), origin or self.start or _NO_DATE
@@ -107,16 +122,22 @@ class Axis(NamedTuple):
         return Span(start + first * self.period, start + (first + len(numbers)) * self.period)
 
 
-def _known_periods(document: Document, series: dict[Path, Any], axis: Axis) -> int:
+def known_periods(document: Document, series: dict[Path, Any], axis: Axis) -> int:
     if "solver" not in document:
         return int(document["time_periods"])
     lengths = (len(value) for value in series.values() if axis.start and isinstance(value, list))
     return max(lengths, default=axis.horizon_periods)
 
 
-def _patch(
-    changes: Changes, known: int, document: Document, series: dict[Path, Any], axis: Axis
+def patch_of(
+    changes: Changes,
+    known: int,
+    document: Document,
+    series: dict[Path, Any],
+    axis: Axis,
+    skipped: Container[Path] = (),
 ) -> Document:
+    """Adds to `changes` the series that must grow with the file, unless they are `skipped`."""
     is_pglib = "solver" not in document
     lists = {path: value for path, value in series.items() if isinstance(value, list)}
     usual = usual_values(document) | {path: series[path] for path in changes if path not in lists}
@@ -128,7 +149,8 @@ def _patch(
         if is_pglib:  # All its lists must have one length.
             patch["time_periods"] = length
         for path in lists if fills_all else usual:
-            changes.setdefault(path, {})
+            if path not in skipped:
+                changes.setdefault(path, {})
     for path, numbers in changes.items():
         old = lists.get(path, [])
         if path in usual:
@@ -146,7 +168,7 @@ def _patch(
 
 
 def _spans(sheet: Sheet, axis: Axis, notation: Notation, origin: datetime | None) -> _Spans:
-    numbers = {number for number in sheet.moments.values() if isinstance(number, int)}
+    numbers = {number for number in sheet.every_row.values() if isinstance(number, int)}
     count = notation.row_minutes * MINUTE / axis.period if notation.row_minutes else 1
     if numbers and count % 1:
         reason = f"--row-minutes must be a multiple of a period's {axis.period / MINUTE:g} minutes"
@@ -178,13 +200,16 @@ def _changes(
     limit = start + (MOST_PERIODS if axis.start else known) * axis.period
     for line in (line for line, span in spans.items() if (span.ends or span.begins + MS) > limit):
         raise FieldError(f"is beyond the {known} periods of {axis.file}", f"line {line}")
-    for column, path in sheet.paths.items():
-        if rows := {at: spans[k] for k in spans if (at := Cell(k, column)) in sheet.numbers}:
-            is_limit = path in limits
-            changes[path] = period_means(rows, sheet.numbers, start, axis.period, is_limit=is_limit)
-            is_mean = {*changes[path].values()} - {sheet.numbers[at] for at in rows}
-            if is_mean and (unit_of(path) == "MWh" or path[-1] == "in_service"):
-                raise FieldError("cannot be averaged: give one number a period", f"column {column}")
+    columns = {
+        path: rows
+        for column, path in sheet.paths.items()
+        if (rows := {at: spans[k] for k in spans if (at := Cell(k, column)) in sheet.numbers})
+    }
+    timed = {place: span for place, span in sheet.every_row.items() if isinstance(span, Span)}
+    length = row_length([*columns.values(), timed], axis.period)
+    for path, rows in columns.items():
+        joining = least if path in limits else same if is_state(path) else mean
+        changes[path] = period_numbers(rows, sheet.numbers, start, axis.period, length, joining)
     return changes
 
 

@@ -2,6 +2,7 @@
 
 import re
 from collections import defaultdict
+from collections.abc import Mapping
 from datetime import datetime, timedelta, tzinfo
 from itertools import islice, zip_longest
 from typing import NamedTuple
@@ -15,7 +16,7 @@ from tieline.study.forecast.numbered import day_spans
 from tieline.study.forecast.numbers import Decimal, read_numbers
 from tieline.study.forecast.table import MOST_TITLES, Cell, Table, read_table
 from tieline.study.forecast.time_header import TimeHeader, is_time_name
-from tieline.study.forecast.written_times import HOUR, DateOrder, fault, parts_of, read_written
+from tieline.study.forecast.written_times import MINUTE, DateOrder, fault, parts_of, read_written
 from tieline.study.usual_values import Path
 
 _PERIOD, _DATE = "period", ("year", "month", "day")
@@ -34,9 +35,13 @@ class Notation(NamedTuple):
     ignore_titles: bool = False  # No line around the table changes what it means.
 
 
+Moments = Mapping[Cell, Span | int]  # each row's time, or its period's number
+
+
 class Sheet(NamedTuple):
     paths: dict[str, Path]  # by column
-    moments: dict[Cell, Span] | dict[Cell, int]  # of each row: its time, or its period's number
+    moments: Moments  # of the rows that have numbers
+    every_row: Moments  # Blank rows too show how the table counts, and how long a row is.
     numbers: dict[Cell, float]  # without the empty cells
 
 
@@ -75,20 +80,31 @@ def read_sheet(text: str, notation: Notation, names: Names, period: timedelta) -
             raise fault(times, at, "is not a time: remove it, or put it in the header")
     numbers = read_numbers(cells, notation.decimal)
     bare = {name: paths[name] for name in paths if not names.unit_of(name)}
-    if time_name.lower() != _PERIOD or any(map(parts_of, moments.values())):
-        given = [[at for at in moments if Cell(at.line, name) in cells] for name in columns]
-        spans, unstated = _spans(moments, given, notation, period)
-        sheet = Sheet(paths, spans, numbers)
-    else:
-        for place, cell in moments.items():
-            if not cell.isdecimal() or len(cell) > 9:
-                raise fault(moments, place, "is not a period's number")
-        sheet = Sheet(paths, {place: int(cell) for place, cell in moments.items()}, numbers)
-        unstated = titles.Unstated({}, None, [], start=False)
+    given = [[at for at in moments if Cell(at.line, name) in cells] for name in columns]
+    timed = {at: cell for at, cell in times.items() if at in moments or _is_time(cell)}
+    try:
+        every_row, unstated = _moments(timed, given, notation, period)
+    except (
+        FieldError
+    ):  # A blank row may be for no time at all, as the hour that the clocks skip is.
+        every_row, unstated = _moments(moments, given, notation, period)
     if not notation.ignore_titles:
+        last = max(at.line for at in every_row)
         around = table.titles | {line: row for line, row in table.rows.items() if line > last}
         titles.check_are_harmless(around, unstated._replace(columns=bare), names)
-    return sheet
+    return Sheet(paths, {at: every_row[at] for at in moments}, every_row, numbers)
+
+
+def _moments(
+    cells: dict[Cell, str], series: list[list[Cell]], notation: Notation, period: timedelta
+) -> tuple[Moments, titles.Unstated]:
+    if next(iter(cells)).column.lower() != _PERIOD or any(map(parts_of, cells.values())):
+        return _spans(cells, series, notation, period)
+    for place, cell in cells.items():
+        if not cell.isdecimal() or len(cell) > 9:
+            raise fault(cells, place, "is not a period's number")
+    unstated = titles.Unstated({}, None, [], start=False, day=True)
+    return {place: int(cell) for place, cell in cells.items()}, unstated
 
 
 def _spans(
@@ -108,8 +124,11 @@ def _spans(
         days: dict[datetime, dict[Cell, int]] = defaultdict(dict)
         for at, row in dated.items():
             days[written[at].begins.replace(tzinfo=zone)][at] = int(row[2])
-        first = 1 if header.name != name else notation.count_from
-        length = HOUR if _HOURS.search(header.name) and "quarter" not in name.lower() else length
+        first = notation.count_from
+        if header.name != name:
+            first = _stated("--count-from", first, 1, name)
+        if _HOURS.search(header.name) and "quarter" not in name.lower():
+            length = _stated("--row-minutes", notation.row_minutes, 60, name) * MINUTE
         spans = day_spans(days, length, period, (0, 1) if first is None else [first])
     else:
         spans = read_spans(cells, written, zone, length, notation.zone)
@@ -120,6 +139,16 @@ def _spans(
     has_ends = all(row.ends for row in written.values())
     says_start = has_ends or header.name != name or re.search("start|begin", name, re.I)
     return spans, titles.Unstated({}, zone, [] if header.zone(None) else local, not says_start)
+
+
+def _is_time(cell: str) -> bool:
+    return bool(cell.isdecimal() or parts_of(cell) or parts_of(cell.rpartition(" ")[0]))
+
+
+def _stated(option: str, given: float | None, header: int, column: str) -> int:
+    if given not in (None, header):
+        raise FieldError(f"means {option} {header}, but {given:g} was given", f"column {column}")
+    return header
 
 
 def _is_remark(column: str, names: Names) -> bool:

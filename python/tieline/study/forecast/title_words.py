@@ -1,14 +1,14 @@
 """The words of a title that are understood. A word that is missing here can only cost a question.
 
 So a word belongs among the plain ones only if no sentence made of those says anything of zones,
-units or the rows' ends.
+units, the rows' ends or their day.
 """
 
 import re
 from collections.abc import Callable
 from typing import Literal, get_args
 
-Fact = Literal["zone", "unit", "start"]
+Fact = Literal["zone", "unit", "start", "day"]
 
 _PLAIN = re.compile(
     "(load|demand|reserve|forecast|prediction|outlook|estimate|profile|schedule|plan|report|export"
@@ -19,7 +19,7 @@ _PLAIN = re.compile(
     "|data|series|net|gross|power|electricity|consumption|generation|production|output|wind|solar"
     "|pv|hydro|battery|storage|inflow|renewable|weather|availability|capacity|bidding|control"
     "|commitment|confidence|transmission|operations|company|north|south|hourly|daily|weekly|ahead"
-    "|intraday|real|today|tomorrow|next|new|latest|final|revised|actual|expected|local|internal"
+    "|intraday|real|today|new|latest|final|revised|actual|expected|local|internal"
     "|confidential|issued|exported|downloaded|prepared|generated|created|updated|published|made"
     "|a|an|the|all|and|or|are|is|as|at|by|for|from|in|of|on|to|with|our|ours|converted|csv|sep|v|kv"
     "|(mon|tues|wednes|thurs|fri|satur|sun)day|jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?"
@@ -36,7 +36,8 @@ _ABOUT: dict[Fact, re.Pattern[str]] = {
         r"[kmgt]?(w|wh|va|var|j)|(kilo|mega|giga)?watt(s|stunden)?|(ten|hundred|thousand)s?|tausend"
         r"|p|u|pu|per|percent|peak|energy|quarter|scale|factor|x|[%*\u00d7]|10[0.,]*|1[.,]000|0[.,]0*1"
     ),
-    "start": re.compile("end|ends|ending|ended|he|marks?|(stunden|perioden|intervall)ende"),
+    "start": re.compile("end|ends|ending|ended|he|marks?|(stunden|perioden|intervall)ende|next"),
+    "day": re.compile("tomorrow|next"),
 }
 # Dates, clock times, and phrases that are plainer than their words
 _PHRASES = re.compile(

@@ -43,6 +43,7 @@ class Unstated(NamedTuple):
     zone: tzinfo | None
     local: Sequence[datetime]  # the times for which only --zone has said that they are in `zone`
     start: bool  # that a row's time is its beginning
+    day: bool = False  # that the rows count from the horizon's start
 
     def advice(self, facts: Collection[Fact]) -> list[str]:
         """How the header can state those of some facts that are open."""
@@ -51,6 +52,8 @@ class Unstated(NamedTuple):
             steps.append(f"name the zone, which is taken to be {self.zone}, as in `time (UTC)`")
         if "start" in facts and self.start:
             steps.append("give the time at which each row begins, in a column `start`")
+        if "day" in facts and self.day:
+            steps.append("give each row's time, in place of its period")
         if "unit" in facts and self.columns:
             column, path = max(self.columns.items(), key=lambda item: unit_of(item[1]))
             unit = unit_of(path)

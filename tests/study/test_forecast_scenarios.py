@@ -1,0 +1,56 @@
+"""A table sets its numbers in a scenario too, and leaves all others."""
+
+import json
+
+from tieline.study.documents import Source, merge_patch
+from tieline.study.forecast.scenario import scenario_patch
+from tieline.study.forecast.sheet import Notation
+from tieline.v1.border_pb2 import Brief
+
+from tests.study.test_forecast import AREA, patch
+
+
+def rows(column, **by_hour):
+    lines = (f"2030-01-13T{hour[1:]}:00Z,{cell}" for hour, cell in by_hour.items())
+    return "\n".join([f"time,{column}", *lines])
+
+
+def loaded(text, earlier, area=AREA):
+    table, file = Source("fc.csv", text.encode()), Source("a", json.dumps(area).encode())
+    brief = Brief(periods=4, period_ms=3600_000)
+    return scenario_patch(table, file, earlier, brief, Notation(), lambda: None).decode()
+
+
+def test_a_second_table_keeps_the_numbers_of_the_first():
+    first = loaded(rows("demand", h11=1), {})
+    second = loaded(rows("coal.available_mw", h12=70), first)
+    third = loaded(rows("demand", h13=3), second)
+    assert third["demand"] == [1, 20, 3, 40]
+    assert third["thermal_generators"]["coal"]["available_mw"] == [None, 70, None, None]
+
+
+def test_it_keeps_what_a_patch_in_json_has():
+    earlier = {"demand": [5, 5, 5, 5], "renewable_generators": {"w2": None}, "shedding_price": 9}
+    found = loaded(rows("demand", h12=1), earlier)
+    found = loaded(rows("demand", h13=2), found)
+    assert {key: found[key] for key in earlier} == earlier | {"demand": [5, 1, 2, 5]}
+
+
+def test_a_series_that_was_edited_since_is_the_users_own():
+    edited = loaded(rows("demand", h11=1), {}) | {"demand": [7, 7, 7, 7]}
+    assert loaded(rows("demand", h12=2), edited)["demand"] == [7, 2, 7, 7]
+
+
+def test_loading_again_takes_the_other_periods_from_the_newest_file():
+    first = loaded(rows("demand", h12=1), {})
+    later = AREA | {"start": "2030-01-13T12:00Z", "demand": [21, 31, 41, 51]}
+    found = loaded(rows("demand", h14=3), first, later)
+    assert (found["start"], found["demand"]) == (later["start"], [1, 31, 3, 51])
+
+
+def test_a_table_that_adds_periods_copies_no_series_that_it_does_not_name():
+    area = AREA | {"renewable_generators": {}}
+    area = merge_patch(area, patch(rows("coal.available_mw", h11=80), area))
+    found = loaded(rows("demand", h15=50), {}, area)
+    assert found["demand"] == [10, 20, 30, 40, 50]
+    assert "thermal_generators" not in found
