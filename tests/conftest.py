@@ -20,9 +20,9 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
     if (seed := config.getoption("--shuffle")) is not None:
-        files = [list(tests) for _, tests in groupby(items, lambda item: item.path)]
-        draw = random.Random(seed)
-        items[:] = [item for tests in files for item in draw.sample(tests, len(tests))]
+        runs = groupby(items, lambda t: t if t.get_closest_marker("in_order") else t.path)
+        parts, draw = [list(tests) for _, tests in runs], random.Random(seed)
+        items[:] = [item for tests in parts for item in draw.sample(tests, len(tests))]
 
 
 def pytest_runtest_setup(item: pytest.Item) -> None:
@@ -34,7 +34,8 @@ def pytest_runtest_setup(item: pytest.Item) -> None:
 def _shared_clusters_are_healthy(request: pytest.FixtureRequest) -> None:
     """Only fixtures of a wider scope have been set up before this one."""
     shared = request.node.funcargs.values()
-    for folder in {each.folder for each in shared if isinstance(each, Rig | Cluster)}:
+    whole = (each for each in shared if not (isinstance(each, Rig) and each.is_left_damaged))
+    for folder in {each.folder for each in whole if isinstance(each, Rig | Cluster)}:
         await_health(folder)
 
 

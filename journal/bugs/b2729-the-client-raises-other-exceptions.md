@@ -6,6 +6,6 @@
 
 **Cause.** As for [W2728](w2728-a-naive-start-is-taken-for-utc.md).
 
-**Fix.** `run` and `day` check their arguments.
+**Fix.** `run` and `day` check their arguments, and a folder that cannot be written is bad input, as it is for the command.
 
 **Test.** That of W2728.

@@ -155,6 +155,7 @@ def test_a_worker_gives_the_page_the_same_answer(rig):
     assert "version 9" in eventually(lambda: answer(9).get("failure"))
 
 
+@pytest.mark.in_order
 def test_a_held_area_keeps_its_explanation(rig):
     rig.kill(f"{NORTH}-worker-0")
     client = Client(rig.folder)

@@ -81,6 +81,8 @@ def write_json(path: Path, document: object) -> None:
 class Rig:
     """One study and the cluster that runs it."""
 
+    is_left_damaged = False  # on purpose, by the tests that share it
+
     def __init__(self, scratch: Path, seed: int, *up_options: object) -> None:
         self.study = tiny_study(scratch / "study", seed)
         self.folder = scratch / "cluster"

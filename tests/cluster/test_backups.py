@@ -243,6 +243,7 @@ def founded_again(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
         rig.up()
         assert rig.schedule()["version"] == 0
         back_up("own")
+        rig.is_left_damaged = True
         yield rig
 
 
@@ -278,6 +279,7 @@ def test_a_new_machine_never_serves_the_backup_of_a_trial(
 
 
 @pytest.mark.parametrize("backup", ["with-a-version", "without-versions"])
+@pytest.mark.in_order
 def test_the_backup_of_a_trial_with_the_same_authorities_is_refused(
     founded_again: Rig, backup: str
 ) -> None:
@@ -289,6 +291,7 @@ def test_the_backup_of_a_trial_with_the_same_authorities_is_refused(
     assert not list(replica.data_dir.iterdir())
 
 
+@pytest.mark.in_order
 def test_the_backup_from_before_a_mistaken_founding_is_served_on_a_persons_word(
     founded_again: Rig,
 ) -> None:

@@ -16,7 +16,7 @@ from tieline import BadRequestError, Client
 from tests.cluster.rig import DEADLINE_S, Rig, tieline, write_json
 from tests.cluster.test_benefit import DAYS, TIE_MW, pglib_south, write_study
 
-pytestmark = pytest.mark.xdist_group("python client")
+pytestmark = [pytest.mark.xdist_group("python client"), pytest.mark.in_order]
 
 START = datetime.fromisoformat(DAYS[0])
 PERIOD = timedelta(hours=6)

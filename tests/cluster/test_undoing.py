@@ -11,7 +11,7 @@ from tests.cluster.rig import BASIN, NORTH, PERIODS, Rig, tieline, write_json
 
 START = "2030-01-31T00:00Z"
 
-pytestmark = pytest.mark.xdist_group("undoing")
+pytestmark = [pytest.mark.xdist_group("undoing"), pytest.mark.in_order]
 
 
 @pytest.fixture(scope="module")

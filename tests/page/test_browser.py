@@ -79,7 +79,7 @@ def test_a_what_if_or_a_version_is_compared_with_another(room: Room, page: Page)
     page.get_by_label("Compare with").select_option("version/1")
     assert_changes(what_if, first)
 
-    region(page, "History").get_by_role("button", name="Version 1").click()
+    region(page, "History").get_by_role("button", name=re.compile(r"Version 1\b")).click()
     expect(region(page, "Schedule")).to_contain_text("Version 1 superseded")
     page.get_by_label("Compare with").select_option("version/2")
     assert_changes(first, second)

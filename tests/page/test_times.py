@@ -114,6 +114,7 @@ def test_an_outage_that_is_over_already_is_not_taken(timed: TimedRoom, page: Pag
     expect(page.get_by_role("dialog")).to_contain_text("over already")
 
 
+@pytest.mark.in_order
 def test_a_what_if_says_what_else_it_changes(timed: TimedRoom, page: Page) -> None:
     version = timed.run("--scenario", "cold-snap").json()["version"]
     page.goto(timed.link())
@@ -134,10 +135,10 @@ def test_a_what_if_says_what_else_it_changes(timed: TimedRoom, page: Page) -> No
     expect(note).to_contain_text(re.compile(f"plans {moment(timed.time(1)).pattern}.* again"))
 
 
+@pytest.mark.in_order
 def test_a_chosen_period_keeps_its_time_when_the_horizon_rolls(
     timed: TimedRoom, page: Page
 ) -> None:
-    """It comes last, since it moves the horizon."""
     tabs = [page, page.context.new_page(), page.context.new_page()]
     for tab, options, period in zip(tabs, [(), OWN, ()], "550", strict=True):
         tab.goto(timed.link(*options))

@@ -38,7 +38,7 @@ def in_python_terms(
     """The shared code names a command's options and a file's lines. `rows` are a table's labels."""
     try:
         yield
-    except BadRequestError as error:
+    except (BadRequestError, OSError) as error:  # as for the command
         said = str(error)
         for option, name in {**_OPTIONS, **(options or {})}.items():
             said = re.sub(rf"(?<![\w-]){option}(?![\w-])", name, said)
