@@ -25,6 +25,9 @@ for the first period moved the end of a cycle, and one for any past period chang
 | Also split a cycle of closing levels, and make `first_inflow` a variable | Not built. A bound on such a cycle's last level states the opening, and stored plans have no value for the new variable. |
 | Give every opening a series | A unit with long minimum times has dozens. Only stores have one, and any other unknown opening is left to its rows. |
 
+A first version told an old plan by whether it had the new series at all. But a run that adds a series gives it zeros in the kept periods, so a
+repeated run after the upgrade took the opening for 0. A plan now marks each period in which it has a store's levels.
+
 ## Stored plans
 
 33868b8a planned a day, and its rest from period 3, in each style that fixes the opening by a bound and counts in MWh, except four that it rejects.
@@ -32,4 +35,4 @@ This release found all those plans valid, and went on from the day's plan as fro
 
 ## Cost
 
-A plan has one more series for each store. The package did not shrink: the new checks and the rule for spilled water added more lines than the branches had.
+A plan has two more series for each store. The package did not shrink: the new checks and the rule for spilled water added more lines than the branches had.

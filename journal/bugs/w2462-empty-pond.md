@@ -6,6 +6,6 @@
 
 **Cause.** Closing levels that were all zero were taken for a plan without any, and worked out from yesterday's flows and today's inflow. A last level that is the number 0 went the same way.
 
-**Fix.** Zeros count unless the plan's own beginnings contradict them, as in a plan from before closing levels were stored. A plan also notes a last level that was a number.
+**Fix.** A plan marks the periods in which it has all of a store's levels. In an older one zeros count too, unless its own beginnings contradict them.
 
 **Test.** `test_every_style_agrees_through_new_forecasts_rolls_lapses_and_gaps`, whose lake may open and end empty.

@@ -1,6 +1,7 @@
 """However a model file writes a lake, it trades as the built-in format's does, from run to run."""
 
 import os
+from dataclasses import replace
 from datetime import datetime, timedelta
 from itertools import product
 from random import Random
@@ -8,6 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 import pytest
+from tieline.adapter.model_file.past import NOTED, OPENING
 
 from tests.adapter.price_taker import PERIODS, START, by_built_in_solver, by_own_model, inputs
 from tests.adapter.test_openings import packed
@@ -151,3 +153,17 @@ def test_every_style_agrees_through_new_forecasts_rolls_lapses_and_gaps(tmp_path
         except Exception as error:
             error.add_note(str(style))
             raise
+
+
+@pytest.mark.parametrize("ending", OPTIONS[4])
+def test_a_plan_that_did_not_note_its_opening_goes_on_in_repeated_runs(tmp_path, ending):
+    """The second run finds that series, with zeros for the kept periods."""
+    run = Run(0, 0, [20] * PERIODS, [*range(90, 10, -10)])
+    for style in (s for s in STYLES if s[-3:] == (ending, False, 1) and s.fixed_by == "row"):
+        file = model(tmp_path, style, run, 200, 90)
+        first = by_own_model(inputs(file, hour=0, limit_mw=1000), run.prices)
+        series = {n: x for n, x in first.series.items() if not n.startswith((OPENING, NOTED))}
+        plan = replace(first, series=series)
+        for _ in range(2):
+            plan = by_own_model(inputs(file, plan, 2, hour=0, limit_mw=1000), run.prices[2:])
+            assert plan.flows_mw["t"] == pytest.approx(first.flows_mw["t"], abs=0.01), style

@@ -10,7 +10,7 @@ from tieline.adapter import Area
 from tieline.adapter.matrix import ABSENT, Matrix
 from tieline.adapter.model_file.continuation import Continuation
 from tieline.adapter.model_file.file import ModelFile
-from tieline.adapter.model_file.past import LACKED, OPENING
+from tieline.adapter.model_file.past import LACKED, NOTED, OPENING
 from tieline.adapter.model_file.shape import Shape
 from tieline.adapter.model_file.stores import Level
 from tieline.area.validator.findings import TOLERANCE_MW
@@ -56,9 +56,8 @@ class Horizon:
         self._is_opening = numbered_before | shape.among(continuation.openings)
         # Each variable's period. One without is put in the last, so that it is never past.
         numbers = np.array([shape.number_of.get(v, self.last_number) for v in shape.index.values()])
-        self.periods: Ints = (
-            numbers.clip(max=self.last_number) - self._numbers[0]
-        ) * ~self._is_opening
+        periods = numbers.clip(max=self.last_number) - self._numbers[0]
+        self.periods: Ints = np.where(self._is_opening, 0, periods)
         self._is_past = (self.periods < self._start) & ~self._is_opening
         # How many of the model's past periods the published plans cover.
         self._known = min(self._start, max(map(len, area.past.values()), default=0))
@@ -72,17 +71,12 @@ class Horizon:
     @cached_property
     def series(self) -> dict[str, Ints]:
         """All of a plan's."""
-        stores, carried = self._stores, {**self._binding_past}
-        carried |= {
-            OPENING + n: s.ends[self._shape.numbers[-1]] for n, s in stores.items() if s.cycle
-        }
+        carried, last = {**self._binding_past}, self._shape.numbers[-1]
+        carried |= {OPENING + name: s.ends[last] for name, s in self._stores.items() if s.cycle}
         for variable, (name, lag, _) in self._continuation.openings.items():
-            carried |= {OPENING + name: variable} if name in stores and lag == 1 else {}
-        return (
-            self.open
-            | self.further
-            | {n: np.full(self._area.periods, v) for n, v in carried.items()}
-        )
+            carried |= {OPENING + name: variable} if name in self._stores and lag == 1 else {}
+        tables = {name: np.full(self._area.periods, v) for name, v in carried.items()}
+        return self.open | self.further | tables
 
     @cached_property
     def further(self) -> dict[str, Ints]:
@@ -90,19 +84,13 @@ class Horizon:
 
         A later run is given only the periods that are over, and needs their closing levels.
         """
-        names, found = self._shape.named.variables, dict[str, int | Ints]()
-        is_loose = self._is_opening & ~self._is_pinned if self._start else self._is_past
-        is_loose |= self._shape.among(
-            v for v, r in self._continuation.earlier.items() if r[0] < r[1]
-        )
-        for variable in np.setdiff1d(np.flatnonzero(is_loose), [*self.open.values()]).tolist():
-            found[f"{HISTORY}reached/{names[variable]}"] = variable
-        for name, level in self._stores.items():
-            if level.shift:
-                found[CLOSING + name] = self._table(name)[self._start :]
-            if level.added is not None:
-                found[CLOSING + names[level.added]] = level.added
-        return {name: np.full(self._area.periods, v) for name, v in found.items()}
+        names, earlier = self._shape.named.variables, self._continuation.earlier.items()
+        is_loose = self._is_opening & ~self._is_pinned & (self._start > 0)
+        is_loose |= self._shape.among(v for v, (low, high) in earlier if low < high)
+        loose = np.setdiff1d(np.flatnonzero(is_loose), [*self.open.values()]).tolist()
+        found = {f"{HISTORY}reached/{names[v]}": np.full(self._area.periods, v) for v in loose}
+        shifted = (name for name, level in self._stores.items() if level.shift)
+        return found | {CLOSING + name: self._table(name)[self._start :] for name in shifted}
 
     @cached_property
     def is_settled(self) -> Bools:
@@ -150,9 +138,9 @@ class Horizon:
 
     def _with_sums_restarted(self, matrix: Matrix, is_over: Bools) -> Matrix:
         """A level that adds up all flows since the opening goes on from the last published one."""
-        shifts, numbers = np.zeros(len(is_over)), self._numbers
+        shifts, numbers, past = np.zeros(len(is_over)), self._numbers, self._continuation.past
         for level in self._stores.values() if self._start else ():
-            if level.chain or self._continuation.past.level(level, 1) is None:
+            if level.chain or not (past.level(level, 1) or past.value(NOTED + level.name, 1)):
                 continue
             for row in level.lone_balances(numbers[self._start - 1], numbers[0])[:1]:
                 limit = min(matrix.row_lower[row], matrix.row_upper[row], key=abs)
@@ -178,6 +166,7 @@ class Horizon:
         """
         area, none = self._area, np.full(self._area.periods, ABSENT)
         marks = {LACKED + name: np.zeros(area.periods) for name in self._spilling}
+        marks |= {NOTED + name: np.ones(area.periods) for name in self._stores}
         for name, left in self._continuation.cycles.items():  # Its end may have given way.
             marks[OPENING + name] = np.full(area.periods, left)
         for name in dict.fromkeys([*self.open, *area.past]):

@@ -12,6 +12,8 @@ from tieline.common.solver_interface import CLOSING, GAP, HISTORY
 
 LACKED = f"{HISTORY}lacked/"  # begins a series that is 1 where the model lacked the one so named
 OPENING = f"{HISTORY}opening/"  # begins one that has the level at which a store's day began
+# Begins one that is 1 where a plan has all of a store's levels, so that their zeros are true ones.
+NOTED = f"{HISTORY}noted/"
 
 Range = tuple[float, float]
 
@@ -65,26 +67,28 @@ class Past:
             return self._opening(level) if back == self._kept + 1 else None
         days_last = numbers[: max(round(24 / self._hours), 1)][-1]
         number = numbers[self._kept - back] if back <= self._kept else days_last
-        # Earlier builds' plans have a zero for a level that had no variable.
-        last = CLOSING + self._shape.named.variables[level.added or 0]
-        may_lack = level.added == level.ends.get(number, -1) and last not in self._series
+        was_number = level.added == level.ends.get(number, -1)  # to the builds before those notes
         if self.value(LACKED + name, back) and (not shift or number - 1 in level.ends):
-            is_last = may_lack and not (shift or self.value(LACKED + name, back + 1))
+            is_last = was_number and not (shift or self.value(LACKED + name, back + 1))
             return self._by_balance(level, back, number) if is_last else None
-        if closing := self.value(CLOSING * shift + name, back):
+        if (closing := self.value(CLOSING * shift + name, back)) or self.value(NOTED + name, back):
             return closing
-        if shift:  # They have no closing levels at all, if the next beginnings contradict those.
-            closings = self._series.get(CLOSING + name)
-            may_lack |= closings is None or (any(self._series[name][1:]) and not any(closings))
-        return self._by_balance(level, back, number) if may_lack else 0
+        # The earliest have no closing levels, which shows if the next beginnings contradict those.
+        closings = self._series.get(CLOSING * shift + name)
+        has_none = closings is None or (any(self._series[name][1:]) and not any(closings))
+        return self._by_balance(level, back, number) if was_number or has_none else 0
 
     def _opening(self, level: Level) -> float | None:
         """On the first day, that which the day's first plan chose."""
         if self.value(level.name, self._kept) is None:
             return None
-        if level.shift and level.opening is not None:
-            return self.value(level.name, self._kept)
-        return self.value(OPENING + level.name, 1)
+        if self.value(NOTED + level.name, 1):
+            return self.value(OPENING + level.name, 1)
+        return (
+            self.value(level.name, self._kept)
+            if level.shift and level.opening is not None
+            else None
+        )
 
     def _by_balance(self, level: Level, back: int, number: int) -> float | None:
         shape, rows = self._shape, level.balances(number) or level.lone_balances(number, number)
