@@ -152,3 +152,20 @@ def test_every_series_of_a_file_can_be_named_and_keeps_its_numbers(tmp_path):
     named = {".".join(path): value for path, value in series_of(document).items()}
     for field, series in all_series(AreaFile.over(document, 48)):
         assert (series == named[field]).all(), field
+
+
+def test_a_twins_own_list_grows_with_the_file():
+    area = AREA | {"twin": {"thermal_generators": {"coal": {"cost_factor": [2] * 4}}}}
+    column = "twin.thermal_generators.coal.cost_factor"
+    with pytest.raises(InputError, match=f"{column}: has no number"):
+        patch("time,demand\n2030-01-13T15:00Z,7", area)
+    twin = patch(f"time,demand,{column}\n2030-01-13T15:00Z,7,3", area)["twin"]
+    assert twin == {"thermal_generators": {"coal": {"cost_factor": [2, 2, 2, 2, 3]}}}
+    assert "twin" not in patch("time,coal.cost_factor\n2030-01-13T14:00Z,3", area)
+
+
+def test_so_does_a_twin_beside_an_own_format():
+    twin = {"time_periods": 4, "demand": [1] * 4}
+    area = {"solver": "program", "start": START, "load": [1] * 4, "twin": twin}
+    twin = patch("time,load,twin.demand\n2030-01-13T15:00Z,7,7", area)["twin"]
+    assert twin == {"time_periods": 5, "demand": [1, 1, 1, 1, 7]}

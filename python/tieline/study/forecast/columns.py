@@ -54,6 +54,12 @@ def series_of(document: dict[str, Any]) -> dict[Path, Any]:
         for name, item in (network if len(kind) > 1 else document).get(kind[-1], {}).items():
             for field, default in defaults.items():
                 found[*kind, name, field] = default if item.get(field) is None else item[field]
+    twin = document.get("twin")
+    for name, unit in twin.get("thermal_generators", {}).items() if isinstance(twin, dict) else ():
+        own = document["thermal_generators"].get(name, {})  # What that states overrules the twin.
+        for field in _SERIES["thermal_generators",]:
+            if unit.get(field) is not None and field not in own:
+                found["twin", "thermal_generators", name, field] = unit[field]
     return found
 
 
@@ -134,4 +140,5 @@ class Names:
     def _matches(self, column: str) -> list[Path]:
         name = column if column in self._exact else _UNIT.sub("", column)
         paths = self._exact.get(name) or self._folded.get(name.casefold(), [])
-        return [path for path in paths if ".".join(path) == name] or paths
+        own = [path for path in paths if path[0] != "twin"]
+        return [path for path in paths if ".".join(path) == name] or own or paths

@@ -23,6 +23,7 @@ from tieline.v1.border_pb2 import Brief
 
 _SUFFIXES = ".csv", ".tsv", ".txt"
 _SET_LEVELS = "e_set", "state_of_charge_set"
+_TWINS_PERIODS = "twin", "time_periods"
 _NO_DATE = datetime(2000, 1, 1, tzinfo=UTC)  # stands in for the start of a file without one
 _Spans = dict[int, Span]  # by line
 Changes = dict[Path, dict[int, float]]  # by series, and then by period
@@ -151,6 +152,9 @@ def patch_of(
         for path in lists if fills_all else usual:
             if path not in skipped:
                 changes.setdefault(path, {})
+    ends = (max(numbers) + 1 for path, numbers in changes.items() if numbers and path[0] == "twin")
+    if (end := max(ends, default=0)) > series.get(_TWINS_PERIODS, end):
+        patch["twin"] = {"time_periods": end}  # Beside an own format, a twin has its own length.
     for path, numbers in changes.items():
         old = lists.get(path, [])
         if path in usual:
