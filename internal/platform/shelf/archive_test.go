@@ -125,7 +125,7 @@ func TestAnArchivedFileIsNeverOverwritten(t *testing.T) {
 	}
 	for key, want := range original {
 		if got, err := folder.Get(key); err != nil || !bytes.Equal(got.Value, want.Value) || got.Serial != want.Serial {
-			t.Errorf("%s has become %q: %v", key, got, err)
+			t.Errorf("%s has become %q: %v", key, got.Value, err)
 		}
 	}
 	if _, err := (ledger.Ledger{Store: a}).Run(t.Context(), "run-2"); err != nil {

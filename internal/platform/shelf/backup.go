@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/klauspost/compress/gzip"
@@ -75,7 +76,35 @@ func Split(backup io.ReaderAt) (state, archived *io.SectionReader, err error) {
 }
 
 func eachPacked(archived *io.SectionReader, node *config.Node, visit func(Folder, packed) error) error {
-	return eachFile(archived, func(file packed) error { return visit(sharedFolder(node), file) })
+	return eachListedFile(archived, func(file packed) error { return visit(sharedFolder(node), file) })
+}
+
+// eachListedFile gives an old version's file the list that it lacks, of the files that follow it.
+func eachListedFile(archived *io.SectionReader, visit func(packed) error) error {
+	var files []packed // of one version
+	flush := func() error {
+		for _, file := range files {
+			if err := visit(file); err != nil {
+				return err
+			}
+		}
+		files = nil
+		return nil
+	}
+	err := eachFile(archived, func(file packed) (err error) {
+		if len(files) > 0 && !archive.GoesWith(file.Key, files[0].Key) {
+			err = flush()
+		}
+		if len(files) > 0 && !slices.Contains(files[0].With, file.Key) {
+			files[0].With = append(files[0].With, file.Key)
+		}
+		files = append(files, file)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
 }
 
 func eachFile(archived *io.SectionReader, visit func(packed) error) error {

@@ -57,7 +57,7 @@ func decode(packed io.Reader, key string, wantsValue bool) (file archive.File, e
 	if reader.Name != key {
 		return archive.File{}, fmt.Errorf("it holds %.100q", reader.Name)
 	}
-	if reader.Extra != nil {
+	if file.Unlisted = reader.Extra == nil; !file.Unlisted {
 		const before = len(extraID) + 2
 		listed := string(reader.Extra[min(before, len(reader.Extra)):max(min(before, len(reader.Extra)), len(reader.Extra)-crc32.Size)])
 		if !bytes.Equal(reader.Extra, extraOf(reader.Header, listed)) {

@@ -3,8 +3,8 @@
 //
 // A version then leaves the store only once a majority of the group has read its files back. No shared file is ever
 // overwritten: if one is damaged or holds something else, the version stays in the store until a person moves that file
-// away. A restore puts back the files that the folder lacks, and renames a damaged one to *.damaged. If only a run's file
-// is damaged, only that run stays.
+// away. If only a run's file is damaged, only that run stays. A restore, or a replica that has a copy, puts back the files
+// that the folder lacks, and renames a damaged one to *.damaged.
 package shelf
 
 import (
@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"tieline/internal/platform/durable"
+	"tieline/internal/protocol/publish"
 	"tieline/internal/protocol/publish/archive"
 )
 
@@ -72,6 +73,29 @@ func (f Folder) keys() (keys []string, err error) {
 		}
 	}
 	return keys, err
+}
+
+// filesOfVersion reads only a header. It fails if one of the version's files is missing.
+func (f Folder) filesOfVersion(number uint64) (keys []string, size int64, err error) {
+	key := publish.VersionKey(number)
+	packed, err := os.Open(f.path(key))
+	if err != nil {
+		return nil, 0, err
+	}
+	defer packed.Close()
+	header, err := decode(packed, key, false)
+	if err != nil {
+		return nil, 0, err
+	}
+	keys = append(header.With, key)
+	for _, key := range keys {
+		file, err := os.Stat(f.path(key))
+		if err != nil {
+			return nil, 0, err
+		}
+		size += file.Size()
+	}
+	return keys, size, nil
 }
 
 // check says why the folder itself cannot be written to.

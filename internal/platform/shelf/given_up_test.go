@@ -11,6 +11,12 @@ import (
 	"tieline/internal/protocol/publish/archive"
 )
 
+// replicaWithFiles returns the keeper of a replica that has archived versions 1 to 4 by itself, and their folder.
+func replicaWithFiles(t *testing.T) (*Keeper, Folder) {
+	k := ownKeeper(t, committed(t, 0))
+	return k, ownFolder(k.node, "first")
+}
+
 func TestGivingUpOneVersionLeavesTheEarlierOnesUnderRepair(t *testing.T) {
 	k, own := replicaWithFiles(t)
 	other, others := replicaWithFiles(t)

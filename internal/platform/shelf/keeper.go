@@ -65,12 +65,16 @@ func withSpares(a archive.Archive, node *config.Node, own func(key string) (arch
 // Behind puts the replica's archive behind a store.
 func (k *Keeper) Behind(s store.Store) archive.Archive {
 	if sharedFolder(k.node) != "" {
-		return withSpares(withoutSpares(s, k.node), k.node, k.disk.Get)
+		return withSpares(withoutSpares(s, k.node), k.node, k.keptFromBefore)
 	}
 	fetch := func(key string, archived uint64) (archive.File, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), readPatience)
 		defer cancel()
-		return k.copies.Fetch(ctx, key, archived)
+		file, err := k.copies.Fetch(ctx, key, archived)
+		if err != nil && ctx.Err() != nil {
+			err = fmt.Errorf("%w: %w", err, archive.ErrShelfHangs)
+		}
+		return file, err
 	}
 	return archive.Archive{Store: s, Shelf: k.copies, Spare: fetch, LostThrough: k.disk.LostThrough, Area: k.node.Area}
 }
@@ -97,16 +101,18 @@ type Keeper struct {
 	spared atomic.Bool
 
 	disk   *ownDisk
-	copies *archive.Copies
-	taking atomic.Int64
+	shared *sharedDisk
+	// copies has the replica's own files. required has the place where files belong, and is the same unless that is shared.
+	copies, required *archive.Copies
+	taking           atomic.Int64
 	// These belong to Watch.
 	scrubbed, pacedAt uint64
 	bytesPerDay       float64
-	handedOver        bool
-	lastHandedOver    string
 
 	mu               sync.Mutex
 	checking, moving fault
+	// unusable says why the shared folder as a whole is not the group's archive.
+	unusable error
 }
 
 // fault is what is wrong, if anything, and when that was last logged.
@@ -122,6 +128,10 @@ func NewKeeper(group Group, node *config.Node, log *slog.Logger) *Keeper {
 	})
 	k := &Keeper{group: group, node: node, log: log, alone: len(node.Group()) == 1, disk: &ownDisk{node: node, lineage: group.Lineage}}
 	k.copies = &archive.Copies{Disk: k.disk, Replicas: len(node.Group()), Ask: (&asker{Peers: group}).ask, AtOnce: fetchedAtOnce}
+	if k.required = k.copies; sharedFolder(node) != "" {
+		k.shared = &sharedDisk{Folder: sharedFolder(node)}
+		k.required = &archive.Copies{Disk: k.shared, Replicas: len(node.Group()), Ask: k.askEveryReplica, AtOnce: fetchedAtOnce}
+	}
 	group.Serve(fileQuestion, k.serveFile)
 	group.Answer(takeQuestion, k.serveTake)
 	return k
@@ -138,17 +148,19 @@ func (k *Keeper) Trouble() error {
 // Watch looks at the archive from this replica, whether or not it leads, until the context ends.
 func (k *Keeper) Watch(ctx context.Context) {
 	for pause := time.Duration(0); machine.Sleep(ctx, pause); {
-		var err error
-		if shared := sharedFolder(k.node); shared == "" {
-			err = k.tendOwn(ctx)
-		} else if err = shared.check(); err == nil {
-			err = cmp.Or(k.handOver(shared), k.check(ctx))
-		}
+		err := k.look(ctx)
 		k.note(ctx, &k.checking, "cannot use the archive", err)
-		if pause = interval; errors.Is(err, store.ErrUnavailable) && sharedFolder(k.node) == "" && !k.copies.Counted() {
+		if pause = interval; errors.Is(err, store.ErrUnavailable) && !k.required.Counted() {
 			pause = machine.TickInterval // Its disk counts as bad until it has looked.
 		}
 	}
+}
+
+func (k *Keeper) look(ctx context.Context) error {
+	if k.shared != nil {
+		return k.tendShared(ctx)
+	}
+	return k.tendOwn(ctx)
 }
 
 // check also says how to mend a folder whose files a mount has hidden.
@@ -268,9 +280,14 @@ func (k *Keeper) readBack(ctx context.Context, keys []string, fingerprint string
 	return nil
 }
 
-// note records the result of an attempt, unless the store failed, which says nothing of the archive.
+// isOfStore reports whether an attempt ended for a reason that says nothing of the archive.
+func isOfStore(ctx context.Context, err error) bool {
+	return ctx.Err() != nil || errors.Is(err, store.ErrUnavailable) || errors.Is(err, store.ErrDeposed) || errors.Is(err, store.ErrNotReconciled)
+}
+
+// note records the result of an attempt, unless the store failed.
 func (k *Keeper) note(ctx context.Context, f *fault, message string, err error) {
-	if ctx.Err() != nil || errors.Is(err, store.ErrUnavailable) || errors.Is(err, store.ErrDeposed) || errors.Is(err, store.ErrNotReconciled) {
+	if isOfStore(ctx, err) {
 		return
 	}
 	k.mu.Lock()

@@ -11,7 +11,6 @@ import (
 
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/durable"
-	"tieline/internal/protocol/publish"
 	"tieline/internal/protocol/publish/archive"
 )
 
@@ -110,31 +109,12 @@ func (d *ownDisk) writable() (Folder, error) {
 func (d *ownDisk) Has(number uint64) bool {
 	folder, err := d.folder()
 	if err == nil {
-		_, err = patiently(string(folder), func(fetch) (int64, error) { return folder.sizeOfVersion(number) })
+		_, err = patiently(string(folder), func(fetch) ([]string, error) {
+			keys, _, err := folder.filesOfVersion(number)
+			return keys, err
+		})
 	}
 	return err == nil
-}
-
-// sizeOfVersion reads only a header. It fails if one of the version's files is missing.
-func (f Folder) sizeOfVersion(number uint64) (size int64, err error) {
-	key := publish.VersionKey(number)
-	packed, err := os.Open(f.path(key))
-	if err != nil {
-		return 0, err
-	}
-	defer packed.Close()
-	header, err := decode(packed, key, false)
-	if err != nil {
-		return 0, err
-	}
-	for _, key := range append(header.With, key) {
-		file, err := os.Stat(f.path(key))
-		if err != nil {
-			return 0, err
-		}
-		size += file.Size()
-	}
-	return size, nil
 }
 
 func (d *ownDisk) LostThrough() uint64 {

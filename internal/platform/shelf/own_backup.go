@@ -26,7 +26,7 @@ func ForBackup(ctx context.Context, copied store.Store, node *config.Node, membe
 	if sharedFolder(node) == "" {
 		return archive.Archive{Store: copied, Shelf: anywhere, LostThrough: anywhere.lostThrough, Area: node.Area}
 	}
-	return withSpares(withoutSpares(copied, node), node, anywhere.nearest.getAdmitted)
+	return withSpares(withoutSpares(copied, node), node, func(key string) (archive.File, error) { return anywhere.get(key, anywhere.answering) })
 }
 
 // anyMember is the shelf of all the files that some member of a group will give.
@@ -81,32 +81,18 @@ func UnpackOwn(archived *io.SectionReader, node *config.Node, lineage string) er
 	folder := ownFolder(node, lineage)
 	var writing errgroup.Group
 	writing.SetLimit(fetchedAtOnce)
-	put := func(file packed) {
+	err := eachListedFile(archived, func(file packed) error {
+		if err := cmp.Or(durable.MakeFolder(string(folder)), folder.markLost(file.LostThrough)); err != nil || file.onlyMark() {
+			return err
+		}
 		writing.Go(func() error {
 			if err := folder.create(file.Key, file.Owner, file.Value, file.With); !errors.Is(err, fs.ErrExist) { // A repeat has its original's run.
 				return err
 			}
 			return nil
 		})
-	}
-	var version packed // It waits for the files that follow it, since an old one does not list them.
-	err := eachFile(archived, func(file packed) error {
-		if err := cmp.Or(durable.MakeFolder(string(folder)), folder.markLost(file.LostThrough)); err != nil || file.onlyMark() {
-			return err
-		}
-		if strings.HasPrefix(file.Key, "version/") {
-			version, file = file, version
-		} else if !slices.Contains(version.With, file.Key) {
-			version.With = append(version.With, file.Key)
-		}
-		if file.Key != "" {
-			put(file)
-		}
 		return nil
 	})
-	if version.Key != "" {
-		put(version)
-	}
 	if err = errors.Join(err, writing.Wait()); err != nil {
 		return errors.Join(err, os.RemoveAll(string(folder)))
 	}

@@ -17,6 +17,7 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
 	"tieline/internal/platform/config"
+	"tieline/internal/platform/identity"
 	"tieline/internal/protocol/publish"
 	"tieline/internal/protocol/publish/archive"
 	"tieline/internal/protocol/publish/ledger"
@@ -29,9 +30,8 @@ func (nobody) Others() []string { return nil }
 
 // ownKeeper is a group of one with the default archive, to which it has moved all but the latest version.
 func ownKeeper(t *testing.T, s store.Store) *Keeper {
-	node := &config.Node{DataDir: t.TempDir(), Archive: &config.Archive{Keep: 1}}
-	k := &Keeper{group: storeOnly{s, nobody{}}, node: node, log: slog.Default(), disk: &ownDisk{node: node, lineage: nobody{}.Lineage}}
-	k.copies = &archive.Copies{Disk: k.disk, Replicas: 1, Ask: (&asker{Peers: nobody{}}).ask}
+	node := &config.Node{DataDir: t.TempDir(), Archive: &config.Archive{Keep: 1}, Members: make([]identity.Member, 1)}
+	k := NewKeeper(storeOnly{s, nobody{}}, node, slog.Default())
 	if err := errors.Join(moveAll(t, k.Behind(s), 1), k.tendOwn(t.Context())); err != nil {
 		t.Fatal(err)
 	}

@@ -81,6 +81,7 @@ func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
 	ls.current.Store(&session{loop, leader, uplink, term.Epoch})
 	defer ls.current.Store(nil)
 	go ls.keeper.Keep(ctx, term)
+	go completeUnread(ctx, leader.Area)
 	go uplink.heedRefusals(ctx, leader.Area)
 	receive := func(instruction *pb.Instruction) { loop.Do(func() { leader.Receive(instruction) }) }
 	wait := uplink.attend(ctx, ls.questioned(ctx, leader.Area, uplink.send, receive))
@@ -96,6 +97,16 @@ func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
 		wait()
 	}
 	return cmp.Or(err, loop.Err())
+}
+
+// completeUnread keeps asking for the versions that the coordinator's archive could not give when the area installed them.
+func completeUnread(ctx context.Context, area participant.Area) {
+	const interval, patience = 2 * time.Second, time.Minute
+	for stuck := uint64(0); machine.Sleep(ctx, interval); {
+		round, cancel := context.WithTimeout(ctx, patience)
+		stuck, _ = area.CompleteUnread(round, stuck) // The coordinator's status names the file.
+		cancel()
+	}
 }
 
 // do gives the leader an event, if this replica has one.

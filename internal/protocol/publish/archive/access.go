@@ -46,20 +46,36 @@ func UntilItHangs(s store.Store) store.Store {
 	if a.Shelf == nil {
 		return s
 	}
-	a.Shelf = &impatientShelf{Shelf: a.Shelf}
+	shelf := &impatientShelf{Shelf: a.Shelf}
+	if spare := a.Spare; spare != nil {
+		a.Spare = func(key string, archived uint64) (File, error) {
+			file, err := spare(key, archived)
+			shelf.noteHang(err)
+			return file, err
+		}
+	}
+	a.Shelf = shelf
 	return a
 }
 
 type impatientShelf struct {
 	Shelf
-	last error
+	hang error
 }
 
-func (s *impatientShelf) Get(key string) (file File, _ error) {
-	if !errors.Is(s.last, ErrShelfHangs) {
-		file, s.last = s.Shelf.Get(key)
+func (s *impatientShelf) Get(key string) (File, error) {
+	if s.hang != nil {
+		return File{}, s.hang
 	}
-	return file, s.last
+	file, err := s.Shelf.Get(key)
+	s.noteHang(err)
+	return file, err
+}
+
+func (s *impatientShelf) noteHang(err error) {
+	if errors.Is(err, ErrShelfHangs) {
+		s.hang = err
+	}
 }
 
 // Unshelved returns a store without the archive behind it.

@@ -43,8 +43,9 @@ type File struct {
 	Owner string
 	// Serial is the shelf's own mark, which differs between two writings of the same value.
 	Serial string
-	// With has, for a version, the keys that left the store with it. The oldest files do not say.
-	With []string
+	// With has, for a version, the keys that left the store with it. The oldest files do not say, and are Unlisted.
+	With     []string
+	Unlisted bool
 }
 
 // Archive is the store of a Ledger or an Area, with its old versions on a shelf. Reading a single key
@@ -53,7 +54,7 @@ type Archive struct {
 	store.Store
 	// Shelf is nil if the group has none.
 	Shelf Shelf
-	// Spare, if set, is asked for a file that has left the store, and that the shelf lacks. So many versions have left.
+	// Spare, if set, is asked for a file that has left the store, and that the shelf lacks or has damaged. So many versions have left.
 	Spare func(key string, archived uint64) (File, error)
 	// LostThrough, if set, returns the number up to which missing versions have been given up: see LostMark.
 	LostThrough func() uint64

@@ -79,6 +79,11 @@ func (a Archive) MoveOne(ctx context.Context, keep uint64, readBack ReadBack, co
 	for _, entry := range entries {
 		keys, change.Delete = append(keys, entry.Key), append(change.Delete, store.Key(entry.Key))
 	}
+	if unread, err := a.isShelvedUnread(number, gone); err != nil {
+		return false, err
+	} else if unread && !version.Unread { // It has been completed since, so the store has the only copy.
+		change.Delete = change.Delete[1:]
+	}
 	change.Delete = append(change.Delete, a.oldSummaries(number, gone)...)
 	fingerprint, err := a.Fingerprint(keys)
 	if err == nil {
@@ -93,6 +98,26 @@ func (a Archive) MoveOne(ctx context.Context, keep uint64, readBack ReadBack, co
 	}
 	_, err = a.Store.Write(ctx, change)
 	return err == nil, err
+}
+
+func (a Archive) isShelvedUnread(number uint64, gone extent) (bool, error) {
+	var shelved pb.Version
+	file, err := a.get(publish.VersionKey(number), gone)
+	if err == nil {
+		err = proto.Unmarshal(file.Value, &shelved)
+	}
+	return shelved.Unread, err
+}
+
+// Replace puts entries in the place of those that a version has. If it has left the store they stay there, since no file changes.
+func Replace(ctx context.Context, s store.Store, change store.Change) (bool, error) {
+	var fence uint64
+	if err := store.Read(ctx, s, store.Count(fenceKey, &fence)); err != nil {
+		return false, err
+	}
+	// A move that is under way has read the old ones, and would delete the new.
+	change.If, change.Put = append(change.If, store.CounterAt(fenceKey, fence)), append(change.Put, store.Counter(fenceKey, fence+1))
+	return s.Write(ctx, change)
 }
 
 // runsListed is how many archived versions leave the summaries of their runs in the store, from which runs are listed.

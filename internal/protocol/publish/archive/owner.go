@@ -54,6 +54,13 @@ func (a Archive) owner(gone extent) string {
 	return party + ofService + string(gone.service)
 }
 
+// Owner reads that from the store.
+func (a Archive) Owner(ctx context.Context) (string, error) {
+	var gone extent
+	err := store.Read(ctx, a.Store, gone.queries()...)
+	return a.owner(gone), err
+}
+
 // owns reports whether a file shows by itself that it is the group's.
 func (a Archive) owns(file File, gone extent) bool {
 	return gone.service != nil && file.Owner == a.owner(gone) || gone.oldOwner != nil && file.Owner == string(gone.oldOwner)
@@ -65,7 +72,7 @@ func (a Archive) get(key string, gone extent) (File, error) {
 		return File{}, errNoShelf
 	}
 	file, err := a.Shelf.Get(key)
-	if errors.Is(err, fs.ErrNotExist) && a.Spare != nil && gone.covers(key) {
+	if (errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrFileDamaged)) && a.Spare != nil && gone.covers(key) {
 		if spare, failed := a.Spare(key, gone.versions); failed == nil || errors.Is(failed, ErrNoCopy) {
 			file, err = spare, failed
 		}
@@ -110,6 +117,8 @@ func (a Archive) checkHistory(ctx context.Context, gone extent) error {
 			return ctx.Err()
 		case errors.Is(err, errForeign):
 			return err
+		case errors.Is(a.orGivenUp(publish.VersionKey(number), err), ErrGivenUp): // A person has vouched for the folder.
+			return nil
 		case errors.Is(err, fs.ErrNotExist):
 			missing++
 		case err != nil, a.owns(file, gone): // One damaged file must not make all the others unreadable.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -32,35 +33,44 @@ func (a Archive) Walk(ctx context.Context, visit func(key string, file File) err
 				return nil
 			}
 		}
-		err = a.unlessLost(number, a.walkVersion(ctx, number, gone, visit))
+		err = a.walkVersion(ctx, number, gone, visit)
 	}
 	return err
 }
 
+// walkVersion passes over only those files that have been given up, and not the others of their version.
 func (a Archive) walkVersion(ctx context.Context, number uint64, gone extent, visit func(key string, file File) error) error {
 	var version pb.Version
 	file, err := a.get(publish.VersionKey(number), gone)
 	if err == nil {
 		err = cmp.Or(proto.Unmarshal(file.Value, &version), visit(publish.VersionKey(number), file))
 	}
-	if err != nil {
+	if err := a.unlessLost(number, err); err != nil {
 		return err
 	}
-	listed, keys := file.With, []string{publish.StoredPlanKey(number), publish.SourcesKey(number)}
+	required, keys := file.With, []string{publish.StoredPlanKey(number), publish.SourcesKey(number)}
 	if a.Area == "" {
-		keys = []string{publish.BasisKey(number), publish.RunPrefix + version.Key.GetRun()}
+		required, keys = append(required, publish.BasisKey(number)), []string{publish.BasisKey(number), publish.RunPrefix + version.Key.GetRun()}
+	} else if file.Unlisted && publish.ByVote(&version) && !version.Absent && !publish.WentWithout(&version, a.Area) {
+		required = keys[:1] // The area has voted with a plan. Only a person knows whether a restore has lost it.
 	}
 	for _, key := range keys {
 		if file, err = a.get(key, gone); err == nil {
 			err = visit(key, file)
-		} else if number > gone.versions || errors.Is(err, fs.ErrNotExist) && key != publish.BasisKey(number) && !slices.Contains(listed, key) {
+		} else if number > gone.versions || errors.Is(err, fs.ErrNotExist) && !slices.Contains(required, key) {
 			continue // The store still has it, or it never existed: see fetch.
 		} else if kept := false; errors.Is(err, ErrFileDamaged) && store.Read(ctx, a.Store, store.Has(key, &kept)) == nil && kept {
 			continue // See staysInStore.
 		}
-		if err != nil {
+		if err := a.unlessLost(number, err); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// GoesWith reports whether a key, which Walk has visited after a version's own, is of the same version.
+func GoesWith(key, versionKey string) bool {
+	number, isVersion := strings.CutPrefix(versionKey, "version/")
+	return isVersion && (strings.HasPrefix(key, publish.RunPrefix) || key != versionKey && strings.HasSuffix(key, "/"+number))
 }

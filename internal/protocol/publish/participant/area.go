@@ -261,30 +261,6 @@ func (a Area) WhatIfPlan(ctx context.Context, run string) ([]byte, error) {
 	return nil, fmt.Errorf("a what-if plan for run %q: %w", run, publish.ErrNotFound)
 }
 
-// An area installs versions in order, so a new or restored one needs all the old ones before it can take
-// part in a run. Runs must not wait for the coordinator's archive. If that fails, the area installs the
-// archived versions as unread, and asks for one only when somebody wants it.
-
-// Version reads a version that the area has installed. It is nil if there is no such version.
-func (a Area) Version(ctx context.Context, number uint64) (version *pb.Version, err error) {
-	if err := store.Read(ctx, a.Store, store.One(publish.VersionKey(number), &version)); err != nil || !version.GetUnread() {
-		return version, err
-	}
-	inquiry := &pb.Inquiry{InstalledVersion: number - 1}
-	decisions, err := a.Inquire(ctx, inquiry)
-	if err == nil && len(decisions.Versions) > 0 && a.Poll != nil {
-		first := &pb.Decisions{Versions: decisions.Versions[:1]}
-		err = a.Poll(ctx, inquiry, func(other *pb.Decisions) bool { return bearsOut(other, first) })
-	}
-	if err != nil {
-		return nil, fmt.Errorf("version %d is only in the coordinator's archive: %w", number, err)
-	}
-	if len(decisions.Versions) == 0 {
-		return nil, fmt.Errorf("%w: it has version %d, and the coordinator %d", publish.ErrAhead, number, decisions.LatestVersion)
-	}
-	return decisions.Versions[0], nil
-}
-
 // ErrPlanAwaited means that a missed version has yet to get its plan.
 var ErrPlanAwaited = errors.New("the area missed that version, and has yet to store its plan")
 

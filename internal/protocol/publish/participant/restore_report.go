@@ -67,10 +67,7 @@ func (a Area) recall(ctx context.Context, after uint64, firstEpoch bool) (*pb.Re
 			memory.Earlier = append(memory.Earlier, publish.Heading(version))
 		}
 	}
-	memory.Installed, err = a.holdings(ctx, after, publish.NextVersions(after, memory.InstalledVersion))
-	if memory.ArchiveUnreadable = errors.Is(err, archive.ErrUnreadable); memory.ArchiveUnreadable { // Its neighbours may have every tie.
-		memory.Installed, err = Area{Store: archive.Unshelved(a.Store)}.holdings(ctx, after, publish.NextVersions(after, memory.InstalledVersion))
-	}
+	err = a.recallInstalled(ctx, after, memory)
 	if err == nil && memory.InstalledVersion > after+uint64(len(memory.Installed)) {
 		if memory.Last, err = archive.ReadUnlessArchived(ctx, a.Store, memory.InstalledVersion); memory.Last != nil {
 			memory.Last.Flows, memory.Last.Ties, memory.Last.Salts, memory.Last.Sealed = nil, nil, nil, nil
@@ -81,33 +78,44 @@ func (a Area) recall(ctx context.Context, after uint64, firstEpoch bool) (*pb.Re
 	return memory, err
 }
 
-// holdings reads some consecutive versions, or as many as fit in a message.
-// One without a certificate may have its ties only in its plan.
-func (a Area) holdings(ctx context.Context, after, count uint64) ([]*pb.Holding, error) {
-	holdings, plans := make([]*pb.Holding, count), make([]*records.Prepared, count)
-	var versions, older []store.Query
+// recallInstalled adds some consecutive versions, or as many as fit in a message. One that cannot be read from the archive
+// is given as unread, and costs no other: its neighbours may have every tie.
+func (a Area) recallInstalled(ctx context.Context, after uint64, memory *pb.Recollection) error {
+	holdings := make([]*pb.Holding, publish.NextVersions(after, memory.InstalledVersion))
+	var queries []store.Query
 	for i := range holdings {
 		holdings[i] = &pb.Holding{}
-		versions = append(versions, store.One(publish.VersionKey(after+uint64(i)+1), &holdings[i].Version))
+		queries = append(queries, store.One(publish.VersionKey(after+uint64(i)+1), &holdings[i].Version))
 	}
-	err := store.Read(ctx, a.Store, versions...)
-	for i, holding := range holdings {
-		if len(holding.Version.GetTies()) < len(holding.Version.GetFlows()) {
-			older = append(older, store.One(publish.StoredPlanKey(holding.Version.Number), &plans[i]))
-		}
-	}
-	if err == nil {
-		err = store.Read(ctx, a.Store, older...)
+	if err := store.Read(ctx, archive.Unshelved(a.Store), queries...); err != nil {
+		return err
 	}
 	room := publish.VersionBytesPerMessage
-	for i, holding := range holdings {
-		holding.Version = cmp.Or(holding.Version, &pb.Version{Number: after + uint64(i) + 1, Unread: true})
-		holding.Ties = plans[i].GetHolding().GetTies()
-		if room -= proto.Size(holding); room <= 0 {
-			return holdings[:i+1], err
+	for i := 0; i < len(holdings) && room > 0; i++ {
+		number, holding := after+uint64(i)+1, holdings[i]
+		if err := a.completeHolding(ctx, number, holding); errors.Is(err, archive.ErrUnreadable) {
+			memory.ArchiveUnreadable = memory.ArchiveUnreadable || !errors.Is(err, archive.ErrGivenUp)
+			holding.Version = nil
+		} else if err != nil {
+			return err
 		}
+		holding.Version = cmp.Or(holding.Version, &pb.Version{Number: number, Unread: true})
+		memory.Installed, room = append(memory.Installed, holding), room-proto.Size(holding)
 	}
-	return holdings, err
+	return nil
+}
+
+// completeHolding reads a version that has left the store. One without a certificate may have its ties only in its plan.
+func (a Area) completeHolding(ctx context.Context, number uint64, holding *pb.Holding) (err error) {
+	if holding.Version == nil {
+		err = store.Read(ctx, a.Store, store.One(publish.VersionKey(number), &holding.Version))
+	}
+	if err == nil && len(holding.Version.GetTies()) < len(holding.Version.GetFlows()) {
+		var plan *records.Prepared
+		err = store.Read(ctx, a.Store, store.One(publish.StoredPlanKey(number), &plan))
+		holding.Ties = plan.GetHolding().GetTies()
+	}
+	return err
 }
 
 // AwaitVoid keeps the area from answering alone until it has a number. A false one can do so for only as long as a standing vote.
@@ -123,16 +131,23 @@ func (a Area) AwaitVoid(ctx context.Context, number uint64) error {
 }
 
 // recallArchived adds to a restored area's reply the certified versions that only its archive has. It may be the last copy of a tie.
+// Nothing says where that archive ends, so it looks a message's length past any file that it cannot read.
 func (a Area) recallArchived(ctx context.Context, after uint64, memory *pb.Recollection) error {
 	read, err := archive.ShelfOf(ctx, a.Store)
-	number, room := max(after, memory.InstalledVersion), publish.VersionBytesPerMessage-proto.Size(memory)
-	for ; err == nil && number < after+publish.VersionsPerMessage; number++ {
+	found, room := max(after, memory.InstalledVersion), publish.VersionBytesPerMessage-proto.Size(memory)
+	hasRoom := func() bool {
+		return len(memory.Installed) < publish.VersionsPerMessage && (room > 0 || len(memory.Installed) == 0)
+	}
+	for number := found + 1; err == nil && number <= found+publish.VersionsPerMessage; number++ {
 		version := &pb.Version{}
-		if !read(publish.VersionKey(number+1), version) || version.Certificate == nil || !proto.Equal(version.Certificate.Service, memory.Service) {
-			break
+		if !read(publish.VersionKey(number), version) || version.Certificate == nil || !proto.Equal(version.Certificate.Service, memory.Service) {
+			continue
 		}
-		memory.InstalledVersion, memory.Prepared = number+1, nil
-		if room <= 0 && len(memory.Installed) > 0 { // The coordinator will ask again.
+		memory.InstalledVersion, memory.Prepared = number, nil
+		for found++; found < number && hasRoom(); found++ {
+			memory.Installed = append(memory.Installed, &pb.Holding{Version: &pb.Version{Number: found, Unread: true}})
+		}
+		if !hasRoom() { // The coordinator will ask again.
 			break
 		}
 		memory.Installed, room = append(memory.Installed, &pb.Holding{Version: version}), room-proto.Size(version)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/publish"
@@ -21,7 +23,7 @@ func (r *recovery) fromArchive(ctx context.Context, number uint64, known publish
 	read, err := archive.ShelfOf(ctx, r.Store)
 	base := publish.Base{Version: &pb.Version{}, Basis: &records.Basis{}}
 	if err != nil || !read(publish.VersionKey(number), base.Version) || !read(publish.BasisKey(number), base.Basis) ||
-		!sharesHistory(read, known.Version) || !r.allows(base, known) {
+		!sharesHistory(read, base.Version, known.Version) || !r.allows(base, known) {
 		return publish.Base{}, err
 	}
 	if err := r.checkWitnessed(base, "That part of the archive"); err != nil {
@@ -55,10 +57,11 @@ func (r *recovery) givenUp(number uint64, known publish.Base) (lost publish.Base
 	return lost
 }
 
-// sharesHistory reports whether a shelf has the same version as the ledger, and so is no other group's.
-func sharesHistory(read archive.ShelfReader, version *pb.Version) bool {
+// sharesHistory reports whether a shelf is no other group's: its next version names the ledger's last, or it has that one too.
+func sharesHistory(read archive.ShelfReader, next, known *pb.Version) bool {
 	var archived pb.Version
-	return version.Number == 0 || read(publish.VersionKey(version.Number), &archived) && publish.SameVersion(&archived, version)
+	return known.Number == 0 || known.Certificate != nil && proto.Equal(next.Certificate.GetPrevious(), publish.Link(known)) ||
+		read(publish.VersionKey(known.Number), &archived) && publish.SameVersion(&archived, known)
 }
 
 // allows reports whether an archived version has the service's signature, and no area can prove another. If the backup

@@ -1,6 +1,7 @@
 package shelf
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,26 +27,28 @@ const (
 
 var errUnchecked = errors.New("it has yet to check its archived files")
 
-// Incomplete says why the replica's disk counts as bad although its store is sound, or returns nil.
+// Incomplete says why the replica's disk counts as bad although its store is sound, or returns nil. It is complete
+// only if every archived file is where it now belongs, in the replica's own folder or in the shared one.
 func (k *Keeper) Incomplete() error {
-	if sharedFolder(k.node) != "" {
-		return nil
+	k.mu.Lock()
+	unusable := k.unusable
+	k.mu.Unlock()
+	if unusable == nil && k.required.Counted() {
+		return k.required.Lacks()
 	}
-	if !k.copies.Counted() {
-		_, err := patiently(k.node.DataDir, func(fetch) (none struct{}, _ error) {
-			if max(k.group.OwnCount(publish.LatestKey), k.group.OwnCount(publish.InstalledKey)) > k.node.Archive.Kept() {
-				return none, errUnchecked
-			}
-			return none, nil
-		})
-		return err
-	}
-	return k.copies.Lacks()
+	_, err := patiently(k.node.DataDir, func(fetch) (none struct{}, _ error) {
+		latest := max(k.group.OwnCount(publish.LatestKey), k.group.OwnCount(publish.InstalledKey))
+		if k.group.OwnCount(archive.ArchivedKey) > 0 || unusable == nil && latest > k.node.Archive.Kept() {
+			return none, cmp.Or(unusable, errUnchecked)
+		}
+		return none, nil
+	})
+	return err
 }
 
-// tendOwn fetches what the replica's own folder lacks, and looks for damage in it.
-func (k *Keeper) tendOwn(ctx context.Context) error {
-	if found := k.copies.Found(); found > 0 {
+// tend fetches what is lacking where the files belong, and looks for damage there.
+func (k *Keeper) tend(ctx context.Context) error {
+	if found := k.required.Found(); found > 0 {
 		if k.scrubbed == 0 { // Restarts must not keep it from the later versions.
 			k.scrubbed = rand.Uint64N(found)
 		}
@@ -53,10 +56,15 @@ func (k *Keeper) tendOwn(ctx context.Context) error {
 		defer cancel()
 		for range min(scrubbedEachTime, found) {
 			k.scrubbed = k.scrubbed%found + 1
-			k.copies.Scrub(briefly, k.scrubbed)
+			k.required.Scrub(briefly, k.scrubbed)
 		}
 	}
-	if err := k.copies.CatchUp(ctx, k.group); err != nil {
+	return k.required.CatchUp(ctx, k.group)
+}
+
+// tendOwn is tend for the replica's own folder, which may also fill its disk.
+func (k *Keeper) tendOwn(ctx context.Context) error {
+	if err := k.tend(ctx); err != nil {
 		if folder, unknown := k.disk.writable(); unknown == nil && errors.Is(err, archive.ErrNoCopy) {
 			return fmt.Errorf("%w, %s", err, folder)
 		}
@@ -101,7 +109,7 @@ func (f Folder) bytesPerDay(newest uint64) float64 {
 	}
 	var bytes int64
 	for back := range uint64(sizedVersions) {
-		size, _ := f.sizeOfVersion(newest - back)
+		_, size, _ := f.filesOfVersion(newest - back)
 		bytes += size
 	}
 	return float64(bytes) / sizedVersions * float64(newest-oldest) * float64(day) / float64(span)
