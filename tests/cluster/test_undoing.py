@@ -69,6 +69,17 @@ def test_each_party_gets_only_what_it_may_read(rig):
         assert facts["missing_areas"] == [area for area in (NORTH, BASIN) if area not in own]
 
 
+def test_no_coordinator_loads_the_grid_that_an_operator_has_fetched(rig):
+    out, _ = files(rig, party=f"areas/{NORTH}")
+    done = tieline("load", out, "--dir", rig.folder / "credentials/coordination")
+    done.assert_bad_input("grid.json", f"only what the operator of {NORTH} may see")
+
+
+def test_a_scenarios_name_must_be_safe_as_a_folders(rig):
+    write_json(path := rig.new_result().with_suffix(".json"), {"reserves": 1})
+    rig("revise", path, "--area", NORTH, "--scenario", "../../up").assert_bad_input("not safe")
+
+
 def test_no_edit_is_overwritten_unasked(rig):
     out, _ = files(rig)
     assert rig("files", "--out", out).status == 0

@@ -41,6 +41,13 @@ def imported(file, study, units=None, **choices):
     return found
 
 
+def test_what_is_imported_of_an_area_is_private(study):
+    imported(RAW, study)
+    files = [path for path in study.rglob("*") if path.is_file() and path != study / "grid.json"]
+    assert study / ".imported/areas/NORTH.json" in files
+    assert not [path for path in files if path.stat().st_mode & 0o077]
+
+
 def named(found, words):
     return [name for heading, names in found.remarks.items() if words in heading for name in names]
 

@@ -10,12 +10,18 @@ import (
 	"tieline/internal/host/machine"
 	"tieline/internal/host/once"
 	"tieline/internal/protocol/acceptance"
+	"tieline/internal/protocol/coordinator/frontend"
 	"tieline/internal/protocol/gateway"
 	"tieline/internal/protocol/gateway/areafiles"
 	"tieline/internal/protocol/publish"
 )
 
 func (s *Service) LoadArea(ctx context.Context, request *pb.LoadAreaRequest) (*pb.LoadAreaResponse, error) {
+	if request.Scenario != "" && len(request.Json) > 0 {
+		if err := frontend.CheckNewScenarioName(request.Scenario); err != nil {
+			return nil, err
+		}
+	}
 	thing := "areas/" + s.node.Area + ".json"
 	if request.Scenario != "" {
 		thing = "scenarios/" + request.Scenario + "/" + thing
@@ -32,6 +38,11 @@ func (s *Service) LoadArea(ctx context.Context, request *pb.LoadAreaRequest) (*p
 }
 
 func (s *Service) LoadFolder(ctx context.Context, request *pb.LoadFolderRequest) (*pb.LoadFolderResponse, error) {
+	for name := range request.Scenarios {
+		if err := frontend.CheckNewScenarioName(name); err != nil {
+			return nil, err
+		}
+	}
 	return areafiles.LoadFolder(s.dated(ctx), s.area.Store, s.node.Area, request)
 }
 

@@ -2,6 +2,8 @@
 
 import hashlib
 import json
+import logging
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -12,9 +14,14 @@ from tieline.client.control_room import ControlRoom
 from tieline.client.coordinator import Coordinator
 from tieline.client.errors import BadRequestError
 from tieline.client.gateway import Gateway
-from tieline.common import files
-from tieline.study.documents import merge_patch
-from tieline.study.grid_document import grid_document, patch_document
+from tieline.study.documents import Source, is_public, merge_patch, write_in_study
+from tieline.study.errors import FieldError, InputError
+from tieline.study.fields import check_file_name
+from tieline.study.grid_document import SEEN_BY, as_seen_by, grid_document, patch_document
+from tieline.study.grid_file import parse_grid
+from tieline.v1.coordinator_pb2 import Grid
+
+log = logging.getLogger(__name__)
 
 _DIGESTS = ".written.json"  # of what was last written to a folder, and so may be replaced
 _PARTS = "grid.json", "areas/*.json", "scenarios/*/grid.json", "scenarios/*/areas/*.json"
@@ -32,25 +39,41 @@ class StoredFiles:
 
     def write(self, out: Path, *, overwrite: bool = False) -> None:
         """Other files in the folder stay. So does a study's own, unless it is to be overwritten."""
-        written = {}
+        written: dict[str, str] = {}
         with suppress(FileNotFoundError, ValueError):
             written = dict(json.loads((out / _DIGESTS).read_bytes()))
         old = {path.relative_to(out).as_posix(): path for p in _PARTS for path in out.glob(p)}
-        others = {("areas", area) for area in self.missing_areas}
-        old = {n: path for n, path in old.items() if (path.parent.name, path.stem) not in others}
+        old = {n: p for n, p in old.items() if is_public(n) or p.stem not in self.missing_areas}
+        new = self.contents
+        seen_by = json.loads(new["grid.json"]).get(SEEN_BY)
+        if seen_by and (whole := _whole_grid(out / "grid.json")):
+            if as_seen_by(seen_by, whole) == json.loads(new["grid.json"]):
+                old = {name: path for name, path in old.items() if not is_public(name)}
+                new = {name: text for name, text in new.items() if not is_public(name)}
+            else:  # Even if `files` wrote them, these credentials cannot fetch them again.
+                written = {name: digest for name, digest in written.items() if not is_public(name)}
         for name, path in () if overwrite else old.items():
             content = path.read_bytes()
-            if content != self.contents.get(name) and _digest(content) != written.get(name):
+            if content != new.get(name) and _digest(content) != written.get(name):
                 reason = "would be lost. Name another folder, or give --overwrite"
                 raise BadRequestError(f"--out: {path} {reason}")
-        for name, content in self.contents.items():
-            files.write(out / name, content, 0o644 if name.endswith("grid.json") else 0o600)
-        for name in old.keys() - self.contents.keys():
+        for name, content in new.items():
+            write_in_study(out, name, content)
+        for name in old.keys() - new.keys():
             old[name].unlink()
             with suppress(OSError):  # An empty folder would be a scenario.
                 for folder in old[name].relative_to(out).parents[:-1]:
                     (out / folder).rmdir()
-        files.write_json(out / _DIGESTS, {n: _digest(text) for n, text in self.contents.items()})
+        written = {name: digest for name, digest in written.items() if name not in old}
+        written |= {name: _digest(content) for name, content in new.items()}
+        write_in_study(out, _DIGESTS, _text(written))
+
+
+def _whole_grid(path: Path) -> Grid | None:
+    with suppress(InputError):
+        if SEEN_BY not in (source := Source.read(path)).decode():
+            return parse_grid(source).message()
+    return None
 
 
 def has_written(folder: Path) -> bool:
@@ -66,13 +89,13 @@ def in_force(access: Access) -> StoredFiles:
     with Coordinator(access.endpoint()) as coordinator:
         if not (grid := coordinator.grid().grid).areas:
             raise BadRequestError("grid.json: has not been loaded")
-        contents = {"grid.json": _text(grid_document(grid))}
-        for name in coordinator.scenarios().scenarios:
+        contents = {"grid.json": _grid_text(access, grid)}
+        for name in _fit_for_folders(coordinator.scenarios().scenarios):
             if (found := coordinator.grid(name)).HasField("patch"):
                 contents[f"scenarios/{name}/grid.json"] = _text(patch_document(found.patch))
 
     def read(gateway: Gateway, area: str) -> tuple[int, dict[str, bytes]]:
-        held, names = gateway.area(), gateway.scenarios().scenarios
+        held, names = gateway.area(), _fit_for_folders(gateway.scenarios().scenarios)
         own = {f"scenarios/{n}/areas/{area}.json": gateway.area(n).json for n in names}
         return held.revision, own | {f"areas/{area}.json": held.json}
 
@@ -103,9 +126,25 @@ def of_version(access: Access, version: int) -> StoredFiles:
     areas = detail.grid.areas
     held = results.ask_gateways(access, [area for area in areas if area in access.gateways], read)
     contents = {f"areas/{area}.json": text for area, text in held.items()}
-    contents["grid.json"] = _text(grid_document(detail.grid))
+    contents["grid.json"] = _grid_text(access, detail.grid)
     missing = [area for area in areas if area not in held]
     return StoredFiles(contents, missing, version=version, scenario=detail.run.request.scenario)
+
+
+def _grid_text(access: Access, grid: Grid) -> bytes:
+    area = access.own_area() if access.is_one_area() else None
+    return _text(as_seen_by(area, grid) if area else grid_document(grid))
+
+
+def _fit_for_folders(scenarios: Iterable[str]) -> list[str]:
+    """Earlier releases took any name through the API."""
+    fit = []
+    for name in scenarios:
+        try:
+            fit.append(check_file_name(name))
+        except FieldError as error:
+            log.warning("A scenario is left out, because %s.", error)
+    return fit
 
 
 def _text(document: object) -> bytes:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from tieline.common import changed
 from tieline.study import InputError
-from tieline.study.documents import write_json, write_whole
+from tieline.study.documents import write_in_study, write_json
 
 # The digests of the files that were generated here. Only such files are replaced or deleted.
 RECORD = ".generated"
@@ -29,7 +29,7 @@ def write_study(out: Path, documents: Mapping[str, object], stale: Iterable[Path
         changed.note()
         shutil.rmtree(folder)
     for file, content in contents.items():
-        write_whole(out / file, content)
+        write_in_study(out, file, content + b"\n")
     # An earlier study may have left areas, which a later one may want to replace.
     left = {_digest(path.read_bytes()) for path in out.glob("areas/*.json") if path.is_file()}
     write_json(out / RECORD, sorted(digests | (known & left)))

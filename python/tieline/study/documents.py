@@ -3,6 +3,7 @@
 import codecs
 import json
 import math
+import re
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -146,10 +147,26 @@ def write_json(path: Path, document: object) -> None:
 
 
 def write_whole(path: Path, encoded: bytes) -> None:
-    """Write a document so that a reader finds the old file or the new one, never a part."""
+    """Write a private document so that a reader finds the old file or the new one, never a part."""
+    _write(path, encoded + b"\n", private=True)
+
+
+def is_public(name: str) -> bool:
+    """Whether a path in a study is the grid's, or a scenario's patch on it."""
+    return re.fullmatch(r"(scenarios/[^/]+/)?grid\.json", name) is not None
+
+
+def write_in_study(folder: Path, name: str, content: bytes) -> None:
+    """Write a study's file, which is private unless it is known to be public."""
+    if any(step in ("", ".", "..") for step in name.split("/")):
+        raise InputError(str(folder), "", f"cannot have a file named {name!r}")
+    _write(folder / name, content, private=not is_public(name))
+
+
+def _write(path: Path, content: bytes, *, private: bool) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
-    with replacing(path) as partial:
-        partial.write_bytes(encoded + b"\n")
+    with replacing(path, private=private) as partial:
+        partial.write_bytes(content)
 
 
 def validated(

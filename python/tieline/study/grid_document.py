@@ -1,14 +1,21 @@
 """From the coordinator's messages back to grid.json and its patches."""
 
+import pathlib
 from collections.abc import Sequence
+from copy import deepcopy
 from datetime import UTC
 
+from tieline.study.documents import Source
+from tieline.study.errors import InputError
 from tieline.study.fields import LARGEST_NUMBER
 from tieline.study.shared_limit import KINDS
 from tieline.study.times import time_text
 from tieline.study.usual_values import NOTE, Document, Path, Usual, notes_on
 from tieline.v1.border_pb2 import Tie
 from tieline.v1.coordinator_pb2 import Grid, GridPatch, Limit, LimitPatch, TieSeries
+
+# Names the area whose operator fetched a grid.json. No coordinator may load such a file.
+SEEN_BY = "x-partial_view_of"
 
 _KEYS = {"from_area": "from", "to_area": "to"}
 _DEFAULTS = {"kind": "ac", "loss_factor": 0}
@@ -42,6 +49,25 @@ def grid_document(grid: Grid) -> Document:
         if each.HasField("usual") and each.field in document["ties"].get(each.tie, ())
     }
     return document | ({NOTE: notes_on(document, usual)} if usual else {})
+
+
+def as_seen_by(area: str, grid: Grid) -> Document:
+    """As the coordinator shows it to an operator: without other ties' ramps and initial flows."""
+    seen = deepcopy(grid)
+    for tie in (tie for tie in seen.ties if area not in (tie.from_area, tie.to_area)):
+        tie.ClearField("ramp_mw")
+        tie.ClearField("flow_t0_mw")
+    return {SEEN_BY: area} | grid_document(seen)
+
+
+def check_whole(file: pathlib.Path) -> None:
+    """Raise InputError for a grid.json that lacks what an operator is not shown."""
+    if area := Source.read(file).decode().get(SEEN_BY):
+        reason = (
+            f"this is only what the operator of {area} may see of the grid, without other ties' "
+            "ramps. Fetch the whole with a dispatcher's `tieline files`"
+        )
+        raise InputError(str(file), SEEN_BY, reason)
 
 
 def patch_document(patch: GridPatch) -> Document:

@@ -106,7 +106,7 @@ func (d Frontend) considerScenario(
 	if source == nil {
 		return &partChange{nil, func(d Frontend) error { return d.DeleteScenario(ctx, name) }}, nil
 	}
-	if err = checkScenarioName(name); err == nil && grid != nil {
+	if err = CheckNewScenarioName(name); err == nil && grid != nil {
 		_, err = patched(grid, name, source)
 		err = cmp.Or(checkSameDay(name, source, request.Grid, grid), err)
 	}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
+	"unicode"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,7 +24,7 @@ const scenarioPrefix = "scenario/"
 
 // LoadScenario stores a scenario's patch, which must fit the grid in force.
 func (d Frontend) LoadScenario(ctx context.Context, name string, patch *pb.GridPatch) error {
-	if err := checkScenarioName(name); err != nil {
+	if err := CheckNewScenarioName(name); err != nil {
 		return err
 	}
 	grid, err := d.Grid(ctx)
@@ -103,6 +105,16 @@ func (d Frontend) Patch(ctx context.Context, name string) (patch *pb.GridPatch, 
 	return patch, err
 }
 
+// CheckNewScenarioName is for a scenario that a group is to store. Its name becomes that of a folder in a study.
+func CheckNewScenarioName(name string) error {
+	unsafe := func(r rune) bool { return r == '/' || r == '\\' || !unicode.IsPrint(r) }
+	if gridrules.ValidName(name) && (strings.HasPrefix(name, ".") || strings.ContainsFunc(name, unsafe)) {
+		return machine.InputErrorf("scenario: %q is not safe as a folder's name", name)
+	}
+	return checkScenarioName(name)
+}
+
+// checkScenarioName lets a request refer to any name that an earlier release may have stored.
 func checkScenarioName(name string) error {
 	if !gridrules.ValidName(name) {
 		return machine.InputErrorf("scenario: %q is not a usable name", name)

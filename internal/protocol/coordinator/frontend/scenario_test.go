@@ -58,3 +58,18 @@ func TestTheLifeOfAScenario(t *testing.T) {
 		t.Errorf("the deleted scenario's run is %v", run)
 	}
 }
+
+func TestANewScenariosNameMustBeSafeAsAFolders(t *testing.T) {
+	d := Frontend{Ledger: ledger.Ledger{Store: storetest.Memory{}}, Clock: clock.Alone(time.Now)}
+	if err := d.LoadGrid(t.Context(), oneTie("link", 100)); err != nil {
+		t.Fatal(err)
+	}
+	for name, safe := range map[string]bool{"kalt, -20 °C": true, "a..b": true, "../../up": false, "a/b": false, `a\b`: false, "..": false, "a\u202eb": false} {
+		if err := d.LoadScenario(t.Context(), name, nil); (err == nil) != safe {
+			t.Errorf("%q: %v", name, err)
+		}
+		if err := d.DeleteScenario(t.Context(), name); err != nil { // An earlier release may have stored it.
+			t.Errorf("%q: %v", name, err)
+		}
+	}
+}

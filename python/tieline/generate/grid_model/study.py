@@ -20,7 +20,7 @@ from tieline.generate.grid_model.refresh import differences, merged, merged_grid
 from tieline.generate.grid_model.units import UnitRow, read_units, template
 from tieline.study import InputError
 from tieline.study.area_file import parse_area_sources
-from tieline.study.documents import Source, parse, validated, write_whole
+from tieline.study.documents import Source, parse, validated, write_in_study
 from tieline.study.errors import FieldError
 from tieline.study.fields import check_file_name
 from tieline.study.folder import brief_of
@@ -133,7 +133,7 @@ class _Folder:
         agree with the model, whereas the other order would take the old files for edits."""
         try:
             for name in sorted(self.contents, key=lambda name: name.startswith(LAST)):
-                write_whole(self.path / name, self.contents[name].removesuffix(b"\n"))
+                write_in_study(self.path, name, self.contents[name].removesuffix(b"\n") + b"\n")
         except OSError as error:
             raise InputError(str(self.path), "", f"cannot be written: {error.strerror}") from None
 

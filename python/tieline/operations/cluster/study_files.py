@@ -78,6 +78,9 @@ class StudyFiles:
         self.scenarios[name] = Scenario(digest, patched.grid_patch, patched.patch_json, ties)
 
     def for_coordinator(self) -> LoadFolderRequest:
+        from tieline.study.grid_document import check_whole
+
+        check_whole(self.folder / "grid.json")
         request = LoadFolderRequest(grid=self.study.grid.message())
         for name, scenario in self.scenarios.items():
             request.scenarios[name].grid_patch.CopyFrom(scenario.grid_patch)
