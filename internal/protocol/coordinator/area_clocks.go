@@ -43,7 +43,7 @@ func (l *Leader) isUntimely(r *run) bool {
 	}
 	r.disputedAt = cmp.Or(r.disputedAt, l.sequence)
 	if reason := l.clocksObject(r, r.disputedAt); reason != "" {
-		r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, reason)
+		r.refusePublicly(pb.Run_REFUSAL_COORDINATOR_FAILED, reason)
 	}
 	return true
 }

@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"strings"
-
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/coordinator/frontend"
 	"tieline/internal/protocol/publish/ledger"
@@ -13,23 +11,30 @@ import (
 
 // cannotServe takes the news that some areas are unable to. reviewHolding then freezes them, or refuses the run.
 func (l *Leader) cannotServe(r *run, kind pb.Run_Refusal, reasons map[string]string) {
-	var areas, texts []string
+	var areas []string
 	covered := r.Request.AllowHold
 	for _, area := range r.grid.Areas {
-		if reason, unable := reasons[area]; unable {
-			areas, texts = append(areas, area), append(texts, reason)
+		if _, unable := reasons[area]; unable {
+			areas = append(areas, area)
 			covered = covered && l.latest.StandingVote(area) != nil
 		}
 	}
+	refusal := func(areas ...string) ledger.Refusal {
+		refusal := ledger.AreasRefusal(kind, areas, reasons)
+		if kind == pb.Run_REFUSAL_OTHER_PROTOCOL { // Any party may be the one that must upgrade.
+			return ledger.PublicRefusal(kind, refusal.Reason, areas...)
+		}
+		return refusal
+	}
 	if !covered && len(areas) > 0 {
-		r.refuse(kind, strings.Join(texts, "; "), areas...)
+		r.refuse(refusal(areas...))
 		return
 	}
 	for _, area := range areas {
 		if r.unable == nil {
 			r.unable = map[string]ledger.Refusal{}
 		}
-		r.unable[area] = ledger.Refusal{Kind: kind, Reason: reasons[area]}
+		r.unable[area] = refusal(area)
 	}
 }
 
@@ -41,15 +46,16 @@ func (l *Leader) isAway(r *run, area string) bool {
 
 // takeDecline tells an area's trouble from its choice.
 func (l *Leader) takeDecline(r *run, area string, brief *pb.Brief, decline *pb.Decline) {
-	switch reason := frontend.DeclineReason(area, brief, decline); decline.Cause {
+	reasons := map[string]string{area: frontend.DeclineReason(area, brief, decline)}
+	switch decline.Cause {
 	case pb.Decline_CAUSE_FILES_UNCONFIRMED:
 		l.cannotServe(r, pb.Run_REFUSAL_FILES_UNCONFIRMED, map[string]string{area: awaitsConfirmation(area, "its operator")})
 	case pb.Decline_CAUSE_STORE_FULL, pb.Decline_CAUSE_UNSPECIFIED: // The latter is a bug in its gateway.
-		l.cannotServe(r, pb.Run_REFUSAL_DECLINED, map[string]string{area: reason})
+		l.cannotServe(r, pb.Run_REFUSAL_DECLINED, reasons)
 	case pb.Decline_CAUSE_NO_CONSENT:
-		r.refuse(pb.Run_REFUSAL_BAD_INPUT, reason, area)
+		r.refuse(ledger.AreasRefusal(pb.Run_REFUSAL_BAD_INPUT, []string{area}, reasons))
 	default:
-		r.refuse(pb.Run_REFUSAL_DECLINED, reason, area)
+		r.refuse(ledger.AreasRefusal(pb.Run_REFUSAL_DECLINED, []string{area}, reasons))
 	}
 }
 

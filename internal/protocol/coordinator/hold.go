@@ -12,6 +12,7 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method"
+	"tieline/internal/protocol/coordinator/frontend"
 	"tieline/internal/protocol/coordinator/gridrules"
 	"tieline/internal/protocol/publish"
 	"tieline/internal/protocol/publish/ledger"
@@ -23,8 +24,7 @@ import (
 // the negotiation goes on undisturbed, in case the solver returns. See journal/holding-an-area.md.
 // An absent area takes the same way, except that its standing vote answers the question: see absence.go.
 
-// CannotHoldClause is followed by why an area cannot be held, which other areas' operators are not shown.
-const CannotHoldClause = ", and cannot be held"
+const flowsFixedClause = "with its flows fixed, "
 
 // holding is the part of a run that deals with held areas. All of it is about one base version.
 type holding struct {
@@ -43,8 +43,7 @@ type holding struct {
 	tried []string
 	// unanswered has the areas that are down, and whose gateways are being asked.
 	unanswered []string
-	// stuck, unless it is empty, says that an area is down and why it cannot be held.
-	stuck string
+	stuck      frontend.Stuck
 }
 
 // Settler is a Negotiation that may have an agreement while it goes on looking for a better one.
@@ -59,14 +58,15 @@ var _ Settler = (*method.Run)(nil)
 
 // reviewHolding decides which areas a run freezes. It may start a new negotiation, or refuse the run.
 func (l *Leader) reviewHolding(r *run) {
-	r.unanswered, r.stuck = nil, ""
+	r.unanswered, r.stuck = nil, frontend.Stuck{}
 	if !r.asksAreas() {
 		return
 	}
 	down := l.silentAreas(r)
 	if !r.Request.AllowHold {
 		for _, d := range down {
-			r.stuck = d.cause + CannotHoldClause + ": the run was not submitted with --allow-hold"
+			const why = "the run was not submitted with --allow-hold"
+			r.stuck = d.stuck(why, why)
 		}
 		return
 	}
@@ -141,7 +141,8 @@ func (l *Leader) areasToHold(r *run, down []downArea) (areas []downArea) {
 	if d := down[0]; canSettle && !d.silent {
 		// Its worker may only be restarting. To hold it could shed more than either agreement, as when its store is to pump.
 		if d.restarts && settler.OwesSteps() {
-			r.stuck = d.cause + CannotHoldClause + ": the run is checking that no load is shed for a store's level, and waits for it"
+			const why = "the run is checking that no load is shed for a store's level, and waits for it"
+			r.stuck = d.stuck(why, why)
 			return nil
 		}
 		if settler.SettleForBest() {
@@ -165,10 +166,13 @@ func (l *Leader) areasToHold(r *run, down []downArea) (areas []downArea) {
 		}
 		switch {
 		case obstacle.Reason != "":
-			if r.stuck = d.cause + CannotHoldClause + ": " + obstacle.Reason; r.unable[d.area].Reason != "" {
-				r.refuse(r.unable[d.area].Kind, r.stuck, d.area)
-			} else if d.final {
-				r.refuse(obstacle.Kind, r.stuck, d.area)
+			ownWhy := obstacle.Reason
+			if obstacle.Kind == pb.Run_REFUSAL_NO_AGREEMENT { // The proof says who else is short.
+				ownWhy = flowsFixedClause + "no agreement exists"
+			}
+			r.stuck = d.stuck(obstacle.Reason, ownWhy)
+			if refusal, unable := r.unable[d.area]; unable || d.final {
+				r.refuse(ledger.Refusal{Kind: cmp.Or(refusal.Kind, obstacle.Kind), Reason: r.stuck.Full, Areas: []string{d.area}, Told: r.stuck.Told()})
 			}
 		case d.silent || slices.Contains(r.standing, d.area):
 			areas = append(areas, d)

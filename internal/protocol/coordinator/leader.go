@@ -172,7 +172,7 @@ func (l *Leader) Receive(area string, report *pb.Report) {
 		switch {
 		case !r.orders.awaits(area):
 		case report.GetReceipt().GetAhead():
-			r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, area+" remembers a later epoch or version than the coordinator, "+
+			r.refusePublicly(pb.Run_REFUSAL_COORDINATOR_FAILED, area+" remembers a later epoch or version than the coordinator, "+
 				"which must have been founded anew instead of restored from a backup")
 			l.guard(r, func() { l.advance(r) })
 		case report.GetReceipt() != nil:

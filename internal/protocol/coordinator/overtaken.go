@@ -131,9 +131,9 @@ func (l *Leader) readGridAgain(r *run) {
 			switch {
 			case r.phase == refusing || r.busy:
 			case errors.Is(err, gridrules.ErrHorizonMoved):
-				r.refuse(pb.Run_REFUSAL_HORIZON_MOVED, err.Error())
+				r.refusePublicly(pb.Run_REFUSAL_HORIZON_MOVED, err.Error())
 			case errors.As(err, &machine.InputError{}):
-				r.refuse(pb.Run_REFUSAL_BAD_INPUT, err.Error())
+				r.refusePublicly(pb.Run_REFUSAL_BAD_INPUT, err.Error())
 			case err != nil:
 				l.Log.Warn("cannot read the grid for an overtaken run", "run", r.Id, "error", err)
 			case work != nil: // Otherwise it has been decided, and the next refresh drops it.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method"
 	"tieline/internal/protocol/publish/ledger"
 )
 
@@ -57,11 +58,28 @@ func (r *run) withdraw() {
 	clear(r.orders)
 }
 
-func (r *run) refuse(kind pb.Run_Refusal, reason string, areas ...string) {
+// refusePublicly is for a reason that every party may read.
+func (r *run) refusePublicly(kind pb.Run_Refusal, reason string, areas ...string) {
+	r.refuse(ledger.PublicRefusal(kind, reason, areas...))
+}
+
+// refuseFor passes on why a negotiation has failed. That an area is out of order is public, and its files are its own matter.
+func (r *run) refuseFor(failure *method.Failure) {
+	switch {
+	case failure.Refusal == pb.Run_REFUSAL_AREA_FAILED || failure.Refusal == pb.Run_REFUSAL_COORDINATOR_FAILED:
+		r.refusePublicly(failure.Refusal, failure.Reason, failure.Areas...)
+	case failure.Refusal == pb.Run_REFUSAL_BAD_INPUT && len(failure.Areas) == 1:
+		r.refuse(ledger.AreasRefusal(failure.Refusal, failure.Areas, map[string]string{failure.Areas[0]: failure.Reason}))
+	default:
+		r.refuse(ledger.Refusal{Kind: failure.Refusal, Reason: failure.Reason, Areas: failure.Areas})
+	}
+}
+
+func (r *run) refuse(refusal ledger.Refusal) {
 	if r.phase != refusing && r.phase != over {
 		r.phase, r.refusedIn = refusing, r.phase
 	}
-	r.refusal = ledger.Refusal{Kind: kind, Reason: reason, Areas: areas}
+	r.refusal = refusal
 	clear(r.orders)
 }
 

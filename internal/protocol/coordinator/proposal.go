@@ -59,7 +59,7 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 		l.addTail(r, r.proposal)
 		r.keepAbsentFlows(r.proposal.Flows)
 		if err := frozen.CheckFlows(r.grid, r.proposal.Flows, int(r.Request.FromPeriod)); err != nil {
-			r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, err.Error())
+			r.refuse(ledger.Refusal{Kind: pb.Run_REFUSAL_COORDINATOR_FAILED, Reason: err.Error()}) // It has a tie's flow.
 			return
 		}
 		l.Ledger.Secret.Draft(r.proposal, l.Ledger.Service, l.latest.Version, l.Secret)
@@ -97,7 +97,7 @@ func (r *run) count(area string, report *pb.Report) {
 		r.withdraw()
 		r.filesRevised = true
 	case pb.Vote_VOTE_PLAN_DIFFERS:
-		r.refuse(pb.Run_REFUSAL_AREA_FAILED, fmt.Sprintf("the plan that %s confirmed does not carry the agreed flows", area), area)
+		r.refusePublicly(pb.Run_REFUSAL_AREA_FAILED, fmt.Sprintf("the plan that %s confirmed does not carry the agreed flows", area), area)
 	}
 }
 
@@ -118,7 +118,7 @@ func (l *Leader) publish(r *run) {
 func (l *Leader) refuse(r *run) {
 	record, refusal := proto.CloneOf(r.Run), r.refusal
 	if record.Progress = proto.CloneOf(r.progress); record.Progress != nil {
-		record.Progress.Stuck = ""
+		record.Progress.Stuck, record.Progress.StuckTold = "", nil
 	}
 	now := l.Clock
 	if refusal.Kind == pb.Run_REFUSAL_DEADLINE {

@@ -136,7 +136,7 @@ func (l *Leader) guarded(r *run, effect machine.Effect) machine.Effect {
 }
 
 func (r *run) refuseForPanic() {
-	r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, "the coordinator met an internal error, which its log describes")
+	r.refusePublicly(pb.Run_REFUSAL_COORDINATOR_FAILED, "the coordinator met an internal error, which its log describes")
 }
 
 // left is the time that the run still has to get its proposal on disk.
@@ -158,7 +158,7 @@ func (l *Leader) takeUp(r *run, work *ledger.Work) {
 // resume starts a run, or continues from where an earlier leader left it.
 func (l *Leader) resume(r *run, work *ledger.Work) {
 	if work.GridUnconfirmed {
-		r.refuse(pb.Run_REFUSAL_FILES_UNCONFIRMED, awaitsConfirmation("the coordinator", "a dispatcher"))
+		r.refusePublicly(pb.Run_REFUSAL_FILES_UNCONFIRMED, awaitsConfirmation("the coordinator", "a dispatcher"))
 	} else if work.Checkpoint.GetBaseVersion() < work.GridChangedAfter || !l.restore(r, work.Checkpoint) {
 		l.negotiate(r, l.inherited(r))
 	}
@@ -200,7 +200,7 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	closedErr := l.keepClosed(r)
 	from, past := int(r.Request.FromPeriod), l.pastOf(r)
 	if past.LacksFlowsBefore(r.horizon(), from) && slices.ContainsFunc(r.submittedGrid.Ties, gridrules.HasRamp) { // A guess could break a ramp.
-		r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, fmt.Sprintf("%v: mount it, keep a period, or roll the horizon", ledger.ErrCarriedArchived))
+		r.refusePublicly(pb.Run_REFUSAL_COORDINATOR_FAILED, fmt.Sprintf("%v: mount it, keep a period, or roll the horizon", ledger.ErrCarriedArchived))
 		return
 	}
 	grid, err := gridrules.GridAfter(r.submittedGrid, from, past)
@@ -219,13 +219,13 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 		r.negotiation, r.filesRevised = l.Method.New(method.Problem{Grid: r.submittedGrid}), true
 		return
 	} else if errors.Is(err, gridrules.ErrHorizonMoved) {
-		r.refuse(pb.Run_REFUSAL_HORIZON_MOVED, err.Error())
+		r.refusePublicly(pb.Run_REFUSAL_HORIZON_MOVED, err.Error())
 		return
 	} else if errors.Is(err, gridrules.ErrBeyondRamp) {
-		r.refuse(pb.Run_REFUSAL_NO_AGREEMENT, err.Error())
+		r.refuse(ledger.Refusal{Kind: pb.Run_REFUSAL_NO_AGREEMENT, Reason: err.Error()}) // It has a tie's flow.
 		return
 	} else if err != nil {
-		r.refuse(pb.Run_REFUSAL_BAD_INPUT, err.Error())
+		r.refusePublicly(pb.Run_REFUSAL_BAD_INPUT, err.Error())
 		return
 	}
 	r.earlier = &pb.Progress{Round: max(r.progress.GetRound(), r.nextRound), Solves: r.progress.GetSolves()}
@@ -290,7 +290,7 @@ func (l *Leader) advance(r *run) {
 		l.noteMismatches(r)
 	}
 	if r.phase != refusing && !l.timeOfDay().Before(r.Deadline.AsTime()) {
-		r.refuse(pb.Run_REFUSAL_DEADLINE, frontend.MissedDeadline(r.progress, withheld(r.negotiation), r.stuck))
+		r.refuse(frontend.MissedDeadline(r.progress, withheld(r.negotiation), r.stuck))
 	}
 	if l.isUntimely(r) && r.phase == publishing {
 		return
@@ -311,8 +311,8 @@ func (l *Leader) advance(r *run) {
 func (l *Leader) askAreas(r *run) {
 	agreement, failure := r.outcome()
 	progress := r.total(r.negotiation.Progress())
-	progress.History, progress.Stuck = r.progress.GetHistory(), r.stuck
-	r.unsaved = r.unsaved || r.stuck != r.progress.GetStuck()
+	progress.History, progress.Stuck, progress.StuckTold = r.progress.GetHistory(), r.stuck.Full, r.stuck.Told()
+	r.unsaved = r.unsaved || r.stuck.Full != r.progress.GetStuck()
 	for _, sample := range r.negotiation.TakeTrace() {
 		sample.Round += r.earlier.GetRound()
 		sample.ElapsedS = float32(l.timeOfDay().Sub(r.Submitted.AsTime()).Seconds())
@@ -322,7 +322,7 @@ func (l *Leader) askAreas(r *run) {
 	r.headway.note(progress)
 	switch {
 	case failure != nil && !r.awaitsHoldVote(failure):
-		r.refuse(failure.Refusal, failure.Reason, failure.Areas...)
+		r.refuseFor(failure)
 	case agreement != nil && (l.waitsItsTurn(r) || l.awaitsMidnight(r)):
 		r.withdraw()
 	case agreement != nil:

@@ -3,12 +3,12 @@ package coordinator
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method"
 	"tieline/internal/protocol/coordinator/frontend"
+	"tieline/internal/protocol/publish/ledger"
 )
 
 // When an area's solver counts as down, for a run that may hold it. journal/holding-an-area.md has the reasons.
@@ -28,6 +28,8 @@ const (
 type downArea struct {
 	area  string
 	cause string
+	// publicCause is what other areas are told instead. They do not learn that it is still solving.
+	publicCause string
 	// final says that the run is not to wait for it any longer, even if it cannot be held.
 	final bool
 	// restarts says that it has lost its worker in this run, and that the run has longer left than it has waited for another.
@@ -36,27 +38,14 @@ type downArea struct {
 	silent bool
 }
 
-const tooLateClause, flowsFixedClause = " is too late", "with its flows fixed, "
-
-func outOfReach(area string) string  { return area + " is out of reach" }
-func lacksWorker(area string) string { return area + " has no worker" }
-func tooLate(area string) string     { return "the solver of " + area + tooLateClause }
-
-// IsLateness reports whether an area is down only in that it is still solving, which other areas are not told.
-func IsLateness(cause string) bool { return strings.HasSuffix(cause, tooLateClause) }
-
-// WhyNotHeld returns the end of a missed deadline's reason if that says why this very area could not be held. It leaves out
-// a proof that no agreement exists, which says who else is short.
-func WhyNotHeld(reason, area string) string {
-	for _, cause := range []string{outOfReach(area), lacksWorker(area), tooLate(area)} {
-		if i := strings.Index(reason, "; "+cause+CannotHoldClause); i >= 0 {
-			if why, _, proven := strings.Cut(reason[i:], flowsFixedClause); proven {
-				return why + flowsFixedClause + "no agreement exists"
-			}
-			return reason[i:]
-		}
+// stuck says why the area cannot be held: to dispatchers, and in other words to the area itself. The others are not told why.
+func (d downArea) stuck(why, ownWhy string) frontend.Stuck {
+	const clause = ", and cannot be held"
+	stuck := frontend.Stuck{Area: d.area, Full: d.cause + clause + ": " + why, Own: d.cause + clause + ": " + ownWhy}
+	if d.publicCause != "" {
+		stuck.Public = d.publicCause + clause
 	}
-	return ""
+	return stuck
 }
 
 // callTimes is what this leader has seen of an area's calls in a run's main branch.
@@ -86,7 +75,12 @@ func (l *Leader) silentAreas(r *run) (silent []downArea) {
 	for _, area := range r.grid.Areas {
 		if _, voted := r.votes[area]; l.isAway(r, area) && !(voted && r.proposes()) && !slices.Contains(r.absent, area) {
 			final := r.Slot == nil && l.latest.StandingVote(area) != nil && l.silence(area) >= absentAfter
-			silent = append(silent, downArea{area: area, cause: cmp.Or(r.unable[area].Reason, outOfReach(area)), final: final, silent: true})
+			cause := area + " is out of reach"
+			d := downArea{area: area, cause: cause, publicCause: cause, final: final, silent: true}
+			if refusal, unable := r.unable[area]; unable {
+				d.cause, d.publicCause = refusal.Reason, cmp.Or(refusal.Told.ToOthers, ledger.Declined(area))
+			}
+			silent = append(silent, d)
 		}
 	}
 	return silent
@@ -94,7 +88,7 @@ func (l *Leader) silentAreas(r *run) (silent []downArea) {
 
 // waitsInVain reports whether a run awaits an area that is down, and will not go on without it.
 func (l *Leader) waitsInVain(r *run) bool {
-	return (!r.Request.AllowHold || r.stuck != "") && slices.ContainsFunc(r.grid.GetAreas(), func(area string) bool {
+	return (!r.Request.AllowHold || r.stuck.Area != "") && slices.ContainsFunc(r.grid.GetAreas(), func(area string) bool {
 		return r.orders.awaits(area) && (l.isOutOfReach(area) || r.phase == negotiating && l.isDown(area))
 	})
 }
@@ -110,7 +104,7 @@ func (l *Leader) isDown(area string) bool {
 func (l *Leader) downAreas(r *run, failure *method.Failure) (down []downArea) {
 	if failure != nil {
 		if failure.Refusal == pb.Run_REFUSAL_AREA_FAILED && len(failure.Areas) == 1 {
-			down = append(down, downArea{area: failure.Areas[0], cause: failure.Reason, final: true})
+			down = append(down, downArea{area: failure.Areas[0], cause: failure.Reason, publicCause: failure.Reason, final: true})
 		}
 		return down
 	}
@@ -124,9 +118,10 @@ func (l *Leader) downAreas(r *run, failure *method.Failure) (down []downArea) {
 		case lacksWorkers && now.Sub(since) >= noWorkerDown:
 			final := r.Slot == nil && now.Sub(since) >= noWorkerRefused
 			restarts := !final && r.progress.GetSolves()[area] > 0 && now.Sub(since) < l.left(r)
-			down = append(down, downArea{area: area, cause: lacksWorker(area), final: final, restarts: restarts})
+			cause := area + " has no worker"
+			down = append(down, downArea{area: area, cause: cause, publicCause: cause, final: final, restarts: restarts})
 		case calls.last > max(l.left(r), leastLateCall) && calls.last/lateFactor > quickest:
-			down = append(down, downArea{area: area, cause: tooLate(area)})
+			down = append(down, downArea{area: area, cause: "the solver of " + area + " is too late"})
 		}
 	}
 	return down

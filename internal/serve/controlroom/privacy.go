@@ -11,7 +11,6 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/platform/identity"
-	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/coordinator/frontend"
 	"tieline/internal/protocol/coordinator/gridrules"
 	"tieline/internal/protocol/publish"
@@ -23,13 +22,13 @@ import (
 func Redact(area string, response proto.Message) {
 	isOther := func(name string) bool { return name != area }
 	walk(response.ProtoReflect(), func(message proto.Message) {
-		keepReviewed(message.ProtoReflect())
+		defer keepReviewed(message.ProtoReflect())
 		switch m := message.(type) {
 		case *pb.Progress:
 			// The area that answers first and least, or last, is the one with no schedule or a hard one.
 			m.WaitingFor = slices.DeleteFunc(m.WaitingFor, isOther)
 			maps.DeleteFunc(m.Solves, func(name string, _ uint32) bool { return isOther(name) })
-			m.Stuck = whyStuck(area, m.Stuck)
+			m.Stuck = ledger.TextFor(area, m.StuckTold)
 		case *pb.Progress_Sample:
 			if isOther(m.WaitedFor) {
 				m.WaitedFor = ""
@@ -37,7 +36,8 @@ func Redact(area string, response proto.Message) {
 		case *pb.GetTraceResponse:
 			m.Redacted = true
 		case *pb.Run:
-			redactReason(area, m)
+			seen := ledger.RefusalFor(area, m)
+			m.Refusal, m.Reason, m.AreasAtFault = seen.Kind, seen.Reason, seen.Areas
 			for i, warning := range m.Warnings {
 				if strings.HasPrefix(warning, gridrules.TakenForTripped) {
 					m.Warnings[i] = gridrules.TakenForTripped
@@ -67,6 +67,8 @@ func Redact(area string, response proto.Message) {
 		case *pb.Slot:
 			if m.State == pb.Slot_STATE_REFUSED {
 				m.Reason = "" // Its run has what the area may know.
+			} else if strings.HasPrefix(m.Reason, gridrules.BeyondRamp) {
+				m.Reason = gridrules.BeyondRamp
 			}
 		case *pb.GetDetailResponse:
 			own := publish.TiesOf(area, m.Grid)
@@ -83,7 +85,7 @@ func Redact(area string, response proto.Message) {
 			}
 		case *pb.GetHealthResponse_Area:
 			m.CertificateExpiring = m.CertificateExpiring && !isOther(m.Name)
-			m.StoreFilling = m.StoreFilling && !isOther(m.Name)
+			m.StoreFilling, m.StoreFull = m.StoreFilling && !isOther(m.Name), m.StoreFull && !isOther(m.Name)
 			if isOther(m.Name) {
 				m.StandingVote = nil // A revocation betrays a trip.
 				m.Gateways, m.Replica = nil, ""
@@ -122,39 +124,6 @@ func ownShadowPrices(area string, grid *pb.Grid, prices []*pb.ShadowPrice) []*pb
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(prices), func(price *pb.ShadowPrice) bool { return !own[price.Limit] })
-}
-
-// whyStuck tells an area no more of an open run than it would be told of that run's refusal.
-func whyStuck(area, stuck string) string {
-	if own := coordinator.WhyNotHeld("; "+stuck, area); own != "" {
-		return strings.TrimPrefix(own, "; ")
-	}
-	if cause, _, found := strings.Cut(stuck, coordinator.CannotHoldClause); found && !coordinator.IsLateness(cause) {
-		return cause + coordinator.CannotHoldClause
-	}
-	return ""
-}
-
-// redactReason keeps the refusals that say an area is out of order, which is public. It takes out who
-// was short, and who was still solving.
-func redactReason(area string, run *pb.Run) {
-	switch run.Refusal {
-	case pb.Run_REFUSAL_NO_AGREEMENT:
-		run.Reason = "the areas found no flows that all of them can meet"
-		run.AreasAtFault = slices.DeleteFunc(run.AreasAtFault, func(name string) bool { return name != area })
-	case pb.Run_REFUSAL_DEADLINE:
-		var waited bool
-		own := coordinator.WhyNotHeld(run.Reason, area)
-		run.Reason, _, waited = strings.Cut(run.Reason, frontend.WaitingForClause)
-		if waited && slices.Contains(run.Progress.GetWaitingFor(), area) {
-			run.Reason += frontend.WaitingForClause + area + " and perhaps others"
-		}
-		run.Reason += own
-	default:
-		if cause, _, unheld := strings.Cut(run.Reason, coordinator.CannotHoldClause); unheld && !slices.Contains(run.AreasAtFault, area) {
-			run.Reason = cause + coordinator.CannotHoldClause
-		}
-	}
 }
 
 // walk visits a message, and then every message within it.

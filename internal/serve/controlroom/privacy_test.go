@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/coordinator/frontend"
 	"tieline/internal/protocol/coordinator/gridrules"
 )
@@ -22,7 +21,9 @@ func TestAnAreaSeesOnlyItsOwnEntries(t *testing.T) {
 			Progress: &pb.Progress{WaitingFor: []string{"north", "south"}, Solves: map[string]uint32{"north": 3, "south": 4}},
 		}
 	}
-	late := run(pb.Run_REFUSAL_DEADLINE, "the deadline passed"+frontend.WaitingForClause+"north, south")
+	late := run(pb.Run_REFUSAL_DEADLINE, "")
+	missed := frontend.MissedDeadline(late.Progress, "", frontend.Stuck{})
+	late.Reason, late.ReasonTold = missed.Reason, missed.Told
 	overview := &pb.GetOverviewResponse{
 		OpenRuns: []*pb.Run{run(0, "")}, Refusals: []*pb.Run{late},
 		WhatIfs: []*pb.Run{run(pb.Run_REFUSAL_NO_AGREEMENT, "south has no schedule", "south")},
@@ -36,43 +37,20 @@ func TestAnAreaSeesOnlyItsOwnEntries(t *testing.T) {
 	}
 }
 
-func TestOnlyAnAreaItselfIsToldWhyItCannotBeHeld(t *testing.T) {
-	for _, area := range []string{"north", "south"} {
-		reason := "south has no worker" + coordinator.CannotHoldClause + ": other files"
-		run := &pb.Run{Refusal: pb.Run_REFUSAL_AREA_FAILED, Reason: reason, AreasAtFault: []string{"south"}}
-		if Redact(area, run); (run.Reason == reason) != (area == "south") {
-			t.Errorf("the %s is told: %s", area, run.Reason)
-		}
-	}
-}
-
-func TestOnlyAnAreaItselfIsToldWhyItWasNotHeldBeforeADeadline(t *testing.T) {
-	for _, cause := range []string{"far south has no worker", "the solver of far south is too late"} {
-		for _, area := range []string{"south", "far south"} {
-			why := "; " + cause + coordinator.CannotHoldClause + ": other files"
-			run := &pb.Run{
-				Refusal: pb.Run_REFUSAL_DEADLINE, Reason: "the deadline passed" + frontend.WaitingForClause + "east, far south" + why,
-				Progress: &pb.Progress{WaitingFor: []string{"east", "far south"}},
+// Package coordinator tests what is written for each area.
+func TestAnAreaIsGivenOnlyTheTextsThatWereWrittenForIt(t *testing.T) {
+	const secret = "east is short"
+	for kind := range pb.Run_Refusal_name {
+		for _, told := range []*pb.Told{nil, {ToArea: map[string]string{"north": "its own", "east": secret}, ToOthers: "public"}} {
+			for area, want := range map[string]string{"north": "its own", "south": "public"} {
+				run := &pb.Run{
+					Refusal: pb.Run_Refusal(kind), Reason: secret, ReasonTold: told, AreasAtFault: []string{"north"},
+					Progress: &pb.Progress{Stuck: secret, StuckTold: told}, Warnings: []string{gridrules.TakenForTripped + ": south-east would have to move by 46 MW"},
+				}
+				if Redact(area, run); strings.Contains(prototext.Format(run), "east") || told != nil && (run.Reason != want || run.Progress.Stuck != want) {
+					t.Errorf("the %s is told: %v", area, run)
+				}
 			}
-			if Redact(area, run); strings.HasSuffix(run.Reason, why) != (area == "far south") || strings.Contains(run.Reason, "east") {
-				t.Errorf("the %s is told: %s", area, run.Reason)
-			}
-		}
-	}
-}
-
-func TestNoTextOfARunSaysWhoElseIsShortOrSlowOrWhatFlowsElsewhere(t *testing.T) {
-	for stuck, kept := range map[string]string{
-		"north has no worker" + coordinator.CannotHoldClause + ": with its flows fixed, no agreement exists: east is short": "no agreement exists",
-		"the solver of east is too late" + coordinator.CannotHoldClause + ": other files":                                   "",
-		"south is out of reach" + coordinator.CannotHoldClause + ": its flow of 46 MW on south-east":                        "south is out of reach",
-	} {
-		run := &pb.Run{
-			Refusal: pb.Run_REFUSAL_DEADLINE, Reason: "the deadline passed" + frontend.WaitingForClause + "east; " + stuck,
-			Progress: &pb.Progress{Stuck: stuck}, Warnings: []string{gridrules.TakenForTripped + ": south-east would have to move by 46 MW"},
-		}
-		if Redact("north", run); strings.Contains(prototext.Format(run), "east") || !strings.Contains(run.Progress.Stuck, kept) {
-			t.Errorf("the north is told: %v", run)
 		}
 	}
 }
@@ -89,7 +67,7 @@ func TestAnAreaSeesNoSumOverTheAreasInATrace(t *testing.T) {
 
 // A field that is added to Progress or its trace fails here until somebody has decided who may see it.
 func TestEveryTextInProgressIsRedactedOrKnownToNameNoArea(t *testing.T) {
-	public := []protoreflect.Name{"task"}
+	public := []protoreflect.Name{"task", "to_others"}
 	progress := &pb.Progress{}
 	fillTexts(progress.ProtoReflect(), "south", public)
 	Redact("north", progress)
@@ -122,11 +100,11 @@ func fillTexts(message protoreflect.Message, text string, except []protoreflect.
 func TestThatAnAreaIsDownStaysPublic(t *testing.T) {
 	up := &pb.GetHealthResponse_Area{Name: "south", State: pb.GetHealthResponse_Area_STATE_ATTENDING, LastHeard: timestamppb.Now()}
 	down := &pb.GetHealthResponse_Area{Name: "west", State: pb.GetHealthResponse_Area_STATE_ABSENT, LastHeard: timestamppb.Now()}
-	down.CertificateExpiring, down.StoreFilling = true, true
-	failed := &pb.Run{Refusal: pb.Run_REFUSAL_AREA_FAILED, Reason: "the solver of west keeps failing"}
+	down.CertificateExpiring, down.StoreFilling, down.StoreFull = true, true, true
+	failed := &pb.Run{Refusal: pb.Run_REFUSAL_AREA_FAILED, Reason: "the solver of west keeps failing", AreasAtFault: []string{"west"}}
 	Redact("north", &pb.GetHealthResponse{Areas: []*pb.GetHealthResponse_Area{up, down}})
 	Redact("north", failed)
-	if up.LastHeard != nil || down.LastHeard == nil || down.CertificateExpiring || down.StoreFilling || !strings.Contains(failed.Reason, "west") {
+	if up.LastHeard != nil || down.LastHeard == nil || down.CertificateExpiring || down.StoreFilling || down.StoreFull || !strings.Contains(failed.Reason, "west") {
 		t.Errorf("got %v, %v and %v", up, down, failed)
 	}
 }
@@ -138,5 +116,9 @@ func TestTheOutlookGivesAwayNoFlow(t *testing.T) {
 	}
 	if Redact("north", listed); strings.Contains(prototext.Format(listed), "46") || listed.Uncovered == "" || len(listed.UnfitVotes) != 1 {
 		t.Errorf("the north is told: %v", listed)
+	}
+	missed := &pb.Slot{State: pb.Slot_STATE_MISSED, Reason: gridrules.BeyondRamp + ": south-east would have to move by 46 MW"}
+	if Redact("north", missed); missed.Reason != gridrules.BeyondRamp {
+		t.Errorf("the north is told: %v", missed)
 	}
 }

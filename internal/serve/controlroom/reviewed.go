@@ -77,6 +77,10 @@ var hidden = fieldsOf(map[string]string{
 	// These are sums or medians over the areas. An operator that took out its own area's share would
 	// have the others' optimality residuals and prices: with two areas, exactly its neighbour's.
 	"Progress.Sample": `primal_residual dual_residual gap_bound net_weight tie_weight`,
+	// These have every area's text, of which Redact gives it its own.
+	"Run":      `reason_told`,
+	"Progress": `stuck_told`,
+	"Told":     `to_area to_others`,
 	// A patch need not name a tie's ends, so Redact cannot tell whose ramps it has.
 	"GetGridResponse": `patch`,
 	"GridPatch":       `ties listed_series start limits remove_limits`,

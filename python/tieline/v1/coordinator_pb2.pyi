@@ -721,6 +721,7 @@ class Progress(_message.Message):
     HISTORY_FIELD_NUMBER: _builtins.int
     CHECKPOINT_FAILING_FIELD_NUMBER: _builtins.int
     STUCK_FIELD_NUMBER: _builtins.int
+    STUCK_TOLD_FIELD_NUMBER: _builtins.int
     stage: Global___Progress.Stage.ValueType
     round: _builtins.int
     mismatch_mw: _builtins.float
@@ -743,6 +744,10 @@ class Progress(_message.Message):
     def history(self) -> _containers.RepeatedCompositeFieldContainer[Global___Progress.Sample]:
         """Every round so far, thinned beyond 200. GetTrace has them all, and ListRuns none."""
 
+    @_builtins.property
+    def stuck_told(self) -> Global___Told:
+        """What areas' operators are given as `stuck`."""
+
     def __init__(
         self,
         *,
@@ -755,14 +760,62 @@ class Progress(_message.Message):
         history: _abc.Iterable[Global___Progress.Sample] | None = ...,
         checkpoint_failing: _builtins.bool = ...,
         stuck: _builtins.str = ...,
+        stuck_told: Global___Told | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["stuck_told", b"stuck_told"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["checkpoint_failing", b"checkpoint_failing", "history", b"history", "mismatch_mw", b"mismatch_mw", "round", b"round", "solves", b"solves", "stage", b"stage", "stuck", b"stuck", "waiting_for", b"waiting_for", "warm", b"warm"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["checkpoint_failing", b"checkpoint_failing", "history", b"history", "mismatch_mw", b"mismatch_mw", "round", b"round", "solves", b"solves", "stage", b"stage", "stuck", b"stuck", "stuck_told", b"stuck_told", "waiting_for", b"waiting_for", "warm", b"warm"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Progress: _TypeAlias = Progress  # noqa: Y015
+
+@_typing.final
+class Told(_message.Message):
+    """Told has what areas' operators are given in the place of a dispatcher's text. They do not get this message itself."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    @_typing.final
+    class ToAreaEntry(_message.Message):
+        DESCRIPTOR: _descriptor.Descriptor
+
+        KEY_FIELD_NUMBER: _builtins.int
+        VALUE_FIELD_NUMBER: _builtins.int
+        key: _builtins.str
+        value: _builtins.str
+        def __init__(
+            self,
+            *,
+            key: _builtins.str = ...,
+            value: _builtins.str = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "value", b"value"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+    TO_AREA_FIELD_NUMBER: _builtins.int
+    TO_OTHERS_FIELD_NUMBER: _builtins.int
+    to_others: _builtins.str
+    @_builtins.property
+    def to_area(self) -> _containers.ScalarMap[_builtins.str, _builtins.str]:
+        """By area, for those that may know more than the others."""
+
+    def __init__(
+        self,
+        *,
+        to_area: _abc.Mapping[_builtins.str, _builtins.str] | None = ...,
+        to_others: _builtins.str = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["to_area", b"to_area", "to_others", b"to_others"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Told: _TypeAlias = Told  # noqa: Y015
 
 @_typing.final
 class Run(_message.Message):
@@ -847,6 +900,7 @@ class Run(_message.Message):
     OUTCOME_FIELD_NUMBER: _builtins.int
     REFUSAL_FIELD_NUMBER: _builtins.int
     REASON_FIELD_NUMBER: _builtins.int
+    REASON_TOLD_FIELD_NUMBER: _builtins.int
     AREAS_AT_FAULT_FIELD_NUMBER: _builtins.int
     VERSION_FIELD_NUMBER: _builtins.int
     LATEST_VERSION_FIELD_NUMBER: _builtins.int
@@ -874,7 +928,9 @@ class Run(_message.Message):
     outcome: Global___Run.Outcome.ValueType
     refusal: Global___Run.Refusal.ValueType
     reason: _builtins.str
-    """The refusal in the coordinator's own words."""
+    """The refusal in the coordinator's own words. An operator is told which other area stood in the way, but not why:
+    its `refusal` is then DECLINED in the place of BAD_INPUT or FILES_UNCONFIRMED.
+    """
     version: _builtins.int
     """The version that the run committed, or 0."""
     latest_version: _builtins.int
@@ -917,6 +973,10 @@ class Run(_message.Message):
     def decided(self) -> _timestamp_pb2.Timestamp: ...
     @_builtins.property
     def progress(self) -> Global___Progress: ...
+    @_builtins.property
+    def reason_told(self) -> Global___Told:
+        """What areas' operators are given as `reason`. Without it they get a text that follows from `refusal` and `areas_at_fault`."""
+
     @_builtins.property
     def areas_at_fault(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     @_builtins.property
@@ -965,6 +1025,7 @@ class Run(_message.Message):
         outcome: Global___Run.Outcome.ValueType = ...,
         refusal: Global___Run.Refusal.ValueType = ...,
         reason: _builtins.str = ...,
+        reason_told: Global___Told | None = ...,
         areas_at_fault: _abc.Iterable[_builtins.str] | None = ...,
         version: _builtins.int = ...,
         latest_version: _builtins.int = ...,
@@ -989,9 +1050,9 @@ class Run(_message.Message):
         private_scenario: _builtins.bool = ...,
         shadow_prices: _abc.Iterable[Global___ShadowPrice] | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_frozen_gap_bound", b"_frozen_gap_bound", "deadline", b"deadline", "decided", b"decided", "frozen_gap_bound", b"frozen_gap_bound", "progress", b"progress", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_frozen_gap_bound", b"_frozen_gap_bound", "deadline", b"deadline", "decided", b"decided", "frozen_gap_bound", b"frozen_gap_bound", "progress", b"progress", "reason_told", b"reason_told", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_frozen_gap_bound", b"_frozen_gap_bound", "absent", b"absent", "areas_at_fault", b"areas_at_fault", "cancelled_by", b"cancelled_by", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "from_period_chosen", b"from_period_chosen", "frozen_gap_bound", b"frozen_gap_bound", "gap_bound", b"gap_bound", "grid_revision", b"grid_revision", "held", b"held", "id", b"id", "latest_version", b"latest_version", "latest_version_unconfirmed", b"latest_version_unconfirmed", "no_gap_bound", b"no_gap_bound", "operator_of", b"operator_of", "outcome", b"outcome", "period_minutes", b"period_minutes", "private_scenario", b"private_scenario", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "shadow_prices", b"shadow_prices", "slot", b"slot", "start", b"start", "submitted", b"submitted", "submitted_by", b"submitted_by", "unscheduled", b"unscheduled", "version", b"version", "warnings", b"warnings", "wide_gap", b"wide_gap"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_frozen_gap_bound", b"_frozen_gap_bound", "absent", b"absent", "areas_at_fault", b"areas_at_fault", "cancelled_by", b"cancelled_by", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "from_period_chosen", b"from_period_chosen", "frozen_gap_bound", b"frozen_gap_bound", "gap_bound", b"gap_bound", "grid_revision", b"grid_revision", "held", b"held", "id", b"id", "latest_version", b"latest_version", "latest_version_unconfirmed", b"latest_version_unconfirmed", "no_gap_bound", b"no_gap_bound", "operator_of", b"operator_of", "outcome", b"outcome", "period_minutes", b"period_minutes", "private_scenario", b"private_scenario", "progress", b"progress", "reason", b"reason", "reason_told", b"reason_told", "refusal", b"refusal", "request", b"request", "shadow_prices", b"shadow_prices", "slot", b"slot", "start", b"start", "submitted", b"submitted", "submitted_by", b"submitted_by", "unscheduled", b"unscheduled", "version", b"version", "warnings", b"warnings", "wide_gap", b"wide_gap"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__frozen_gap_bound: _TypeAlias = _typing.Literal["frozen_gap_bound"]  # noqa: Y015
     _WhichOneofArgType__frozen_gap_bound: _TypeAlias = _typing.Literal["_frozen_gap_bound", b"_frozen_gap_bound"]  # noqa: Y015

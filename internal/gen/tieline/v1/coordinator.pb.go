@@ -136,7 +136,7 @@ func (x Run_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Outcome.Descriptor instead.
 func (Run_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Run_Refusal int32
@@ -217,7 +217,7 @@ func (x Run_Refusal) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Refusal.Descriptor instead.
 func (Run_Refusal) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12, 1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{13, 1}
 }
 
 type Slot_Kind int32
@@ -266,7 +266,7 @@ func (x Slot_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Slot_Kind.Descriptor instead.
 func (Slot_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Slot_State int32
@@ -323,7 +323,7 @@ func (x Slot_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Slot_State.Descriptor instead.
 func (Slot_State) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15, 1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{16, 1}
 }
 
 // Grid is grid.json, with every series written out.
@@ -1384,7 +1384,9 @@ type Progress struct {
 	// The run's latest checkpoint could not be stored, so a failover would lose the rounds since the one before.
 	CheckpointFailing bool `protobuf:"varint,80,opt,name=checkpoint_failing,json=checkpointFailing,proto3" json:"checkpoint_failing,omitempty"`
 	// Unless it is empty, the run will be refused if an area does not come back. It says which, and why the run needs it.
-	Stuck         string `protobuf:"bytes,81,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	Stuck string `protobuf:"bytes,81,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	// What areas' operators are given as `stuck`.
+	StuckTold     *Told `protobuf:"bytes,280,opt,name=stuck_told,json=stuckTold,proto3" json:"stuck_told,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1482,6 +1484,67 @@ func (x *Progress) GetStuck() string {
 	return ""
 }
 
+func (x *Progress) GetStuckTold() *Told {
+	if x != nil {
+		return x.StuckTold
+	}
+	return nil
+}
+
+// Told has what areas' operators are given in the place of a dispatcher's text. They do not get this message itself.
+type Told struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By area, for those that may know more than the others.
+	ToArea        map[string]string `protobuf:"bytes,1,rep,name=to_area,json=toArea,proto3" json:"to_area,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	ToOthers      string            `protobuf:"bytes,2,opt,name=to_others,json=toOthers,proto3" json:"to_others,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Told) Reset() {
+	*x = Told{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Told) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Told) ProtoMessage() {}
+
+func (x *Told) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Told.ProtoReflect.Descriptor instead.
+func (*Told) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Told) GetToArea() map[string]string {
+	if x != nil {
+		return x.ToArea
+	}
+	return nil
+}
+
+func (x *Told) GetToOthers() string {
+	if x != nil {
+		return x.ToOthers
+	}
+	return ""
+}
+
 // Run is one attempt to reach a schedule by a deadline.
 type Run struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1493,8 +1556,11 @@ type Run struct {
 	Progress  *Progress              `protobuf:"bytes,6,opt,name=progress,proto3" json:"progress,omitempty"`
 	Outcome   Run_Outcome            `protobuf:"varint,7,opt,name=outcome,proto3,enum=tieline.v1.Run_Outcome" json:"outcome,omitempty"`
 	Refusal   Run_Refusal            `protobuf:"varint,8,opt,name=refusal,proto3,enum=tieline.v1.Run_Refusal" json:"refusal,omitempty"`
-	// The refusal in the coordinator's own words.
-	Reason       string   `protobuf:"bytes,9,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The refusal in the coordinator's own words. An operator is told which other area stood in the way, but not why:
+	// its `refusal` is then DECLINED in the place of BAD_INPUT or FILES_UNCONFIRMED.
+	Reason string `protobuf:"bytes,9,opt,name=reason,proto3" json:"reason,omitempty"`
+	// What areas' operators are given as `reason`. Without it they get a text that follows from `refusal` and `areas_at_fault`.
+	ReasonTold   *Told    `protobuf:"bytes,280,opt,name=reason_told,json=reasonTold,proto3" json:"reason_told,omitempty"`
 	AreasAtFault []string `protobuf:"bytes,10,rep,name=areas_at_fault,json=areasAtFault,proto3" json:"areas_at_fault,omitempty"`
 	// The version that the run committed, or 0.
 	Version uint64 `protobuf:"varint,11,opt,name=version,proto3" json:"version,omitempty"`
@@ -1548,7 +1614,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1626,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1639,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Run) GetId() string {
@@ -1637,6 +1703,13 @@ func (x *Run) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Run) GetReasonTold() *Told {
+	if x != nil {
+		return x.ReasonTold
+	}
+	return nil
 }
 
 func (x *Run) GetAreasAtFault() []string {
@@ -1819,7 +1892,7 @@ type Improvement struct {
 
 func (x *Improvement) Reset() {
 	*x = Improvement{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1904,7 @@ func (x *Improvement) String() string {
 func (*Improvement) ProtoMessage() {}
 
 func (x *Improvement) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1917,7 @@ func (x *Improvement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Improvement.ProtoReflect.Descriptor instead.
 func (*Improvement) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Improvement) GetGoodEnough() isImprovement_GoodEnough {
@@ -1923,7 +1996,7 @@ type Timetable struct {
 
 func (x *Timetable) Reset() {
 	*x = Timetable{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2008,7 @@ func (x *Timetable) String() string {
 func (*Timetable) ProtoMessage() {}
 
 func (x *Timetable) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2021,7 @@ func (x *Timetable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timetable.ProtoReflect.Descriptor instead.
 func (*Timetable) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Timetable) GetDayAheadCloses() *durationpb.Duration {
@@ -2019,7 +2092,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2104,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2117,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Slot) GetKind() Slot_Kind {
@@ -2111,7 +2184,7 @@ type LoadGridRequest struct {
 
 func (x *LoadGridRequest) Reset() {
 	*x = LoadGridRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2196,7 @@ func (x *LoadGridRequest) String() string {
 func (*LoadGridRequest) ProtoMessage() {}
 
 func (x *LoadGridRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2209,7 @@ func (x *LoadGridRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadGridRequest.ProtoReflect.Descriptor instead.
 func (*LoadGridRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LoadGridRequest) GetScenario() string {
@@ -2175,7 +2248,7 @@ type LoadGridResponse struct {
 
 func (x *LoadGridResponse) Reset() {
 	*x = LoadGridResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2260,7 @@ func (x *LoadGridResponse) String() string {
 func (*LoadGridResponse) ProtoMessage() {}
 
 func (x *LoadGridResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2273,7 @@ func (x *LoadGridResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadGridResponse.ProtoReflect.Descriptor instead.
 func (*LoadGridResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 type GetGridRequest struct {
@@ -2213,7 +2286,7 @@ type GetGridRequest struct {
 
 func (x *GetGridRequest) Reset() {
 	*x = GetGridRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2298,7 @@ func (x *GetGridRequest) String() string {
 func (*GetGridRequest) ProtoMessage() {}
 
 func (x *GetGridRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2311,7 @@ func (x *GetGridRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGridRequest.ProtoReflect.Descriptor instead.
 func (*GetGridRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetGridRequest) GetScenario() string {
@@ -2262,7 +2335,7 @@ type GetGridResponse struct {
 
 func (x *GetGridResponse) Reset() {
 	*x = GetGridResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2347,7 @@ func (x *GetGridResponse) String() string {
 func (*GetGridResponse) ProtoMessage() {}
 
 func (x *GetGridResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2360,7 @@ func (x *GetGridResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGridResponse.ProtoReflect.Descriptor instead.
 func (*GetGridResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetGridResponse) GetGrid() *Grid {
@@ -2324,7 +2397,7 @@ type CheckInputRequest struct {
 
 func (x *CheckInputRequest) Reset() {
 	*x = CheckInputRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2409,7 @@ func (x *CheckInputRequest) String() string {
 func (*CheckInputRequest) ProtoMessage() {}
 
 func (x *CheckInputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2422,7 @@ func (x *CheckInputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInputRequest.ProtoReflect.Descriptor instead.
 func (*CheckInputRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckInputRequest) GetGrid() *Grid {
@@ -2381,7 +2454,7 @@ type CheckInputResponse struct {
 
 func (x *CheckInputResponse) Reset() {
 	*x = CheckInputResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2466,7 @@ func (x *CheckInputResponse) String() string {
 func (*CheckInputResponse) ProtoMessage() {}
 
 func (x *CheckInputResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2479,7 @@ func (x *CheckInputResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInputResponse.ProtoReflect.Descriptor instead.
 func (*CheckInputResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 type LoadScenarioRequest struct {
@@ -2421,7 +2494,7 @@ type LoadScenarioRequest struct {
 
 func (x *LoadScenarioRequest) Reset() {
 	*x = LoadScenarioRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2506,7 @@ func (x *LoadScenarioRequest) String() string {
 func (*LoadScenarioRequest) ProtoMessage() {}
 
 func (x *LoadScenarioRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2519,7 @@ func (x *LoadScenarioRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadScenarioRequest.ProtoReflect.Descriptor instead.
 func (*LoadScenarioRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LoadScenarioRequest) GetScenario() string {
@@ -2478,7 +2551,7 @@ type LoadScenarioResponse struct {
 
 func (x *LoadScenarioResponse) Reset() {
 	*x = LoadScenarioResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2563,7 @@ func (x *LoadScenarioResponse) String() string {
 func (*LoadScenarioResponse) ProtoMessage() {}
 
 func (x *LoadScenarioResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2576,7 @@ func (x *LoadScenarioResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadScenarioResponse.ProtoReflect.Descriptor instead.
 func (*LoadScenarioResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 type DeleteScenarioRequest struct {
@@ -2516,7 +2589,7 @@ type DeleteScenarioRequest struct {
 
 func (x *DeleteScenarioRequest) Reset() {
 	*x = DeleteScenarioRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2601,7 @@ func (x *DeleteScenarioRequest) String() string {
 func (*DeleteScenarioRequest) ProtoMessage() {}
 
 func (x *DeleteScenarioRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2614,7 @@ func (x *DeleteScenarioRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteScenarioRequest.ProtoReflect.Descriptor instead.
 func (*DeleteScenarioRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeleteScenarioRequest) GetScenario() string {
@@ -2566,7 +2639,7 @@ type DeleteScenarioResponse struct {
 
 func (x *DeleteScenarioResponse) Reset() {
 	*x = DeleteScenarioResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2651,7 @@ func (x *DeleteScenarioResponse) String() string {
 func (*DeleteScenarioResponse) ProtoMessage() {}
 
 func (x *DeleteScenarioResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2664,7 @@ func (x *DeleteScenarioResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteScenarioResponse.ProtoReflect.Descriptor instead.
 func (*DeleteScenarioResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 type ListScenariosRequest struct {
@@ -2602,7 +2675,7 @@ type ListScenariosRequest struct {
 
 func (x *ListScenariosRequest) Reset() {
 	*x = ListScenariosRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2687,7 @@ func (x *ListScenariosRequest) String() string {
 func (*ListScenariosRequest) ProtoMessage() {}
 
 func (x *ListScenariosRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2700,7 @@ func (x *ListScenariosRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListScenariosRequest.ProtoReflect.Descriptor instead.
 func (*ListScenariosRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 type ListScenariosResponse struct {
@@ -2648,7 +2721,7 @@ type ListScenariosResponse struct {
 
 func (x *ListScenariosResponse) Reset() {
 	*x = ListScenariosResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2733,7 @@ func (x *ListScenariosResponse) String() string {
 func (*ListScenariosResponse) ProtoMessage() {}
 
 func (x *ListScenariosResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2746,7 @@ func (x *ListScenariosResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListScenariosResponse.ProtoReflect.Descriptor instead.
 func (*ListScenariosResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListScenariosResponse) GetScenarios() []string {
@@ -2727,7 +2800,7 @@ type ChangeTieOutagesRequest struct {
 
 func (x *ChangeTieOutagesRequest) Reset() {
 	*x = ChangeTieOutagesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2812,7 @@ func (x *ChangeTieOutagesRequest) String() string {
 func (*ChangeTieOutagesRequest) ProtoMessage() {}
 
 func (x *ChangeTieOutagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2825,7 @@ func (x *ChangeTieOutagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTieOutagesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTieOutagesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeTieOutagesRequest) GetRemove() []*TieOutage {
@@ -2798,7 +2871,7 @@ type ChangeTieOutagesResponse struct {
 
 func (x *ChangeTieOutagesResponse) Reset() {
 	*x = ChangeTieOutagesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +2883,7 @@ func (x *ChangeTieOutagesResponse) String() string {
 func (*ChangeTieOutagesResponse) ProtoMessage() {}
 
 func (x *ChangeTieOutagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +2896,7 @@ func (x *ChangeTieOutagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTieOutagesResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTieOutagesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 type ListTieOutagesRequest struct {
@@ -2838,7 +2911,7 @@ type ListTieOutagesRequest struct {
 
 func (x *ListTieOutagesRequest) Reset() {
 	*x = ListTieOutagesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2850,7 +2923,7 @@ func (x *ListTieOutagesRequest) String() string {
 func (*ListTieOutagesRequest) ProtoMessage() {}
 
 func (x *ListTieOutagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2863,7 +2936,7 @@ func (x *ListTieOutagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTieOutagesRequest.ProtoReflect.Descriptor instead.
 func (*ListTieOutagesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListTieOutagesRequest) GetWithNextGrid() bool {
@@ -2912,7 +2985,7 @@ type ListTieOutagesResponse struct {
 
 func (x *ListTieOutagesResponse) Reset() {
 	*x = ListTieOutagesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +2997,7 @@ func (x *ListTieOutagesResponse) String() string {
 func (*ListTieOutagesResponse) ProtoMessage() {}
 
 func (x *ListTieOutagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3010,7 @@ func (x *ListTieOutagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTieOutagesResponse.ProtoReflect.Descriptor instead.
 func (*ListTieOutagesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListTieOutagesResponse) GetOutages() []*TieOutage {
@@ -3047,7 +3120,7 @@ type ConfirmFilesRequest struct {
 
 func (x *ConfirmFilesRequest) Reset() {
 	*x = ConfirmFilesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3132,7 @@ func (x *ConfirmFilesRequest) String() string {
 func (*ConfirmFilesRequest) ProtoMessage() {}
 
 func (x *ConfirmFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3145,7 @@ func (x *ConfirmFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmFilesRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmFilesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ConfirmFilesRequest) GetTicket() *Ticket {
@@ -3090,7 +3163,7 @@ type ConfirmFilesResponse struct {
 
 func (x *ConfirmFilesResponse) Reset() {
 	*x = ConfirmFilesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3175,7 @@ func (x *ConfirmFilesResponse) String() string {
 func (*ConfirmFilesResponse) ProtoMessage() {}
 
 func (x *ConfirmFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3188,7 @@ func (x *ConfirmFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmFilesResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmFilesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{34}
 }
 
 type SubmitRunRequest struct {
@@ -3164,7 +3237,7 @@ type SubmitRunRequest struct {
 
 func (x *SubmitRunRequest) Reset() {
 	*x = SubmitRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3176,7 +3249,7 @@ func (x *SubmitRunRequest) String() string {
 func (*SubmitRunRequest) ProtoMessage() {}
 
 func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3189,7 +3262,7 @@ func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SubmitRunRequest) GetKey() string {
@@ -3278,7 +3351,7 @@ type SubmitRunResponse struct {
 
 func (x *SubmitRunResponse) Reset() {
 	*x = SubmitRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3290,7 +3363,7 @@ func (x *SubmitRunResponse) String() string {
 func (*SubmitRunResponse) ProtoMessage() {}
 
 func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3303,7 +3376,7 @@ func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunResponse.ProtoReflect.Descriptor instead.
 func (*SubmitRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SubmitRunResponse) GetRun() *Run {
@@ -3323,7 +3396,7 @@ type GetRunRequest struct {
 
 func (x *GetRunRequest) Reset() {
 	*x = GetRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3408,7 @@ func (x *GetRunRequest) String() string {
 func (*GetRunRequest) ProtoMessage() {}
 
 func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3421,7 @@ func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunRequest.ProtoReflect.Descriptor instead.
 func (*GetRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetRunRequest) GetRun() string {
@@ -3374,7 +3447,7 @@ type GetRunResponse struct {
 
 func (x *GetRunResponse) Reset() {
 	*x = GetRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3386,7 +3459,7 @@ func (x *GetRunResponse) String() string {
 func (*GetRunResponse) ProtoMessage() {}
 
 func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3399,7 +3472,7 @@ func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunResponse.ProtoReflect.Descriptor instead.
 func (*GetRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetRunResponse) GetRun() *Run {
@@ -3418,7 +3491,7 @@ type GetTraceRequest struct {
 
 func (x *GetTraceRequest) Reset() {
 	*x = GetTraceRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3430,7 +3503,7 @@ func (x *GetTraceRequest) String() string {
 func (*GetTraceRequest) ProtoMessage() {}
 
 func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3443,7 +3516,7 @@ func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceRequest.ProtoReflect.Descriptor instead.
 func (*GetTraceRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetTraceRequest) GetRun() string {
@@ -3468,7 +3541,7 @@ type GetTraceResponse struct {
 
 func (x *GetTraceResponse) Reset() {
 	*x = GetTraceResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3480,7 +3553,7 @@ func (x *GetTraceResponse) String() string {
 func (*GetTraceResponse) ProtoMessage() {}
 
 func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3493,7 +3566,7 @@ func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceResponse.ProtoReflect.Descriptor instead.
 func (*GetTraceResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetTraceResponse) GetRun() *Run {
@@ -3536,7 +3609,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3621,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +3634,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{40}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListRunsRequest) GetLimit() uint32 {
@@ -3587,7 +3660,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3599,7 +3672,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3612,7 +3685,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{41}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -3631,7 +3704,7 @@ type CancelRunRequest struct {
 
 func (x *CancelRunRequest) Reset() {
 	*x = CancelRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3643,7 +3716,7 @@ func (x *CancelRunRequest) String() string {
 func (*CancelRunRequest) ProtoMessage() {}
 
 func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3656,7 +3729,7 @@ func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunRequest.ProtoReflect.Descriptor instead.
 func (*CancelRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{42}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CancelRunRequest) GetRun() string {
@@ -3675,7 +3748,7 @@ type CancelRunResponse struct {
 
 func (x *CancelRunResponse) Reset() {
 	*x = CancelRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +3760,7 @@ func (x *CancelRunResponse) String() string {
 func (*CancelRunResponse) ProtoMessage() {}
 
 func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +3773,7 @@ func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunResponse.ProtoReflect.Descriptor instead.
 func (*CancelRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{43}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CancelRunResponse) GetRun() *Run {
@@ -3728,7 +3801,7 @@ type GetScheduleRequest struct {
 
 func (x *GetScheduleRequest) Reset() {
 	*x = GetScheduleRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3740,7 +3813,7 @@ func (x *GetScheduleRequest) String() string {
 func (*GetScheduleRequest) ProtoMessage() {}
 
 func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3753,7 +3826,7 @@ func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleRequest.ProtoReflect.Descriptor instead.
 func (*GetScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{44}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetScheduleRequest) GetVersion() uint64 {
@@ -3794,7 +3867,7 @@ type GetScheduleResponse struct {
 
 func (x *GetScheduleResponse) Reset() {
 	*x = GetScheduleResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3806,7 +3879,7 @@ func (x *GetScheduleResponse) String() string {
 func (*GetScheduleResponse) ProtoMessage() {}
 
 func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3819,7 +3892,7 @@ func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleResponse.ProtoReflect.Descriptor instead.
 func (*GetScheduleResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{45}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetScheduleResponse) GetSchedule() *Schedule {
@@ -3839,7 +3912,7 @@ type RevokeStandingVoteRequest struct {
 
 func (x *RevokeStandingVoteRequest) Reset() {
 	*x = RevokeStandingVoteRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3851,7 +3924,7 @@ func (x *RevokeStandingVoteRequest) String() string {
 func (*RevokeStandingVoteRequest) ProtoMessage() {}
 
 func (x *RevokeStandingVoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3864,7 +3937,7 @@ func (x *RevokeStandingVoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeStandingVoteRequest.ProtoReflect.Descriptor instead.
 func (*RevokeStandingVoteRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{46}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RevokeStandingVoteRequest) GetArea() string {
@@ -3889,7 +3962,7 @@ type RevokeStandingVoteResponse struct {
 
 func (x *RevokeStandingVoteResponse) Reset() {
 	*x = RevokeStandingVoteResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3901,7 +3974,7 @@ func (x *RevokeStandingVoteResponse) String() string {
 func (*RevokeStandingVoteResponse) ProtoMessage() {}
 
 func (x *RevokeStandingVoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3914,7 +3987,7 @@ func (x *RevokeStandingVoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeStandingVoteResponse.ProtoReflect.Descriptor instead.
 func (*RevokeStandingVoteResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{47}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{48}
 }
 
 // Quota is how many what-ifs an area's operator may submit in any stretch of time.
@@ -3935,7 +4008,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3947,7 +4020,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3960,7 +4033,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{48}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Quota) GetArea() string {
@@ -4001,7 +4074,7 @@ type SetQuotaRequest struct {
 
 func (x *SetQuotaRequest) Reset() {
 	*x = SetQuotaRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4013,7 +4086,7 @@ func (x *SetQuotaRequest) String() string {
 func (*SetQuotaRequest) ProtoMessage() {}
 
 func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4026,7 +4099,7 @@ func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
 func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{49}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SetQuotaRequest) GetQuota() *Quota {
@@ -4051,7 +4124,7 @@ type SetQuotaResponse struct {
 
 func (x *SetQuotaResponse) Reset() {
 	*x = SetQuotaResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[50]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4063,7 +4136,7 @@ func (x *SetQuotaResponse) String() string {
 func (*SetQuotaResponse) ProtoMessage() {}
 
 func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[50]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4076,7 +4149,7 @@ func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuotaResponse.ProtoReflect.Descriptor instead.
 func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{50}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{51}
 }
 
 type ListQuotasRequest struct {
@@ -4087,7 +4160,7 @@ type ListQuotasRequest struct {
 
 func (x *ListQuotasRequest) Reset() {
 	*x = ListQuotasRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[51]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4099,7 +4172,7 @@ func (x *ListQuotasRequest) String() string {
 func (*ListQuotasRequest) ProtoMessage() {}
 
 func (x *ListQuotasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[51]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4112,7 +4185,7 @@ func (x *ListQuotasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuotasRequest.ProtoReflect.Descriptor instead.
 func (*ListQuotasRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{51}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{52}
 }
 
 type ListQuotasResponse struct {
@@ -4125,7 +4198,7 @@ type ListQuotasResponse struct {
 
 func (x *ListQuotasResponse) Reset() {
 	*x = ListQuotasResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[52]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4137,7 +4210,7 @@ func (x *ListQuotasResponse) String() string {
 func (*ListQuotasResponse) ProtoMessage() {}
 
 func (x *ListQuotasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[52]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4150,7 +4223,7 @@ func (x *ListQuotasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuotasResponse.ProtoReflect.Descriptor instead.
 func (*ListQuotasResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{52}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListQuotasResponse) GetQuotas() []*Quota {
@@ -4171,7 +4244,7 @@ type SetTimetableRequest struct {
 
 func (x *SetTimetableRequest) Reset() {
 	*x = SetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[53]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4183,7 +4256,7 @@ func (x *SetTimetableRequest) String() string {
 func (*SetTimetableRequest) ProtoMessage() {}
 
 func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[53]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4196,7 +4269,7 @@ func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*SetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{53}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SetTimetableRequest) GetTimetable() *Timetable {
@@ -4221,7 +4294,7 @@ type SetTimetableResponse struct {
 
 func (x *SetTimetableResponse) Reset() {
 	*x = SetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[54]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4233,7 +4306,7 @@ func (x *SetTimetableResponse) String() string {
 func (*SetTimetableResponse) ProtoMessage() {}
 
 func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[54]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4246,7 +4319,7 @@ func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*SetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{54}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{55}
 }
 
 type GetTimetableRequest struct {
@@ -4261,7 +4334,7 @@ type GetTimetableRequest struct {
 
 func (x *GetTimetableRequest) Reset() {
 	*x = GetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[55]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4273,7 +4346,7 @@ func (x *GetTimetableRequest) String() string {
 func (*GetTimetableRequest) ProtoMessage() {}
 
 func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[55]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4286,7 +4359,7 @@ func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*GetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{55}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetTimetableRequest) GetLimit() uint32 {
@@ -4316,7 +4389,7 @@ type GetTimetableResponse struct {
 
 func (x *GetTimetableResponse) Reset() {
 	*x = GetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[56]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4328,7 +4401,7 @@ func (x *GetTimetableResponse) String() string {
 func (*GetTimetableResponse) ProtoMessage() {}
 
 func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[56]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4341,7 +4414,7 @@ func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*GetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{56}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetTimetableResponse) GetTimetable() *Timetable {
@@ -4373,7 +4446,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[57]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4385,7 +4458,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[57]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4398,7 +4471,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{57}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{58}
 }
 
 type GetStatusResponse struct {
@@ -4435,7 +4508,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[58]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4447,7 +4520,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[58]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4460,7 +4533,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{58}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetStatusResponse) GetNode() string {
@@ -4596,7 +4669,7 @@ type StoreHealth struct {
 
 func (x *StoreHealth) Reset() {
 	*x = StoreHealth{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[59]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4608,7 +4681,7 @@ func (x *StoreHealth) String() string {
 func (*StoreHealth) ProtoMessage() {}
 
 func (x *StoreHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[59]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4621,7 +4694,7 @@ func (x *StoreHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHealth.ProtoReflect.Descriptor instead.
 func (*StoreHealth) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{59}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *StoreHealth) GetUsedBytes() uint64 {
@@ -4684,7 +4757,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[60]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4696,7 +4769,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[60]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4709,7 +4782,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{60}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Finding) GetObstacle() *Obstacle {
@@ -4737,7 +4810,7 @@ type Limit_Weight struct {
 
 func (x *Limit_Weight) Reset() {
 	*x = Limit_Weight{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[61]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4749,7 +4822,7 @@ func (x *Limit_Weight) String() string {
 func (*Limit_Weight) ProtoMessage() {}
 
 func (x *Limit_Weight) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[61]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4811,7 +4884,7 @@ type Progress_Sample struct {
 
 func (x *Progress_Sample) Reset() {
 	*x = Progress_Sample{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[63]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4823,7 +4896,7 @@ func (x *Progress_Sample) String() string {
 func (*Progress_Sample) ProtoMessage() {}
 
 func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[63]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4943,7 +5016,7 @@ type GetStatusResponse_Link struct {
 
 func (x *GetStatusResponse_Link) Reset() {
 	*x = GetStatusResponse_Link{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[65]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4955,7 +5028,7 @@ func (x *GetStatusResponse_Link) String() string {
 func (*GetStatusResponse_Link) ProtoMessage() {}
 
 func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[65]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4968,7 +5041,7 @@ func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse_Link.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse_Link) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{58, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{59, 0}
 }
 
 func (x *GetStatusResponse_Link) GetTo() string {
@@ -5095,7 +5168,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"fromPeriod\x127\n" +
 	"\teve_start\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\beveStart\x12'\n" +
 	"\x0fawaits_adoption\x18\f \x01(\bR\x0eawaitsAdoption\x12%\n" +
-	"\x0eunfit_openings\x18\r \x03(\rR\runfitOpenings\"\xd0\a\n" +
+	"\x0eunfit_openings\x18\r \x03(\rR\runfitOpenings\"\x82\b\n" +
 	"\bProgress\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1f\n" +
@@ -5107,7 +5180,9 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x04warm\x18\x06 \x01(\bR\x04warm\x125\n" +
 	"\ahistory\x18\a \x03(\v2\x1b.tieline.v1.Progress.SampleR\ahistory\x12-\n" +
 	"\x12checkpoint_failing\x18P \x01(\bR\x11checkpointFailing\x12\x14\n" +
-	"\x05stuck\x18Q \x01(\tR\x05stuck\x1a9\n" +
+	"\x05stuck\x18Q \x01(\tR\x05stuck\x120\n" +
+	"\n" +
+	"stuck_told\x18\x98\x02 \x01(\v2\x10.tieline.v1.ToldR\tstuckTold\x1a9\n" +
 	"\vSolvesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a\xa9\x03\n" +
@@ -5139,7 +5214,13 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\tSTAGE_FIX\x10\x03\x12\x10\n" +
 	"\fSTAGE_SETTLE\x10\x04\x12\x11\n" +
 	"\rSTAGE_CONFIRM\x10\x05\x12\x11\n" +
-	"\rSTAGE_PUBLISH\x10\x06\"\xac\r\n" +
+	"\rSTAGE_PUBLISH\x10\x06\"\x95\x01\n" +
+	"\x04Told\x125\n" +
+	"\ato_area\x18\x01 \x03(\v2\x1c.tieline.v1.Told.ToAreaEntryR\x06toArea\x12\x1b\n" +
+	"\tto_others\x18\x02 \x01(\tR\btoOthers\x1a9\n" +
+	"\vToAreaEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe0\r\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.tieline.v1.SubmitRunRequestR\arequest\x128\n" +
@@ -5149,7 +5230,9 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\bprogress\x18\x06 \x01(\v2\x14.tieline.v1.ProgressR\bprogress\x121\n" +
 	"\aoutcome\x18\a \x01(\x0e2\x17.tieline.v1.Run.OutcomeR\aoutcome\x121\n" +
 	"\arefusal\x18\b \x01(\x0e2\x17.tieline.v1.Run.RefusalR\arefusal\x12\x16\n" +
-	"\x06reason\x18\t \x01(\tR\x06reason\x12$\n" +
+	"\x06reason\x18\t \x01(\tR\x06reason\x122\n" +
+	"\vreason_told\x18\x98\x02 \x01(\v2\x10.tieline.v1.ToldR\n" +
+	"reasonTold\x12$\n" +
 	"\x0eareas_at_fault\x18\n" +
 	" \x03(\tR\fareasAtFault\x12\x18\n" +
 	"\aversion\x18\v \x01(\x04R\aversion\x12%\n" +
@@ -5450,7 +5533,7 @@ func file_tieline_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(Progress_Stage)(0),                // 0: tieline.v1.Progress.Stage
 	(Run_Outcome)(0),                   // 1: tieline.v1.Run.Outcome
@@ -5469,219 +5552,224 @@ var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(*Schedule)(nil),                   // 14: tieline.v1.Schedule
 	(*StandingVote)(nil),               // 15: tieline.v1.StandingVote
 	(*Progress)(nil),                   // 16: tieline.v1.Progress
-	(*Run)(nil),                        // 17: tieline.v1.Run
-	(*Improvement)(nil),                // 18: tieline.v1.Improvement
-	(*Timetable)(nil),                  // 19: tieline.v1.Timetable
-	(*Slot)(nil),                       // 20: tieline.v1.Slot
-	(*LoadGridRequest)(nil),            // 21: tieline.v1.LoadGridRequest
-	(*LoadGridResponse)(nil),           // 22: tieline.v1.LoadGridResponse
-	(*GetGridRequest)(nil),             // 23: tieline.v1.GetGridRequest
-	(*GetGridResponse)(nil),            // 24: tieline.v1.GetGridResponse
-	(*CheckInputRequest)(nil),          // 25: tieline.v1.CheckInputRequest
-	(*CheckInputResponse)(nil),         // 26: tieline.v1.CheckInputResponse
-	(*LoadScenarioRequest)(nil),        // 27: tieline.v1.LoadScenarioRequest
-	(*LoadScenarioResponse)(nil),       // 28: tieline.v1.LoadScenarioResponse
-	(*DeleteScenarioRequest)(nil),      // 29: tieline.v1.DeleteScenarioRequest
-	(*DeleteScenarioResponse)(nil),     // 30: tieline.v1.DeleteScenarioResponse
-	(*ListScenariosRequest)(nil),       // 31: tieline.v1.ListScenariosRequest
-	(*ListScenariosResponse)(nil),      // 32: tieline.v1.ListScenariosResponse
-	(*ChangeTieOutagesRequest)(nil),    // 33: tieline.v1.ChangeTieOutagesRequest
-	(*ChangeTieOutagesResponse)(nil),   // 34: tieline.v1.ChangeTieOutagesResponse
-	(*ListTieOutagesRequest)(nil),      // 35: tieline.v1.ListTieOutagesRequest
-	(*ListTieOutagesResponse)(nil),     // 36: tieline.v1.ListTieOutagesResponse
-	(*ConfirmFilesRequest)(nil),        // 37: tieline.v1.ConfirmFilesRequest
-	(*ConfirmFilesResponse)(nil),       // 38: tieline.v1.ConfirmFilesResponse
-	(*SubmitRunRequest)(nil),           // 39: tieline.v1.SubmitRunRequest
-	(*SubmitRunResponse)(nil),          // 40: tieline.v1.SubmitRunResponse
-	(*GetRunRequest)(nil),              // 41: tieline.v1.GetRunRequest
-	(*GetRunResponse)(nil),             // 42: tieline.v1.GetRunResponse
-	(*GetTraceRequest)(nil),            // 43: tieline.v1.GetTraceRequest
-	(*GetTraceResponse)(nil),           // 44: tieline.v1.GetTraceResponse
-	(*ListRunsRequest)(nil),            // 45: tieline.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),           // 46: tieline.v1.ListRunsResponse
-	(*CancelRunRequest)(nil),           // 47: tieline.v1.CancelRunRequest
-	(*CancelRunResponse)(nil),          // 48: tieline.v1.CancelRunResponse
-	(*GetScheduleRequest)(nil),         // 49: tieline.v1.GetScheduleRequest
-	(*GetScheduleResponse)(nil),        // 50: tieline.v1.GetScheduleResponse
-	(*RevokeStandingVoteRequest)(nil),  // 51: tieline.v1.RevokeStandingVoteRequest
-	(*RevokeStandingVoteResponse)(nil), // 52: tieline.v1.RevokeStandingVoteResponse
-	(*Quota)(nil),                      // 53: tieline.v1.Quota
-	(*SetQuotaRequest)(nil),            // 54: tieline.v1.SetQuotaRequest
-	(*SetQuotaResponse)(nil),           // 55: tieline.v1.SetQuotaResponse
-	(*ListQuotasRequest)(nil),          // 56: tieline.v1.ListQuotasRequest
-	(*ListQuotasResponse)(nil),         // 57: tieline.v1.ListQuotasResponse
-	(*SetTimetableRequest)(nil),        // 58: tieline.v1.SetTimetableRequest
-	(*SetTimetableResponse)(nil),       // 59: tieline.v1.SetTimetableResponse
-	(*GetTimetableRequest)(nil),        // 60: tieline.v1.GetTimetableRequest
-	(*GetTimetableResponse)(nil),       // 61: tieline.v1.GetTimetableResponse
-	(*GetStatusRequest)(nil),           // 62: tieline.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),          // 63: tieline.v1.GetStatusResponse
-	(*StoreHealth)(nil),                // 64: tieline.v1.StoreHealth
-	(*Finding)(nil),                    // 65: tieline.v1.Finding
-	(*Limit_Weight)(nil),               // 66: tieline.v1.Limit.Weight
-	nil,                                // 67: tieline.v1.Progress.SolvesEntry
-	(*Progress_Sample)(nil),            // 68: tieline.v1.Progress.Sample
-	nil,                                // 69: tieline.v1.ListTieOutagesResponse.UnfitVotesEntry
-	(*GetStatusResponse_Link)(nil),     // 70: tieline.v1.GetStatusResponse.Link
-	(*Tie)(nil),                        // 71: tieline.v1.Tie
-	(*timestamppb.Timestamp)(nil),      // 72: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 73: google.protobuf.Duration
-	(*Flow)(nil),                       // 74: tieline.v1.Flow
-	(*Ticket)(nil),                     // 75: tieline.v1.Ticket
-	(*Expiry)(nil),                     // 76: tieline.v1.Expiry
-	(*Obstacle)(nil),                   // 77: tieline.v1.Obstacle
-	(*ListAuditRequest)(nil),           // 78: tieline.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),          // 79: tieline.v1.ListAuditResponse
+	(*Told)(nil),                       // 17: tieline.v1.Told
+	(*Run)(nil),                        // 18: tieline.v1.Run
+	(*Improvement)(nil),                // 19: tieline.v1.Improvement
+	(*Timetable)(nil),                  // 20: tieline.v1.Timetable
+	(*Slot)(nil),                       // 21: tieline.v1.Slot
+	(*LoadGridRequest)(nil),            // 22: tieline.v1.LoadGridRequest
+	(*LoadGridResponse)(nil),           // 23: tieline.v1.LoadGridResponse
+	(*GetGridRequest)(nil),             // 24: tieline.v1.GetGridRequest
+	(*GetGridResponse)(nil),            // 25: tieline.v1.GetGridResponse
+	(*CheckInputRequest)(nil),          // 26: tieline.v1.CheckInputRequest
+	(*CheckInputResponse)(nil),         // 27: tieline.v1.CheckInputResponse
+	(*LoadScenarioRequest)(nil),        // 28: tieline.v1.LoadScenarioRequest
+	(*LoadScenarioResponse)(nil),       // 29: tieline.v1.LoadScenarioResponse
+	(*DeleteScenarioRequest)(nil),      // 30: tieline.v1.DeleteScenarioRequest
+	(*DeleteScenarioResponse)(nil),     // 31: tieline.v1.DeleteScenarioResponse
+	(*ListScenariosRequest)(nil),       // 32: tieline.v1.ListScenariosRequest
+	(*ListScenariosResponse)(nil),      // 33: tieline.v1.ListScenariosResponse
+	(*ChangeTieOutagesRequest)(nil),    // 34: tieline.v1.ChangeTieOutagesRequest
+	(*ChangeTieOutagesResponse)(nil),   // 35: tieline.v1.ChangeTieOutagesResponse
+	(*ListTieOutagesRequest)(nil),      // 36: tieline.v1.ListTieOutagesRequest
+	(*ListTieOutagesResponse)(nil),     // 37: tieline.v1.ListTieOutagesResponse
+	(*ConfirmFilesRequest)(nil),        // 38: tieline.v1.ConfirmFilesRequest
+	(*ConfirmFilesResponse)(nil),       // 39: tieline.v1.ConfirmFilesResponse
+	(*SubmitRunRequest)(nil),           // 40: tieline.v1.SubmitRunRequest
+	(*SubmitRunResponse)(nil),          // 41: tieline.v1.SubmitRunResponse
+	(*GetRunRequest)(nil),              // 42: tieline.v1.GetRunRequest
+	(*GetRunResponse)(nil),             // 43: tieline.v1.GetRunResponse
+	(*GetTraceRequest)(nil),            // 44: tieline.v1.GetTraceRequest
+	(*GetTraceResponse)(nil),           // 45: tieline.v1.GetTraceResponse
+	(*ListRunsRequest)(nil),            // 46: tieline.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),           // 47: tieline.v1.ListRunsResponse
+	(*CancelRunRequest)(nil),           // 48: tieline.v1.CancelRunRequest
+	(*CancelRunResponse)(nil),          // 49: tieline.v1.CancelRunResponse
+	(*GetScheduleRequest)(nil),         // 50: tieline.v1.GetScheduleRequest
+	(*GetScheduleResponse)(nil),        // 51: tieline.v1.GetScheduleResponse
+	(*RevokeStandingVoteRequest)(nil),  // 52: tieline.v1.RevokeStandingVoteRequest
+	(*RevokeStandingVoteResponse)(nil), // 53: tieline.v1.RevokeStandingVoteResponse
+	(*Quota)(nil),                      // 54: tieline.v1.Quota
+	(*SetQuotaRequest)(nil),            // 55: tieline.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),           // 56: tieline.v1.SetQuotaResponse
+	(*ListQuotasRequest)(nil),          // 57: tieline.v1.ListQuotasRequest
+	(*ListQuotasResponse)(nil),         // 58: tieline.v1.ListQuotasResponse
+	(*SetTimetableRequest)(nil),        // 59: tieline.v1.SetTimetableRequest
+	(*SetTimetableResponse)(nil),       // 60: tieline.v1.SetTimetableResponse
+	(*GetTimetableRequest)(nil),        // 61: tieline.v1.GetTimetableRequest
+	(*GetTimetableResponse)(nil),       // 62: tieline.v1.GetTimetableResponse
+	(*GetStatusRequest)(nil),           // 63: tieline.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),          // 64: tieline.v1.GetStatusResponse
+	(*StoreHealth)(nil),                // 65: tieline.v1.StoreHealth
+	(*Finding)(nil),                    // 66: tieline.v1.Finding
+	(*Limit_Weight)(nil),               // 67: tieline.v1.Limit.Weight
+	nil,                                // 68: tieline.v1.Progress.SolvesEntry
+	(*Progress_Sample)(nil),            // 69: tieline.v1.Progress.Sample
+	nil,                                // 70: tieline.v1.Told.ToAreaEntry
+	nil,                                // 71: tieline.v1.ListTieOutagesResponse.UnfitVotesEntry
+	(*GetStatusResponse_Link)(nil),     // 72: tieline.v1.GetStatusResponse.Link
+	(*Tie)(nil),                        // 73: tieline.v1.Tie
+	(*timestamppb.Timestamp)(nil),      // 74: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 75: google.protobuf.Duration
+	(*Flow)(nil),                       // 76: tieline.v1.Flow
+	(*Ticket)(nil),                     // 77: tieline.v1.Ticket
+	(*Expiry)(nil),                     // 78: tieline.v1.Expiry
+	(*Obstacle)(nil),                   // 79: tieline.v1.Obstacle
+	(*ListAuditRequest)(nil),           // 80: tieline.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),          // 81: tieline.v1.ListAuditResponse
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
-	71,  // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
-	72,  // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
+	73,  // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
+	74,  // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
 	10,  // 2: tieline.v1.Grid.outages:type_name -> tieline.v1.TieOutage
 	10,  // 3: tieline.v1.Grid.forgotten_outages:type_name -> tieline.v1.TieOutage
 	10,  // 4: tieline.v1.Grid.marked_outages:type_name -> tieline.v1.TieOutage
-	71,  // 5: tieline.v1.Grid.ties_before:type_name -> tieline.v1.Tie
+	73,  // 5: tieline.v1.Grid.ties_before:type_name -> tieline.v1.Tie
 	8,   // 6: tieline.v1.Grid.listed_series:type_name -> tieline.v1.TieSeries
-	73,  // 7: tieline.v1.Grid.day:type_name -> google.protobuf.Duration
+	75,  // 7: tieline.v1.Grid.day:type_name -> google.protobuf.Duration
 	5,   // 8: tieline.v1.Grid.rolled:type_name -> tieline.v1.Grid
 	6,   // 9: tieline.v1.Grid.limits:type_name -> tieline.v1.Limit
-	66,  // 10: tieline.v1.Limit.ties:type_name -> tieline.v1.Limit.Weight
-	66,  // 11: tieline.v1.Limit.net_exports:type_name -> tieline.v1.Limit.Weight
+	67,  // 10: tieline.v1.Limit.ties:type_name -> tieline.v1.Limit.Weight
+	67,  // 11: tieline.v1.Limit.net_exports:type_name -> tieline.v1.Limit.Weight
 	8,   // 12: tieline.v1.SeriesEnd.series:type_name -> tieline.v1.TieSeries
-	72,  // 13: tieline.v1.SeriesEnd.end:type_name -> google.protobuf.Timestamp
-	72,  // 14: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
-	72,  // 15: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
+	74,  // 13: tieline.v1.SeriesEnd.end:type_name -> google.protobuf.Timestamp
+	74,  // 14: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
+	74,  // 15: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
 	13,  // 16: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
 	8,   // 17: tieline.v1.GridPatch.listed_series:type_name -> tieline.v1.TieSeries
-	72,  // 18: tieline.v1.GridPatch.start:type_name -> google.protobuf.Timestamp
+	74,  // 18: tieline.v1.GridPatch.start:type_name -> google.protobuf.Timestamp
 	12,  // 19: tieline.v1.GridPatch.limits:type_name -> tieline.v1.LimitPatch
 	6,   // 20: tieline.v1.LimitPatch.limit:type_name -> tieline.v1.Limit
-	71,  // 21: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
-	74,  // 22: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
-	72,  // 23: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
+	73,  // 21: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
+	76,  // 22: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
+	74,  // 23: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
 	7,   // 24: tieline.v1.Schedule.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	72,  // 25: tieline.v1.StandingVote.rolled_start:type_name -> google.protobuf.Timestamp
-	72,  // 26: tieline.v1.StandingVote.until:type_name -> google.protobuf.Timestamp
-	72,  // 27: tieline.v1.StandingVote.eve_start:type_name -> google.protobuf.Timestamp
+	74,  // 25: tieline.v1.StandingVote.rolled_start:type_name -> google.protobuf.Timestamp
+	74,  // 26: tieline.v1.StandingVote.until:type_name -> google.protobuf.Timestamp
+	74,  // 27: tieline.v1.StandingVote.eve_start:type_name -> google.protobuf.Timestamp
 	0,   // 28: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
-	67,  // 29: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
-	68,  // 30: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
-	39,  // 31: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	72,  // 32: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	72,  // 33: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	72,  // 34: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
-	16,  // 35: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
-	1,   // 36: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
-	2,   // 37: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	74,  // 38: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	72,  // 39: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
-	20,  // 40: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
-	7,   // 41: tieline.v1.Run.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	73,  // 42: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
-	73,  // 43: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
-	73,  // 44: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
-	73,  // 45: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
-	73,  // 46: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
-	18,  // 47: tieline.v1.Timetable.improvement:type_name -> tieline.v1.Improvement
-	3,   // 48: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
-	72,  // 49: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
-	72,  // 50: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
-	4,   // 51: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
-	5,   // 52: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
-	75,  // 53: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
-	5,   // 54: tieline.v1.GetGridResponse.grid:type_name -> tieline.v1.Grid
-	11,  // 55: tieline.v1.GetGridResponse.patch:type_name -> tieline.v1.GridPatch
-	5,   // 56: tieline.v1.CheckInputRequest.grid:type_name -> tieline.v1.Grid
-	39,  // 57: tieline.v1.CheckInputRequest.run:type_name -> tieline.v1.SubmitRunRequest
-	11,  // 58: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
-	75,  // 59: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	75,  // 60: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	10,  // 61: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
-	10,  // 62: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
-	10,  // 63: tieline.v1.ChangeTieOutagesRequest.marked:type_name -> tieline.v1.TieOutage
-	75,  // 64: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
-	10,  // 65: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
-	72,  // 66: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
-	5,   // 67: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
-	9,   // 68: tieline.v1.ListTieOutagesResponse.series_ends:type_name -> tieline.v1.SeriesEnd
-	69,  // 69: tieline.v1.ListTieOutagesResponse.unfit_votes:type_name -> tieline.v1.ListTieOutagesResponse.UnfitVotesEntry
-	75,  // 70: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
-	73,  // 71: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	72,  // 72: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
-	18,  // 73: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
-	17,  // 74: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	73,  // 75: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
-	17,  // 76: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
-	17,  // 77: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
-	68,  // 78: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
-	17,  // 79: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
-	17,  // 80: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	73,  // 81: tieline.v1.GetScheduleRequest.wait:type_name -> google.protobuf.Duration
-	14,  // 82: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	75,  // 83: tieline.v1.RevokeStandingVoteRequest.ticket:type_name -> tieline.v1.Ticket
-	73,  // 84: tieline.v1.Quota.per:type_name -> google.protobuf.Duration
-	53,  // 85: tieline.v1.SetQuotaRequest.quota:type_name -> tieline.v1.Quota
-	75,  // 86: tieline.v1.SetQuotaRequest.ticket:type_name -> tieline.v1.Ticket
-	53,  // 87: tieline.v1.ListQuotasResponse.quotas:type_name -> tieline.v1.Quota
-	19,  // 88: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
-	75,  // 89: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
-	19,  // 90: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
-	20,  // 91: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
-	20,  // 92: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	70,  // 93: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
-	76,  // 94: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
-	64,  // 95: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
-	15,  // 96: tieline.v1.GetStatusResponse.standing_votes:type_name -> tieline.v1.StandingVote
-	77,  // 97: tieline.v1.Finding.obstacle:type_name -> tieline.v1.Obstacle
-	0,   // 98: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	21,  // 99: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	23,  // 100: tieline.v1.CoordinatorService.GetGrid:input_type -> tieline.v1.GetGridRequest
-	25,  // 101: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
-	27,  // 102: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	29,  // 103: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	31,  // 104: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	33,  // 105: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
-	35,  // 106: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
-	37,  // 107: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	39,  // 108: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	41,  // 109: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	43,  // 110: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
-	45,  // 111: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	47,  // 112: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	49,  // 113: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	54,  // 114: tieline.v1.CoordinatorService.SetQuota:input_type -> tieline.v1.SetQuotaRequest
-	56,  // 115: tieline.v1.CoordinatorService.ListQuotas:input_type -> tieline.v1.ListQuotasRequest
-	58,  // 116: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	60,  // 117: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	51,  // 118: tieline.v1.CoordinatorService.RevokeStandingVote:input_type -> tieline.v1.RevokeStandingVoteRequest
-	78,  // 119: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	62,  // 120: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	22,  // 121: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	24,  // 122: tieline.v1.CoordinatorService.GetGrid:output_type -> tieline.v1.GetGridResponse
-	26,  // 123: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
-	28,  // 124: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	30,  // 125: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	32,  // 126: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	34,  // 127: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	36,  // 128: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	38,  // 129: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	40,  // 130: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	42,  // 131: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	44,  // 132: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
-	46,  // 133: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	48,  // 134: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	50,  // 135: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	55,  // 136: tieline.v1.CoordinatorService.SetQuota:output_type -> tieline.v1.SetQuotaResponse
-	57,  // 137: tieline.v1.CoordinatorService.ListQuotas:output_type -> tieline.v1.ListQuotasResponse
-	59,  // 138: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	61,  // 139: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	52,  // 140: tieline.v1.CoordinatorService.RevokeStandingVote:output_type -> tieline.v1.RevokeStandingVoteResponse
-	79,  // 141: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	63,  // 142: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	121, // [121:143] is the sub-list for method output_type
-	99,  // [99:121] is the sub-list for method input_type
-	99,  // [99:99] is the sub-list for extension type_name
-	99,  // [99:99] is the sub-list for extension extendee
-	0,   // [0:99] is the sub-list for field type_name
+	68,  // 29: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
+	69,  // 30: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
+	17,  // 31: tieline.v1.Progress.stuck_told:type_name -> tieline.v1.Told
+	70,  // 32: tieline.v1.Told.to_area:type_name -> tieline.v1.Told.ToAreaEntry
+	40,  // 33: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
+	74,  // 34: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	74,  // 35: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	74,  // 36: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	16,  // 37: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
+	1,   // 38: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
+	2,   // 39: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
+	17,  // 40: tieline.v1.Run.reason_told:type_name -> tieline.v1.Told
+	76,  // 41: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	74,  // 42: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
+	21,  // 43: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
+	7,   // 44: tieline.v1.Run.shadow_prices:type_name -> tieline.v1.ShadowPrice
+	75,  // 45: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
+	75,  // 46: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
+	75,  // 47: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
+	75,  // 48: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
+	75,  // 49: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
+	19,  // 50: tieline.v1.Timetable.improvement:type_name -> tieline.v1.Improvement
+	3,   // 51: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
+	74,  // 52: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
+	74,  // 53: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
+	4,   // 54: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
+	5,   // 55: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
+	77,  // 56: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
+	5,   // 57: tieline.v1.GetGridResponse.grid:type_name -> tieline.v1.Grid
+	11,  // 58: tieline.v1.GetGridResponse.patch:type_name -> tieline.v1.GridPatch
+	5,   // 59: tieline.v1.CheckInputRequest.grid:type_name -> tieline.v1.Grid
+	40,  // 60: tieline.v1.CheckInputRequest.run:type_name -> tieline.v1.SubmitRunRequest
+	11,  // 61: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
+	77,  // 62: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	77,  // 63: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	10,  // 64: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
+	10,  // 65: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
+	10,  // 66: tieline.v1.ChangeTieOutagesRequest.marked:type_name -> tieline.v1.TieOutage
+	77,  // 67: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
+	10,  // 68: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
+	74,  // 69: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
+	5,   // 70: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
+	9,   // 71: tieline.v1.ListTieOutagesResponse.series_ends:type_name -> tieline.v1.SeriesEnd
+	71,  // 72: tieline.v1.ListTieOutagesResponse.unfit_votes:type_name -> tieline.v1.ListTieOutagesResponse.UnfitVotesEntry
+	77,  // 73: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
+	75,  // 74: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	74,  // 75: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	19,  // 76: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
+	18,  // 77: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
+	75,  // 78: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	18,  // 79: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
+	18,  // 80: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
+	69,  // 81: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
+	18,  // 82: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
+	18,  // 83: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
+	75,  // 84: tieline.v1.GetScheduleRequest.wait:type_name -> google.protobuf.Duration
+	14,  // 85: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
+	77,  // 86: tieline.v1.RevokeStandingVoteRequest.ticket:type_name -> tieline.v1.Ticket
+	75,  // 87: tieline.v1.Quota.per:type_name -> google.protobuf.Duration
+	54,  // 88: tieline.v1.SetQuotaRequest.quota:type_name -> tieline.v1.Quota
+	77,  // 89: tieline.v1.SetQuotaRequest.ticket:type_name -> tieline.v1.Ticket
+	54,  // 90: tieline.v1.ListQuotasResponse.quotas:type_name -> tieline.v1.Quota
+	20,  // 91: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
+	77,  // 92: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
+	20,  // 93: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
+	21,  // 94: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
+	21,  // 95: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
+	72,  // 96: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	78,  // 97: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
+	65,  // 98: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
+	15,  // 99: tieline.v1.GetStatusResponse.standing_votes:type_name -> tieline.v1.StandingVote
+	79,  // 100: tieline.v1.Finding.obstacle:type_name -> tieline.v1.Obstacle
+	0,   // 101: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	22,  // 102: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	24,  // 103: tieline.v1.CoordinatorService.GetGrid:input_type -> tieline.v1.GetGridRequest
+	26,  // 104: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
+	28,  // 105: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	30,  // 106: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	32,  // 107: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	34,  // 108: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
+	36,  // 109: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
+	38,  // 110: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	40,  // 111: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	42,  // 112: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	44,  // 113: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
+	46,  // 114: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	48,  // 115: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	50,  // 116: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	55,  // 117: tieline.v1.CoordinatorService.SetQuota:input_type -> tieline.v1.SetQuotaRequest
+	57,  // 118: tieline.v1.CoordinatorService.ListQuotas:input_type -> tieline.v1.ListQuotasRequest
+	59,  // 119: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	61,  // 120: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	52,  // 121: tieline.v1.CoordinatorService.RevokeStandingVote:input_type -> tieline.v1.RevokeStandingVoteRequest
+	80,  // 122: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	63,  // 123: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	23,  // 124: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	25,  // 125: tieline.v1.CoordinatorService.GetGrid:output_type -> tieline.v1.GetGridResponse
+	27,  // 126: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
+	29,  // 127: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	31,  // 128: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	33,  // 129: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	35,  // 130: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	37,  // 131: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	39,  // 132: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	41,  // 133: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	43,  // 134: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	45,  // 135: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
+	47,  // 136: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	49,  // 137: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	51,  // 138: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	56,  // 139: tieline.v1.CoordinatorService.SetQuota:output_type -> tieline.v1.SetQuotaResponse
+	58,  // 140: tieline.v1.CoordinatorService.ListQuotas:output_type -> tieline.v1.ListQuotasResponse
+	60,  // 141: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	62,  // 142: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	53,  // 143: tieline.v1.CoordinatorService.RevokeStandingVote:output_type -> tieline.v1.RevokeStandingVoteResponse
+	81,  // 144: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	64,  // 145: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	124, // [124:146] is the sub-list for method output_type
+	102, // [102:124] is the sub-list for method input_type
+	102, // [102:102] is the sub-list for extension type_name
+	102, // [102:102] is the sub-list for extension extendee
+	0,   // [0:102] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }
@@ -5695,22 +5783,22 @@ func file_tieline_v1_coordinator_proto_init() {
 	file_tieline_v1_trust_proto_init()
 	file_tieline_v1_coordinator_proto_msgTypes[3].OneofWrappers = []any{}
 	file_tieline_v1_coordinator_proto_msgTypes[5].OneofWrappers = []any{}
-	file_tieline_v1_coordinator_proto_msgTypes[12].OneofWrappers = []any{}
-	file_tieline_v1_coordinator_proto_msgTypes[13].OneofWrappers = []any{
+	file_tieline_v1_coordinator_proto_msgTypes[13].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[14].OneofWrappers = []any{
 		(*Improvement_Gap)(nil),
 		(*Improvement_GapShare)(nil),
 	}
-	file_tieline_v1_coordinator_proto_msgTypes[28].OneofWrappers = []any{}
-	file_tieline_v1_coordinator_proto_msgTypes[44].OneofWrappers = []any{}
-	file_tieline_v1_coordinator_proto_msgTypes[59].OneofWrappers = []any{}
-	file_tieline_v1_coordinator_proto_msgTypes[63].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[29].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[45].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[60].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[64].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_coordinator_proto_rawDesc), len(file_tieline_v1_coordinator_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   66,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,6 +8,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/coordinator/gridrules"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
 )
 
 // News is what has happened since the latest version, for all the areas at once.
@@ -57,7 +58,7 @@ func (n News) Bulletin(area string, version uint64) *pb.Bulletin {
 		if run.LatestVersion == version {
 			bulletin.RefusedRuns = append(bulletin.RefusedRuns, &pb.Bulletin_RefusedRun{
 				Run: run.Id, SubmittedUnixMs: run.Submitted.AsTime().UnixMilli(),
-				Refusal: uint32(run.Refusal), OwnCause: waited || slices.Contains(run.AreasAtFault, area),
+				Refusal: uint32(ledger.RefusalFor(area, run).Kind), OwnCause: waited || slices.Contains(run.AreasAtFault, area),
 			})
 		}
 	}

@@ -237,7 +237,7 @@ func (d Frontend) accept(ctx context.Context, request *pb.SubmitRunRequest, now 
 func (d Frontend) storeRun(ctx context.Context, work *ledger.Work, provided []store.Condition) (*pb.Run, error) {
 	if given := work.Run.Request.Deadline.AsDuration(); given < longestSubmission {
 		if now, err := d.Clock(ctx); err == nil && now.Latest.Sub(work.Run.Submitted.AsTime()) >= given {
-			refusal := ledger.Refusal{Kind: pb.Run_REFUSAL_DEADLINE, Reason: MissedDeadline(work.Run.Progress, "", "")}
+			refusal := MissedDeadline(work.Run.Progress, "", Stuck{})
 			return d.Ledger.AcceptRefused(ctx, work, refusal, now.Latest, provided...)
 		}
 	}
@@ -381,7 +381,9 @@ func (d Frontend) Cancel(ctx context.Context, id string) (*pb.Run, error) {
 }
 
 func cancellation(ctx context.Context, reason string) ledger.Refusal {
-	return ledger.Refusal{Kind: pb.Run_REFUSAL_CANCELLED, Reason: reason, CancelledBy: audit.CallerOf(ctx).Name}
+	refusal := ledger.PublicRefusal(pb.Run_REFUSAL_CANCELLED, reason)
+	refusal.CancelledBy = audit.CallerOf(ctx).Name
+	return refusal
 }
 
 // checkImprovement checks a user's settings for how long a run looks for a cheaper agreement.
@@ -398,29 +400,6 @@ func checkImprovement(wanted *pb.Improvement) error {
 // RefuseStuck decides against a run whose calculation does not end, so that no later leader takes it up. It needs
 // no Leader, since the calculation may be holding that up.
 func (d Frontend) RefuseStuck(ctx context.Context, id string) error {
-	refusal := ledger.Refusal{Kind: pb.Run_REFUSAL_COORDINATOR_FAILED, Reason: "the coordinator met an internal error: its calculation for this run did not end"}
+	refusal := ledger.PublicRefusal(pb.Run_REFUSAL_COORDINATOR_FAILED, "the coordinator met an internal error: its calculation for this run did not end")
 	return d.Ledger.RefuseOpenRuns(ctx, func(run *pb.Run) bool { return run.Id == id }, refusal, d.Clock)
-}
-
-// WaitingForClause begins the end of a missed deadline's reason, which names areas. Whatever follows it is
-// cut off before an area's operator sees the reason.
-const WaitingForClause = ", waiting for "
-
-func MissedDeadline(progress *pb.Progress, withheld, stuck string) string {
-	if progress.GetStage() == pb.Progress_STAGE_QUEUED {
-		return "the deadline passed while the run was queued"
-	}
-	stage := strings.ToLower(strings.TrimPrefix(progress.GetStage().String(), "STAGE_"))
-	reason := fmt.Sprintf("the deadline passed in the %s stage, at round %d", stage, progress.GetRound())
-	if progress.GetRound() > 1 || progress.GetMismatchMw() > 0 { // It is not known until the first round has ended.
-		reason += fmt.Sprintf(", with a mismatch of %.2f MW", progress.GetMismatchMw())
-	}
-	reason += withheld
-	if waiting := progress.GetWaitingFor(); len(waiting) > 0 {
-		reason += WaitingForClause + strings.Join(waiting, ", ")
-		if stuck != "" {
-			reason += "; " + stuck
-		}
-	}
-	return reason
 }

@@ -152,15 +152,27 @@ func Reason(obstacle *pb.Obstacle) string {
 	return "the control-room page says why"
 }
 
-// FindingsFor returns what an area may know. It learns which others stand in a run's way, but not why.
+// FindingsFor returns what an area may know. It learns which others stand in a run's way, but not why. So each
+// of those has one finding, with no run if it stops a run now, and otherwise with the first that it stops.
 func FindingsFor(area string, findings []*pb.Finding) (told []*pb.Finding) {
+	declining := map[string]*pb.Obstacle{}
 	for _, finding := range findings {
 		finding = proto.CloneOf(finding)
 		switch obstacle := finding.Obstacle; {
 		case strings.HasPrefix(finding.Reason, gridrules.BeyondRamp):
 			finding.Reason = gridrules.BeyondRamp
 		case obstacle.Area == "" || obstacle.Area == area:
-		case obstacle.Cause == pb.Obstacle_CAUSE_UNFIT_FILE || obstacle.Cause == pb.Obstacle_CAUSE_NO_EQUIVALENT:
+		case obstacle.Cause == pb.Obstacle_CAUSE_UNFIT_FILE || obstacle.Cause == pb.Obstacle_CAUSE_NO_EQUIVALENT || obstacle.Cause == pb.Obstacle_CAUSE_DECLINED:
+			first, known := declining[obstacle.Area]
+			if !known {
+				first, declining[obstacle.Area] = obstacle, obstacle
+			}
+			if obstacle.Run.GetKind() == pb.UpcomingRun_KIND_UNSPECIFIED {
+				first.Run = nil
+			}
+			if known {
+				continue
+			}
 			obstacle.Cause = pb.Obstacle_CAUSE_DECLINED
 			fallthrough
 		default:

@@ -27,15 +27,6 @@ func IsTooLate(now, closes time.Time) bool {
 	return !closes.IsZero() && now.Add(SkewAllowance).After(closes)
 }
 
-// Refusal is why a run publishes nothing.
-type Refusal struct {
-	Kind   pb.Run_Refusal
-	Reason string
-	Areas  []string
-	// CancelledBy is empty unless a person has caused the refusal.
-	CancelledBy string
-}
-
 // Publish decides a run for which every area has prepared the proposal, and returns the outcome:
 // this call's, or that of whoever decided first. The gate of its first open period closes at the given time.
 func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Proposal, closes time.Time, now clock.Source) (*records.Run, error) {
@@ -58,7 +49,7 @@ func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Prop
 	durable := read.Latest
 	if !durable.Add(SkewAllowance).Before(run.Deadline.AsTime()) {
 		reason := "the deadline passed before every area was known to have stored its plan"
-		return l.Refuse(ctx, run, Refusal{Kind: pb.Run_REFUSAL_DEADLINE, Reason: reason}, now)
+		return l.Refuse(ctx, run, PublicRefusal(pb.Run_REFUSAL_DEADLINE, reason), now)
 	}
 	if IsTooLate(durable, closes) {
 		return nil, ErrGateClosed
@@ -116,7 +107,7 @@ func refused(run *pb.Run, refusal Refusal, now time.Time) (*pb.Run, []store.Entr
 	run = proto.CloneOf(run)
 	run.Outcome, run.Decided = pb.Run_OUTCOME_REFUSED, timestamppb.New(now)
 	run.Refusal, run.Reason, run.AreasAtFault = refusal.Kind, refusal.Reason, refusal.Areas
-	run.CancelledBy = refusal.CancelledBy
+	run.ReasonTold, run.CancelledBy = refusal.Told, refusal.CancelledBy
 	if run.Request.WhatIf {
 		return run, nil
 	}

@@ -93,7 +93,7 @@ func (r *recovery) step(ctx context.Context, latest uint64, last func(context.Co
 		}
 	}
 	// Any run that the backup has open may have been refused since.
-	refusal := ledger.Refusal{Kind: pb.Run_REFUSAL_COORDINATOR_FAILED, Reason: "the coordinator was restored from a backup"}
+	refusal := ledger.PublicRefusal(pb.Run_REFUSAL_COORDINATOR_FAILED, "the coordinator was restored from a backup")
 	if err := r.RefuseOpenRuns(ctx, func(*pb.Run) bool { return true }, refusal, r.now); err != nil {
 		return err
 	}
