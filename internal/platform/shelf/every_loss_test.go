@@ -35,6 +35,7 @@ type group struct {
 	store    storetest.Memory
 	area     string
 	keepers  [3]*Keeper
+	down     [3]bool
 	archived []string
 	original storetest.Memory
 }
@@ -59,6 +60,9 @@ func (m member) Others() []string {
 
 func (m member) Ask(_ context.Context, other, _ string, details url.Values) ([]byte, error) {
 	i, _ := strconv.Atoi(other)
+	if m.down[i] {
+		return nil, errors.New("it is down")
+	}
 	return m.keepers[i].serveFile(details)
 }
 
@@ -226,6 +230,11 @@ func TestTheLossOfEveryCopyIsReportedAndCostsThatFileAlone(t *testing.T) {
 			if err := errors.Join(folders[0].markLost(3), g.status()); err != nil {
 				g.t.Error(err)
 			}
+			for i := range g.keepers {
+				if g.replaceDisk(i, sharedFolder(g.keepers[i].node)); g.status() != nil {
+					g.t.Fatal(g.status())
+				}
+			}
 			restored, err := g.backUp()
 			if err != nil {
 				g.t.Fatal(err)
@@ -237,6 +246,24 @@ func TestTheLossOfEveryCopyIsReportedAndCostsThatFileAlone(t *testing.T) {
 				g.wantAllBut(key, a)
 			}
 		})
+	}
+}
+
+func TestAMarkGivesUpNoFileWhoseHolderIsDown(t *testing.T) {
+	g := archivedGroup(t, "north")
+	g.replaceDisk(1, "")
+	g.replaceDisk(2, "")
+	g.down[0] = true
+	if _, err := g.keepers[1].disk.writable(); errors.Join(err, g.ownFolder(1).markLost(3)) != nil {
+		t.Fatal(err)
+	}
+	if g.status() == nil {
+		t.Error("two empty disks count as complete")
+	}
+	g.down[0] = false
+	err := g.status()
+	if has, _ := g.ownFolder(2).keys(); err != nil || !slices.Equal(has, g.archived) {
+		t.Errorf("of %v a replica has %v: %v", g.archived, has, err)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 
@@ -66,6 +67,8 @@ type Copies struct {
 	// losses counts the times that a file was missing after all. fenced is set if the fence has been raised since the last.
 	losses uint64
 	fenced bool
+	// doubted has the versions that count as found because of a mark, although a replica that may have a file has yet to answer.
+	doubted map[uint64]bool
 }
 
 // mostLookedAhead bounds the versions that a read checks by itself, instead of leaving them to CatchUp.
@@ -84,6 +87,9 @@ func (c *Copies) Lacks() error {
 	defer c.mu.Unlock()
 	if c.found < c.wanted || c.counted && !c.fenced {
 		return fmt.Errorf("it has checked or fetched the files of only %d of the %d archived versions", c.found, c.wanted)
+	}
+	if len(c.doubted) > 0 {
+		return fmt.Errorf("it lacks files of %d versions that have been given up, and has yet to ask every replica for them", len(c.doubted))
 	}
 	return nil
 }
@@ -184,23 +190,23 @@ func (c *Copies) Take(ctx context.Context, keys []string) error {
 	return nil
 }
 
-// obtain returns a file once it is durable. `denied` says that it is not, because most of the group has none.
-func (c *Copies) obtain(ctx context.Context, key string) (file File, denied bool, err error) {
+// obtain returns a file once it is durable, or else how many replicas have none, this one included.
+func (c *Copies) obtain(ctx context.Context, key string) (file File, denials int, err error) {
 	if file, err = c.Get(key); err == nil {
-		return file, false, c.keep(key, file) // Whoever wrote it may have stopped before its name was on disk.
+		return file, 0, c.keep(key, file) // Whoever wrote it may have stopped before its name was on disk.
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		return File{}, false, err
+		return File{}, 0, err
 	}
-	denials := 1
+	denials = 1
 	for reply := range c.Ask(ctx, key, 0) {
 		if reply.File != nil {
-			return *reply.File, false, c.keep(key, *reply.File)
+			return *reply.File, 0, c.keep(key, *reply.File)
 		}
 		if denials++; reply.LostThrough > c.LostThrough() {
 			_ = c.MarkLost(reply.LostThrough) // Otherwise the disk goes on counting as bad.
 		}
 	}
-	return File{}, 2*denials > c.Replicas, fmt.Errorf("%w %s", ErrNoCopy, key)
+	return File{}, denials, fmt.Errorf("%w %s", ErrNoCopy, key)
 }
 
 // CatchUp returns nil once the disk has the files of every version that has left the store. It fetches all that it can.
@@ -216,7 +222,13 @@ func (c *Copies) CatchUp(ctx context.Context, s store.Store) error {
 	c.isWhole(archived)
 	c.mu.Lock()
 	c.wanted, c.counted, c.fenced = archived, true, err == nil && c.losses == losses
+	doubted := slices.Sorted(maps.Keys(c.doubted))
 	c.mu.Unlock()
+	for _, number := range doubted {
+		if _ = c.mend(ctx, number); c.isDoubted(number) { // The others would wait for the same replica.
+			break
+		}
+	}
 	for first := c.Found() + 1; first <= archived && ctx.Err() == nil; {
 		failures := make([]error, min(archived+1-first, uint64(max(c.AtOnce, 1))))
 		var fetching sync.WaitGroup
@@ -257,18 +269,44 @@ func (c *Copies) countArchived(ctx context.Context, s store.Store) (archived, lo
 	return archived, losses, err
 }
 
-// mend fetches what the disk lacks of a version.
+// mend fetches what the disk lacks of a version. A mark gives up only those files that no replica has.
 func (c *Copies) mend(ctx context.Context, number uint64) error {
+	doubted := false
 	for keys := []string{publish.VersionKey(number)}; len(keys) > 0; {
-		file, denied, err := c.obtain(ctx, keys[0])
-		if denied && number > c.LostThrough() {
+		file, denials, err := c.obtain(ctx, keys[0])
+		switch denied := 2*denials > c.Replicas; {
+		case denied && number > c.LostThrough():
 			return fmt.Errorf("%w. If it is lost for good, create an empty file %s%d in this replica's archive", err, LostMark, number)
-		} else if err != nil && !denied {
+		case denied:
+			doubted, file.With = doubted || denials < c.Replicas, mayGoWith(keys[0], number)
+		case err != nil:
 			return err
 		}
 		keys = slices.Concat(keys[1:], file.With)
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.doubted == nil {
+		c.doubted = map[uint64]bool{}
+	}
+	if c.doubted[number] = true; !doubted {
+		delete(c.doubted, number)
+	}
 	return nil
+}
+
+func (c *Copies) isDoubted(number uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.doubted[number]
+}
+
+// mayGoWith stands in for the list of a file that is lost. Only a version's has one, and nothing else names its run.
+func mayGoWith(key string, number uint64) []string {
+	if key != publish.VersionKey(number) {
+		return nil
+	}
+	return []string{publish.BasisKey(number), publish.StoredPlanKey(number), publish.SourcesKey(number)}
 }
 
 // Scrub reads a version's files through, so that damage is found while there are other copies.
@@ -279,8 +317,9 @@ func (c *Copies) Scrub(ctx context.Context, number uint64) {
 	for keys := []string{publish.VersionKey(number)}; len(keys) > 0; {
 		file, err := c.Get(keys[0])
 		if errors.Is(err, fs.ErrNotExist) {
-			if number <= c.LostThrough() { // A mark gives up only those files that no replica has.
+			if number <= c.LostThrough() {
 				_, _, err = c.obtain(ctx, keys[0])
+				file.With = mayGoWith(keys[0], number)
 			}
 			if !errors.Is(err, ErrNoCopy) {
 				c.NoteLoss()
