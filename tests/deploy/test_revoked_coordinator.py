@@ -2,19 +2,12 @@
 
 import shutil
 
-import pytest
 from tieline.operations.party.party import Party
 
 from tests.deploy.test_old_copies import is_let_in
-from tests.known_issues import known_issue
 from tests.waiting import eventually
 
 
-@known_issue(
-    "known issue S1082: An area's commands and Python clients trust a revoked replica of "
-    "the coordinator, even once its gateway knows better. Have each area run `tieline party admit` "
-    "on the service's new card.",
-)
 def test_an_areas_clients_refuse_a_replica_that_its_gateway_knows_to_be_revoked(parties):
     service, north = parties
     for party in parties:
@@ -31,13 +24,12 @@ def test_an_areas_clients_refuse_a_replica_that_its_gateway_knows_to_be_revoked(
     card = north.machines[north.replicas[0]] / "coordination-card.json"
     eventually(lambda: card.exists() and revoked.serial in card.read_text())
     north.party("status")
+    assert is_let_in(north.folder)
 
     service.stop(name)
     service.machines[name] = replaced
     service.start(name)
     eventually(lambda: is_let_in(unaware))
-    was_trusted = is_let_in(north.folder)
+    assert not is_let_in(north.folder)
     north.admit(service)
     assert not is_let_in(north.folder)
-    if was_trusted:
-        pytest.fail("the area's client took the revoked replica's answer")

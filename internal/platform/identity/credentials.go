@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -43,13 +44,14 @@ func (c *Credentials) holder(certificate tls.Certificate) (Identity, error) {
 
 type ownCertificate struct {
 	tls.Certificate
-	chain []*x509.Certificate
+	chain  []*x509.Certificate
+	serial string
 }
 
 func (c *Credentials) takeUp(certificate tls.Certificate) {
 	chain, _ := parseChain(certificate) // holder has accepted it.
 	c.Remember(chain[0])
-	c.certificate.Store(&ownCertificate{certificate, chain})
+	c.certificate.Store(&ownCertificate{certificate, chain, chain[0].SerialNumber.Text(16)})
 }
 
 func parseChain(certificate tls.Certificate) ([]*x509.Certificate, error) {
@@ -90,6 +92,14 @@ func (c *Credentials) replaceTrust(trust *Trust) {
 		_, err := trust.Verify(other.chain, other.usage)
 		return err != nil
 	})
+}
+
+// Revoked returns an error once the node's own certificate has been.
+func (c *Credentials) Revoked() error {
+	if slices.Contains(c.Trust().Own.Revoked, c.certificate.Load().serial) {
+		return fmt.Errorf("the certificate of %s has been revoked", c.Self.Name)
+	}
+	return nil
 }
 
 // Verify returns the identity in a client's chain, if a handshake would admit it now.

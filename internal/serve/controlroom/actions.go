@@ -10,10 +10,7 @@ import (
 	"strings"
 )
 
-var (
-	errDenied = errors.New("not allowed")
-	errUnsure = errors.New("the login cannot be checked, because the store does not answer")
-)
+var errDenied = errors.New("not allowed")
 
 // act makes a call that changes something. Unlike a read it is never shared, so that it is recorded
 // under its own caller's name, and it ends if that caller hangs up.
@@ -26,8 +23,9 @@ func (p *page) act(w http.ResponseWriter, r *http.Request, s session) error {
 		return fmt.Errorf("%w: this login can only read", errDenied)
 	case !fromOwnPage(r, p.url, s.Pages):
 		return fmt.Errorf("%w: open the page by a link from `tieline login`, such as the one to %s", errDenied, p.url)
-	case s.unsure:
-		return errUnsure
+	}
+	if err := p.confirm(r); err != nil {
+		return err
 	}
 	p.call(r.Context(), w, q, s)
 	return nil

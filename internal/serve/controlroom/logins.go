@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	records "tieline/internal/gen/tieline/records/v1"
@@ -28,8 +29,10 @@ import (
 const (
 	usualLifetime   = 12 * time.Hour // a shift
 	longestLifetime = 7 * 24 * time.Hour
-	// loginsKept bounds what one organisation can store. Another login ends its oldest.
-	loginsKept = 100
+	// loginsKept is how many one person can have, and loginsOfAParty bounds what an organisation can store.
+	loginsKept, loginsOfAParty = 100, 1000
+	// mostCleared is how many expired logins go in one write.
+	mostCleared = 32
 	// secretsKept is how many of its latest logins cannot be made again by a late copy of their request.
 	secretsKept = 1000
 	// loginWork is the cost of a write that every replica must sync, in records read. It allows an area five a second.
@@ -93,23 +96,52 @@ func (g *Group) CreateLogin(ctx context.Context, request *pb.CreateLoginRequest)
 func (l *logins) create(
 	ctx context.Context, record *records.Login, holder identity.Identity, chain []*x509.Certificate, lifetime time.Duration, secret string,
 ) (login string, err error) {
-	expires := slices.MinFunc([]time.Time{l.freshNow(ctx).Add(lifetime), chain[0].NotAfter}, time.Time.Compare)
-	record.Expires = timestamppb.New(expires)
+	now := l.freshNow(ctx)
+	expires := slices.MinFunc([]time.Time{now.Add(lifetime), chain[0].NotAfter}, time.Time.Compare)
+	record.Expires, record.Holder = timestamppb.New(expires), holder.String()
 	for _, certificate := range chain {
 		record.CertificatesDer = append(record.CertificatesDer, certificate.Raw)
 	}
 	login = digest(holder.Area)[:8] + "." + cmp.Or(secret, rand.Text())
 	prefix, name := locate(login)
 	usedPrefix := "used-" + prefix
-	var names, used []string
-	if err := store.Read(ctx, l.store, store.Names(prefix, &names), store.Names(usedPrefix, &used)); err != nil {
+	var used []string
+	if err := store.Read(ctx, l.store, store.Names(usedPrefix, &used)); err != nil || slices.Contains(used, name) {
+		return login, err
+	}
+	change := store.Change{If: []store.Condition{store.Absent(usedPrefix + name)}, Put: []store.Entry{store.Record(prefix+name, record)}}
+	if change.Delete, err = l.roomFor(ctx, prefix, record.Holder, now); err != nil {
 		return "", err
 	}
-	change := store.Change{If: []store.Condition{store.Absent(usedPrefix + name)}}
-	change.PutRecent(prefix, names, loginsKept, name, store.Record(name, record).Value)
 	change.PutRecent(usedPrefix, used, secretsKept, name, nil)
 	_, err = l.store.Write(ctx, change)
 	return login, err
+}
+
+// roomFor returns the logins that go as a holder gets another: expired ones, or else its own oldest, but never another's.
+func (l *logins) roomFor(ctx context.Context, prefix, holder string, now time.Time) ([]store.Span, error) {
+	found, err := l.store.Read(ctx, []store.Span{store.Under(prefix)})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(found[0], func(a, b store.Entry) int { return cmp.Compare(a.Revision, b.Revision) })
+	var expired, own []store.Span
+	for _, entry := range found[0] {
+		var other records.Login
+		if proto.Unmarshal(entry.Value, &other) != nil || (session{Login: &other}).expired(now) {
+			expired = append(expired, store.Key(entry.Key))
+		} else if other.Holder == holder {
+			own = append(own, store.Key(entry.Key))
+		}
+	}
+	gone := expired[:min(len(expired), mostCleared)]
+	switch {
+	case len(own) < loginsKept && len(found[0])-len(gone) < loginsOfAParty:
+		return gone, nil
+	case len(own) > 0:
+		return append(gone, own[0]), nil
+	}
+	return nil, fmt.Errorf("%w: this party has %d logins already: log out of one, or wait until one ends", publish.ErrNotAllowed, loginsOfAParty)
 }
 
 // locate gives the two parts of a login's key.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +14,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
@@ -20,6 +23,7 @@ import (
 	"tieline/internal/platform/identity"
 	"tieline/internal/platform/identity/identitytest"
 	"tieline/internal/protocol/publish/participant"
+	"tieline/internal/serve/rpc"
 )
 
 // flaky is a store that counts its reads, and fails them while it is down.
@@ -158,6 +162,62 @@ func TestAnOrganisationPushesOutOnlyItsOwnLogins(t *testing.T) {
 	g.expect(oldest, 0, errNoLogin)
 	g.expect(second, 0, nil)
 	g.expect(theirs, 0, nil)
+}
+
+func TestAReaderEndsNoDispatchersLogin(t *testing.T) {
+	g := newGroup(t)
+	desk := g.logIn(dispatcher, time.Hour)
+	reader := func(i int) identity.Identity {
+		return identity.Identity{Role: identity.Reader, Name: fmt.Sprint("r", i)}
+	}
+	for i := range loginsOfAParty + loginsKept {
+		holder := reader(min(i/loginsKept, loginsOfAParty/loginsKept-1))
+		g.logIn(holder, time.Minute)
+	}
+	g.expect(desk, 0, nil)
+	if _, err := g.one.create(t.Context(), &records.Login{}, reader(99), g.chain(reader(99)), time.Minute, ""); err == nil {
+		t.Error("a party can store any number of logins")
+	}
+	g.expect(desk, time.Minute, nil)
+	g.expect(g.logIn(dispatcher, time.Hour), 0, nil) // Those that have expired do not count.
+	g.expect(desk, recheckInterval, nil)
+}
+
+func TestNoAnswerLeavesOnceItsLoginHasEnded(t *testing.T) {
+	logOut := func(g *group, login string) {
+		_ = g.one.end(g.Context(), login)
+		g.now = g.now.Add(recheckInterval)
+	}
+	for name, c := range map[string]struct {
+		before, during func(g *group, login string)
+		majority       rpc.Majority
+		want           int
+	}{
+		"nothing":            {nil, nil, rpc.WithMajority, http.StatusOK},
+		"revoked meanwhile":  {nil, func(g *group, _ string) { g.revoked = true }, rpc.WithMajority, http.StatusUnauthorized},
+		"ended meanwhile":    {nil, logOut, rpc.WithMajority, http.StatusUnauthorized},
+		"expired meanwhile":  {nil, func(g *group, _ string) { g.now = g.now.Add(time.Hour) }, rpc.WithMajority, http.StatusUnauthorized},
+		"the store was slow": {func(g *group, login string) { logOut(g, login); g.down = true }, func(g *group, _ string) { g.down = false }, rpc.WithMajority, http.StatusUnauthorized},
+		"health, alone":      {func(g *group, _ string) { g.down, g.now = true, g.now.Add(time.Minute) }, nil, rpc.EvenAlone, http.StatusOK},
+	} {
+		g := newGroup(t)
+		login := g.logIn(dispatcher, time.Hour)
+		happen := func(event func(*group, string)) {
+			if event != nil {
+				event(g, login)
+			}
+		}
+		g.expect(login, 0, nil)
+		happen(c.before)
+		p := &page{logins: g.other, batches: newBatches(rate.NewLimiter(rate.Inf, 1))}
+		p.Gate.Policy = rpc.Policy{"/call": rpc.Allow([]identity.Role{identity.Dispatcher}, c.majority, rpc.NoVersion, rpc.Redacted)}
+		p.Calls = http.HandlerFunc(func(http.ResponseWriter, *http.Request) { happen(c.during) })
+		request, response := httptest.NewRequest(http.MethodPost, "/call", nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+login)
+		if p.guarded(p.read).ServeHTTP(response, request); response.Code != c.want {
+			t.Errorf("%s: %d %s", name, response.Code, response.Body)
+		}
+	}
 }
 
 func TestTheStoreHoldsNoSecret(t *testing.T) {

@@ -145,6 +145,10 @@ func (p *page) call(ctx context.Context, w http.ResponseWriter, q question, s se
 	p.Calls.ServeHTTP(w, call)
 }
 
+func (p *page) confirm(r *http.Request) error {
+	return p.logins.confirm(r.Context(), connlimit.Source(r.RemoteAddr), loginOf(r), p.Gate.Policy[r.URL.Path].Majority != rpc.EvenAlone)
+}
+
 // read shares its answer with the organisation's other pages that ask the same.
 func (p *page) read(w http.ResponseWriter, r *http.Request, s session) error {
 	q, err := p.questionOf(w, r, s)
@@ -152,8 +156,8 @@ func (p *page) read(w http.ResponseWriter, r *http.Request, s session) error {
 		return err
 	}
 	a, err := p.batches.ask(r.Context(), q, func(w http.ResponseWriter) { p.call(context.Background(), w, q, s) })
-	if err == nil && s.unsure { // The read may have brought the news.
-		_, err = p.logins.holder(s.Login)
+	if err == nil && a.status != http.StatusServiceUnavailable {
+		err = p.confirm(r)
 	}
 	if err == nil {
 		a.send(w)

@@ -15,10 +15,12 @@ import (
 )
 
 const (
-	// recheckInterval is how long a login can outlive a logout, or its certificate's revocation.
+	// recheckInterval is how long a login can outlive a logout.
 	recheckInterval = 2 * time.Second
 	// recheckPatience is how long a known login waits for a store that may have lost its majority.
 	recheckPatience = 500 * time.Millisecond
+	// confirmPatience is how long it waits if it cannot do without.
+	confirmPatience = 3 * time.Second
 	// sessionMemory is how long an unused login is remembered. Without an end, an area could fill the
 	// replica's memory with logins that the store has long since dropped.
 	sessionMemory = 10 * time.Minute
@@ -69,6 +71,21 @@ func (l *logins) check(ctx context.Context, source, login string) (s session, er
 	return s, nil
 }
 
+// confirm is the last step before an answer leaves or an action begins. A call may have waited, or its body have been
+// slow, and the replica may have learnt more meanwhile. A call that takes a majority also takes its word on the login.
+func (l *logins) confirm(ctx context.Context, source, login string, needsMajority bool) error {
+	s, err := l.check(ctx, source, login)
+	if err == nil && s.unsure && needsMajority {
+		ctx, cancel := context.WithTimeout(ctx, confirmPatience)
+		defer cancel()
+		s, err = l.recheck(ctx, keyOf(login), nil)
+	}
+	if err == nil {
+		_, err = l.holder(s.Login)
+	}
+	return err
+}
+
 func (l *logins) recheck(ctx context.Context, key string, last *records.Login) (s session, err error) {
 	s.checked = l.now()
 	if s.Login, err = l.read(ctx, key, last); err == nil {
@@ -78,7 +95,9 @@ func (l *logins) recheck(ctx context.Context, key string, last *records.Login) (
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err != nil {
-		delete(l.known, key)
+		if errors.Is(err, errNoLogin) {
+			delete(l.known, key)
+		}
 		return session{}, err
 	}
 	if last == nil {

@@ -76,7 +76,7 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 			began: make(chan struct{}), doubt: newDoubt(len(node.Group())),
 		},
 	}
-	s.gate = rpc.Gate{Policy: Policy, Mismatches: &s.border.mismatches, Store: r, Withhold: s.withhold, Redact: controlroom.Redact}
+	s.gate = rpc.Gate{Policy: Policy, Mismatches: &s.border.mismatches, Store: r, Revoked: node.Credentials.Revoked, Withhold: s.withhold, Redact: controlroom.Redact}
 	r.RequireToLead(s.clock.Unconfirmed)
 	s.room = &controlroom.Service{Ledger: ledger, Frontend: s.frontend}
 	s.room.Group = controlroom.NewGroup(controlroom.Replica{

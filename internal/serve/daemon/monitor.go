@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"io"
 
@@ -34,6 +36,10 @@ type withUpkeep struct {
 	monitor.Subject
 	credentials *identity.Credentials
 	replica     *replica.Replica
+}
+
+func (w withUpkeep) Ready(ctx context.Context) error {
+	return cmp.Or(w.credentials.Revoked(), w.Subject.Ready(ctx))
 }
 
 func (w withUpkeep) Gauges(gauge monitor.Gauge) {

@@ -34,7 +34,7 @@ type trustService struct {
 
 // before serves the exchange, and passes every other call on.
 func (t trustService) before(gate rpc.Gate, next http.Handler) http.Handler {
-	gate.Mismatches = nil
+	gate.Mismatches, gate.Revoked = nil, nil // A revoked replica still tells its workers and its partners of that.
 	path, exchange := api.NewTrustServiceHandler(t, gate.Options(maxTrustRequestBytes))
 	exchange = gate.Guard(exchange)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -69,6 +69,9 @@ func (t trustService) ExchangeTrust(ctx context.Context, request *pb.ExchangeTru
 		response.Expiries = presence.Expiries(credentials)
 		if identity.FromContext(ctx).Is(identity.Operator, identity.Dispatcher) {
 			response.Seen, response.Machine = seenBy(credentials), thisMachine()
+			if later := credentials.Trust().LaterCard(""); later != nil {
+				response.CoordinationCardJson = later.Document
+			}
 		}
 	}
 	trust := credentials.Trust()

@@ -68,7 +68,7 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 		s.area.Doubt = &participant.Doubt{}
 		s.leadership.doubt = s.area.Doubt
 	}
-	s.gate = rpc.Gate{Policy: Policy, Area: node.Area, Mismatches: &s.leadership.mismatches, Store: r}
+	s.gate = rpc.Gate{Policy: Policy, Area: node.Area, Mismatches: &s.leadership.mismatches, Store: r, Revoked: node.Credentials.Revoked}
 	s.leadership.clock, s.leadership.hung = clock.NewKeeper(r.Clocks()), r.Hung
 	s.room, s.leadership.questions.Versions = room{s.newRoom(log), s.area}, s
 	s.leadership.questions.Area = node.Area

@@ -27,6 +27,8 @@ type Gate struct {
 	// Mismatches, unless it is nil, notes the callers that are turned away for their protocol.
 	Mismatches *Mismatches
 	Store      store.Store
+	// Revoked, unless it is nil, returns an error once the replica itself has been. A group of one has nobody else to shut it out.
+	Revoked func() error
 	// Withhold returns a call's error, or one that holds its answer back for the versions that it names.
 	// Redact changes an answer in place, so a handler must not return a message that it shares.
 	// A gate that lacks either closes the procedures that need it.
@@ -89,6 +91,9 @@ func (g Gate) Options(maxRequestBytes int) connect.HandlerOption {
 
 func (g Gate) answer(ctx context.Context, request connect.AnyRequest, next connect.UnaryFunc) (connect.AnyResponse, error) {
 	rule, reached := g.Policy[request.Spec().Procedure], new(atomic.Bool)
+	if err := g.checkRevoked(); err != nil {
+		return nil, err
+	}
 	response, err := next(context.WithValue(ctx, reachedKey{}, reached), request)
 	if rule.Majority != EvenAlone && !reached.Load() && (err == nil || errors.Is(err, publish.ErrNotFound)) {
 		err = cmp.Or(store.Read(ctx, g.Store, store.Has(store.LatestKey, new(bool))), err)
@@ -100,7 +105,7 @@ func (g Gate) answer(ctx context.Context, request connect.AnyRequest, next conne
 	if g.Withhold != nil {
 		err = g.Withhold(ctx, rule.Versions, request.Any(), message, err)
 	}
-	if err != nil {
+	if err = cmp.Or(g.checkRevoked(), err); err != nil {
 		return nil, err
 	}
 	if rule.Privacy == Redacted {
@@ -109,6 +114,15 @@ func (g Gate) answer(ctx context.Context, request connect.AnyRequest, next conne
 		}
 	}
 	return response, nil
+}
+
+func (g Gate) checkRevoked() error {
+	if g.Revoked != nil {
+		if err := g.Revoked(); err != nil {
+			return fmt.Errorf("%w: %w", store.ErrUnavailable, err)
+		}
+	}
+	return nil
 }
 
 type reachedKey struct{}

@@ -7,6 +7,7 @@ from functools import partial
 from pathlib import Path
 from typing import Self
 
+from tieline.client import followed_revocations
 from tieline.client.endpoint import Credentials, Endpoint
 from tieline.client.errors import BadRequestError
 from tieline.client.trust import FILE, Card, Trust
@@ -49,7 +50,7 @@ class Access:
         if area is None:
             return cls(folder, _followed(folder, trust.own, keys))
         to_coordinator = replace(keys, ca=folder / "coordination-ca.pem")
-        dialled = trust.as_dialled(coordination) if coordination else None
+        dialled = _dialled(folder, trust, coordination) if coordination else None
         coordinator = _followed(folder, dialled, to_coordinator) if dialled else None
         return cls(folder, coordinator, {area: _followed(folder, trust.own, keys)})
 
@@ -96,4 +97,8 @@ def _followed(folder: Path, card: Card, keys: Credentials) -> Endpoint:
 def _reread(folder: Path, area: str | None, keys: Credentials) -> Endpoint | None:
     trust = Trust.read(folder)
     card = trust.own if trust.own.area == area else trust.partner(area)
-    return trust.as_dialled(card).endpoint(keys) if card else None
+    return _dialled(folder, trust, card).endpoint(keys) if card else None
+
+
+def _dialled(folder: Path, trust: Trust, card: Card) -> Card:
+    return followed_revocations.applied(folder, trust.as_dialled(card))

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import grpc
 
-from tieline.client import Access, Endpoint
+from tieline.client import Access, Endpoint, followed_revocations
 from tieline.client.interrupts import interrupt_deferred
 from tieline.client.replicas import DISTRUSTED, DISTRUSTS_US, describe_failure
 from tieline.client.trust import Trust
@@ -56,7 +56,10 @@ def ask(
 
 
 def take_latest(folder: Path, replies: Replies) -> Trust:
-    """Writes a later trust file than the folder's, if a reply has one that the party signed."""
+    """Writes a later trust file than the folder's, if a reply has one that the party signed.
+
+    An operator's folder also learns what the coordination service has revoked.
+    """
     trust = Trust.read(folder)
     for name, reply in replies.items():
         if reply.trust_json:
@@ -65,6 +68,9 @@ def take_latest(folder: Path, replies: Replies) -> Trust:
             offered = Trust.parse(reply.trust_json, name)
             if offered.own.serial > trust.own.serial and is_signed(offered, trust.own):
                 (trust := offered).write(folder)
+    if coordination := trust.partner(None):
+        followed = (reply.coordination_card_json for reply in replies.values())
+        followed_revocations.note(folder, coordination, followed)
     return trust
 
 

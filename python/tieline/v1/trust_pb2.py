@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from google.protobuf import timestamp_pb2 as google_dot_protobuf_dot_timestamp__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16tieline/v1/trust.proto\x12\ntieline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\")\n\x14\x45xchangeCardsRequest\x12\x11\n\tcard_json\x18\x01 \x01(\x0c\"*\n\x15\x45xchangeCardsResponse\x12\x11\n\tcard_json\x18\x01 \x01(\x0c\":\n\x14\x45xchangeTrustRequest\x12\x0e\n\x06serial\x18\x01 \x01(\x04\x12\x12\n\ntrust_json\x18\x02 \x01(\x0c\"\xf8\x01\n\x15\x45xchangeTrustResponse\x12\x0e\n\x06serial\x18\x01 \x01(\x04\x12\x12\n\ntrust_json\x18\x02 \x01(\x0c\x12\x0f\n\x07trouble\x18\x03 \x01(\t\x12\x13\n\x0b\x63\x65rtificate\x18\x04 \x01(\t\x12\x0f\n\x07release\x18\x05 \x01(\t\x12$\n\x08\x65xpiries\x18\x14 \x03(\x0b\x32\x12.tieline.v1.Expiry\x12\x0e\n\x06\x66orked\x18\x15 \x01(\x08\x12)\n\x04seen\x18\x16 \x03(\x0b\x32\x1b.tieline.v1.SeenCertificate\x12\x0f\n\x07machine\x18\x17 \x01(\x0c\x12\x12\n\nincomplete\x18\x18 \x01(\t\".\n\x0fSeenCertificate\x12\x0b\n\x03\x64\x65r\x18\x01 \x01(\x0c\x12\x0e\n\x06in_use\x18\x02 \x01(\x08\"d\n\x06\x45xpiry\x12\x0e\n\x06holder\x18\x01 \x01(\t\x12&\n\x02\x61t\x18\x02 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x14\n\x0cof_authority\x18\x03 \x01(\x08\x12\x0c\n\x04near\x18\x04 \x01(\x08\x32\xba\x01\n\x0cTrustService\x12T\n\rExchangeTrust\x12 .tieline.v1.ExchangeTrustRequest\x1a!.tieline.v1.ExchangeTrustResponse\x12T\n\rExchangeCards\x12 .tieline.v1.ExchangeCardsRequest\x1a!.tieline.v1.ExchangeCardsResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16tieline/v1/trust.proto\x12\ntieline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\")\n\x14\x45xchangeCardsRequest\x12\x11\n\tcard_json\x18\x01 \x01(\x0c\"*\n\x15\x45xchangeCardsResponse\x12\x11\n\tcard_json\x18\x01 \x01(\x0c\":\n\x14\x45xchangeTrustRequest\x12\x0e\n\x06serial\x18\x01 \x01(\x04\x12\x12\n\ntrust_json\x18\x02 \x01(\x0c\"\x98\x02\n\x15\x45xchangeTrustResponse\x12\x0e\n\x06serial\x18\x01 \x01(\x04\x12\x12\n\ntrust_json\x18\x02 \x01(\x0c\x12\x0f\n\x07trouble\x18\x03 \x01(\t\x12\x13\n\x0b\x63\x65rtificate\x18\x04 \x01(\t\x12\x0f\n\x07release\x18\x05 \x01(\t\x12$\n\x08\x65xpiries\x18\x14 \x03(\x0b\x32\x12.tieline.v1.Expiry\x12\x0e\n\x06\x66orked\x18\x15 \x01(\x08\x12)\n\x04seen\x18\x16 \x03(\x0b\x32\x1b.tieline.v1.SeenCertificate\x12\x0f\n\x07machine\x18\x17 \x01(\x0c\x12\x12\n\nincomplete\x18\x18 \x01(\t\x12\x1e\n\x16\x63oordination_card_json\x18\x19 \x01(\x0c\".\n\x0fSeenCertificate\x12\x0b\n\x03\x64\x65r\x18\x01 \x01(\x0c\x12\x0e\n\x06in_use\x18\x02 \x01(\x08\"d\n\x06\x45xpiry\x12\x0e\n\x06holder\x18\x01 \x01(\t\x12&\n\x02\x61t\x18\x02 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x14\n\x0cof_authority\x18\x03 \x01(\x08\x12\x0c\n\x04near\x18\x04 \x01(\x08\x32\xba\x01\n\x0cTrustService\x12T\n\rExchangeTrust\x12 .tieline.v1.ExchangeTrustRequest\x1a!.tieline.v1.ExchangeTrustResponse\x12T\n\rExchangeCards\x12 .tieline.v1.ExchangeCardsRequest\x1a!.tieline.v1.ExchangeCardsResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -39,11 +39,11 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_EXCHANGETRUSTREQUEST']._serialized_start=158
   _globals['_EXCHANGETRUSTREQUEST']._serialized_end=216
   _globals['_EXCHANGETRUSTRESPONSE']._serialized_start=219
-  _globals['_EXCHANGETRUSTRESPONSE']._serialized_end=467
-  _globals['_SEENCERTIFICATE']._serialized_start=469
-  _globals['_SEENCERTIFICATE']._serialized_end=515
-  _globals['_EXPIRY']._serialized_start=517
-  _globals['_EXPIRY']._serialized_end=617
-  _globals['_TRUSTSERVICE']._serialized_start=620
-  _globals['_TRUSTSERVICE']._serialized_end=806
+  _globals['_EXCHANGETRUSTRESPONSE']._serialized_end=499
+  _globals['_SEENCERTIFICATE']._serialized_start=501
+  _globals['_SEENCERTIFICATE']._serialized_end=547
+  _globals['_EXPIRY']._serialized_start=549
+  _globals['_EXPIRY']._serialized_end=649
+  _globals['_TRUSTSERVICE']._serialized_start=652
+  _globals['_TRUSTSERVICE']._serialized_end=838
 # @@protoc_insertion_point(module_scope)

@@ -96,6 +96,7 @@ class ExchangeTrustResponse(_message.Message):
     SEEN_FIELD_NUMBER: _builtins.int
     MACHINE_FIELD_NUMBER: _builtins.int
     INCOMPLETE_FIELD_NUMBER: _builtins.int
+    COORDINATION_CARD_JSON_FIELD_NUMBER: _builtins.int
     serial: _builtins.int
     """The serial of the replica's file, and the file itself if that is above the caller's or has forked from it."""
     trust_json: _builtins.bytes
@@ -113,6 +114,8 @@ class ExchangeTrustResponse(_message.Message):
     """For the same: the machine-id of the replica's machine, followed by its host name."""
     incomplete: _builtins.str
     """For a caller that publishes: why the replica's disk counts as bad although it has caught up. It lacks archived files."""
+    coordination_card_json: _builtins.bytes
+    """For an operator that publishes: what the gateway has followed of the coordination service beyond its admitted card."""
     @_builtins.property
     def expiries(self) -> _containers.RepeatedCompositeFieldContainer[Global___Expiry]:
         """For a caller that publishes: the replica's own, and those of the workers connected to it."""
@@ -134,10 +137,11 @@ class ExchangeTrustResponse(_message.Message):
         seen: _abc.Iterable[Global___SeenCertificate] | None = ...,
         machine: _builtins.bytes = ...,
         incomplete: _builtins.str = ...,
+        coordination_card_json: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate", b"certificate", "expiries", b"expiries", "forked", b"forked", "incomplete", b"incomplete", "machine", b"machine", "release", b"release", "seen", b"seen", "serial", b"serial", "trouble", b"trouble", "trust_json", b"trust_json"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate", b"certificate", "coordination_card_json", b"coordination_card_json", "expiries", b"expiries", "forked", b"forked", "incomplete", b"incomplete", "machine", b"machine", "release", b"release", "seen", b"seen", "serial", b"serial", "trouble", b"trouble", "trust_json", b"trust_json"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -188,9 +188,11 @@ type ExchangeTrustResponse struct {
 	// For the same: the machine-id of the replica's machine, followed by its host name.
 	Machine []byte `protobuf:"bytes,23,opt,name=machine,proto3" json:"machine,omitempty"`
 	// For a caller that publishes: why the replica's disk counts as bad although it has caught up. It lacks archived files.
-	Incomplete    string `protobuf:"bytes,24,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incomplete string `protobuf:"bytes,24,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// For an operator that publishes: what the gateway has followed of the coordination service beyond its admitted card.
+	CoordinationCardJson []byte `protobuf:"bytes,25,opt,name=coordination_card_json,json=coordinationCardJson,proto3" json:"coordination_card_json,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ExchangeTrustResponse) Reset() {
@@ -291,6 +293,13 @@ func (x *ExchangeTrustResponse) GetIncomplete() string {
 		return x.Incomplete
 	}
 	return ""
+}
+
+func (x *ExchangeTrustResponse) GetCoordinationCardJson() []byte {
+	if x != nil {
+		return x.CoordinationCardJson
+	}
+	return nil
 }
 
 type SeenCertificate struct {
@@ -431,7 +440,7 @@ const file_tieline_v1_trust_proto_rawDesc = "" +
 	"\x14ExchangeTrustRequest\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1d\n" +
 	"\n" +
-	"trust_json\x18\x02 \x01(\fR\ttrustJson\"\xd7\x02\n" +
+	"trust_json\x18\x02 \x01(\fR\ttrustJson\"\x8d\x03\n" +
 	"\x15ExchangeTrustResponse\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1d\n" +
 	"\n" +
@@ -445,7 +454,8 @@ const file_tieline_v1_trust_proto_rawDesc = "" +
 	"\amachine\x18\x17 \x01(\fR\amachine\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x18 \x01(\tR\n" +
-	"incomplete\":\n" +
+	"incomplete\x124\n" +
+	"\x16coordination_card_json\x18\x19 \x01(\fR\x14coordinationCardJson\":\n" +
 	"\x0fSeenCertificate\x12\x10\n" +
 	"\x03der\x18\x01 \x01(\fR\x03der\x12\x15\n" +
 	"\x06in_use\x18\x02 \x01(\bR\x05inUse\"\x83\x01\n" +

@@ -1,5 +1,6 @@
 """Telling a worker's own area how the worker is. docs/api.md lists the metrics."""
 
+import hashlib
 import hmac
 import logging
 import sys
@@ -70,7 +71,7 @@ def serve(config: Monitor, obstacle: Callable[[], str | None]) -> None:
                     self._reply(HTTPStatus.SERVICE_UNAVAILABLE, f"{reason}\n".encode())
                 case "/healthz" | "/readyz":
                     self._reply(HTTPStatus.OK, b"ok\n")
-                case "/metrics" if hmac.compare_digest(authorisation, f"Bearer {token}".encode()):
+                case "/metrics" if _opens(authorisation, token.encode()):
                     self._reply(HTTPStatus.OK, generate_latest(), CONTENT_TYPE_LATEST)
                 case "/metrics":
                     self._reply(HTTPStatus.UNAUTHORIZED, b"this area's token is required\n")
@@ -92,6 +93,14 @@ def serve(config: Monitor, obstacle: Callable[[], str | None]) -> None:
     except (OSError, OverflowError) as error:
         raise BadRequestError(f"monitor.listen: {config.listen}: {error}") from None
     threading.Thread(target=server.serve_forever, daemon=True).start()
+
+
+def _opens(authorisation: bytes, token: bytes) -> bool:
+    """Takes the node's own token, or the one whose SHA-256 follows a dot at its end."""
+    scheme, _, given = authorisation.partition(b" ")
+    digest = b"." + hashlib.sha256(given).hexdigest().encode()
+    matches = hmac.compare_digest(given, token), hmac.compare_digest(digest, token[-len(digest) :])
+    return scheme == b"Bearer" and any(matches)
 
 
 def _read_token(config: Monitor) -> str:

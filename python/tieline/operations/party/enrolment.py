@@ -1,8 +1,10 @@
 """A holder's side of getting a certificate. Its key is made in its folder, and never leaves."""
 
+import hashlib
 import json
 import os
 import re
+import secrets
 from dataclasses import asdict, dataclass
 from datetime import datetime
 from pathlib import Path
@@ -26,7 +28,7 @@ NODE_ROLES = ("coordinator", "gateway", "worker")
 
 @dataclass(frozen=True)
 class Grant:
-    """A party's answer to a request. Only the token, which opens its nodes' metrics, is secret."""
+    """A party's answer to a request. Only the token, which opens this node's metrics, is secret."""
 
     name: str
     role: str
@@ -123,6 +125,12 @@ def check_folder(folder: Path, trust: Trust, role: str, name: str) -> dict[str, 
     if is_workers and role in ("coordinator", "gateway"):
         raise BadRequestError(f"{folder}: belongs to a worker, not to {name}")
     return config
+
+
+def new_node_token(party: Path) -> str:
+    """It ends in the digest of the party's, which thus opens every node and is on none."""
+    own = (party / "monitor.token").read_text("utf-8-sig").strip()
+    return f"{secrets.token_hex(16)}.{hashlib.sha256(own.encode()).hexdigest()}"
 
 
 def keep_or_write_token(folder: Path, token: str) -> None:

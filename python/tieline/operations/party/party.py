@@ -204,7 +204,7 @@ class Party:
         self._check_holder(self.trust.own, role, name, self.register.of(name))
         issued, chain = self._certify(self._unrevoked(request), role, name, days)
         self.register.add(issued)
-        token = (self.folder / "monitor.token").read_text() if role in enrolment.NODE_ROLES else ""
+        token = enrolment.new_node_token(self.folder) if role in enrolment.NODE_ROLES else ""
         return Grant(name, role, chain, self.trust.document.decode(), token)
 
     def behind_grants(self, in_use: Sequence[Issued]) -> list[Issued]:

@@ -953,7 +953,9 @@ type Login struct {
 	// Whether it may do what its certificate may. Otherwise it only reads.
 	MayAct bool `protobuf:"varint,3,opt,name=may_act,json=mayAct,proto3" json:"may_act,omitempty"`
 	// The URLs of the pages for which it was issued.
-	Pages         []string `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
+	Pages []string `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
+	// The identity in that chain. Earlier releases left it empty.
+	Holder        string `protobuf:"bytes,5,opt,name=holder,proto3" json:"holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1014,6 +1016,13 @@ func (x *Login) GetPages() []string {
 		return x.Pages
 	}
 	return nil
+}
+
+func (x *Login) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
 }
 
 // Inputs are the private files that a run started with, gzipped.
@@ -2019,12 +2028,13 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x04area\x18\x01 \x01(\tR\x04area\x12\x17\n" +
 	"\aper_mwh\x18\x02 \x03(\x01R\x06perMwh\"B\n" +
 	"\tTracePage\x125\n" +
-	"\asamples\x18\x01 \x03(\v2\x1b.tieline.v1.Progress.SampleR\asamples\"\x97\x01\n" +
+	"\asamples\x18\x01 \x03(\v2\x1b.tieline.v1.Progress.SampleR\asamples\"\xaf\x01\n" +
 	"\x05Login\x12)\n" +
 	"\x10certificates_der\x18\x01 \x03(\fR\x0fcertificatesDer\x124\n" +
 	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x17\n" +
 	"\amay_act\x18\x03 \x01(\bR\x06mayAct\x12\x14\n" +
-	"\x05pages\x18\x04 \x03(\tR\x05pages\"\x89\x01\n" +
+	"\x05pages\x18\x04 \x03(\tR\x05pages\x12\x16\n" +
+	"\x06holder\x18\x05 \x01(\tR\x06holder\"\x89\x01\n" +
 	"\x06Inputs\x12\x1b\n" +
 	"\tarea_gzip\x18\x01 \x01(\fR\bareaGzip\x12\x1d\n" +
 	"\n" +
