@@ -23,7 +23,9 @@ func TestGivingUpOneVersionLeavesTheEarlierOnesUnderRepair(t *testing.T) {
 	k.copies.Replicas, k.copies.Ask = 3, func(_ context.Context, key string, through uint64) iter.Seq[archive.Reply] {
 		return func(yield func(archive.Reply) bool) {
 			reply, _ := other.copies.Answer(key, through)
-			_ = yield(reply) && yield(reply)
+			if yield(reply) { // The third replica says the same.
+				yield(reply)
+			}
 		}
 	}
 	lost, deleted := publish.VersionKey(3), publish.VersionKey(1)
