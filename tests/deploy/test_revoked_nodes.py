@@ -1,6 +1,7 @@
 """What a node can still do once its own party has revoked it."""
 
 import json
+from functools import partial
 from urllib.error import HTTPError
 from urllib.request import ProxyHandler, Request, build_opener
 
@@ -45,7 +46,8 @@ def test_a_nodes_token_opens_no_other_node(parties):
             north.config(name), json.loads(north.config(name).read_bytes()) | {"monitor": monitor}
         )
         north.start(name)
-        eventually(lambda at=address: metrics_status(at, "wrong") == 401)
+        eventually(partial(metrics_status, address, ""))
+        assert metrics_status(address, "wrong") == 401
         for folder in (north.folder, *north.machines.values()):
             token = (folder / "monitor.token").read_text()
             assert (metrics_status(address, token) == 200) == (folder in (north.folder, machine))

@@ -89,6 +89,9 @@ func Redact(area string, response proto.Message) {
 			if isOther(m.Name) {
 				m.StandingVote = nil // A revocation betrays a trip.
 				m.Gateways, m.Replica = nil, ""
+				if m.State == pb.GetHealthResponse_Area_STATE_FILES_UNCONFIRMED { // Readiness says that it would decline.
+					m.State = pb.GetHealthResponse_Area_STATE_ATTENDING
+				}
 			}
 			// That an area is down is public. While it is up, this would show when it answers.
 			if isOther(m.Name) && m.State == pb.GetHealthResponse_Area_STATE_ATTENDING {

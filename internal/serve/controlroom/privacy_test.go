@@ -98,13 +98,13 @@ func fillTexts(message protoreflect.Message, text string, except []protoreflect.
 }
 
 func TestThatAnAreaIsDownStaysPublic(t *testing.T) {
-	up := &pb.GetHealthResponse_Area{Name: "south", State: pb.GetHealthResponse_Area_STATE_ATTENDING, LastHeard: timestamppb.Now()}
+	up := &pb.GetHealthResponse_Area{Name: "south", State: pb.GetHealthResponse_Area_STATE_FILES_UNCONFIRMED, LastHeard: timestamppb.Now()}
 	down := &pb.GetHealthResponse_Area{Name: "west", State: pb.GetHealthResponse_Area_STATE_ABSENT, LastHeard: timestamppb.Now()}
 	down.CertificateExpiring, down.StoreFilling, down.StoreFull = true, true, true
 	failed := &pb.Run{Refusal: pb.Run_REFUSAL_AREA_FAILED, Reason: "the solver of west keeps failing", AreasAtFault: []string{"west"}}
 	Redact("north", &pb.GetHealthResponse{Areas: []*pb.GetHealthResponse_Area{up, down}})
 	Redact("north", failed)
-	if up.LastHeard != nil || down.LastHeard == nil || down.CertificateExpiring || down.StoreFilling || down.StoreFull || !strings.Contains(failed.Reason, "west") {
+	if up.LastHeard != nil || up.State != pb.GetHealthResponse_Area_STATE_ATTENDING || down.LastHeard == nil || down.CertificateExpiring || down.StoreFilling || down.StoreFull || !strings.Contains(failed.Reason, "west") {
 		t.Errorf("got %v, %v and %v", up, down, failed)
 	}
 }
