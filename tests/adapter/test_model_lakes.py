@@ -71,7 +71,8 @@ def story(rng):
 def model(folder, style, run, opens_mwh, final_mwh):
     """A model with a start, or with a cycle, leaves its opening free after the first run."""
     first, shift = int(style.opening != "negative"), style.at == "beginning"
-    hours, last = range(first, first + PERIODS), first + PERIODS - 1
+    hours = range(first, first + len(run.inflow))
+    last = hours[-1]
     level = {t: f"lake_{t + shift}".replace("-", "_") for t in (first - 1, *hours)}
     opening = level[first - 1] = "lake_init" if style.opening == "named" else level[first - 1]
     if style.ending == "cycle":
@@ -153,6 +154,26 @@ def test_every_style_agrees_through_new_forecasts_rolls_lapses_and_gaps(tmp_path
         except Exception as error:
             error.add_note(str(style))
             raise
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("ending", OPTIONS[4])
+def test_the_styles_of_a_longer_model_agree_as_the_horizon_rolls_through_it(tmp_path, ending, seed):
+    rng, steps = Random(seed), [(0, 0), (0, 2), (1, 5), (8, 0), (8, 0), (13, 5)]
+    forecasts = [[rng.randint(5, 25) for _ in range(3 * PERIODS)] for _ in steps]
+    prices = [rng.uniform(20, 90) for _ in range(3 * PERIODS)]
+
+    def exports_mw(style):
+        plan = None
+        for (hour, first), inflow in zip(steps, forecasts, strict=True):
+            file = model(tmp_path, style, Run(0, 0, inflow, []), 200, 200)
+            given = inputs(file, plan, first, hour, limit_mw=1000)
+            plan = by_own_model(given, prices[hour + first : hour + PERIODS])
+            yield from plan.flows_mw["t"]
+
+    right = [*exports_mw(Style("end", "numbered", "bound", "chain", "bound", is_dated=True, mwh=1))]
+    for style in rng.sample([s for s in STYLES if s.ending == ending and s.is_dated], 4):
+        assert [*exports_mw(style)] == pytest.approx(right, abs=0.01), style
 
 
 @pytest.mark.parametrize("ending", OPTIONS[4])

@@ -87,6 +87,7 @@ class Horizon:
         names, earlier = self._shape.named.variables, self._continuation.earlier.items()
         is_loose = self._is_opening & ~self._is_pinned & (self._start > 0)
         is_loose |= self._shape.among(v for v, (low, high) in earlier if low < high)
+        is_loose |= self._shape.among(s.added for s in self._stores.values() if s.added is not None)
         loose = np.setdiff1d(np.flatnonzero(is_loose), [*self.open.values()]).tolist()
         found = {f"{HISTORY}reached/{names[v]}": np.full(self._area.periods, v) for v in loose}
         shifted = (name for name, level in self._stores.items() if level.shift)
@@ -132,8 +133,10 @@ class Horizon:
             integers=matrix.integers[~(self._is_pinned & (lower == upper))[matrix.integers]],
         )
         is_over = shape.rows_of_only(self._is_pinned)
-        for name in self._continuation.cycles if start else ():
-            is_over[self._stores[name].cycle] = True
+        for name, level in self._stores.items() if start else ():
+            if level.cycle:  # Its last variable is its opening too.
+                is_known = shape.is_fixed[level.ends[shape.numbers[-1]]]
+                is_over[level.cycle] = is_known or name in self._continuation.cycles
         return self._with_sums_restarted(matrix, is_over).without(is_over)
 
     def _with_sums_restarted(self, matrix: Matrix, is_over: Bools) -> Matrix:
