@@ -20,13 +20,18 @@ from tieline.v1.border_pb2 import Brief
 PERIODS, START, HOUR_MS = 8, "2090-01-01T00:00Z", 3_600_000
 
 
-def inputs(file, base=None, first=0, hour=None, limit_mw=0):
+def brief_of(first, hour, limit_mw):
     brief = Brief(periods=PERIODS, period_ms=HOUR_MS, from_period=first)
     tie = brief.ties.add(name="t", from_area="a", to_area="b")
     tie.limit_mw[:] = tie.reverse_limit_mw[:] = [limit_mw] * PERIODS
     if hour is not None:
         midnight_ms = int(datetime(2090, 1, 1, tzinfo=UTC).timestamp() * 1000)
         brief.start_unix_ms, brief.day_ms = midnight_ms + hour * HOUR_MS, PERIODS * HOUR_MS
+    return brief
+
+
+def inputs(file, base=None, first=0, hour=None, limit_mw=0):
+    brief = brief_of(first, hour, limit_mw)
     read = parse_area("a", brief, json.dumps(file).encode())
     return AreaInputs.over_horizon("a", read, brief, base)
 

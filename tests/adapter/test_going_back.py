@@ -1,4 +1,4 @@
-"""A run that goes back behind the four measurements that a gateway keeps of each unit and store."""
+"""A run that goes back behind several measurements, each of which an earlier run has counted."""
 
 import pytest
 
@@ -13,11 +13,11 @@ def after_each(write, events, base, hour, runs):
 
 
 def of_coal(measured):
-    return {"units": {"coal": measured[-4:]}}
+    return {"units": {"coal": measured}}
 
 
 @pytest.mark.parametrize("write", [pglib_uc, pypsa])
-def test_a_unit_rests_from_a_stop_that_the_gateway_has_dropped(write):
+def test_a_unit_rests_from_a_stop_before_later_ones(write):
     """It stopped as period 1 began, must rest for three periods, and ramps by 100 MW."""
     measured = [unit(1, 0, 0), *(unit(at, 250, 0) for at in range(3, 8))]
     runs = [(first, measured[: n + 1]) for n, first in enumerate([1, *range(3, 8)])]
@@ -52,13 +52,18 @@ def test_a_unit_that_ran_unplanned_until_an_outage_rests_from_then(write):
 def test_a_withdrawn_measurement_does_not_come_back(write):
     later = [unit(at, 250, 0) for at in range(3, 7)]
     withdrawn = [unit(1, 0, 0, withdrawn=True), later[0]]
-    runs = [(1, [unit(1, 0, 0)]), (3, [unit(1, 0, 0), later[0]]), (3, withdrawn), (1, later)]
+    runs = [
+        (1, [unit(1, 0, 0)]),
+        (3, [unit(1, 0, 0), later[0]]),
+        (3, withdrawn),
+        (1, [withdrawn[0], *later]),
+    ]
     assert coal_mw(after_each(write, of_coal, at_full_output(write), 0, runs)) == [400] * 8
 
 
-def test_a_store_keeps_a_level_that_the_gateway_has_dropped():
+def test_a_store_keeps_a_level_from_before_later_ones():
     def of_lake(measured):
-        return {"stores": {"lake": measured[-4:]}}
+        return {"stores": {"lake": measured}}
 
     levels = [{"measured": {"at": time(at), "level_mwh": 1000 * at}} for at in range(1, 7)]
     runs = [*((n, levels[:n]) for n in range(1, 7)), (1, levels)]

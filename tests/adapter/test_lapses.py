@@ -81,18 +81,7 @@ def test_a_level_measured_in_those_hours_is_what_is_left_to_sell(
     assert plan.flows_mw["t"][first:].sum() == pytest.approx(measured_mwh, abs=1e-3)
 
 
-NO_STATE = pytest.mark.xfail(
-    strict=True,
-    raises=InputError,
-    reason="known issue H801: After a lapse, a model file that begins after the last version has "
-    "ended is refused unless it begins with the run's first open period. Roll with that period as "
-    "`--start`.",
-)
-
-
-@pytest.mark.parametrize(
-    ("hour", "first"), [(5, 6), (8, 3), (11, 0), pytest.param(9, 2, marks=NO_STATE)]
-)
+@pytest.mark.parametrize(("hour", "first"), [(5, 6), (8, 3), (11, 0), (9, 2)])
 def test_a_model_files_lake_keeps_its_level_through_those_hours(tmp_path, hour, first):
     file = model_file(tmp_path, [0] * 8, 25)
     base = by_own_model(inputs(file, hour=0))

@@ -1,14 +1,24 @@
 """A measurement or a late outage means the same in the built-in format and in PyPSA's."""
 
+import json
 from datetime import UTC, datetime, timedelta
 from functools import cache
 from random import Random
 
 import numpy as np
 import pytest
+from tieline.area.model.inputs import AreaInputs
+from tieline.study import parse_area
 from tieline.study.times import time_text
 
-from tests.adapter.price_taker import PERIODS, START, by_built_in_solver, by_own_model, inputs
+from tests.adapter.price_taker import (
+    PERIODS,
+    START,
+    brief_of,
+    by_built_in_solver,
+    by_own_model,
+    inputs,
+)
 from tests.cluster.test_real_state import COAL, PYPSA_COAL
 
 pytest.importorskip("pypsa", reason="`make test` installs it")
@@ -139,10 +149,11 @@ def test_a_pypsa_link_returns_by_its_ramp_from_an_outage_in_kept_periods(sign):
 
 
 def test_a_trip_that_a_run_has_counted_stays_counted_once_it_is_repaired():
-    trip = {"coal": {"from": 3, "x-actual_from": 3}}
-    plan = by_built_in_solver(inputs(pglib_uc({}, trip), at_full_output(pglib_uc), 4, 0, 500), 50)
-    plan = by_built_in_solver(inputs(pglib_uc({}, {}), plan, 4, 0, 500), 50)
-    assert coal_mw(plan)[4:] == [0, 0, 100, 200]
+    trip = {"from": 3, "x-actual_from": 3}
+    file = pglib_uc({}, {"coal": trip})
+    plan = by_built_in_solver(inputs(file, at_full_output(pglib_uc), 4, 0, 500), 50)
+    file = pglib_uc({}, {"coal": trip | {"until": 4, "x-stamped": True}})
+    assert coal_mw(by_built_in_solver(inputs(file, plan, 4, 0, 500), 50))[4:] == [0, 0, 100, 200]
 
 
 @pytest.mark.parametrize(("first", "hour"), [(5, 0), (0, 5), (2, 3)])
@@ -216,12 +227,10 @@ def test_a_pypsa_generator_that_was_left_out_rests_from_its_last_stop(
         plan = by_built_in_solver(inputs(file, plan, 6, 0, 500), 50)
     for first, hour in runs:
         plan = by_built_in_solver(inputs(file | {"generators": {}}, plan, first, hour, 500), 50)
-    left, back = sum(runs[0]), runs[-1][1] + 8
-    # With a long rest, only a run that had counted the outage can have had it restart.
-    if was_counted and left == 8:
-        stops = left
-    elif stops is None:
-        stops = until - 1
+    back = runs[-1][1] + 8
+    stops = (
+        stops or until - 1
+    )  # The replay has today's long rest, whether or not a run came between.
     slow = PYPSA_COAL | {"min_down_time": back + 2 - stops}
     for _ in range(2):  # A second run from the same period finds the same.
         given = inputs(file | {"generators": {"coal": slow}}, plan, 0, back, 500)
@@ -235,8 +244,8 @@ def test_a_pypsa_generator_that_was_left_out_rests_from_its_last_stop(
 def test_a_measurement_that_only_replaced_periods_had_counted_counts_again(
     write, solve, first, hour, is_left_out
 ):
-    """The unit stopped at 02:00 and rests for three hours. Its gateway has only the later four."""
-    later = {"units": {"coal": [unit(at, 0, at - 2) for at in (4, 5, 6, 7)]}}
+    """The unit stopped at 02:00 and rests for three hours."""
+    later = {"units": {"coal": [unit(at, 0, at - 2) for at in (2, 4, 5, 6, 7)]}}
     file = write({"units": {"coal": [unit(2, 0, 0)]}}, {})
     plan = solve(inputs(file, at_full_output(write), 2, 0, 500), 50)
     plan = solve(inputs(file := write(later, {}), plan, 7, 0, 500), 50)
@@ -251,7 +260,9 @@ def test_a_measurement_that_only_replaced_periods_had_counted_counts_again(
 )
 def test_such_a_measurement_can_still_be_withdrawn_or_corrected(said, right_mw):
     plan = at_full_output(pglib_uc)
-    for first, measured in (2, [unit(2, 0, 0)]), (1, []), (1, [said]), (2, []):
+    stop = [unit(2, 0, 0)]
+    later = [said] if said.get("withdrawn") else [*stop, said]
+    for first, measured in (2, stop), (1, stop), (1, later), (2, later):
         given = inputs(pglib_uc({"units": {"coal": measured}}, {}), plan, first, 0, 500)
         plan = by_built_in_solver(given, 50)
     assert coal_mw(plan)[2] == right_mw
@@ -263,15 +274,85 @@ def test_a_minimum_time_never_runs_from_before_the_switch():
     assert coal_mw(plan)[4:] == [0, 0, 0, 100]
 
 
-def test_a_plan_keeps_four_openings_and_the_readings_that_a_run_can_go_back_to():
-    plan = at_full_output(pglib_uc)
-    for first in range(1, PERIODS):
-        file = pglib_uc({"units": {"coal": [unit(first, 390, 9)]}}, {})
-        plan = by_built_in_solver(inputs(file, plan, first, 0, 500), 50)
-    assert [*plan.initial.units["coal"].openings] == [4, 5, 6, 7]
-    assert [each.period for each in plan.initial.units["coal"].superseded] == [1, 2, 3, 4, 5, 6]
-    rolled = by_built_in_solver(inputs(file, plan, 0, 7, 500), 50)
-    assert not rolled.initial.units["coal"].superseded
+def out(begins, until, **more):
+    return {
+        "coal": [{"from": time(begins), "x-actual_from": time(begins), "until": time(until)} | more]
+    }
+
+
+@pytest.mark.parametrize("write", [pglib_uc, pypsa])
+@pytest.mark.parametrize("hour", [0, 1])
+@pytest.mark.parametrize(
+    ("measured", "outages", "right_mw"),
+    [
+        ([unit(3.2, 400, 0.1), unit(3.3, 0, 1)], {}, [0, 0, 100]),
+        ([unit(3.6, 400, 9)], out(3.7, 3.9), [0, 0, 0]),
+        ([unit(2.5, 100, 9)], {}, [400, 400, 400]),
+        ([unit(3.3, 400, 9)], out(3.1, 4, **{"x-stamped": True}), [400, 400, 400]),
+        ([unit(3.3, 400, 9)], out(3.1, 4), [0, 0, 0]),
+    ],
+    ids=["the later wins", "a trip after it", "half past", "repaired by then", "out until then"],
+)
+def test_statements_count_by_their_exact_times(write, hour, measured, outages, right_mw):
+    given = inputs(
+        write({"units": {"coal": measured}}, outages), at_full_output(write), 4 - hour, hour, 500
+    )
+    assert coal_mw(by_built_in_solver(given, 50))[4 - hour :][:3] == right_mw
+
+
+@pytest.mark.parametrize("write", [pglib_uc, pypsa])
+def test_a_first_run_counts_what_was_measured_just_before(write):
+    file = write({"stores": {"lake": [{"measured": {"at": time(3), "level_mwh": 0}}]}}, {})
+    plan = by_built_in_solver(inputs(file, hour=4, limit_mw=500), 50)
+    mw = (
+        plan.series["storage_units/lake/p_dispatch"]
+        if plan.series
+        else plan.storage["lake"].output_mw
+    )
+    assert mw.sum() == pytest.approx(5 * PERIODS)
+
+
+@pytest.mark.parametrize("hour", [0, 3])
+def test_a_daily_outage_recurs_on_every_day(hour):
+    """These days have four hours, so a horizon has two. It is out in the last and the first."""
+    daily = {"start": None, "time_periods": PERIODS, "outages": {"coal": {"from": 3, "until": 5}}}
+    brief = brief_of(0, hour, 500)
+    brief.day_ms //= 2
+    stated = parse_area("a", brief, json.dumps(pglib_uc({}, {}) | daily).encode())
+    file = AreaInputs.over_horizon("a", stated, brief).file
+    assert file.out("coal").tolist() == [(hour + t) % 4 in (3, 0) for t in range(PERIODS)]
+
+
+@pytest.mark.parametrize(("first", "hour"), [(4, 0), (1, 3), (0, 4)])
+@pytest.mark.parametrize(
+    ("link", "begins", "right_mwh"), [("charger", 0, 0), ("charger", 1, 0), ("discharger", 2, 80)]
+)
+def test_a_pypsa_store_has_not_had_what_a_link_that_was_out_was_to_carry(
+    first, hour, link, begins, right_mwh
+):
+    """It was to take 40 MWh in each of two hours, and to give 20 MWh in each of the next four."""
+    file = pypsa({}, {}) | {"buses": {"x": {}, "cells": {}}, "generators": {}, "storage_units": {}}
+    file["stores"] = {"battery": {"bus": "cells", "e_nom": 80}}
+    file["links"] = {
+        "charger": {"bus0": "x", "bus1": "cells", "p_nom": 50, "efficiency": 0.8},
+        "discharger": {"bus0": "cells", "bus1": "x", "p_nom": 20},
+    }
+    base = by_own_model(inputs(file, hour=0, limit_mw=500), np.array([1, 1, 50, 50, 50, 50, 9, 9]))
+    assert base.series["stores/battery/e"][:4] == pytest.approx([40, 80, 60, 40])
+    file["recorded_outages"] = {link: out(begins, 4)["coal"]}
+    plan = by_own_model(inputs(file, base, first, hour, 500), 50)
+    assert plan.flows_mw["t"][first:].sum() == pytest.approx(right_mwh, abs=1e-3)
+
+
+def test_a_plans_past_does_not_grow_with_the_studys_age():
+    plan, measured, sizes = None, [], []
+    for hour in range(5 * PERIODS):
+        measured.append(unit(hour, 390, 9))
+        file = pglib_uc({"units": {"coal": measured}}, {})
+        plan = by_built_in_solver(inputs(file, plan, 0, hour, 500), 50)
+        assert plan.initial.past
+        sizes.append(len(plan.initial.past.units.by_name["coal"].legs))
+    assert max(sizes) == PERIODS + 1
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -297,7 +378,7 @@ def test_the_formats_agree_over_a_chain_of_versions(seed):
             outages[rng.choice(["coal", "lake"])].append(span)
         if now == hour + PERIODS or rng.random() < 0.4:
             hour = rng.randint(max(hour, now - PERIODS + 1), now)
-        events = {"units": {"coal": units[-4:]}, "stores": {"lake": stores[-4:]}}
+        events = {"units": {"coal": units}, "stores": {"lake": stores}}
         prices = np.array([rng.uniform(-10, 30) for _ in range(now, hour + PERIODS)])
         given = [
             inputs(write(events, outages), plan, now - hour, hour, 500)

@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 import pytest
-from tieline.adapter.pypsa.history import RECOUNTED, SUBJECT, counter_name
+from tieline.adapter.pypsa.history import RECOUNTED, SUBJECT
 from tieline.area.engines.own.engine import OwnEngine
 from tieline.area.engines.own.model import OwnModel
 from tieline.area.model.inputs import AreaInputs
@@ -18,6 +18,7 @@ from tieline.area.tasks.standing import standing_plan
 from tieline.area.validator import validate
 from tieline.common.arrays import Floats
 from tieline.common.engine_error import EngineError
+from tieline.common.pypsa_plans import counter_name
 from tieline.solvers.relaxation import prices_only
 from tieline.study import InputError, load_study
 from tieline.study.documents import merge_patch

@@ -9,6 +9,7 @@ from random import Random
 from tests.chains.absence import Absence
 from tests.chains.chain import Chain, Request
 from tests.chains.cluster import LocalCluster
+from tests.chains.history import Checkpoint
 from tests.chains.reality import with_facts
 from tests.chains.system import (
     FORECAST_PERIODS,
@@ -430,6 +431,8 @@ class _Events:
                     )
                 else:
                     levels[name] = Measurement(start, level_mwh=real.level_before(name, start))
+                state = real.state_before(name, start) if unit else levels[name].level_mwh
+                base.checkpoints[name] = Checkpoint(start, state)
             self._chain.load(system)
             self._began_afresh = start
             if levels:

@@ -27,14 +27,20 @@ class Period:
 
 @dataclass(frozen=True)
 class Counted:
-    """What a run from period `start` knew of a unit's or a store's past, and where that left it."""
+    """Where a run from period `start` found a unit or a store, if not where the plans had led."""
 
     start: int
     measurement: Measurement | None = None
-    out: frozenset[int] = frozenset()
-    state: UnitState | None = None  # unless it was as planned
+    state: UnitState | None = None
     level_mwh: float | None = None
-    inflows_mwh: tuple[tuple[int, float], ...] = ()  # as they were forecast then, while it was out
+
+
+@dataclass(frozen=True)
+class Checkpoint:
+    """The real state as a period begins, which nothing that is stated later can change."""
+
+    period: int
+    state: UnitState | float
 
 
 @dataclass(frozen=True)
@@ -51,6 +57,7 @@ class History:
     published: tuple[Period, ...] = ()  # They differ where an area was cut off with a new plan.
     counted: dict[str, tuple[Counted, ...]] = field(default_factory=dict, compare=False)
     lapses: frozenset[int] = frozenset()  # the periods that begin a horizon after a gap
+    checkpoints: dict[str, Checkpoint] = field(default_factory=dict, compare=False)
 
     def planned_level(self, store: str, period: int) -> float:
         """As the period before ends. A store keeps its level while it is left out of the files."""

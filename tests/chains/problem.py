@@ -76,7 +76,7 @@ def problem_of(system: System, past: History, offset: int, first: int, frozen: s
     periods = range(offset + first, offset + PERIODS)
     is_late = periods.start > past.offset + past.first
     areas = system.areas.keys() - {frozen * is_late}
-    past = with_facts(past.until(offset), system, periods.start, areas)
+    past = with_facts(past.until(offset), system, periods.start, areas, offset)
     units = {
         name: _open_unit(name, unit, past, periods)
         for name, unit in system.units.items()

@@ -1,99 +1,100 @@
 """Where units and stores really stand, by the rules of docs/real-state.md.
 
-It works on the whole stitched history, so it knows nothing of horizons and rolls.
+It works on the whole stitched history. Rolls only move its checkpoints.
 """
 
-from collections.abc import Container, Iterable
+from collections.abc import Container, Sequence
 from dataclasses import replace
 
-from tests.chains.history import Counted, History, state_after
+from tests.chains.history import Checkpoint, Counted, History, state_after
 from tests.chains.system import PERIOD_HOURS, PERIODS, Measurement, Store, System, Unit, UnitState
 
-_SAME_MW = 1e-3
+_SAME_MW, _SAME_MWH = 1e-3, 1e-6
 
 
-def with_facts(past: History, system: System, start: int, areas: Container[str]) -> History:
-    """The history as a run from that period sees it, with all that these areas have stated."""
+def with_facts(
+    past: History, system: System, start: int, areas: Container[str], offset: int = 0
+) -> History:
+    """The history as a run from that period sees it, with all that these areas have stated. Its
+    horizon begins at `offset`."""
     plant: dict[str, Unit | Store] = {**system.units, **system.stores}
-    known = {name: tuple(c for c in own if c.start <= start) for name, own in past.counted.items()}
-    past = replace(past, counted=known if start else {})
+    counted = {n: tuple(c for c in own if c.start <= start) for n, own in past.counted.items()}
+    if not start:
+        return replace(past, counted={}, checkpoints={})
+    checkpoints, bound = dict(past.checkpoints), past.offset - PERIODS
     for name, each in plant.items():
-        if not start or each.area not in areas or each.removed:
+        if each.removed:
             continue
-        earlier = tuple(c for c in known.get(name, ()) if c.start < start)
-        before = replace(past, counted=past.counted | {name: earlier})
-        stated = system.measurements.get(name, ())
-        # An outage that a run has counted stays so, even if it has been ended since.
-        counted = (range(t, t + 1) for c in known.get(name, ()) for t in c.out)
-        each = replace(each, outages=(*each.outages, *counted))
-        if isinstance(each, Unit):
-            new = _of_unit(name, each, stated, before, start)
-        elif _of_store(name, each, stated, past, start):
-            new = _of_store(name, each, stated, before, start)
+        earlier = tuple(c for c in counted.get(name, ()) if c.start < start)
+        before = replace(past, counted=counted | {name: earlier})
+        stated = [m for m in system.measurements.get(name, ()) if not m.withdrawn]
+        origin = past.origin[name] if isinstance(each, Unit) else past.first_levels_mwh[name]
+        checkpoint = checkpoints.get(name, Checkpoint(0, origin))
+        if offset > past.offset and bound > checkpoint.period:
+            _, state = _replayed(name, each, stated, before, checkpoint, bound, due=bound - 1)
+            checkpoint = checkpoints[name] = Checkpoint(bound, state)
+        if each.area not in areas:
+            continue
+        latest, state = _replayed(name, each, stated, before, checkpoint, start, due=start)
+        if isinstance(state, UnitState):
+            planned = before.planned_state(name, start)
+            is_same = _gives_as(state, planned) and state.periods == planned.periods
+            new = Counted(start, latest, state=state)
         else:
-            continue  # Its level has been counted, whatever its capacity has become since.
-        past = replace(past, counted=past.counted | {name: (*earlier, new) if new else earlier})
-    return past
+            is_same = abs(state - before.planned_level(name, start)) <= _SAME_MWH
+            new = Counted(start, latest, level_mwh=state)
+        counted[name] = earlier if is_same else (*earlier, new)
+    return replace(past, counted=counted, checkpoints=checkpoints)
 
 
-def _facts(
+def _replayed(
     name: str,
-    measurements: Iterable[Measurement],
-    outages: Iterable[range],
+    part: Unit | Store,
+    stated: Sequence[Measurement],
     past: History,
-    start: int,
-) -> tuple[Counted, Counted]:
-    """Those that were last counted, and those of now. An outage stays counted once it has been."""
-    before = (past.counted.get(name) or [Counted(0)])[-1]
-    due = [each for each in measurements if each.period <= start and not each.withdrawn]
-    latest = max(reversed(due), key=lambda each: each.period, default=None)
-    out = before.out | {t for outage in outages for t in outage if t < start}
-    return before, Counted(start, latest, frozenset(out))
-
-
-def _of_unit(
-    name: str, unit: Unit, measurements: Iterable[Measurement], past: History, start: int
-) -> Counted | None:
-    before, now = _facts(name, measurements, unit.outages, past, start)
-    begins, state = min(now.out, default=start), None
-    if now.measurement:
-        begins, state = now.measurement.period, now.measurement.state
-    # Plans that were made from a withdrawn one are followed from where the unit really was.
-    for each in past.counted.get(name, ()):
-        if not (counted := each.measurement):
+    checkpoint: Checkpoint,
+    until: int,
+    due: int,
+) -> tuple[Measurement | None, UnitState | float]:
+    """The measurement that counts, and where the plans and the outages lead from it."""
+    heard = [each for each in stated if checkpoint.period <= each.period <= due]
+    latest = max(reversed(heard), key=lambda each: each.period, default=None)
+    begins, state = checkpoint.period, checkpoint.state
+    if latest:
+        begins, state = latest.period, latest.state or latest.level_mwh
+    for period in range(begins, until):
+        is_out = any(period in outage for outage in part.outages)
+        if isinstance(part, Store):
+            assert not isinstance(state, UnitState)
+            state = _level_after(name, part, state, past, period, is_out=is_out)
             continue
-        is_moot = now.measurement and now.measurement.period >= counted.period
-        if replace(counted, withdrawn=True) in measurements and not is_moot:
-            begins, state = each.start, past.planned_state(name, each.start)
-            break
-    if now.measurement == before.measurement and all(t < begins for t in now.out - before.out):
-        return replace(now, state=None) if now.out != before.out else None
-    state = state or past.state_before(name, begins)
-    for period in range(begins, start):
+        assert isinstance(state, UnitState)
         running = past.periods[period].running.get(name)
-        if period in now.out:
+        if is_out:
             state = state_after(state, None)
-        elif _is_as_planned(unit, state, past.state_before(name, period)):
+        elif _is_as_planned(part, state, past.state_before(name, period)):
             state = state_after(state, running)
         else:
-            state = _towards(unit, state, running and running[0])
-    planned = past.planned_state(name, start)
-    is_same = _is_as_planned(unit, state, planned) and state.periods == planned.periods
-    return replace(now, state=None if is_same else state)
+            state = _towards(part, state, running and running[0])
+    return latest, state
+
+
+def _gives_as(state: UnitState, planned: UnitState) -> bool:
+    return state.on == planned.on and abs(state.mw - planned.mw) <= _SAME_MW
 
 
 def _is_as_planned(unit: Unit, state: UnitState, planned: UnitState) -> bool:
     """Nothing then keeps it from doing whatever its plan does next."""
     least = min(planned.periods, unit.up_periods if state.on else unit.down_periods)
-    return (
-        state.on == planned.on and abs(state.mw - planned.mw) <= _SAME_MW and state.periods >= least
-    )
+    return _gives_as(state, planned) and state.periods >= least
 
 
 def _towards(unit: Unit, state: UnitState, aim_mw: float | None) -> UnitState:
     """One period later. Its plan has it off if there is no aim."""
     low, high = unit.minimum_mw, unit.maximum_mw
     switching_mw = min(unit.switching_mw, low + unit.ramp_mw)
+    if aim_mw is not None:  # It was within the limits of its time.
+        low, high = min(low, aim_mw), max(high, aim_mw)
     if not state.on:
         starts = aim_mw is not None and state.periods >= unit.down_periods and high >= low
         mw = max(min(aim_mw or 0, switching_mw, high), low)
@@ -104,26 +105,11 @@ def _towards(unit: Unit, state: UnitState, aim_mw: float | None) -> UnitState:
     return state_after(state, (max(min(state.mw + step_mw, high), low), 0))
 
 
-def _of_store(
-    name: str, store: Store, measurements: Iterable[Measurement], past: History, start: int
-) -> Counted | None:
-    before, now = _facts(name, measurements, store.outages, past, start)
-    now = replace(
-        now, out=frozenset(t for t in now.out if any(past.periods[t].storing.get(name, ())[:2]))
-    )
-    if (now.measurement, now.out) == (before.measurement, before.out):
-        return None
-    begins = now.measurement.period if now.measurement else 0
-    level_mwh = now.measurement.level_mwh if now.measurement else past.first_levels_mwh[name]
-    departs = begins if now.measurement else min(now.out, default=start)
-    inflows_mwh = dict(before.inflows_mwh)
-    for period in range(begins, start):
-        planned_mwh = past.planned_level(name, period + 1)
-        change_mwh = planned_mwh - past.level_before(name, period)
-        if period in now.out:
-            today_mwh = PERIOD_HOURS * store.inflow_mw[period % PERIODS]
-            change_mwh = inflows_mwh.setdefault(period, today_mwh)
-        full_mwh = max(store.capacity_mwh, planned_mwh, level_mwh)
-        level_mwh += change_mwh
-        level_mwh = min(max(level_mwh, 0), full_mwh) if period >= departs else level_mwh
-    return replace(now, level_mwh=level_mwh, inflows_mwh=tuple(inflows_mwh.items()))
+def _level_after(
+    name: str, store: Store, level_mwh: float, past: History, period: int, *, is_out: bool
+) -> float:
+    planned_mwh = past.planned_level(name, period + 1)
+    change_mwh = planned_mwh - past.level_before(name, period)
+    if is_out and any(past.periods[period].storing.get(name, ())[:2]):
+        change_mwh = PERIOD_HOURS * store.inflow_mw[period % PERIODS]
+    return min(max(level_mwh + change_mwh, 0), max(store.capacity_mwh, planned_mwh, level_mwh))

@@ -1,7 +1,8 @@
 """What others must know of a PyPSA area's plans, without importing the adapter."""
 
-from collections.abc import Mapping
-from typing import Protocol, runtime_checkable
+from collections.abc import Collection, Mapping
+from hashlib import sha256
+from typing import Any, Protocol, runtime_checkable
 
 from tieline.common.arrays import Floats
 
@@ -11,6 +12,31 @@ PLANNED = "history/periods/planned"
 PERIODS_ON = "history/periods_on/"
 # In a run's working copy of the file: where units and stores really stand, if not as planned.
 REAL_STATE = "x-real_state"
+
+
+def counter_name(kind: str, item: str) -> str:
+    """Its name omits the component's, so that whoever picks series by name gets PyPSA's alone."""
+    return f"history/{kind}/{sha256(item.encode()).hexdigest()[:16]}"
+
+
+def power_series(store: str) -> dict[str, int]:
+    """The series whose sum, with these signs, is what a storage unit or a store gives."""
+    if store.startswith("stores/"):
+        return {f"{store}/p": 1}
+    return {f"{store}/p_dispatch": 1, f"{store}/p_store": -1}
+
+
+def units_with_a_state(file: Mapping[str, Any], others: Collection[str]) -> list[str]:
+    """The generators and links whose past bears on a run, and any of the `others`."""
+    of_stores = {store["bus"] for store in file.get("stores", {}).values()}
+    return [
+        name
+        for name, item in {**file.get("links", {}), **file.get("generators", {})}.items()
+        if name in others
+        or item.get("committable")
+        or any("ramp_limit" in key for key in item)
+        or of_stores & {item.get("bus0"), item.get("bus1")}
+    ]
 
 
 @runtime_checkable

@@ -25,7 +25,7 @@ from tieline.study.measurements import (
     Place,
     UnitMeasurement,
 )
-from tieline.study.outages import STATED, AllOutages, Outage, dated
+from tieline.study.outages import STATED, AllOutages, Outage, Span, dated, spans
 from tieline.study.times import MS, start_of
 from tieline.v1.border_pb2 import Brief
 
@@ -52,7 +52,15 @@ class _Entry(Model):
     after_version: Count = 0
     stated: bool = False
     withdrawn: bool = False
-    of_scenario: bool = False  # never at a gateway
+
+
+class Ended(Model):
+    """An outage that is over, in a study without times. It is of the day on which it was ended."""
+
+    since: Count = Field(alias="from")
+    until: Count
+    after_version: Count = 0
+    stamped: bool = False
 
 
 class UnstatedLevels(Model):
@@ -65,18 +73,27 @@ class UnstatedLevels(Model):
 class _Record(Model):
     units: dict[str, list[_Entry]] = Field(default_factory=dict)
     stores: dict[str, list[_Entry]] = Field(default_factory=dict)
+    ended: dict[str, list[Ended]] = Field(default_factory=dict)
+    daily_from: dict[str, Time] = Field(default_factory=dict)
     first_start: Time | None = None
     unstated: UnstatedLevels = Field(default_factory=UnstatedLevels)
 
 
 class Placed(NamedTuple):
-    """A measurement at the nearest beginning of a period, which may lie outside the horizon."""
+    """A measurement in a horizon's periods. It may lie outside the horizon."""
 
-    period: int
+    at: float
+    period: int  # It counts at the nearest beginning of one, and at the earlier of two.
     measured: Measurement
     withdrawn: bool
     held_periods: int  # of a unit: for how many whole periods it had then been on, or off
-    of_scenario: bool
+
+    def may_be_at(self, period: int) -> bool:
+        """By an earlier release, which took either of two."""
+        return self.period == period or abs(self.at - period) <= 0.5
+
+
+_Entries = Sequence[tuple[_Entry, Measurement]]
 
 
 @dataclass(frozen=True)
@@ -84,7 +101,8 @@ class Gauge:
     """One unit's or store's measurements, in the order in which they were stated."""
 
     field: str
-    entries: Sequence[tuple[_Entry, Measurement]]
+    entries: _Entries = ()  # as the run's scenario leaves them
+    real: _Entries = ()
 
 
 @dataclass(frozen=True)
@@ -94,6 +112,8 @@ class Events:
     units: Mapping[str, Gauge] = field(default_factory=dict)
     stores: Mapping[str, Gauge] = field(default_factory=dict)
     outages: Mapping[str, Sequence[Outage]] = field(default_factory=dict)  # none of a scenario's
+    ended: Mapping[str, Sequence[Ended]] = field(default_factory=dict)
+    daily_from: Mapping[str, datetime] = field(default_factory=dict)  # when those were stated
     midnight: datetime | None = None  # before the study's first start
     unstated: UnstatedLevels = field(default_factory=UnstatedLevels)
     file_start: datetime | None = None
@@ -101,17 +121,37 @@ class Events:
 
     @property
     def tell_the_past(self) -> bool:
-        return bool(self.units or self.stores or self.outages)
+        return bool(self.units or self.stores or self.outages or self.ended)
 
-    def placed(self, gauge: Gauge | None, brief: Brief, day_began_after: int) -> list[Placed]:
-        """Oldest first. A period has the one that stands, or else all that were withdrawn.
+    def spans(self, name: str, brief: Brief, day_began_after: int, since: int) -> list[Span]:
+        """When a component was out, between a period and the run's first open one."""
+        if not (name in self.outages or name in self.ended):
+            return []
+        start, length = start_of(brief), brief.period_ms * MS
+        daily_from = since
+        if start and name in self.daily_from:
+            daily_from = max((self.daily_from[name] - start) // length, since)
+        found = [*spans(self.outages.get(name, ()), self.file_start, brief, daily_from)]
+        found += [
+            Span(each.since, each.until, each.stamped)
+            for each in self.ended.get(name, ())
+            if not start and _is_of_the_day(each.after_version, brief, day_began_after)
+        ]
+        return [
+            each for each in found if max(each.begins, since) < min(each.ends, brief.from_period)
+        ]
+
+    def placed(
+        self, gauge: Gauge | None, brief: Brief, day_began_after: int, *, in_scenario: bool = True
+    ) -> list[Placed]:
+        """In the order of statement.
 
         Without times, a day begins with a run from period 0, which followed that version, and a
         measurement is for the day of its load.
         """
         start, length = start_of(brief) or self.file_start, brief.period_ms * MS
         found = []
-        for entry, measured in gauge.entries if gauge else ():
+        for entry, measured in (gauge.entries if in_scenario else gauge.real) if gauge else ():
             assert gauge
             at, origin = measured.at, entry.counted_from
             if isinstance(at, datetime) and start is None:
@@ -121,7 +161,9 @@ class Events:
                     )
                 continue
             if isinstance(at, int) and not origin:
-                if not (entry.stated or _is_of_the_day(entry, brief, day_began_after)):
+                if not (
+                    entry.stated or _is_of_the_day(entry.after_version, brief, day_began_after)
+                ):
                     continue
                 if brief.start_unix_ms and not (origin := self.midnight):
                     reason = "must be a time, since the run has a start"
@@ -133,28 +175,23 @@ class Events:
                     return (moment - start) / length
                 return moment + ((origin - start) / length if origin and start else 0)
 
-            period, held = round(place(at)), 0
+            period, held = math.ceil(place(at) - 0.5), 0
             if isinstance(measured, UnitMeasurement):
                 # A minimum time must not run from before the switch.
                 period = max(period, math.ceil(place(measured.since) - 1e-9))
                 held = min(max(int(period - place(measured.since) + 1e-9), 0), LARGEST_COUNT)
             elif isinstance(measured, InitialConditions):
                 held = measured.periods
-            placed = Placed(period, measured, entry.withdrawn, held, entry.of_scenario)
-            found.append((place(at), placed))
-        # Of several times in one period the latest counts, and of one time the last word.
-        ranked = [placed for _, placed in sorted(found, key=lambda each: each[0])]
-        standing = {placed.period: placed for placed in ranked if not placed.withdrawn}
-        withdrawn = [placed for placed in ranked if placed.period not in standing]
-        return sorted([*standing.values(), *withdrawn], key=lambda placed: placed.period)
+            found.append(Placed(place(at), period, measured, entry.withdrawn, held))
+        return found
 
 
-def _is_of_the_day(entry: _Entry, brief: Brief, day_began_after: int) -> bool:
+def _is_of_the_day(after_version: int, brief: Brief, day_began_after: int) -> bool:
     if brief.start_unix_ms:
-        return entry.after_version == 0
+        return after_version == 0
     if brief.from_period == 0:
-        return entry.after_version == brief.base_version
-    return entry.after_version > day_began_after or day_began_after == 0
+        return after_version == brief.base_version
+    return after_version > day_began_after or day_began_after == 0
 
 
 def without_events(document: Document, patch: Document) -> Document:
@@ -208,7 +245,8 @@ def read_events(source: Source, patch: Source | None, *, stored: bool) -> Events
         for place, said in by_place.items():
             name, table = _name(place, whole), gauges[place.is_store]
             field = f"{place.table}.{place.name}.{MEASURED}"
-            entries = [*table[name].entries] if name in table else []
+            gauge = table.get(name, Gauge(field))
+            entries = [*gauge.entries]
             if said is None and is_patch and entries:
                 entry, measured = entries[-1]
                 entries[-1] = entry.model_copy(update={"withdrawn": True}), measured
@@ -218,25 +256,24 @@ def read_events(source: Source, patch: Source | None, *, stored: bool) -> Events
                 limits = item if is_new and not stored else None
                 measured = _read(place, said, limits, origin.name, field)
                 if is_patch or RECORD not in file:
-                    entry = _Entry.model_construct(
-                        measured=said, counted_from=start, stated=True, of_scenario=is_patch
-                    )
+                    entry = _Entry.model_construct(measured=said, counted_from=start, stated=True)
                     entries.append((entry, measured))
-            table[name] = Gauge(field, entries)
+            table[name] = Gauge(field, entries, gauge.real if is_patch else entries)
     for name, conditions in _patched_conditions(whole, changes).items():
-        entry = _Entry.model_construct(counted_from=start, stated=True, of_scenario=True)
-        earlier = gauges[False].get(name, Gauge(f"{name}.{MEASURED}", []))
+        entry = _Entry.model_construct(counted_from=start, stated=True)
+        earlier = gauges[False].get(name, Gauge(f"{name}.{MEASURED}"))
         gauges[False][name] = replace(earlier, entries=[*earlier.entries, (entry, conditions)])
     outages = validated(AllOutages.model_validate, without_events(file, {}), source.name)
-    replaced = changes.get(STATED, {})  # What a scenario changes in the past is ignored.
-    stated = {
-        u: own for u, own in outages.outages.items() if replaced is not None and u not in replaced
-    }
-    actual = outages.model_copy(update={STATED: stated}).actual()
-    events = Events(gauges[False], gauges[True], actual)
-    midnight = _midnight(record) if record.first_start else None
-    return replace(
-        events, midnight=midnight, unstated=record.unstated, file_start=start, source=source.name
+    return Events(
+        gauges[False],
+        gauges[True],
+        outages.actual(),
+        record.ended,
+        record.daily_from,
+        midnight=_midnight(record) if record.first_start else None,
+        unstated=record.unstated,
+        file_start=start,
+        source=source.name,
     )
 
 
@@ -298,4 +335,4 @@ def _recorded(name: str, entries: list[_Entry], *, is_store: bool) -> Gauge:
             read.append(
                 (entry, (LevelMeasurement if is_store else of_unit).model_validate(entry.measured))
             )
-    return Gauge(f"{name}.{MEASURED}", read)
+    return Gauge(f"{name}.{MEASURED}", read, read)

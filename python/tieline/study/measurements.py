@@ -35,7 +35,7 @@ def _earlier_moment(value: object) -> int | datetime:
 
 
 class UnitMeasurement(Model):
-    """How a thermal unit stood. area/model/unit_account.py says how it counts."""
+    """How a thermal unit stood. area/model/replay.py says how it counts."""
 
     at: Moment
     on: Flag
@@ -54,7 +54,7 @@ class UnitMeasurement(Model):
 
 
 class LevelMeasurement(Model):
-    """A store's level. area/model/store_account.py says how it counts."""
+    """A store's level. area/model/replay.py says how it counts."""
 
     at: Moment
     level_mwh: Number

@@ -1,15 +1,15 @@
 """An outage in an area's file."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from datetime import datetime
-from typing import Annotated, Any, Self
+from typing import Annotated, Any, NamedTuple, Self
 
 from pydantic import BeforeValidator, Field, model_validator
 
 from tieline.study.errors import FieldError
 from tieline.study.fields import Flag, Model, Moment, Name, Time
-from tieline.study.timeline import Timeline
+from tieline.study.timeline import day_of, since_midnight_ms
 from tieline.study.times import MS, start_of, time_text
 from tieline.v1.border_pb2 import Brief
 
@@ -31,6 +31,8 @@ class Outage(Model):
     daily: Flag = Field(default=False, alias="x-daily")
     # Of a recorded one: since when the unit has really been out, if that is known.
     actual_from: Moment | None = Field(default=None, alias="x-actual_from")
+    # Its end is only the time at which somebody said that it was over.
+    is_stamped: Flag = Field(default=False, alias="x-stamped")
 
     @model_validator(mode="after")
     def _check(self) -> Self:
@@ -91,18 +93,35 @@ def dated(document: dict[str, Any], midnight: datetime, others: Any = None) -> d
     }
 
 
-def midnights(brief: Brief) -> list[datetime | None]:
-    """When a daily profile begins, for each of its repetitions that a horizon can touch."""
-    if not brief.start_unix_ms:
+class Span(NamedTuple):
+    """When something was out, in periods of a horizon."""
+
+    begins: float
+    ends: float
+    is_stamped: bool = False
+
+    def touches(self, period: int) -> bool:
+        return self.begins < period + 1 and period < self.ends
+
+
+def midnights(outage: Outage, brief: Brief, first: int = 0) -> list[datetime | None]:
+    """From when a daily outage counts, on each day on which it can touch a horizon's periods from
+    `first` on. That may be negative."""
+    if not (start := start_of(brief)):
         return [None]
-    timeline = Timeline.of(None, brief.periods, brief)
-    return [timeline.start, timeline.start + timeline.repeats_ms * MS]
+    day_ms, last = day_of(brief), start - since_midnight_ms(brief) * MS
+    if not isinstance(outage.until, int):
+        return [last]
+    lead_ms = since_midnight_ms(brief)
+    begins = (lead_ms + (first - outage.until) * brief.period_ms) // day_ms + 1
+    days = range(begins, -(-(lead_ms + brief.periods * brief.period_ms) // day_ms))
+    return [last + day * day_ms * MS for day in days]
 
 
-def periods_out(
-    outages: Iterable[Outage], file_start: datetime | None, brief: Brief, periods: range
-) -> set[int]:
-    """Those of a horizon's periods that the outages touch. They may be negative."""
+def spans(
+    outages: Iterable[Outage], file_start: datetime | None, brief: Brief, daily_from: int
+) -> Iterator[Span]:
+    """Daily ones count from a period on."""
     start, length = start_of(brief) or file_start, brief.period_ms * MS
 
     def place(moment: int | datetime | None, origin: datetime | None) -> float:
@@ -110,11 +129,10 @@ def periods_out(
             return moment + ((origin - start) / length if origin and start else 0)
         return (moment - start) / length if moment and start else math.inf
 
-    out: set[int] = set()
     for outage in outages:
         origin = outage.counted_from or (None if outage.daily else file_start)
-        for each in [origin] if origin else midnights(brief):
-            since, until = place(outage.since, each), place(outage.until, each)
-            if since < min(until, periods.stop) and until > periods.start:
-                out.update(period for period in periods if period + 1 > since and period < until)
-    return out
+        if origin or isinstance(outage.since, datetime):
+            yield Span(place(outage.since, origin), place(outage.until, origin), outage.is_stamped)
+            continue
+        for each in midnights(outage, brief, daily_from):
+            yield Span(max(place(outage.since, each), daily_from), place(outage.until, each))

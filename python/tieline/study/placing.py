@@ -103,23 +103,19 @@ def _span(begins: datetime, ends: datetime) -> str:
 
 
 def _dated(outages: list[Outage], file: AreaFile, brief: border_pb2.Brief) -> Iterator[Outage]:
-    """Periods that have no date count from midnight, and recur with the file's series.
+    """Periods that have no date count from midnight, and recur every day.
 
     A gateway dates each outage without an end, in a file or in a scenario's patch.
     """
     for outage in outages:
-        if outage.daily:
-            for midnight in midnights(brief):
-                yield outage.model_copy(update={"counted_from": midnight})
-        elif isinstance(outage.since, datetime) or (
-            (outage.counted_from or file.start) and (start_of(brief) or file.own_start())
+        has_date = (outage.counted_from or file.start) and (start_of(brief) or file.own_start())
+        if not outage.daily and (
+            isinstance(outage.since, datetime) or has_date or not brief.start_unix_ms
         ):
             yield outage
-        elif since_midnight_ms(brief):
-            for midnight in midnights(brief):
-                yield outage.model_copy(update={"counted_from": midnight})
         else:
-            yield outage
+            for midnight in midnights(outage, brief):
+                yield outage.model_copy(update={"counted_from": midnight})
 
 
 def _by_period(

@@ -64,7 +64,11 @@ def test_todays_data_do_not_change_the_record(today: dict[str, Any], kept: int) 
     base = version(timed(0, RUNNING, RAMP), plan([90] * PERIODS, flow_mw=40))
     unit = UnitState(on=True, periods=14, mw=90, reserve_mw=0)
     true = Initial(carried=True, flows={"ba": 40}, thermal={"g": unit})
-    assert timed(4, kept=kept, base=base, **today).initial == true
+    record, usual = (timed(4, kept=kept, base=base, **data).initial for data in (today, {}))
+    assert record
+    assert usual
+    assert record.model_copy(update={"past": None}) == true
+    assert record.past == usual.past
 
 
 def test_a_unit_that_a_version_lacks_was_off_in_it() -> None:

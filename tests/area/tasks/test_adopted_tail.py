@@ -102,14 +102,17 @@ def test_a_battery_that_was_out_has_not_stored_what_the_tail_planned(tmp_path):
         assert plan["storage"]["battery"]["discharge_mw"][-1] == pytest.approx(drawn_mw, abs=0.01)
 
 
-def test_a_battery_has_not_stored_what_no_unit_could_give(tmp_path):
-    """The tail charged it from the oil, which was out. The tail is sent all the same."""
+def test_an_outage_of_another_unit_does_not_end_the_tail(tmp_path):
+    """The tail charged the battery from the oil, which was out. As in any kept period, only a
+    measurement of the battery says that it has not stored that."""
     battery = {"discharge_mw": 20, "charge_mw": CHARGE_MW, "capacity_mwh": 160, "initial_mwh": 0}
     file = built_in([*[10] * 6, 11, 10, 100], tmp_path) | {"storage": {"battery": battery}}
     out = [{"from": "2030-01-03T00:00Z", "until": "2030-01-03T08:00Z"}]
     short = {"outages": {"oil": out}, "demand": [*[10] * 6, 400, 10, 100], "shedding_price": 8000}
-    plan = after_the_tail(file, file | short)
-    assert plan["storage"]["battery"]["discharge_mw"][-1] == pytest.approx(0, abs=0.01)
+    empty = battery | {"measured": {"at": "2030-01-03T08:00Z", "level_mwh": 0}}
+    for stated, drawn_mw in (battery, 20), (empty, 0):
+        plan = after_the_tail(file, file | short | {"storage": {"battery": stated}})
+        assert plan["storage"]["battery"]["discharge_mw"][-1] == pytest.approx(drawn_mw, abs=0.01)
 
 
 def test_an_outage_of_a_unit_that_the_tail_does_not_use_leaves_it_standing(tmp_path):

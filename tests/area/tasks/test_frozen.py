@@ -107,12 +107,15 @@ def test_a_tail_starts_from_the_planned_level_and_ends_at_the_final_one(measured
 
 
 def test_a_tail_starts_from_the_planned_output_after_a_run_has_gone_back_behind_a_measurement():
-    base = json.loads(confirmed())
-    expected = plan_of(tail(FILE, json.dumps(base).encode()))["thermal"]
-    off = {"on": False, "periods": 0, "mw": 0, "reserve_mw": 0}
-    reading = {"period": PERIODS - 1, "state": off, "counted_from": PERIODS - 1}
-    base["initial"]["x-units"] = {name: {"replaced": [reading]} for name in base["thermal"]}
-    assert plan_of(tail(FILE, json.dumps(base).encode()))["thermal"] == expected
+    base, off = confirmed(), {"at": PERIODS - 1, "on": 0, "since": PERIODS - 1}
+    record = {
+        "units": {
+            name: [{"measured": off, "counted_from": FILE["start"]}]
+            for name in json.loads(base)["thermal"]
+        }
+    }
+    measured = plan_of(tail(FILE | {"x-events": record}, base))
+    assert measured["thermal"] == plan_of(tail(FILE, base))["thermal"]
 
 
 @pytest.mark.parametrize("own", [PYPSA, HARBOUR], ids=lambda own: own["solver"])

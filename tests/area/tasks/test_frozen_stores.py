@@ -1,7 +1,5 @@
 """Stores in the plans on which a standing vote rests."""
 
-import json
-
 import pytest
 
 from tests.area.model.test_stores import STORE
@@ -9,9 +7,9 @@ from tests.area.tasks.test_frozen import DAY, FILE, PERIODS, brief, confirmed, f
 
 
 def test_a_tail_does_not_count_a_measurement_that_its_plan_has_yet_to_count():
-    base = json.loads(confirmed(file := FILE | {"storage": {"s": STORE}}))
-    base["initial"]["x-accounts"]["s"]["readings"] = [{"period": DAY + 1, "level_mwh": 1}]
-    levels_mwh = plan_of(tail(file, json.dumps(base).encode()))["storage"]["s"]["level_mwh"]
+    base = confirmed(FILE | {"storage": {"s": STORE}})
+    file = FILE | {"storage": {"s": STORE | {"measured": {"at": DAY + 1, "level_mwh": 1}}}}
+    levels_mwh = plan_of(tail(file, base))["storage"]["s"]["level_mwh"]
     assert levels_mwh[-1] == pytest.approx(50)
 
 

@@ -49,7 +49,7 @@ func (h *history) followRecords(complain complain, counts map[string]int) {
 					}
 					continue
 				}
-				latest := j.untilOutage(r, records[len(records)-1].periods)
+				latest := records[len(records)-1].periods
 				if j.continues(r, p, periods, latest); r.Version != 0 {
 					next = j.published(r, periods, latest)
 				}
@@ -104,19 +104,6 @@ func (j judge) records(r *run, voted areasRecord, tails map[uint64]areasRecord) 
 	}
 	publishTails(j.baseOf(r))
 	return stages
-}
-
-// untilOutage forgets a tail from the first outage on. It ends there if it uses that unit, and no version has published it.
-func (j judge) untilOutage(r *run, a areasRecord) areasRecord {
-	for _, t := range slices.Sorted(maps.Keys(a)) {
-		for name, facts := range j.facts {
-			isOut := func(f fact) bool { return f.measured == nil && f.at == t && f.asked.Before(r.known.End) }
-			if a[t].unpublished && a[t].after[name].Value > offMW && slices.ContainsFunc(facts, isOut) {
-				return j.unseen(a, time.Unix(0, t))
-			}
-		}
-	}
-	return a
 }
 
 // published is the record once a version that the area voted for has committed.

@@ -9,9 +9,6 @@ import (
 	"tieline/tests/faults/record"
 )
 
-// measurementsKept is how many a gateway has of each unit and store.
-const measurementsKept = 4
-
 // fact is something that an operator has stated about one period: a measurement at its beginning, or else an outage in it.
 type fact struct {
 	at       int64
@@ -64,14 +61,8 @@ func (h *history) factsOf(area string) map[string][]fact {
 func (j judge) realStates(r *run, name string, a areasRecord, until int64, binding bool) (states []state) {
 	facts := slices.DeleteFunc(slices.Clone(j.facts[name]), func(f fact) bool { return !f.asked.Before(r.known.End) && !r.lacks(j.area) })
 	binds := func(i int) bool {
-		later := map[int64]bool{}
-		for _, f := range facts[i+1:] {
-			if f.measured != nil && facts[i].measured != nil {
-				later[f.at] = true
-			}
-		}
 		return binding && facts[i].acknowledged.Before(r.known.Start) && facts[i].ended.After(r.known.End) &&
-			facts[i].at >= j.after(r.Start.UnixNano(), -j.Setup.Periods) && len(later) < measurementsKept
+			facts[i].at >= j.after(r.Start.UnixNano(), -j.Setup.Periods)
 	}
 	limits, first := j.limits[name], slices.Min(append(slices.Collect(maps.Keys(a)), until))
 	// lastWord is when the last of the facts so far was settled.

@@ -5,7 +5,6 @@ and minimum times reach further back, so a plan has counters beside PyPSA's own 
 """
 
 from collections.abc import Iterator, Mapping
-from hashlib import sha256
 from typing import Any
 from zlib import crc32
 
@@ -26,9 +25,9 @@ from tieline.adapter.pypsa.gap import limits_of, unavailable
 from tieline.adapter.pypsa.outage_periods import outages_before
 from tieline.area.model.assemble import DECIMALS
 from tieline.area.model.gap_rules import SKIPPED_DAY, Standing, across_gap, periods_in_service
-from tieline.area.model.unit_account import State
+from tieline.area.model.track import State
 from tieline.common.arrays import Bools, Floats
-from tieline.common.pypsa_plans import PLANNED, REAL_STATE
+from tieline.common.pypsa_plans import PLANNED, REAL_STATE, counter_name
 from tieline.common.solver_interface import GAP
 from tieline.study.errors import FieldError
 
@@ -71,15 +70,13 @@ class History:
         self._real: dict[str, dict[str, Any] | None] = real.get("units", {})
         self._counted_on = {name: self._count_on(name) for name in file.generators}
         self.after_gap: dict[str, Standing] = {}  # by committable generator
-        if gap := int(self._last(GAP)):
-            self._cross_gap(gap)
         self.latest |= real.get("levels", {})
         for name, state in self._real.items():
             if state:
-                series = f"{'generators' if name in file.generators else 'links'}/{name}/p"
-                self.latest[series] = state["mw"]
-                self.leeway_mw.pop(series, None)
-                self.after_gap.pop(name, None)
+                kind = "generators" if name in file.generators else "links"
+                self.latest[f"{kind}/{name}/p"] = state["mw"]
+        if gap := int(self._last(GAP)):
+            self._cross_gap(gap)
         self._planned = self._last(PLANNED) or self._length
         # How much of each budget the file's periods before the open ones have used.
         self.spent = {name: self._spent(name) for name in file.global_constraints}
@@ -103,14 +100,19 @@ class History:
                 return -rested
         return counted
 
-    def _cross_gap(self, gap: int) -> None:
+    def _cross_gap(self, periods: int) -> None:
+        """A unit that was measured has had only the time since."""
         for kind, name, item in self._file.components():
-            series = f"{kind}/{name}/p"
-            if not (isinstance(item, Generator | Link) and series in self.latest):
+            series, real = f"{kind}/{name}/p", self._real.get(name)
+            gap = real["gap"] if real else periods
+            if not (gap and isinstance(item, Generator | Link) and series in self.latest):
                 continue
             limits, outages = limits_of(item), outages_before(self._file, self._area, name, gap)
             if isinstance(item, Generator) and item.committable:
-                unit = self.after_gap[name] = self._across_gap(name, item, gap, outages)
+                unit = self._across_gap(name, item, gap, outages)
+                if real and unit.on != real["on"]:
+                    continue
+                self.after_gap[name] = unit
                 low, high = unit.reach_mw or (unit.mw, unit.mw)
                 if unit.reach_mw and not unit.on:  # A ramp takes the place of its start-up limit.
                     low, high = (
@@ -132,7 +134,7 @@ class History:
         return across_gap(left, limits_of(unit), gap, outages, stated)
 
     def level_before(self, series: str, store: Component) -> float:
-        return self.latest.get(series, _stated_level(store))
+        return self.latest.get(series, stated_level(store))
 
     def output_before(self, series: str, item: Generator | Link) -> float:
         """Of one that is not committable. NaN if it is unknown."""
@@ -189,19 +191,13 @@ class History:
     def states(self, name: str, generator: Generator) -> list[State]:
         """As planned, at the ends of the last periods before the open ones."""
         item, held = f"generators/{name}", self.periods_on(name, generator)
-        stated = _stated_periods_on(generator) if generator.committable else 1
-        states, least_mw = self.counted_states(name), float(generator.p_nom * generator.p_min_pu[0])
-        stated_mw = least_mw if generator.p_init is None else generator.p_init
-        if len(states) == self._length == self._planned:  # They began as the file says.
-            states.insert(0, _state(stated, stated_mw))
-        return states or [_state(held, self.latest.get(f"{item}/p", stated_mw))]
-
-    def counted_states(self, name: str) -> list[State]:
-        """Those that the plans' counters have, even if the file lacks the generator."""
-        item = f"generators/{name}"
         counts, mw = self._past(counter_name("periods_on", item)), self._past(f"{item}/p")
         begins = self._length - int(np.logical_and.accumulate(counts[::-1] != 0).sum())
-        return [*map(_state, counts[begins:].tolist(), mw[begins:].tolist())]
+        states = [*map(_state, counts[begins:].tolist(), mw[begins:].tolist())]
+        stated = stated_state(generator)
+        if len(states) == self._length == self._planned:  # They began as the file says.
+            states.insert(0, stated)
+        return states or [_state(held, self.latest.get(f"{item}/p", stated.mw))]
 
     def levels_mwh(self, series: str, store: StorageUnit | Store) -> Floats:
         """Likewise, since the file last lacked the store."""
@@ -209,7 +205,7 @@ class History:
         is_there = self._existed(series) & (np.abs(values - self._past(series)) < 1e-6)
         known = values[self._length - int(np.logical_and.accumulate(is_there[::-1]).sum()) :]
         if len(known) == self._length == self._planned and not (store.is_cyclic and len(known)):
-            return np.append(_stated_level(store), known)
+            return np.append(stated_level(store), known)
         return known if len(known) else np.array([self.level_before(series, store)])
 
     def counters(self, plan: Mapping[str, ArrayLike]) -> dict[str, Floats]:
@@ -308,7 +304,7 @@ class History:
                 weights = constraint.per_mwh(weight, self._past_efficiency(series))
                 use += weights * self._file.snapshot_hours * self._past(series)
             else:
-                stated = _stated_level(component)
+                stated = stated_level(component)
                 levels = np.where(self._existed(series), self._values(series), stated)
                 use -= weight * np.diff(levels, prepend=stated)
         return use
@@ -342,11 +338,6 @@ class History:
         return float(values[-1]) if len(values) else 0.0
 
 
-def counter_name(kind: str, item: str) -> str:
-    """Its name omits the component's, so that whoever picks series by name gets PyPSA's alone."""
-    return f"history/{kind}/{sha256(item.encode()).hexdigest()[:16]}"
-
-
 def _subject(constraint: GlobalConstraint) -> int:
     """A positive number for what it limits, since a later file may use its name for another."""
     return 1 + crc32(f"{constraint.type}/{constraint.carrier_attribute}".encode()) % 999_999
@@ -356,11 +347,18 @@ def _state(periods_on: float, mw: float) -> State:
     return State(periods_on > 0, int(abs(periods_on)), mw * (periods_on > 0))
 
 
+def stated_state(generator: Generator) -> State:
+    """One that does not say its output is taken to give its least."""
+    least_mw = float(generator.p_nom * generator.p_min_pu[0])
+    periods_on = _stated_periods_on(generator) if generator.committable else 1
+    return _state(periods_on, least_mw if generator.p_init is None else generator.p_init)
+
+
 def _stated_periods_on(generator: Generator) -> int:
     return -generator.down_time_before or generator.up_time_before or -_FOR_EVER
 
 
-def _stated_level(store: Component) -> float:
+def stated_level(store: Component) -> float:
     return store.e_initial if isinstance(store, Store) else dict(store)["state_of_charge_initial"]
 
 

@@ -8,62 +8,93 @@ from tieline.adapter import Area
 from tieline.adapter.pypsa.file import NetworkFile, StorageUnit, Store
 from tieline.adapter.pypsa.forced_inflow import forced_inflows_mw
 from tieline.adapter.pypsa.gap import limits_of
-from tieline.adapter.pypsa.history import History
-from tieline.area.model.plan import IDLE_MW
-from tieline.area.model.real_state import OwnStore, OwnUnit
-from tieline.area.model.unit_account import State
+from tieline.adapter.pypsa.history import History, stated_level, stated_state
+from tieline.area.model.plant import Part
+from tieline.area.model.replay import Step, StoreRules, UnitRules
+from tieline.area.model.track import Leg, State, Track
+from tieline.common.pypsa_plans import power_series
 
 
-def own_unit(file: NetworkFile, area: Area, history: History, name: str) -> OwnUnit | None:
-    """The first open period's ramps stand for those of the past."""
+def own_unit(file: NetworkFile, area: Area, history: History, name: str, first: int) -> Part[State]:
+    """For a run from period `first` of its horizon, whose ramps stand for those of the past."""
     if (generator := file.generators.get(name)) is None:
-        return _own_link(file, area, name)
+        return _own_link(file, area, name, first)
     low_mw = float(generator.p_nom * generator.p_min_pu.min())
     high_mw = float(generator.p_nom * max(generator.p_max_pu.max(), 1))
     limits = limits_of(generator)._replace(minimum_mw=low_mw, maximum_mw=high_mw)
     if not generator.committable:  # It returns from an outage by its ramp.
         limits = limits._replace(start_mw=max(limits.up_mw, low_mw))
-    is_new = f"generators/{name}/p" not in history.latest
-    return OwnUnit(limits, history.states(name, generator), is_new)
+    states, rules = history.states(name, generator), UnitRules(limits, generator.committable)
+    return Part(rules, states[-1], stated_state(generator), _track(states, first))
 
 
-def _own_link(file: NetworkFile, area: Area, name: str) -> OwnUnit | None:
+def _own_link(file: NetworkFile, area: Area, name: str, first: int) -> Part[State]:
     """It has no status, and no measurements, but it too returns from an outage by its ramps."""
+    link = file.links[name]
     flows_mw = area.past.get(f"links/{name}/p", np.zeros(0)).tolist()
-    if name not in file.links or not flows_mw:
-        return None
-    limits = limits_of(file.links[name])
+    limits = limits_of(link)
     limits = limits._replace(start_mw=max(limits.up_mw, limits.minimum_mw))
-    states = [State(True, held, mw) for held, mw in enumerate([flows_mw[0], *flows_mw])]
-    return OwnUnit(limits, states, is_new=False)
+    stated = None if link.p_init is None else State(True, 1, link.p_init)
+    states = [State(True, 1, mw) for mw in [*flows_mw[:1], *flows_mw]]
+    states = states or [stated or State(True, 1)]
+    return Part(UnitRules(limits, has_status=False), states[-1], stated, _track(states, first))
 
 
-def own_store(file: NetworkFile, area: Area, history: History, name: str) -> OwnStore | None:
-    store: StorageUnit | Store | None = file.storage_units.get(name)
-    item, level, powers = f"storage_units/{name}", "state_of_charge", ["p_dispatch", "p_store"]
-    if store is None:
+def _track(ends: list[State], first: int) -> Track[State]:
+    """From its states as the last periods before `first` ended."""
+    begins = first + 1 - len(ends)
+    legs: list[Leg[State]] = [Leg(1, end.output_mw) for end in ends[1 : max(1 - begins, 0)]]
+    return Track(begins, begins, ends[0], ends[0]).followed_by(legs)
+
+
+def own_store(
+    file: NetworkFile, area: Area, history: History, name: str, first: int
+) -> Part[float]:
+    store: StorageUnit | Store
+    if name in file.storage_units:
+        store, item, level = file.storage_units[name], f"storage_units/{name}", "state_of_charge"
+    else:
         name = name if name in file.stores else name.removeprefix("stores/")
-        store, item, level, powers = file.stores.get(name), f"stores/{name}", "e", ["p"]
-    if store is None:
-        return None
-    levels_mwh, hours = history.levels_mwh(f"{item}/{level}", store), file.snapshot_hours
+        store, item, level = file.stores[name], f"stores/{name}", "e"
+    hours, capacity_mwh = file.snapshot_hours, float(store.range_mwh[1].max())
 
     @cache
     def most_forced_mw() -> float:
         forced_mw = forced_inflows_mw(file, history, {name: np.ones(area.periods, bool)})
         return float(forced_mw[name].max(initial=0))
 
-    def idle_mwh(ago: int) -> float | None:
-        rows = (area.past.get(f"{item}/{power}", np.zeros(0)) for power in powers)
-        mw = [float(row[-ago]) for row in rows if len(row) >= ago]
-        if ago >= len(levels_mwh) or max(map(abs, mw), default=0) <= IDLE_MW:
-            return None
-        lost_mwh = levels_mwh[-ago - 1] * (1 - (1 - store.standing_loss[0]) ** hours)
+    def idle_mwh(step: Step) -> float:
+        lost_mwh = step.before_mwh * (1 - (1 - store.standing_loss[0]) ** hours)
         if isinstance(store, Store):  # It takes only the inflow that its links cannot.
-            taken_mw = np.clip(-mw[0], 0, most_forced_mw())
-            return None if taken_mw == -mw[0] else float(hours * taken_mw - lost_mwh)
+            return float(hours * np.clip(-step.mw, 0, most_forced_mw()) - lost_mwh)
         inflow_mw = np.array(area.file["storage_units"][name].get("inflow", 0), float, ndmin=1)
-        period = np.clip(area.from_period - ago, 0, len(inflow_mw) - 1)
-        return float(hours * inflow_mw[period] - lost_mwh)
+        period = area.from_period - first + step.period
+        if period >= 0 or len(inflow_mw) == 1:
+            return float(hours * inflow_mw[np.clip(period, 0, len(inflow_mw) - 1)] - lost_mwh)
+        efficiencies = float(store.efficiency_store[0]), float(store.efficiency_dispatch[0])
+        kept = step._replace(before_mwh=step.before_mwh - lost_mwh)
+        return float(kept.inflow_mwh(hours, *efficiencies) - lost_mwh)
 
-    return OwnStore(f"{item}/{level}", levels_mwh, float(store.range_mwh[1].max()), idle_mwh)
+    levels_mwh = history.levels_mwh(f"{item}/{level}", store).tolist()
+    begins, powers_mw = first + 1 - len(levels_mwh), np.zeros(len(levels_mwh))
+    for series, sign in power_series(item).items():
+        mw = area.past.get(series, np.zeros(0))[::-1][: len(powers_mw)]
+        powers_mw[::-1][: len(mw)] += sign * mw
+    legs = (Leg(1, levels_mwh[t], float(powers_mw[t])) for t in range(1, 1 - begins))
+    known = Track(begins, begins, levels_mwh[0], levels_mwh[0]).followed_by(legs)
+    stated = None if store.is_cyclic else stated_level(store)
+    rules = StoreRules(lambda _: capacity_mwh, idle_mwh)
+    return Part(rules, levels_mwh[-1], stated, known, _links(file, store))
+
+
+def _links(file: NetworkFile, store: StorageUnit | Store) -> dict[str, float]:
+    """On the grid, others make up for a link. Off it, the stores of its bus do, by their sizes."""
+    if isinstance(store, StorageUnit) or store.bus in file.grid_buses():
+        return {}
+    all_mwh = sum(each.e_nom for each in file.stores.values() if each.bus == store.bus)
+    mwh = file.snapshot_hours * store.e_nom / (all_mwh or 1)
+    return {
+        name: mwh * float(link.efficiency[0]) if link.bus1 == store.bus else -mwh
+        for name, link in file.links.items()
+        if store.bus in (link.bus0, link.bus1)
+    }

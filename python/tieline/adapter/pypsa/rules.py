@@ -19,12 +19,12 @@ from tieline.adapter.pypsa.file import (
     StorageUnit,
     Store,
 )
-from tieline.adapter.pypsa.history import SUBJECT, History, counter_name
+from tieline.adapter.pypsa.history import SUBJECT, History
 from tieline.adapter.pypsa.levels import set_levels
 from tieline.area.model.level_price import Miss
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Floats
-from tieline.common.pypsa_plans import PLANNED
+from tieline.common.pypsa_plans import PLANNED, counter_name
 
 Excesses = Iterator[tuple[str, Floats]]
 """What would be wrong, and by how much in each period. Zero, less or NaN is right."""

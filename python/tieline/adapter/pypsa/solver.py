@@ -19,8 +19,8 @@ from tieline.adapter.pypsa.reach import level_limits, with_reachable_set_points
 from tieline.adapter.pypsa.rules import Rules
 from tieline.adapter.pypsa.translation import PypsaTranslation
 from tieline.area.model.level_price import Miss
-from tieline.area.model.real_state import OwnStore, OwnUnit
-from tieline.area.model.unit_account import State
+from tieline.area.model.plant import Part
+from tieline.area.model.track import State
 from tieline.common.arrays import Floats
 from tieline.study.errors import FieldError
 
@@ -110,14 +110,11 @@ class PypsaSolver(Solver):
     def check_follows_past(self) -> None:
         self._history.check_budgets_stated()
 
-    def unit(self, name: str) -> OwnUnit | None:
-        return own_unit(self._read, self._area, self._history, name)
+    def unit(self, name: str, first: int) -> Part[State]:
+        return own_unit(self._read, self._area, self._history, name, first)
 
-    def states_of_absent(self, name: str) -> list[State]:
-        return self._history.counted_states(name)
-
-    def store(self, name: str) -> OwnStore | None:
-        return own_store(self._read, self._area, self._history, name)
+    def store(self, name: str, first: int) -> Part[float]:
+        return own_store(self._read, self._area, self._history, name, first)
 
     def violations(self, dispatch: Dispatch) -> Iterable[str]:
         return self._rules(dispatch).violations()

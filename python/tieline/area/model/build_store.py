@@ -6,8 +6,8 @@ from dataclasses import replace
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.openings import ledgers
 from tieline.area.model.plan import StorePlan
-from tieline.area.model.store_account import ledgers
 from tieline.common.arrays import Floats
 from tieline.solvers.problem import Component, InfeasibleAreaError, Quantity, Rule
 from tieline.study.series import at_periods

@@ -9,14 +9,11 @@ from copy import deepcopy
 
 import numpy as np
 
+from tieline.area.model.built_in_plant import limits_of
 from tieline.area.model.gap_rules import SKIPPED_DAY, Standing, across_gap, in_gap
-from tieline.area.model.plan import Initial, Plan, UnitState
-from tieline.area.model.real_state import (
-    accounts_after_a_gap,
-    limits_of,
-    with_accounts_across_a_gap,
-)
-from tieline.area.model.rolling import roll
+from tieline.area.model.plan import Initial, Plan, StoreAccount, UnitState
+from tieline.area.model.rolling import roll, stated_state
+from tieline.area.model.track import Past
 from tieline.common.arrays import Floats, Ints
 from tieline.common.pypsa_plans import PERIODS_ON
 from tieline.common.solver_interface import GAP
@@ -33,9 +30,8 @@ def is_gap_after(plan: Plan, file: AreaFile | OwnFile, brief: Brief) -> bool:
     """Whether there is one, at whose end the file does not say how the area stands."""
     ended_ms = unix_ms(plan.start) + brief.periods * brief.period_ms
     says_how = unix_ms(file.start) > ended_ms and file.initial_state != "planned"
-    if isinstance(file, OwnFile) and file.solver == "model-file":
-        # One that begins with the first open period leaves to the plan whatever it does not fix.
-        says_how &= unix_ms(file.start) != brief.start_unix_ms + brief.from_period * brief.period_ms
+    # A model file leaves to the plan whatever it does not fix.
+    says_how &= not (isinstance(file, OwnFile) and file.solver == "model-file")
     is_between = ended_ms < brief.start_unix_ms and not says_how
     return bool(plan.start and plan.initial and is_between and not brief.rolled)
 
@@ -57,19 +53,18 @@ def after_a_gap(plan: Plan, file: AreaFile | OwnFile, brief: Brief) -> Initial:
     for name, value in ((GAP, gap), (SKIPPED_DAY, restates)) if series else ():
         if value:
             series[name] = [0.0] * (brief.periods - 1) + [float(value)]
-    accounts = {}
     units = {
         name: Standing(state.on, min(state.periods + gap, LARGEST_COUNT), state.mw)
         for name, state in left.initial.thermal.items()
     }
     if isinstance(file, AreaFile):
-        accounts = accounts_after_a_gap(plan, file, brief, known)
         for name in units.keys() & file.thermal_generators.keys():
             unit = file.thermal_generators[name]
             outages = outages_in_gap(plan.area, name, file, brief, gap)
-            stated = _stated(unit) if restates else None
+            stated = Standing(*stated_state(unit)[:3]) if restates else None
             units[name] = across_gap(units[name], limits_of(unit), gap, outages, stated)
-    after = Initial(
+    past = left.initial.past or Past()
+    return Initial(
         carried=True,
         flows={},
         thermal={
@@ -78,11 +73,11 @@ def after_a_gap(plan: Plan, file: AreaFile | OwnFile, brief: Brief) -> Initial:
         },
         reach_mw={name: [*unit.reach_mw] for name, unit in units.items() if unit.reach_mw},
         storage=left.initial.storage,
-        accounts=accounts if left.initial.storage else {},
+        accounts=dict.fromkeys(left.initial.storage, StoreAccount()),
+        past=Past(past.units.after_a_gap(gap), past.stores.after_a_gap(gap)),
         series=series,
         gaps=[] if restates else [[-gap, 0]],
     )
-    return with_accounts_across_a_gap(after, left.initial, gap, brief.periods)
 
 
 def held(name: str, value: float, periods: int | Ints) -> Floats:
@@ -95,11 +90,6 @@ def outages_in_gap(area: str, unit: str, file: AreaFile, brief: Brief, gap: int)
     """For the gap that ends with the brief's start, counted from the gap's beginning."""
     unavailable = _unavailable(file.thermal_generators[unit], file, brief, gap)
     return outages_before(area, unit, file, brief, gap) + unavailable
-
-
-def _stated(unit: ThermalGenerator) -> Standing:
-    periods = unit.time_up_t0 if unit.unit_on_t0 else unit.time_down_t0
-    return Standing(unit.unit_on_t0, periods, unit.power_output_t0)
 
 
 def _unavailable(unit: ThermalGenerator, file: AreaFile, brief: Brief, gap: int) -> list[range]:

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property, lru_cache
 from typing import Self
 
-from tieline.area.model import lapse, real_state
+from tieline.area.model import as_recorded, lapse, real_state
 from tieline.area.model.border import border_of
 from tieline.area.model.change_of_format import check_format_of_past
 from tieline.area.model.gap import after_a_gap, is_gap_after
@@ -26,18 +26,18 @@ from tieline.area.model.rolling import (
 from tieline.area.model.store_levels import (
     carry_stores,
     check_levels_known,
+    check_levels_stated,
     check_own_levels_known,
     final_level_prices,
     has_scheduled_past,
 )
-from tieline.area.model.unit_account import State
+from tieline.area.model.track import State
 from tieline.common.arrays import Floats
 from tieline.common.border import Border
 from tieline.common.solver_interface import Engine
 from tieline.external.program import ExternalProgram
 from tieline.study import AreaFile, InputError, OwnFile, Study, parse_area
 from tieline.study.documents import validated
-from tieline.study.events import Events
 from tieline.study.meshed import base_of_ties, check_listed_ties
 from tieline.study.network import Network
 from tieline.study.own_file import ChecksPast
@@ -89,26 +89,27 @@ class AreaInputs:
         *,
         stored: bool = False,
         made: Plan | None = None,
+        as_planned: bool = False,
         tail: Plan | None = None,
         kept_flows: Iterable[border_pb2.Flow] = (),
     ) -> Self:
         """Bring a file and a base plan to the run's horizon, or raise InputError.
 
-        A plan that was `made` in that run says from which measured states it began. If it is
-        `stored`, nothing else counts. An adopted `tail` continues the base plan, and the published
-        `kept_flows` stand in for those of one that is lost.
+        A run starts from the real state. Whoever only reads plans takes the openings that they
+        record: those of the plan that was `made` in that run, or else of the base, if that is
+        `stored` or to be continued `as_planned`. An adopted `tail` continues the base plan, and the
+        published `kept_flows` stand in for those of one that is lost.
         """
-        if stored and made:
-            file = file.with_events(Events())
+        is_reader, published = stored or as_planned or made is not None, base
         if base and tail:
-            base = lapse.with_tail(base, tail, file, brief)
-        if base:
-            real_state.check_levels_stated(name, file.events, brief, base)
-            base = real_state.with_open_accounts(base, file.events)
+            base = lapse.with_tail(base, tail, brief)
+        if base and not is_reader:
+            check_levels_stated(name, file.events, brief, base)
         stated, earlier = file, base if base and is_gap_after(base, file, brief) else None
         planned = lapse.planned_periods(base, brief)
-        base = roll(base, brief) if base else None
+        followed, base = base, roll(base, brief) if base else None
         has_plan = base is not None
+        before = real_state.Before.of(published, followed, brief, leads_here=bool(base or earlier))
         initial = base.initial if base else None
         if earlier:
             initial = after_a_gap(earlier, file, brief)
@@ -123,12 +124,14 @@ class AreaInputs:
             base = lapse.through_a_lapse(name, stated, brief, base, record, planned * has_plan)
             base = lapse.with_flows(base, kept_flows, brief.periods)
             record = base.initial or record
-        record = cls(name, file, brief, base, record, stored=True)._real_record(stated, initial)
         if made:
-            record = real_state.as_it_began(record, made, file, brief, stored=stored)
+            record = as_recorded.as_it_began(record, made, file, brief, stored=stored)
+        elif not is_reader:
+            engine = cls(name, file, brief, base, record, stored=True).own_solver
+            record = real_state.replayed(stated, engine, brief, record, base, before)
         if isinstance(file, AreaFile) and (rolled or brief.from_period > 0):
             file = carry_units(file, record, brief.from_period)
-        file = real_state.in_real_state(file, record, base, brief)
+        file = as_recorded.in_real_state(file, record, base, brief)
         if isinstance(file, AreaFile) and isinstance(stated, AreaFile) and record.storage:
             if not (has_plan or earlier) and has_scheduled_past(brief):
                 check_levels_known(name, stated, brief, record)
@@ -140,19 +143,6 @@ class AreaInputs:
         reaches = lapse.reaches(name, stated, brief, record, base)
         brief = carry_ties(brief, record)
         return cls(name, file, brief, base, record, stored=stored, reaches=reaches)
-
-    def _real_record(self, stated: AreaFile | OwnFile, earlier: Initial | None) -> Initial:
-        """Corrects a record that follows from the plans alone. `earlier` is the base plan's."""
-        assert self.initial
-        brief, base, events = self.brief, self.base, stated.events
-        record = real_state.with_day(self.initial, events, brief)
-        if isinstance(stated, AreaFile):
-            planned = earlier.thermal if earlier and (earlier.carried or brief.from_period) else {}
-            record = real_state.with_units(self.file, brief, record, base, planned)
-            return real_state.with_readings(stated, brief, record, base)
-        if stated.solver == "pypsa" and (events.tell_the_past or record.units or record.accounts):
-            return real_state.with_own_plant(events, self.own_solver(), brief, record, base)
-        return record.model_copy(update={"units": {}})
 
     @classmethod
     @overhead
@@ -323,7 +313,7 @@ class AreaInputs:
     @cached_property
     def real_states(self) -> dict[str, State]:
         """As the first open period begins, for the units whose kept plans do not lead there."""
-        return real_state.real_states(self.initial, self.base, self.brief) if self.initial else {}
+        return as_recorded.real_states(self.initial, self.base, self.brief) if self.initial else {}
 
     def as_it_was(self, name: str, unit: UnitPlan) -> UnitPlan:
         """A unit's plan, whose kept periods lead from the file's conditions to its real state."""

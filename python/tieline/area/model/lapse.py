@@ -11,22 +11,26 @@ from dataclasses import replace
 
 import numpy as np
 
+from tieline.area.model.built_in_plant import limits_of
 from tieline.area.model.gap import held, outages_in_gap
 from tieline.area.model.gap_rules import SKIPPED_DAY, Standing, across_gap
-from tieline.area.model.plan import IDLE_MW, Initial, Plan, StorePlan, UnitPlan, UnitState
-from tieline.area.model.real_state import limits_of, real_states
-from tieline.area.model.rolling import Row, roll, series_before, state_after
+from tieline.area.model.openings import unit_state
+from tieline.area.model.plan import (
+    Initial,
+    Plan,
+    StoreAccount,
+    StorePlan,
+    UnitAccount,
+    UnitPlan,
+    UnitState,
+)
+from tieline.area.model.rolling import Row, roll, series_before
 from tieline.area.model.splicing import spliced
-from tieline.area.model.unit_account import State
 from tieline.common.arrays import Floats
 from tieline.common.solver_interface import GAP
 from tieline.study import AreaFile, OwnFile
-from tieline.study.outages import periods_out
 from tieline.study.times import start_of, unix_ms
 from tieline.v1.border_pb2 import Brief, Flow
-
-# The last parts of the names of PyPSA's series that are zero while a component is out.
-_OWN_POWERS = "p", "p_dispatch", "p_store"
 
 
 def planned_periods(base: Plan | None, brief: Brief) -> int:
@@ -36,8 +40,8 @@ def planned_periods(base: Plan | None, brief: Brief) -> int:
     return max(brief.periods - (brief.start_unix_ms - unix_ms(base.start)) // brief.period_ms, 0)
 
 
-def with_tail(base: Plan, tail: Plan, file: AreaFile | OwnFile, brief: Brief) -> Plan:
-    """A plan that goes on from the base's end as the tail does, until that meets an outage."""
+def with_tail(base: Plan, tail: Plan, brief: Brief) -> Plan:
+    """A plan that goes on from the base's end as the tail does."""
     horizon = _starting(brief, min(brief.start_unix_ms, unix_ms(tail.start)))
     lead = (unix_ms(tail.start) - horizon.start_unix_ms) // brief.period_ms
     planned = planned_periods(base, horizon)
@@ -45,40 +49,31 @@ def with_tail(base: Plan, tail: Plan, file: AreaFile | OwnFile, brief: Brief) ->
     if first <= planned or not (rolled := roll(base, horizon)):
         return base
     joined = spliced(rolled, tail, brief.periods, planned, lead) if lead else tail
-    followed = range(planned, min(first, brief.periods))
-    if (broken := _contradicted(joined, file, horizon, followed)) and joined.initial:
-        joined = _held(joined, joined.initial, file, range(broken[0], brief.periods), brief.periods)
+    if lead and rolled.initial and tail.initial:
+        own = tail.initial.with_openings(range(planned - lead, brief.periods - lead), -lead)
+        joined = replace(joined, initial=_with_openings_of(own, rolled.initial))
     if not brief.rolled:  # No version has those flows, so no tie ramps from them.
         return replace(joined, flows_mw={})
     return joined
+
+
+def _with_openings_of(later: Initial, record: Initial) -> Initial:
+    units = {
+        name: UnitAccount(openings=record.units.get(name, each).openings | each.openings)
+        for name, each in later.units.items()
+    }
+    stores = {
+        name: StoreAccount(openings_mwh=record.store_openings(name) | each.openings_mwh)
+        for name, each in later.accounts.items()
+    }
+    accounts = {"units": record.units | units, "accounts": record.accounts | stores}
+    return record.model_copy(update=accounts)
 
 
 def _starting(brief: Brief, start_unix_ms: int) -> Brief:
     moved = deepcopy(brief)
     moved.start_unix_ms = start_unix_ms
     return moved
-
-
-def _contradicted(plan: Plan, file: AreaFile | OwnFile, brief: Brief, periods: range) -> list[int]:
-    """Those in which a plan uses something that was out. All its other figures rest on that."""
-    events = file.events
-    return sorted(
-        period
-        for name, outages in events.outages.items()
-        for period in periods_out(outages, events.file_start, brief, periods)
-        if any(abs(row[period]) > IDLE_MW for row in _powers_of(name, plan))
-    )
-
-
-def _powers_of(name: str, plan: Plan) -> list[Floats]:
-    rows = [unit.output_mw for unit in [plan.thermal.get(name)] if unit]
-    rows += [mw for mw in [plan.renewable_mw.get(name)] if mw is not None]
-    rows += [mw for store in [plan.storage.get(name)] if store for mw in store[:2]]
-    for series, row in plan.series.items():
-        item, _, attribute = series.rpartition("/")
-        if attribute in _OWN_POWERS and name in (item, item.partition("/")[2]):
-            rows.append(row)
-    return rows
 
 
 def through_a_lapse(
@@ -125,10 +120,8 @@ def _held(plan: Plan, record: Initial, file: AreaFile | OwnFile, gap: range, per
 
     def unit(name: str) -> UnitPlan:
         rows = plan.thermal.get(name) or UnitPlan.off(periods)
-        state = state_after(record.thermal.get(name), rows, gap.start) if gap.start else None
-        state = state or record.thermal.get(name)
-        on, mw = (state.on, state.mw * state.on) if state else (False, 0)
-        return UnitPlan(then(rows.on, on), then(rows.output_mw, mw), then(rows.reserve_mw, 0))
+        on, _, mw, _ = unit_state(name, record, plan, gap.start)
+        return UnitPlan(then(rows.on, on), then(rows.output_mw, mw * on), then(rows.reserve_mw, 0))
 
     def store(name: str, rows: StorePlan) -> StorePlan:
         level_mwh = rows.level_mwh[last] if gap.start else record.storage[name]
@@ -174,30 +167,21 @@ def reaches(
 
     The file has not been placed in time. A unit that was measured has had only the time since.
     """
-    first, states = brief.from_period, record.thermal
+    first, found = brief.from_period, {}
+    names = {*record.thermal}
     if not first and record.reach_mw:  # gap.py has allowed for all that the file says.
-        return {
-            name: _standing(states[name])._replace(reach_mw=(least_mw, most_mw))
-            for name, (least_mw, most_mw) in record.reach_mw.items()
-        }
-    begins = next((begins for begins, stop in record.gaps if stop == first), None)
-    if begins is None or isinstance(file, OwnFile):
-        return {}
-    real, found = real_states(record, base, brief), {}
+        names = {name for name in names if 0 in record.unit_openings(name)}
+        for name, (least_mw, most_mw) in record.reach_mw.items():
+            found[name] = Standing(*record.thermal[name].state[:3], (least_mw, most_mw))
+    if isinstance(file, OwnFile) or all(stop != first for _, stop in record.gaps):
+        return found
     opens = _starting(brief, brief.start_unix_ms + first * brief.period_ms)
-    for name in states.keys() & file.thermal_generators.keys():
-        state = _standing(real.get(name) or states[name])
-        if first and base and name in base.thermal and name not in real:
-            state = _standing(state_after(states[name], base.thermal[name], first))
-        reading = record.units[name].reading if name in record.units else None
-        if (gap := first - max(begins, reading.period if reading else begins)) > 0:
+    for name in names & file.thermal_generators.keys():
+        state = Standing(*unit_state(name, record, base, first)[:3])
+        if gap := record.unmeasured_periods(name, first):
             limits = limits_of(file.thermal_generators[name])
             after = across_gap(
                 state, limits, gap, outages_in_gap(area, name, file, opens, gap), None
             )
             found[name] = after if after.on == state.on else state
     return found
-
-
-def _standing(state: State | UnitState) -> Standing:
-    return Standing(state.on, state.periods, state.mw)

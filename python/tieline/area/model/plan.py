@@ -7,10 +7,12 @@ from functools import lru_cache
 from typing import Annotated, Any, NamedTuple, Self
 
 import numpy as np
-from pydantic import Field, Strict
+from pydantic import Field, PlainSerializer, PlainValidator, Strict
 from pydantic_core import to_json
 
+from tieline.area.model.earlier_notes import converted
 from tieline.area.model.overhead import overhead
+from tieline.area.model.track import Past, State
 from tieline.common.arrays import Bools, Floats
 from tieline.study.documents import Source, parse
 from tieline.study.errors import FieldError
@@ -82,71 +84,32 @@ class UnitState(Model):
     mw: Number
     reserve_mw: Number
 
+    @classmethod
+    def of(cls, state: State) -> Self:
+        return cls.model_construct(**state._asdict())
 
-class Reading(Model):
-    """A store's measured level as a period began. That period may lie before the horizon."""
-
-    period: int
-    level_mwh: Number
-    counted_from: int | None = None  # the first period whose plan follows from it, if any does
-    of_scenario: bool = False
-
-
-class Idled(Model):
-    """The true change of level in a kept period, in which an outage kept a store from its plan."""
-
-    change_mwh: Number
-    counted_from: int
+    @property
+    def state(self) -> State:
+        return State(self.on, self.periods, self.mw, self.reserve_mw)
 
 
-_Period = Annotated[int, Strict(False)]  # as a key
+Period = Annotated[int, Strict(False)]  # as a key
 
 
 class StoreAccount(Model):
-    """What a store's published levels do not say. store_account.py keeps it."""
+    """What a store's published levels do not say."""
 
-    readings: list[Reading] = Field(default_factory=list)  # oldest first
     # Each period whose plan began at another level than the period before had ended at.
-    openings_mwh: dict[_Period, Number] = Field(default_factory=dict)
-    # The planned change of level in each period before the horizon, for up to a horizon's length.
-    earlier_changes_mwh: list[float] = Field(default_factory=list)
-    earlier_levels_mwh: list[float] = Field(default_factory=list)  # as published for the last ones
-    earlier_busy: list[int] = Field(default_factory=list)  # those in which it had any power
-    idled: dict[_Period, Idled] = Field(default_factory=dict)
-    # Once there is a step: the level as the first of those periods began.
-    planned: Reading | None = None
-    capacity_mwh: float | None = None  # when the last step was counted, since a roll has no file
-
-
-class UnitReading(Model):
-    """A unit's measured state as a period began. That period may lie before the horizon."""
-
-    period: int
-    state: UnitState
-    counted_from: int  # the first period whose plan follows from it
-    of_scenario: bool = False
+    openings_mwh: dict[Period, Number] = Field(default_factory=dict)
+    # The period of the measurement from which the plan's run worked out its opening, if any.
+    measured_at: int | None = None
 
 
 class UnitAccount(Model):
-    """What a unit's published plan does not say. unit_account.py keeps it."""
+    """The same for a unit."""
 
-    reading: UnitReading | None = None  # the latest that has been counted
-    # The older ones that a run may go back to, oldest first. A gateway may have dropped them.
-    superseded: list[UnitReading] = Field(default_factory=list)
-    # Those that only replaced periods had counted. They count again once a run reaches them.
-    replaced: list[UnitReading] = Field(default_factory=list)
-    # Each later kept period of an outage, with the first period whose plan follows from that.
-    out: dict[_Period, int] = Field(default_factory=dict)
-    # Each period whose plan began in another state than the period before had ended in.
-    openings: dict[_Period, UnitState] = Field(default_factory=dict)
-    # The planned states at the ends of the last periods before the horizon, while they are needed.
-    earlier: list[UnitState] = Field(default_factory=list)
-    # The run lacked the unit, and so the limits with which its facts are counted.
-    is_pending: bool = False
-    # An own solver's series reach only a horizon back. For a unit that it lacks, these are the
-    # planned states at the ends of the last periods before `remembered_until`.
-    remembered: list[UnitState] = Field(default_factory=list)
-    remembered_until: int = 0
+    openings: dict[Period, UnitState] = Field(default_factory=dict)
+    measured_at: int | None = None
 
 
 # A plan has these fields of `Initial` only if they are set, and as notes that readers may skip.
@@ -156,6 +119,7 @@ _NOTES = {
         "aligned_to_day",
         "accounts",
         "units",
+        "past",
         "day_began_after",
         "gaps",
         "reach_mw",
@@ -178,6 +142,8 @@ class Initial(Model):
     storage: dict[str, Number] = Field(default_factory=dict)  # levels, in MWh
     accounts: dict[str, StoreAccount] = Field(default_factory=dict)  # by store
     units: dict[str, UnitAccount] = Field(default_factory=dict)
+    # What replay.py needs. Only a run reads it: others take the openings as they are recorded.
+    past: Annotated[Past, PlainValidator(Past.read), PlainSerializer(Past.document)] | None = None
     # Without times, the version before the last run from period 0, if anything has been measured.
     day_began_after: Count = 0
     # From an area's own solver: up to a horizon's length of each series, oldest first.
@@ -190,6 +156,41 @@ class Initial(Model):
     gaps: list[Annotated[list[int], Field(min_length=2, max_length=2)]] = Field(
         default_factory=list
     )
+
+    def unit_openings(self, name: str) -> dict[int, State]:
+        openings = self.units[name].openings if name in self.units else {}
+        return {period: each.state for period, each in openings.items()}
+
+    def store_openings(self, name: str) -> dict[int, float]:
+        return self.accounts[name].openings_mwh if name in self.accounts else {}
+
+    def unmeasured_periods(self, unit: str, first: int) -> int:
+        """For how long a unit has had neither a plan nor a measurement, as a period begins."""
+        begins = next((begins for begins, stop in self.gaps if stop == first), first)
+        measured_at = self.units[unit].measured_at if unit in self.units else None
+        return first - (begins if measured_at is None else max(begins, measured_at))
+
+    def with_openings(self, periods: range, shift: int = 0) -> Self:
+        """With only those of some periods, which then count from so many later."""
+
+        def moved(period: int | None) -> int | None:
+            return None if period is None else period - shift
+
+        units = {
+            name: UnitAccount.model_construct(
+                openings={t - shift: x for t, x in each.openings.items() if t in periods},
+                measured_at=moved(each.measured_at),
+            )
+            for name, each in self.units.items()
+        }
+        accounts = {
+            name: StoreAccount.model_construct(
+                openings_mwh={t - shift: x for t, x in each.openings_mwh.items() if t in periods},
+                measured_at=moved(each.measured_at),
+            )
+            for name, each in self.accounts.items()
+        }
+        return self.model_copy(update={"units": units, "accounts": accounts})
 
 
 @dataclass(frozen=True)
@@ -265,9 +266,10 @@ class Plan:
         if self.typical_per_mwh:
             document["x-typical_per_mwh"] = self.typical_per_mwh
         if self.initial:
-            initial = self.initial.model_dump(exclude=None if self.initial.storage else {"storage"})
+            unused = None if self.initial.storage else {"storage"}
+            initial = self.initial.model_dump(exclude=unused, exclude_none=True)
             for name, note in _NOTES.items():
-                if value := initial.pop(name):
+                if value := initial.pop(name, None):
                     initial[note] = value
             document["initial"] = initial
         return _json_object(document)
@@ -283,6 +285,8 @@ class Plan:
                 return replace(validate(_overlaid(rest, document[FOLLOWED])), published=published)
             if isinstance(initial := document.get("initial"), dict):
                 noted = {name: initial[note] for name, note in _NOTES.items() if note in initial}
+                if "past" not in noted:
+                    noted |= converted(initial | noted, periods, has_times="start" in document)
                 document = document | {"initial": initial | noted}
             read = _Dispatch.from_document(document, periods=periods)
             thermal = {}

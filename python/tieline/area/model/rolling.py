@@ -12,14 +12,21 @@ from typing import TypeVar
 
 import numpy as np
 
-from tieline.area.model.plan import IDLE_MW, Initial, Plan, StorePlan, UnitPlan, UnitState
+from tieline.area.model.openings import ledgers, rolled_past, unit_state
+from tieline.area.model.plan import (
+    IDLE_MW,
+    Initial,
+    Plan,
+    StoreAccount,
+    StorePlan,
+    UnitPlan,
+    UnitState,
+)
 from tieline.area.model.ramp_start import TOLERATED_MW
-from tieline.area.model.real_state import with_rolled_accounts
-from tieline.area.model.store_account import ledgers
+from tieline.area.model.track import Past, State
 from tieline.common.arrays import Bools, Floats
 from tieline.study import AreaFile, OwnFile
 from tieline.study.area_file import ThermalGenerator
-from tieline.study.fields import LARGEST_COUNT
 from tieline.study.timeline import since_midnight_ms
 from tieline.study.times import start_of, unix_ms
 from tieline.v1 import border_pb2
@@ -41,19 +48,21 @@ def roll(base: Plan, brief: border_pb2.Brief) -> Plan | None:
     def later(row: Row) -> Row:
         return np.concatenate([row[shift:], np.zeros_like(row[:shift])])
 
-    before = base.initial.thermal
-    units = dict.fromkeys(before, UnitPlan.off(brief.periods)) | dict(base.thermal)
+    record, kept = base.initial, base.initial.with_openings(range(shift, brief.periods), shift)
+    units = {
+        name: unit_state(name, record, base, shift) for name in {**record.thermal, **base.thermal}
+    }
     # An own solver may have used the stores that the area had before it.
-    stores = {} if base.series else ledgers(base.initial, base, brief.periods)
+    stores = {} if base.series else ledgers(record, base, brief.periods)
     initial = Initial(
         carried=True,
-        gaps=[
-            [begins - shift, stop - shift] for begins, stop in base.initial.gaps if stop >= shift
-        ],
+        gaps=[[begins - shift, stop - shift] for begins, stop in record.gaps if stop >= shift],
         flows={name: float(mw[shift - 1]) for name, mw in base.flows_mw.items()},
-        thermal={n: state_after(before.get(n), unit, shift) for n, unit in units.items()},
+        thermal={name: UnitState.of(state) for name, state in units.items()},
         storage={name: float(ledger.openings_mwh[shift]) for name, ledger in stores.items()},
-        accounts={name: ledger.rolled(shift) for name, ledger in stores.items()},
+        accounts=dict.fromkeys(stores, StoreAccount()) | kept.accounts,
+        units=kept.units,
+        past=rolled_past(base, shift, brief.periods),
         series={
             name: row[-brief.periods :].tolist()
             for name, row in series_before(base, shift).items()
@@ -67,7 +76,7 @@ def roll(base: Plan, brief: border_pb2.Brief) -> Plan | None:
     return replace(
         base,
         start=start,
-        initial=with_rolled_accounts(initial, base, shift, brief.periods),
+        initial=initial,
         thermal=thermal,
         flows_mw={name: later(mw) for name, mw in base.flows_mw.items()},
         renewable_mw={name: later(mw) for name, mw in base.renewable_mw.items()},
@@ -99,18 +108,8 @@ def corrected(base: Plan, earlier: Plan, brief: border_pb2.Brief) -> Plan:
     if not (true and true.initial and base.initial and base.initial.carried):
         return base
     units = base.initial.thermal | true.initial.thermal
-    return replace(base, initial=base.initial.model_copy(update={"thermal": units}))
-
-
-def state_after(before: UnitState | None, unit: UnitPlan, periods: int) -> UnitState:
-    last = periods - 1
-    on = bool(unit.on[last])
-    if (changes := np.flatnonzero(unit.on[:periods] != on)).size:
-        held = last - int(changes[-1])
-    else:
-        held = min(periods + (before.periods if before and before.on == on else 0), LARGEST_COUNT)
-    mw, reserve_mw = float(unit.output_mw[last]), float(unit.reserve_mw[last])
-    return UnitState(on=on, periods=held, mw=mw, reserve_mw=reserve_mw)
+    past = true.initial.past and replace(base.initial.past or Past(), units=true.initial.past.units)
+    return replace(base, initial=base.initial.model_copy(update={"thermal": units, "past": past}))
 
 
 def initial_of(file: AreaFile | OwnFile, brief: border_pb2.Brief, base: Initial | None) -> Initial:
@@ -121,34 +120,28 @@ def initial_of(file: AreaFile | OwnFile, brief: border_pb2.Brief, base: Initial 
     """
     base = base or Initial(carried=False, flows={}, thermal={})
     generators = file.thermal_generators if isinstance(file, AreaFile) else {}
-    units = {
-        name: UnitState(
-            on=unit.unit_on_t0,
-            periods=unit.time_up_t0 if unit.unit_on_t0 else unit.time_down_t0,
-            mw=unit.power_output_t0,
-            reserve_mw=unit.reserve_t0,
-        )
-        for name, unit in generators.items()
-    }
+    units = {name: UnitState.of(stated_state(unit)) for name, unit in generators.items()}
     flows = {tie.name: tie.flow_t0_mw for tie in brief.ties if tie.HasField("flow_t0_mw")}
     stores = file.storage if isinstance(file, AreaFile) else {}
     levels = {name: store.initial_mwh for name, store in stores.items()}
-    accounts = base.accounts
     if base.carried or brief.from_period > 0:
         levels |= base.storage
         units, flows = units | base.thermal, flows | base.flows
     else:  # A unit that this version lacks is off in it, and a roll must not take it for a new one.
         units = base.thermal | units
-        restated = {name for name in levels if levels[name] != base.storage.get(name)}
-        if not brief.rolled:  # Otherwise the files' levels are those of an earlier time.
-            accounts = {name: each for name, each in accounts.items() if name not in restated}
     if brief.from_period == 0:
         for flow in brief.starting_flows:
             flows[flow.tie] = _own_mw(base.flows.get(flow.tie), flow.mw[0])
     record = {"thermal": units, "flows": flows, "aligned_to_day": bool(since_midnight_ms(brief))}
     first = brief.from_period
     record["gaps"] = [[begins, min(stop, first)] for begins, stop in base.gaps if begins < first]
-    return base.model_copy(update=record | {"storage": levels, "accounts": accounts})
+    record["accounts"] = dict.fromkeys(levels, StoreAccount()) | base.accounts
+    return base.model_copy(update=record | {"storage": levels}).with_openings(range(first + 1))
+
+
+def stated_state(unit: ThermalGenerator) -> State:
+    periods = unit.time_up_t0 if unit.unit_on_t0 else unit.time_down_t0
+    return State(unit.unit_on_t0, periods, unit.power_output_t0, unit.reserve_t0)
 
 
 def _own_mw(recorded_mw: float | None, published_mw: float) -> float:

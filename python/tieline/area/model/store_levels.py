@@ -10,10 +10,11 @@ from copy import deepcopy
 
 from tieline.area.model.level_price import level_price
 from tieline.area.model.level_reach import SLACK_MWH, Powers, within_reach
+from tieline.area.model.openings import Ledger
 from tieline.area.model.plan import Initial, Plan
-from tieline.area.model.store_account import Ledger
 from tieline.study import AreaFile, InputError, OwnFile
 from tieline.study.documents import validated
+from tieline.study.events import Events
 from tieline.study.store import Store
 from tieline.study.times import hours, unix_ms
 from tieline.v1.border_pb2 import Brief
@@ -34,14 +35,38 @@ def check_levels_known(name: str, file: AreaFile, brief: Brief, record: Initial)
     if unix_ms(file.start) == _opens_ms(brief):
         return
     scheduled = [*{*range(brief.from_period)} - {*brief.unscheduled}]
-    known_from = max(scheduled) + 1 if scheduled else -math.inf
-    readings = {store: record.accounts[store].readings for store in file.storage}
-    for store in sorted(s for s, own in readings.items() if not own or own[-1].period < known_from):
+    known_from = max(scheduled, default=-1) + 1
+    measured = {store: record.accounts[store].measured_at for store in file.storage}
+    for store in sorted(s for s, at in measured.items() if at is None or at < known_from):
         reason = (
             "must give the level at the start of the run's first open period, since the area has "
             "no plan that leads there, as after a restore or a change of format, or when it joins"
         )
         raise InputError(f"areas/{name}.json", f"storage.{store}.measured", reason)
+
+
+def check_levels_stated(area: str, events: Events, brief: Brief, base: Plan) -> None:
+    """A plan without accounts does not say where it has counted a measurement, nor how its levels
+    changed before its horizon. Only a measurement that needs neither can tell a level then."""
+    has_past = bool(brief.from_period or (brief.start_unix_ms and base.start))
+    if not has_past or (base.initial and base.initial.accounts):
+        return
+    shift = (brief.start_unix_ms - unix_ms(base.start)) // brief.period_ms if base.start else 0
+    if not (shift or brief.from_period or (base.initial and base.initial.carried)):
+        return
+    for name in sorted(base.storage):
+        measured = events.placed(events.stores.get(name), brief, 0)
+        due = sorted(
+            m.period for m in measured if m.period <= brief.from_period and not m.withdrawn
+        )
+        counted = events.unstated.from_period if name in events.unstated.stores else -1
+        is_told = due and (due[-1] == brief.from_period or due[-1] + shift > counted)
+        if (due or counted >= 0) and not is_told:
+            reason = (
+                "must give a recent level, since the plan in force is from an earlier release, "
+                "which kept no account of it: measure it as the run's first open period begins"
+            )
+            raise InputError(f"areas/{area}.json", f"storage.{name}.measured", reason)
 
 
 def check_own_levels_known(name: str, file: OwnFile, brief: Brief, *, has_past: bool) -> None:
@@ -94,7 +119,7 @@ def carry_stores(
         stores[name] = store.model_copy(update=levels)
         is_credible = name in known or store.could_hold(level_mwh)
         has_events = follows_on or file.out(name).any()
-        if ledger.account.readings or (is_credible and has_events):
+        if record.accounts[name].measured_at is not None or (is_credible and has_events):
             stores[name] = _within_reach(stores[name], brief)
     return file.model_copy(update={"storage": stores})
 

@@ -22,7 +22,6 @@ from tieline.area.model.plan import SHED, Plan
 from tieline.area.model.ramp_start import TOLERATED_MW
 from tieline.area.model.rolling import roll
 from tieline.area.model.splicing import spliced
-from tieline.area.model.store_account import without_waiting_readings
 from tieline.area.tasks.frozen_prices import Prices, appraised, rolled_prices, with_prices
 from tieline.area.tasks.standing import may_be_bettered, verdict_on_old_plan
 from tieline.area.tasks.unfit_openings import with_unfit_openings
@@ -33,9 +32,8 @@ from tieline.common.arrays import Floats
 from tieline.external.program import ExternalProgram
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.solvers.relaxation import FREE
-from tieline.study import AreaFile, InputError, OwnFile, parse_area
+from tieline.study import InputError, OwnFile, parse_area
 from tieline.study.documents import Source
-from tieline.study.events import Events
 from tieline.study.statements import shedding_among
 from tieline.study.times import DAY_MS, read_time, start_of, unix_ms
 from tieline.v1.border_pb2 import Answer, Brief, ConfirmTask, FixTask, Flow, Task
@@ -123,8 +121,8 @@ class FrozenJob:
         flows_mw = {t: np.append(before.flows_mw[t][-1], mw) for t, mw in plan.flows_mw.items()}
         brief = _moved(self._brief, -1, flows_mw)
         with suppress(InputError):
-            eve = spliced(self._inputs(self._file, 1, before, brief).past, plan, periods, 1, 1)
-            judged = self._inputs(self._file, min(first + 1, periods - 1), eve, brief)
+            eve = spliced(self._inputs(1, before, brief).past, plan, periods, 1, 1)
+            judged = self._inputs(min(first + 1, periods - 1), eve, brief)
             eve = replace(eve, initial=judged.initial)
             if (verdict := verdict_on_old_plan(judged, eve)) and verdict.valid:
                 return judged, eve
@@ -156,11 +154,10 @@ class FrozenJob:
             for tie in self._brief.ties
         }
         brief = _moved(self._brief, lead - shift, flows_mw)
-        planned = without_waiting_readings(base)
-        inputs = self._inputs(_unmeasured(self._file), first - lead, planned, brief)
+        inputs = self._inputs(first - lead, base, brief, as_planned=True)
         inputs = _reaching_levels(inputs, periods - lead - 1)
         own, opens = _moved(self._run, 0, base.flows_mw), periods - self._task.periods_to_prepare
-        judged = self._inputs(self._file, opens, base, own)
+        judged = self._inputs(opens, base, own)
         for ahead in self._plans(inputs, guided=False):
             plan = replace(spliced(base, ahead, periods, first, lead), initial=judged.initial)
             if validate(judged, plan).valid and not self._shedding(judged, plan):
@@ -181,9 +178,9 @@ class FrozenJob:
         this plan begins earlier, so the tail must follow from the rest without any."""
         shift = self._brief.periods - self._brief.from_period
         tripped = (period for period in self._trips if period < self._brief.from_period)
-        judged = self._inputs(self._file, max(self._run.from_period - shift, 0, *tripped), base)
-        planned = without_waiting_readings(base)
-        inputs = self._inputs(_unmeasured(self._file), self._brief.from_period, planned)
+        judged = self._inputs(max(self._run.from_period - shift, 0, *tripped), base)
+        # It starts from the plan, which already follows from any measurement.
+        inputs = self._inputs(self._brief.from_period, base, as_planned=True)
         if (
             hint
         ):  # The area cannot know when the roll comes, so its plans must agree until the tail.
@@ -195,10 +192,10 @@ class FrozenJob:
 
     def _replans(self) -> Iterator[_Candidate]:
         """The old plan, or else as much of it as comes before the change, or else a new one."""
-        inputs = self._inputs(self._file, self._brief.from_period)
+        inputs = self._inputs(self._brief.from_period)
         yield from _if_checkable(inputs, self._base)
         if (first := _first_broken(inputs, self._base)) > self._brief.from_period:
-            later = self._inputs(self._file, first)
+            later = self._inputs(first)
             with suppress(NoSolutionError, InfeasibleAreaError):
                 for plan in self._plans(later, guided=True):
                     yield inputs, plan
@@ -233,14 +230,17 @@ class FrozenJob:
 
     def _inputs(
         self,
-        file: AreaFile | OwnFile,
         from_period: int,
         base: Plan | None = None,
         brief: Brief | None = None,
+        *,
+        as_planned: bool = False,
     ) -> AreaInputs:
         brief = deepcopy(brief or self._brief)
         brief.from_period = from_period
-        inputs = AreaInputs.over_horizon(self._name, file, brief, base or self._base)
+        inputs = AreaInputs.over_horizon(
+            self._name, self._file, brief, base or self._base, as_planned=as_planned
+        )
         return replace(inputs, program=self._program)
 
     def _read(self, plan_json: bytes) -> Plan:
@@ -324,11 +324,6 @@ def _first_broken(inputs: AreaInputs, old: Plan) -> int:
         return fault.period or 0
 
     return min(map(period, verdict.violations if verdict else ()), default=0)
-
-
-def _unmeasured(file: AreaFile | OwnFile) -> AreaFile | OwnFile:
-    """A tail starts from the plan, which already follows from any measurement."""
-    return file.with_events(Events())
 
 
 def _exports_mw(inputs: AreaInputs) -> Floats:

@@ -37,7 +37,6 @@ def with_unfit_openings(
 
 
 def _measured_ahead(inputs: AreaInputs) -> list[int]:
-    """The plan's own record has those that a gateway may have dropped."""
     if (record := inputs.initial) is None:
         return []
     events, brief = inputs.content.events, inputs.brief
@@ -46,8 +45,8 @@ def _measured_ahead(inputs: AreaInputs) -> list[int]:
         for gauge in (*events.units.values(), *events.stores.values())
         for placed in events.placed(gauge, brief, record.day_began_after)
     }
-    periods |= {each.period for account in record.units.values() for each in account.replaced}
-    periods |= {each.period for account in record.accounts.values() for each in account.readings}
+    for tracks in (record.past.units, record.past.stores) if record.past else ():
+        periods |= {each.period for old in tracks.inherited.values() for each in old.readings}
     return sorted(period for period in periods if brief.from_period < period < brief.periods)
 
 

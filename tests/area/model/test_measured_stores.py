@@ -1,4 +1,4 @@
-"""A measurement counts exactly once, and stays counted."""
+"""A store's measurement counts exactly once, in every run."""
 
 import json
 from dataclasses import replace
@@ -25,15 +25,20 @@ def version(store, base=None, first=0, hour=0, **area):
     return planned(inputs(store, base, first, hour, **area), prices=PRICES[first:])
 
 
-def opening_mwh(store, base, first=0, hour=0):
-    return inputs(store, base, first, hour).file.storage["s"].initial_mwh
+def recorded(*measurements):
+    """What a gateway adds to a run's copy of the file."""
+    return {"x-events": {"stores": {"s": [measured(*each) for each in measurements]}}}
+
+
+def opening_mwh(store, base, first=0, hour=0, **area):
+    return inputs(store, base, first, hour, **area).file.storage["s"].initial_mwh
 
 
 def test_a_roll_that_keeps_periods_counts_what_was_measured_in_those_that_it_drops():
     rolled = version(IDLE | measured(1, 100), version(IDLE), first=1, hour=3)
     assert rolled.storage["s"].level_mwh.tolist() == [500] + [100] * 5
     for first in range(3):
-        assert opening_mwh(IDLE, rolled, first, hour=3) == 100
+        assert opening_mwh(IDLE, rolled, first, hour=3, **recorded((1, 100))) == 100
 
 
 def test_a_measurement_counts_although_it_comes_after_the_roll_that_dropped_its_period():
@@ -43,21 +48,25 @@ def test_a_measurement_counts_although_it_comes_after_the_roll_that_dropped_its_
 
 def test_a_later_file_neither_loses_a_measurement_nor_brings_back_an_older_one():
     plan = version(IDLE | measured(2, 100), version(IDLE), first=2)
-    assert opening_mwh(IDLE, plan, 2) == opening_mwh(IDLE, plan, hour=2) == 100
-    assert opening_mwh(IDLE | measured(1, 300), plan, 3) == 100
+    events = recorded((2, 100))
+    assert opening_mwh(IDLE, plan, 2, **events) == opening_mwh(IDLE, plan, hour=2, **events) == 100
+    assert opening_mwh(IDLE | measured(1, 300), plan, 3, **recorded((2, 100), (1, 300))) == 100
 
 
 def test_a_measurement_outlasts_a_run_from_an_earlier_period():
     plan = version(IDLE, version(IDLE | measured(3, 100), version(IDLE), first=3), first=1)
     assert plan.storage["s"].level_mwh.tolist() == [500] * PERIODS
-    assert opening_mwh(IDLE, plan, 4) == 100
+    assert opening_mwh(IDLE, plan, 4, **recorded((3, 100))) == 100
 
 
 def test_a_measurement_outlasts_the_stores_absence():
     plan = version(IDLE | measured(1, 100), version(IDLE), first=1)
+    events = recorded((1, 100))
     for first in (1, 3):
-        plan = version(None, plan, first, storage={})
-        assert opening_mwh(IDLE, plan, 4) == opening_mwh(IDLE, plan, 1, hour=4) == 100
+        plan = version(None, plan, first, storage={}, **events)
+        assert (
+            opening_mwh(IDLE, plan, 4, **events) == opening_mwh(IDLE, plan, 1, 4, **events) == 100
+        )
 
 
 def test_a_mistyped_measurement_can_be_put_right():
@@ -90,9 +99,22 @@ def test_a_store_has_not_given_what_was_planned_in_its_outage(first, hour):
         given = inputs(river, base, first, hour, **out)
         assert given.file.storage["s"].initial_mwh == pytest.approx(right_mwh)
     counted = version(river | {"final_mwh": right_mwh - 15 * (6 - first)}, plan, first, hour, **out)
-    for outages in out, {}:  # It counts once, and stays counted once it is repaired.
-        given = inputs(river, counted, first + 1, hour, **outages)
-        assert given.file.storage["s"].initial_mwh == pytest.approx(right_mwh - 15)
+    assert opening_mwh(river, counted, first + 1, hour, **out) == pytest.approx(right_mwh - 15)
+    taken_back_mwh = opening_mwh(river, counted, first + 1, hour)
+    assert taken_back_mwh == pytest.approx(500 - 15 * (hour + first + 1))
+
+
+def test_an_outages_inflow_stays_counted_by_a_file_that_begins_later():
+    river = LAKE | {"inflow_mw": [5] * 23 + [6], "final_mwh": 410}
+    out = {"outages": {"s": {"from": time(1), "until": time(3)}}}
+    file = (
+        AREA | out | {"start": time(6), "storage": {"s": STORE | river | {"inflow_mw": [9, 0] * 3}}}
+    )
+    brief = inputs(hour=6).brief
+    given = AreaInputs.over_horizon(
+        "a", parse_area("a", brief, json.dumps(file).encode()), brief, version(river)
+    )
+    assert given.file.storage["s"].initial_mwh == pytest.approx(410 + 2 * 20)
 
 
 # With this, the lake is planned to hold 550, 600 and 650 MWh, and then 20 MWh less each hour.
@@ -109,10 +131,10 @@ def test_a_published_level_fits_a_store_that_has_since_shrunk_however_far_the_ro
 def test_what_a_full_store_could_not_take_stays_lost_when_the_measurement_has_dropped_out():
     plan = version(FLOOD | measured(1, 990), version(FLOOD | {"final_mwh": 590}), first=3)
     assert plan.storage["s"].level_mwh[3] == pytest.approx(1000 - 20)
-    for hour, final_mwh in (6, 820), (9, 760):
-        plan = version(FLOOD | {"final_mwh": final_mwh}, plan, hour=hour)
-    given = inputs(FLOOD, plan, 1, 9, outages={"s": {"from": time(8), "until": time(9)}})
-    assert given.file.storage["s"].initial_mwh == pytest.approx(1000 - 7 * 20 + 20)
+    for hour, final_mwh in (6, 820), (9, 760), (12, 700):
+        plan = version(FLOOD | {"final_mwh": final_mwh}, plan, hour=hour, **recorded((1, 990)))
+    given = inputs(FLOOD, plan, 1, 12, outages={"s": {"from": time(8), "until": time(9)}})
+    assert given.file.storage["s"].initial_mwh == pytest.approx(1000 - 10 * 20 + 20)
 
 
 def without_accounts(plan):
@@ -124,9 +146,9 @@ def upgraded_mwh(store, base, first, hour=0, checked=None, unstated=None):
     that a measurement may have been counted up to period `unstated`."""
     file = AREA | {"storage": {"s": STORE | store}, "start": time(0), "time_periods": 24}
     if unstated is not None:
-        recorded = {"s": [{"measured": store["measured"]}] if "measured" in store else []}
+        stores = {"s": [{"measured": store["measured"]}] if "measured" in store else []}
         file["x-events"] = {
-            "stores": recorded,
+            "stores": stores,
             "unstated": {"stores": ["s"], "from_period": unstated},
         }
     message = GetInputsResponse(
@@ -183,15 +205,17 @@ def test_the_energy_balances_over_a_chain_of_versions(seed):
     """The right level is the latest measurement, and the powers that were in force since."""
     rng, store = Random(seed), {"capacity_mwh": 9000, "initial_mwh": 4000, "final_mwh": 0}
     plan, hour, now, latest, net_mwh = None, 0, 0, (0, 4000), np.zeros(24)
+    stated: list[tuple[int, int]] = []
     while now < 16:
         if plan and rng.random() < 0.4:
             latest = rng.randint(max(latest[0], hour - PERIODS), now), rng.randint(1000, 8000)
-            given = inputs(store | measured(*latest), plan, now - hour, hour)
+            stated.append(latest)
+            given = inputs(store, plan, now - hour, hour, **recorded(*stated))
         elif plan and rng.random() < 0.2:
             given = inputs(None, plan, now - hour, hour, storage={})
         else:
-            stated = store | measured(*latest) if rng.random() < 0.5 else store
-            given = inputs(stated, plan, now - hour, hour)
+            own = store | measured(*latest) if rng.random() < 0.5 else store
+            given = inputs(own, plan, now - hour, hour, **recorded(*stated))
         prices = np.array([rng.uniform(-50, 50) for _ in range(now, hour + PERIODS)])
         plan, net_mwh[now:] = planned(given, prices=prices), 0
         if given.file.storage:
@@ -212,19 +236,19 @@ def test_a_store_keeps_its_last_level_through_a_gap_between_horizons():
 
 
 def test_the_level_that_a_restored_area_has_stated_stays_counted():
-    def restored(store, base):
+    def restored(base, *measurements):
         brief = inputs(hour=3).brief
         brief.rolled = True
-        area = AREA | {"start": time(0), "time_periods": 24, "storage": {"s": STORE | store}}
-        file = parse_area("a", brief, json.dumps(area).encode())
+        area = AREA | {"start": time(0), "time_periods": 24, "storage": {"s": STORE | IDLE}}
+        file = parse_area("a", brief, json.dumps(area | recorded(*measurements)).encode())
         return planned(AreaInputs.over_horizon("a", file, brief, base))
 
-    plan = restored(IDLE | measured(2, 9), restored(IDLE | measured(3, 7), None))
+    plan = restored(restored(None, (3, 7)), (3, 7), (2, 9))
     assert plan.storage["s"].level_mwh.tolist() == [7] * PERIODS
 
 
 @pytest.mark.parametrize(
-    ("recorded", "right_mwh"),
+    ("entries", "right_mwh"),
     [
         ([measured(2, 100), measured(1, 300)], 100),
         ([measured(2, 100), measured(2, 300)], 300),
@@ -235,7 +259,7 @@ def test_the_level_that_a_restored_area_has_stated_stays_counted():
     ],
     ids=["later", "corrected", "not yet", "withdrawn", "of a day without times", "by period"],
 )
-def test_the_latest_of_the_gateways_record_counts_in_place_of_the_files_own(recorded, right_mwh):
-    record = {"x-events": {"stores": {"s": recorded}}}
+def test_the_latest_of_the_gateways_record_counts_in_place_of_the_files_own(entries, right_mwh):
+    record = {"x-events": {"stores": {"s": entries}}}
     given = inputs(IDLE | measured(3, 7), version(IDLE), 3, 0, **record)
     assert given.file.storage["s"].initial_mwh == right_mwh

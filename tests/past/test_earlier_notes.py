@@ -1,0 +1,73 @@
+"""Plans whose release kept notes of what it had counted. Their gateway may have dropped that."""
+
+import json
+
+import pytest
+from tieline.area.model.plan import Plan
+
+from tests.adapter.price_taker import PERIODS, by_built_in_solver, inputs
+from tests.adapter.test_measured_units import at_full_output, coal_mw, pglib_uc, pypsa, time, unit
+
+STOPPED = {"on": False, "periods": 0, "mw": 0, "reserve_mw": 0}
+
+
+def version(write, events, base, first, hour=0, outages=None):
+    return by_built_in_solver(inputs(write(events, outages or {}), base, first, hour, 500), 50)
+
+
+def with_notes(plan, table, name, notes):
+    document = json.loads(plan.to_json())
+    del document["initial"]["x-past"]
+    account = document["initial"][table][name]
+    account.pop("measured_at", None)
+    account |= notes
+    return Plan.from_json("a", PERIODS, json.dumps(document).encode())
+
+
+@pytest.mark.parametrize("write", [pglib_uc, pypsa])
+@pytest.mark.parametrize(
+    ("recorded", "of_scenario", "right_mw"),
+    [
+        ([], False, [0, 0, 100]),
+        ([unit(2, 0, 0)], False, [0, 0, 100]),
+        ([unit(2, 0, 0), unit(2, 100, 9)], False, [300, 400, 400]),
+        ([unit(2, 0, 0, withdrawn=True)], False, [400, 400, 400]),
+        ([], True, [400, 400, 400]),
+    ],
+    ids=["dropped", "kept", "corrected", "withdrawn", "a scenario's"],
+)
+def test_a_counted_measurement_stands_until_the_gateway_says_otherwise(
+    write, recorded, of_scenario, right_mw
+):
+    plan = version(write, {"units": {"coal": [unit(2, 0, 0)]}}, at_full_output(write), 4)
+    reading = {"period": 2, "state": STOPPED, "counted_from": 4, "of_scenario": of_scenario}
+    plan = with_notes(plan, "x-units", "coal", {"reading": reading})
+    events = {"units": {"coal": recorded}}
+    for first, hour in (3, 0), (1, 2), (0, 3):
+        plan = version(write, events, plan, first, hour)
+        assert coal_mw(plan)[first:][:3] == right_mw
+
+
+@pytest.mark.parametrize("write", [pglib_uc, pypsa])
+def test_a_counted_trip_stands_although_its_release_deleted_it_on_the_repair(write):
+    trip = {"coal": {"from": 3, "x-actual_from": 3}}
+    plan = version(write, {}, at_full_output(write), 4, outages=trip)
+    plan = with_notes(plan, "x-units", "coal", {"out": {"3": 4}})
+    assert coal_mw(version(write, {}, plan, 4))[4:] == [0, 0, 100, 200]
+
+
+@pytest.mark.parametrize(("is_withdrawn", "right_mwh"), [(False, 1000 - 30), (True, 5000 - 60)])
+def test_a_stores_measurement_from_before_a_roll_can_still_be_withdrawn(is_withdrawn, right_mwh):
+    """The lake gives 15 MWh an hour more than flows in."""
+    level = {"measured": {"at": time(2), "level_mwh": 1000}}
+    plan = version(pglib_uc, {"stores": {"lake": [level]}}, at_full_output(pglib_uc), 0, 4)
+    notes = {
+        "readings": [{"period": -2, "level_mwh": 1000, "counted_from": 0}],
+        "earlier_changes_mwh": [-15] * 4,
+        "earlier_levels_mwh": [4985, 4970, 4955, 4940],
+        "earlier_busy": [-4, -3, -2, -1],
+        "planned": {"period": -4, "level_mwh": 5000},
+    }
+    events = {"stores": {"lake": [level | {"withdrawn": True}] * is_withdrawn}}
+    given = inputs(pglib_uc(events, {}), with_notes(plan, "x-accounts", "lake", notes), 0, 4)
+    assert given.file.storage["lake"].initial_mwh == pytest.approx(right_mwh)
