@@ -44,6 +44,9 @@ func (r *Run) consider(b *branch, m *market) bool {
 	mismatchCost := r.Settings.Improve.MismatchPrices * m.TypicalPrice * m.totalMismatchMW()
 	found.Score = m.refinedGap() + mismatchCost
 	found.FlowsMW = m.meanFlowsMW()
+	if s := r.Base.Settled; is[*keeping](b.Stage) && r.Base.Unchanged && s.Proven { // To keep more periods makes no optimum cheaper.
+		found.Unavoidable = max(found.Unavoidable, found.GapBound-s.Gap)
+	}
 	if !is[*keeping](b.Stage) && !(m.keepRampsAndLimits(found.FlowsMW) && m.endsCanRampFrom(found.FlowsMW)) {
 		return false
 	}

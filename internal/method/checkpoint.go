@@ -17,7 +17,7 @@ import (
 
 // checkpointFormat begins every checkpoint. Change it when a field changes its meaning: gob would
 // otherwise read an old checkpoint as far as the names match.
-const checkpointFormat = "tieline method 12\n"
+const checkpointFormat = "tieline method 13\n"
 
 func init() {
 	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &descending{}, &trading{}, &settling{}, &firming{}, &confirming{}, &probing{}, &closing{}, &twinClosing{}, &scouting{}, &anchoring{}, &proving{}, &appraising{}} {

@@ -105,7 +105,7 @@ func (r *Run) noteUnavoidable(area int, residual float64) {
 		r.Equilibrium.Unavoidable = map[int]float64{}
 	}
 	if r.Equilibrium.Unavoidable[area] = residual; r.Best != nil && !r.Best.EarlierBounds {
-		r.Best.Unavoidable = r.Equilibrium.unavoidable()
+		r.Best.Unavoidable = max(r.Best.Unavoidable, r.Equilibrium.unavoidable())
 	}
 }
 

@@ -80,7 +80,7 @@ func TestAnEngineThatProvesBoundsIsAskedForOnlyOne(t *testing.T) {
 func TestEnginesKeepTheFlowsIfNothingHasChanged(t *testing.T) {
 	for _, names := range engineSets {
 		base := engineTrial(t, slowCall, names...).version()
-		m := engineTrial(t, slowCall, names...).withStandingPlans().follow(base)
+		m := engineTrial(t, slowCall, names...).withTheSameFiles().follow(base)
 		if !sameFlows(base, m.version()) || m.now > 3*slowCall {
 			t.Errorf("%v: the flows moved, or it took %v", names, m.now)
 		}

@@ -19,7 +19,7 @@ type keeping struct {
 	Asked []bool
 }
 
-// allowedGap is the one rule for keeping the base version's flows: their gap may exceed the one that the
+// allowedGap is the most at which the base version's flows can stay: their gap may exceed the one that the
 // last search reached by a saving that is not worth a move. That search covered more periods, so only about
 // the remaining ones' share of its gap counts. Otherwise it would hide any saving late in the day. A search that was
 // cut short sets no standard, so its gap counts only as far as it is narrow.
@@ -28,6 +28,9 @@ func (r *Run) allowedGap() float64 {
 	attained := r.Base.AttainedGap
 	if !r.Base.Searched {
 		attained = min(attained, r.Settings.Improve.NarrowGap*r.Equilibrium.ValueTraded)
+	}
+	if r.Base.Unchanged {
+		attained = max(attained, r.Base.Settled.Gap)
 	}
 	return min(share, roundingFactor)*attained + r.worthwhileSaving()
 }
@@ -40,19 +43,18 @@ func (r *Run) worthwhileSaving() float64 {
 	return r.Settings.Warm.WorthwhileSaving * r.Equilibrium.ValueTraded
 }
 
-// keptCheaply reports whether the run may end on the base version's flows. If they needed new plans or new
-// prices, the data have changed. A wide gap then calls for a search, as it does in any other run. A gross one always does,
-// since it can hide a change that the relaxation does not notice. A study that pricing has shown to be tiny is searched however dear that is.
+// keptCheaply reports whether the run may end on the base version's flows. An earlier search counts for them only if
+// it had today's problem. Otherwise they need a gap at which a first run would make no search either.
 func keptCheaply(b *branch) bool {
-	r, unchanged := b.run, is[*keeping](b.Stage) && !pricesHaveConverged(b)
-	if !holding(b) || r.Best == nil || r.Best.GapBound > r.allowedGap() {
+	switch r := b.run; {
+	case !holding(b) || r.Best == nil:
 		return false
+	case r.Base.Unchanged && is[*keeping](b.Stage):
+		return r.goodEnough() || r.Best.provenGap() <= r.allowedGap()
+	default:
+		needsNoSearch := r.goodEnough() || r.patience() <= r.slowRounds()/2 && !r.doubtful() && !r.awaitsProof()
+		return r.hasBound() && r.Best.GapBound <= r.allowedGap() && needsNoSearch
 	}
-	if !r.hasBound() { // An estimate can show only that the plans of a full search have become no worse.
-		return is[*keeping](b.Stage) && r.Base.Searched
-	}
-	searchIsDear := r.Budget.anySlow() || r.attemptsAreDear() && r.Base.AttainedGap > r.goodEnoughGap()
-	return unchanged && !r.gapIsGross() || r.goodEnough() || searchIsDear && !r.doubtful() && !r.awaitsProof()
 }
 
 // worthHolding reports whether new plans at the base version's flows may yet end the run, by an estimate of
@@ -106,8 +108,12 @@ func startKeeping(b *branch) stage {
 
 func (k *keeping) step(b *branch) event {
 	r, plans := b.run, b.Market.with(k.Plans)
+	if b.StageRounds == 1 && !pricesHaveConverged(b) {
+		r.Equilibrium.ValueTraded = b.Market.valueTradedAsQuoted()
+	}
+	r.Base.Unchanged = r.Base.Unchanged && plans.every(confirmed)
 	// Once the prices have converged, a new schedule is about to be compared with the old plans.
-	wanted := plans.every(confirmed) && (pricesHaveConverged(b) || plans.optimalityResidual() <= r.allowedGap())
+	wanted := plans.every(confirmed) && (pricesHaveConverged(b) || r.Base.Unchanged || plans.optimalityResidual() <= r.allowedGap())
 	switch {
 	case b.StageRounds == 0:
 		k.ask(b, func(a *area) bool { return !r.Budget.wasSlow(a.Index) })
@@ -140,6 +146,7 @@ func (k *keeping) ask(b *branch, chosen func(*area) bool) {
 	b.askOnly(chosen, func(a *area) *pb.Task {
 		k.Asked[a.Index] = true
 		task := &pb.KeepTask{TargetsMw: b.run.Coupling.Exports(a.Index, b.run.Base.FlowsMW).Flatten(), Multipliers: a.BoundMultipliers.Flatten()}
+		task.UnchangedOnly = b.run.Base.Unchanged
 		if !pricesHaveConverged(b) && b.StageRounds == 0 { // So this is also the first round of pricing.
 			task.Terms = a.terms()
 		}

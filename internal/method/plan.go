@@ -64,6 +64,11 @@ func (p *planning) step(b *branch) event {
 	if b.StageRounds > 0 {
 		if p.Blind {
 			b.run.rescale(m, m.quotedPrice())
+		} else if m.every(standIn) && b.scaleMisleads() { // No round of pricing will show it.
+			b.forgetWarmStart()
+			b.run.Equilibrium = nil
+			b.run.reprice()
+			return pending
 		}
 		m.followLack(p.Blind)
 		return finished

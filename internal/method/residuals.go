@@ -27,6 +27,16 @@ func (m *market) valueTraded() float64 {
 	return max(value, m.sum(m.leastTradeMW)*float64(m.coupling.Periods)*m.TypicalPrice/2)
 }
 
+// valueTradedAsQuoted is at the prices of the latest answers, for a market whose own are inherited.
+func (m *market) valueTradedAsQuoted() float64 {
+	m = m.copy()
+	m.TypicalPrice = m.quotedPrice()
+	for _, a := range m.Areas {
+		a.Terms.Multipliers = a.Latest.Multipliers
+	}
+	return m.valueTraded()
+}
+
 // pricingScale is what pricing's tolerances are shares of. Whole plans jump by a unit's size however little is traded in the
 // end, so beside them it is at least a share of the trade that those jumps have shown.
 func (m *market) pricingScale() float64 {

@@ -2,6 +2,7 @@ package method
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ type Run struct {
 	HeldAreas []string
 	HeldLoops map[int]loopRecord // by area
 	Coupling  *coupling.Coupling
+	// GridDigest tells the next run whether it has the same grid.
+	GridDigest [sha256.Size]byte
 	// PastMW has each tie's flows in the periods that the run may not change.
 	FromPeriod int
 	PastMW     table.Table
@@ -72,7 +75,7 @@ func New(problem Problem) *Run {
 	grid, settings := problem.Grid, cmp.Or(problem.Settings, DefaultSettings())
 	r := &Run{
 		Settings: settings, Names: grid.GetAreas(), Coupling: coupling.New(grid, problem.FromPeriod, problem.Base...),
-		FromPeriod: problem.FromPeriod, PastMW: table.Zeros(len(grid.GetTies()), problem.FromPeriod),
+		GridDigest: digestOf(grid), FromPeriod: problem.FromPeriod, PastMW: table.Zeros(len(grid.GetTies()), problem.FromPeriod),
 		Budget: &budget{Paces: make([]pace, len(grid.GetAreas()))}, Solves: make([]uint32, len(grid.GetAreas())),
 		NoOffer: make([]bool, len(grid.GetAreas())), Twins: make([]twin, len(grid.GetAreas())),
 		Rises: make([]float64, len(grid.GetAreas())), BandFailed: make([]bool, len(grid.GetAreas())), Steps: newSteps(grid),

@@ -25,21 +25,32 @@ const (
 // correctScale replaces a typical price that the areas' answers have shown to be wrong. An inherited one is forgotten.
 func (p *pricing) correctScale(b *branch) {
 	r, m := b.run, b.Market
-	inherited, guessed := r.Base.Warm && r.SlowCalls.Count == 0 && !pricesHaveConverged(b), m.TypicalPrice == placeholderPrice
+	guessed := m.TypicalPrice == placeholderPrice
 	// The prices of a study without a solution grow on any scale.
 	balanced := func() bool { return p.flowsMeet(b) && !m.short() }
 	switch factor := r.Settings.Warm.MisleadingFactor; {
-	case inherited && math.Abs(math.Log(m.quotedPrice()/m.TypicalPrice)) > math.Log(factor):
-		for _, a := range m.Areas {
-			a.Known = false
-		}
-		r.Base.Warm, m.TypicalPrice = false, 0
+	case r.SlowCalls.Count == 0 && b.scaleMisleads():
+		b.forgetWarmStart()
 	case guessed && m.quotedPrice() > factor*m.TypicalPrice && balanced():
 		m.TypicalPrice = m.quotedPrice()
 	case p.Rounds >= stalledRounds && m.pricesExceed(stalledPrices) && crossesTheBorder(m.largestPrice()/scarcePrices) && balanced():
 		r.rescale(m, m.largestPrice()/scarcePrices)
 		*p = pricing{Highs: p.Highs}
 	}
+}
+
+// scaleMisleads reports whether the areas' latest prices are far from an inherited typical one.
+func (b *branch) scaleMisleads() bool {
+	m := b.Market
+	return b.run.Base.Warm && !pricesHaveConverged(b) && math.Abs(math.Log(m.quotedPrice()/m.TypicalPrice)) > math.Log(m.settings.Warm.MisleadingFactor)
+}
+
+func (b *branch) forgetWarmStart() {
+	m := b.Market
+	for _, a := range m.Areas {
+		a.Known = false
+	}
+	b.run.Base.Warm, m.TypicalPrice, m.Streaks, m.PeakTradeMW = false, 0, nil, 0
 }
 
 func crossesTheBorder(typicalPrice float64) bool { return mostPrices*typicalPrice < largestNumber }

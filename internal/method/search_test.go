@@ -64,7 +64,7 @@ func TestASearchThatWasCutShortSetsNoStandardForLaterRuns(t *testing.T) {
 	} {
 		first := wasteful(t, 3)
 		hurry(first.run.Settings)
-		m := wasteful(t, 3).withStandingPlans().follow(first.version())
+		m := wasteful(t, 3).withTheSameFiles().follow(first.version())
 		m.traders["east"].planLoss = 1e4
 		if m.version(); m.traders["east"].calls("price") == 0 {
 			t.Errorf("after a run with %s, the next keeps a gap of %g without a search", name, m.run.Best.GapBound)
@@ -72,8 +72,8 @@ func TestASearchThatWasCutShortSetsNoStandardForLaterRuns(t *testing.T) {
 	}
 }
 
-// searchesAgain repeats a run in which every schedule loses so much to whole units.
-func searchesAgain(t *testing.T, loss float64) bool {
+// searchesAgain repeats a run in which every schedule loses so much to whole units, after a change that leaves every plan valid.
+func searchesAgain(t *testing.T, loss float64, change func(*trial)) bool {
 	trial := func() *trial {
 		m := wasteful(t, math.MaxUint32)
 		m.traders["east"].lumpLoss = loss
@@ -83,21 +83,24 @@ func searchesAgain(t *testing.T, loss float64) bool {
 	if !base.WideGap {
 		t.Fatal("the gap is too narrow to call for any search")
 	}
-	m := trial().withStandingPlans().follow(base)
-	m.traders["east"].planLoss = loss
+	m := trial().withTheSameFiles()
+	change(m)
+	m.follow(base).traders["east"].planLoss = loss
 	m.version()
 	return m.traders["east"].calls("price") > 0
 }
 
-func TestAFullSearchIsNotRepeatedOnUnchangedData(t *testing.T) {
-	if searchesAgain(t, 500) {
-		t.Error("it looked for other flows")
-	}
-}
-
-func TestAFullSearchThatLeftAGrossGapIsNotRepeatedEither(t *testing.T) {
-	if searchesAgain(t, 1e4) {
-		t.Skip("known issue B1690: A run whose gap bound is over a tenth of the value traded searches again even if nothing has changed. That costs time, and its flows move only for a saving.")
+func TestAFullSearchIsRepeatedOnlyAfterAChange(t *testing.T) {
+	for _, loss := range []float64{500, 1e4} {
+		if searchesAgain(t, loss, func(*trial) {}) {
+			t.Errorf("with a gap of %g and no change, it looked for other flows", loss)
+		}
+		if !searchesAgain(t, loss, func(m *trial) { m.traders["west"].sameFiles = false }) {
+			t.Errorf("a gap of %g would hide a change of an area's file", loss)
+		}
+		if !searchesAgain(t, loss, func(m *trial) { m.grid.Ties[0].LimitMw = []float64{501, 501} }) {
+			t.Errorf("a gap of %g would hide a change of the grid", loss)
+		}
 	}
 }
 
@@ -107,7 +110,7 @@ func TestAFullSearchBesideASlowAreaIsNotRepeatedEither(t *testing.T) {
 		m.traders["east"].lumpLoss, m.traders["west"].takes = 500, each(slowCall)
 		return m
 	}
-	m := trial().withStandingPlans().follow(trial().version())
+	m := trial().withTheSameFiles().follow(trial().version())
 	m.traders["east"].planLoss = 500
 	if m.version(); m.traders["east"].calls("price") > 0 {
 		t.Error("it looked for other flows")

@@ -47,6 +47,8 @@ type trader struct {
 	forgetsAt int
 	// stands says whether its plan of the base version is still valid.
 	stands bool
+	// sameFiles says that it was also made for today's files.
+	sameFiles bool
 	// planLoss is what its present commitment wastes.
 	planLoss float64
 	// boundSlack is how far its lower bound is below the true minimum.
@@ -333,7 +335,7 @@ func (a *trader) keep(task *pb.KeepTask, answer *pb.Answer) {
 		a.trade(task.GetTerms(), a.relaxedMW, answer)
 		answer.RelaxedExportsMw, answer.Residual = a.exportsMW, a.residual()
 	}
-	if a.exportsMW, answer.ExportsMw = task.GetTargetsMw(), task.GetTargetsMw(); a.stands {
+	if a.exportsMW, answer.ExportsMw = task.GetTargetsMw(), task.GetTargetsMw(); a.stands && (a.sameFiles || !task.GetUnchangedOnly()) {
 		answer.Residual = a.residual()
 	} else {
 		answer.Status = pb.Answer_STATUS_NOT_CONFIRMED

@@ -3,11 +3,15 @@ package method
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/gob"
 	"math"
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
 )
@@ -28,6 +32,18 @@ type warmStart struct {
 	Searched bool
 	// ForcedMW is empty in a version of an earlier release. See forcedMW.
 	ForcedMW []float64
+	Settled  settled
+}
+
+// settled describes the problem for which a version needs no more search, if its gap is too wide to show that.
+type settled struct {
+	// Grid is a digest. Each area knows whether its own files are the same.
+	Grid [sha256.Size]byte
+	// Periods counts the last ones of the horizon that were open, and is 0 if there is no such problem.
+	Periods int
+	// Gap is the one that was published, which is only an estimate unless it is Proven.
+	Gap    float64
+	Proven bool
 }
 
 type warmTie struct {
@@ -59,6 +75,9 @@ type inheritance struct {
 	// Searched, Narrowed and ForcedMW are as in the warm start, the last over the open periods.
 	Searched, Narrowed bool
 	ForcedMW           []float64
+	// Unchanged says that Settled has today's grid and all the open periods, and that no area has yet denied having the same files.
+	Settled   settled
+	Unchanged bool
 	// FlowsMW are the base's flows, or nil if they break today's limits or have loops that can now go.
 	FlowsMW table.Table
 	// Tried says that its plans have been checked, and Fell that one no longer stands. Held says that the areas have since tried new plans
@@ -71,6 +90,7 @@ func (r *Run) warmStart() []byte {
 	warm := warmStart{FromPeriod: r.FromPeriod, Periods: r.Coupling.Periods, TypicalPrice: e.Market.TypicalPrice}
 	warm.AttainedGap, warm.AttainedPeriods = r.attainedGap()
 	warm.Searched = r.Attempts == 0 && r.Base.Searched || r.Attempts > 0 && r.searchedFully()
+	warm.Settled = r.settled()
 	// Ramps from a past that this run has only kept force nothing on a run that opens those periods again.
 	warm.ForcedMW, warm.Narrowed = r.forcedMW(r.FromPeriod == 0), r.Best != nil && r.Best.Unavoidable > 0 && !r.gapIsWide()
 	if len(r.HeldAreas) > 0 { // Frozen flows are not forced ones, which the area's return would give up.
@@ -91,6 +111,23 @@ func (r *Run) warmStart() []byte {
 		warm.Areas = append(warm.Areas, warmArea{r.Names[a.Index], r.tieNames(a), a.Curve, a.Penalty, call, a.IntegerOnly, r.Rises[a.Index]})
 	}
 	return encode(warm)
+}
+
+func (r *Run) settled() settled {
+	switch {
+	case r.Best == nil:
+	case r.Base.Unchanged && r.Best.Held && r.Attempts == 0 && r.Equilibrium.Proof == nil:
+		return r.Base.Settled
+	case r.hasBound() && r.Best.GapBound <= r.Settings.Improve.NarrowGap*r.Equilibrium.ValueTraded:
+	case r.searchedFully():
+		return settled{r.GridDigest, r.Coupling.Periods, r.Best.provenGap(), r.hasBound()}
+	}
+	return settled{}
+}
+
+func digestOf(grid *pb.Grid) [sha256.Size]byte {
+	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(grid) // It has come through a call.
+	return sha256.Sum256(encoded)
 }
 
 // attainedGap is the gap at which the next run need look no further. A schedule that is merely
@@ -163,6 +200,7 @@ func (r *Run) inherit(problem Problem, m *market) {
 	}
 	r.Base.Warm, r.Base.Prices, r.Base.Narrowed, m.TypicalPrice = true, prices, warm.Narrowed, warm.TypicalPrice
 	r.Base.AttainedGap, r.Base.AttainedPeriods, r.Base.Searched = warm.AttainedGap, cmp.Or(warm.AttainedPeriods, warm.Periods), warm.Searched
+	r.Base.Settled, r.Base.Unchanged = warm.Settled, warm.Settled.Grid == r.GridDigest && warm.Settled.Periods >= r.Coupling.Periods
 	const calmPrices, spikePower = 3, 1.5 // A spike keeps its steep curves, or it would have to learn them again.
 	for i, a := range m.Areas {
 		low, high := m.openingWeight(a)/r.Settings.Warm.WeightRange, m.openingWeight(a)*r.Settings.Warm.WeightRange
@@ -213,7 +251,7 @@ func Roll(encoded []byte, shift int) []byte {
 			return (*series)[max(source-warm.FromPeriod, 0)]
 		})
 	}
-	warm.FromPeriod, warm.Periods = 0, warm.end()
+	warm.FromPeriod, warm.Periods, warm.Settled = 0, warm.end(), settled{}
 	return encode(warm)
 }
 

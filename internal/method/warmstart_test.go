@@ -32,6 +32,13 @@ func (m *trial) withStandingPlans() *trial {
 	return m
 }
 
+func (m *trial) withTheSameFiles() *trial {
+	for _, a := range m.traders {
+		a.stands, a.sameFiles = true, true
+	}
+	return m
+}
+
 func sameFlows(one, other *Agreement) bool {
 	return slices.EqualFunc(one.Flows, other.Flows, func(a, b *pb.Flow) bool { return proto.Equal(a, b) })
 }

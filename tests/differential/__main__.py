@@ -17,6 +17,7 @@ from bench.main_job import add_checker_option
 from bench.rehearsal import build_negotiator
 from tests.differential.costs import cost_trial, linear_trial, price_trial
 from tests.differential.trial import Finding, trial
+from tests.differential.updates import update_trial
 from tests.differential.verdict import HARMLESS, faults_among
 
 Trial = Callable[[int, Path, Path], Iterator[Finding]]
@@ -53,7 +54,7 @@ def main() -> int:
     parser.add_argument("folder", type=Path, help="where each study with a finding is kept")
     parser.add_argument("--seeds", default="0:1000", help="FIRST:END, or a list with commas")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
-    kinds = "features", "costs", "linear", "prices"
+    kinds = "features", "costs", "linear", "updates", "prices"
     parser.add_argument("--trials", nargs="+", choices=kinds, default=kinds)
     parser.add_argument(
         "--periods", type=int, help="in the trial of costs; by default mostly 1 to 6"
@@ -67,6 +68,7 @@ def main() -> int:
         "features": partial(trial, checker=options.checker),
         "costs": partial(cost_trial_of_any_length, periods=options.periods),
         "linear": linear_trial,
+        "updates": update_trial,
         "prices": price_trial,
     }
     one = partial(play, folder, build_negotiator(folder), [trials[name] for name in options.trials])

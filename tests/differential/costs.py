@@ -32,7 +32,7 @@ def cost_trial(
 ) -> Iterator[Finding]:
     """A quarter of the seeds have each kind of area, and a third of those are scarce."""
     draw = LumpyDraw(seed, periods, scarce=_is_scarce(seed))
-    setting, study = _setting(seed, draw, negotiator), _written(draw, folder / "lumpy")
+    setting, study = setting_for(seed, draw, negotiator), written(draw, folder / "lumpy")
     run, optimum = rehearse(study, setting), central_optimum(study)
     if optimum is None:
         return
@@ -52,22 +52,22 @@ def cost_trial(
         yield ("unproven", seen) if run.wide_gap else ("proven", "")
     if run.gap_bound is not None and cost - least > run.gap_bound + 1e-6 * least + 0.01:
         yield "false bound", seen
-    if (needless_mw := _shed_mw(run) - optimum.shed_mw) > SHED_MW and cost > least:
+    if (needless_mw := shed_mw(run) - optimum.shed_mw) > SHED_MW and cost > least:
         yield "needless shedding" + row, f"{needless_mw:.1f} MW, {seen}"
 
 
 def linear_trial(seed: int, folder: Path, negotiator: Path) -> Iterator[Finding]:
     """Neither an earlier version nor a limit that never binds may make a run much dearer."""
     draw = LumpyDraw(seed, scarce=_is_scarce(seed), linear=True)
-    setting = _setting(seed, draw, negotiator)
+    setting = setting_for(seed, draw, negotiator)
     loose = draw.grid["ties"][draw.pick(*draw.grid["ties"])]
     loose["limit_mw"] = sum(max(area["demand"]) for area in draw.areas.values()) * 1.5
-    base = rehearse(_written(draw, folder / "base"), setting)
+    base = rehearse(written(draw, folder / "base"), setting)
     draw.revise(0)
-    study = _written(draw, folder / "revised")
+    study = written(draw, folder / "revised")
     cold, warm = (rehearse(study, replace(setting, base=earlier)) for earlier in (None, base))
     loose["limit_mw"] *= 100
-    widened = _written(draw, folder / "widened")
+    widened = written(draw, folder / "widened")
     wide = rehearse(widened, setting)
     for run in base, cold, warm, wide:
         yield "published" if run.result else "unfinished", f"{run.reason}, linear"
@@ -78,7 +78,7 @@ def linear_trial(seed: int, folder: Path, negotiator: Path) -> Iterator[Finding]
         ("dearer when warm", _cost(study, warm), kept_share),
         ("dearer under a wider limit", _cost(widened, wide), GOOD_ENOUGH_SHARE),
     ]:
-        traded, leeway = _value_traded(study, cold)
+        traded, leeway = value_traded(study, cold)
         if cost is not None and cost - reference > share * traded + leeway:
             yield kind, f"{KINDS[seed % len(KINDS)]}, by {cost - reference:.0f} of {traded:.0f}"
 
@@ -91,14 +91,14 @@ def price_trial(seed: int, folder: Path, negotiator: Path) -> Iterator[Finding]:
     limit: Document = {"ties": {limited: draw.pick(1, -1)}, "limit_mw": draw.series(5, 80)}
     draw.grid["limits"] = {"cut": limit}
     setting = Setting(negotiator, floor=lambda *_: QUICK_CALL_S, floors_only=True)
-    study = _written(draw, folder / "priced")
+    study = written(draw, folder / "priced")
     run = rehearse(study, setting)
     yield "published" if run.result else "unfinished", f"{run.reason}, priced"
     limit_mw = limit["limit_mw"]
 
     def cost_with(_name: str, period: int, more_mw: float) -> float:
         limit["limit_mw"] = [mw + more_mw * (t == period) for t, mw in enumerate(limit_mw)]
-        return central_cost(_written(draw, folder / "repriced")) or np.inf
+        return central_cost(written(draw, folder / "repriced")) or np.inf
 
     if run.result:
         unexplained = wrong_shadow_prices(study.grid, run.result, 0)
@@ -110,7 +110,7 @@ def _is_scarce(seed: int) -> bool:
     return seed // len(KINDS) % 3 == 0
 
 
-def _setting(seed: int, draw: LumpyDraw, negotiator: Path) -> Setting:
+def setting_for(seed: int, draw: LumpyDraw, negotiator: Path) -> Setting:
     kind, chosen = KINDS[seed % len(KINDS)], draw.pick(*draw.areas)
     call_s = draw.pick(*CALLS_S.get(kind, [0.5, 4, SLOWEST_CALL_S]))
     return Setting(
@@ -122,7 +122,7 @@ def _setting(seed: int, draw: LumpyDraw, negotiator: Path) -> Setting:
     )
 
 
-def _written(draw: LumpyDraw, folder: Path) -> Study:
+def written(draw: LumpyDraw, folder: Path) -> Study:
     draw.write(folder)
     return load_study(folder)
 
@@ -133,13 +133,13 @@ def _cost(study: Study, run: Rehearsal) -> float | None:
     return verdict.cost if verdict and not verdict.violations else None
 
 
-def _shed_mw(run: Rehearsal) -> float:
+def shed_mw(run: Rehearsal, first: int = 0) -> float:
     assert run.result
     plans = map(json.loads, run.result.plan_json.values())
-    return float(sum(sum(plan.get("shed_mw") or []) for plan in plans))
+    return float(sum(sum(plan.get("shed_mw", [])[first:]) for plan in plans))
 
 
-def _value_traded(study: Study, run: Rehearsal) -> tuple[float, float]:
+def value_traded(study: Study, run: Rehearsal, first: int = 0) -> tuple[float, float]:
     """The net exports at their border prices, and what a plan gains by leaning on its tolerance."""
     assert run.result
     assert run.prices
@@ -150,7 +150,7 @@ def _value_traded(study: Study, run: Rehearsal) -> tuple[float, float]:
             for name, tie in study.grid.ties.items()
             if area in (tie.from_area, tie.to_area)
         }
-        flows_mw = {name: np.array(run.result.flows_mw[name]) for name in ties}
+        flows_mw = {name: np.array(run.result.flows_mw[name][first:]) for name in ties}
         net_mw = sum(mw if ties[name].from_area == area else -mw for name, mw in flows_mw.items())
         traded += np.nansum(np.abs(net_mw * np.mean([run.prices[name] for name in ties], 0))) / 2
     return traded, float(TOLERANCE_MW * np.nansum(np.abs(list(run.prices.values()))))

@@ -6,7 +6,7 @@ BLACK_BOX = " beside a black box"  # ends the kind of a finding from a study tha
 FAULTS = {
     *("invalid result", "wrong price", "false bound", "false proof", "failure"),
     *("needless shedding", "needless miss", "dear", "dear without a flag"),
-    *("dearer when warm", "dearer under a wider limit"),
+    *("dearer when warm", "dearer under a wider limit", "unsteady"),
 }
 HARMLESS = {"published", "costed", "costed" + BLACK_BOX, "proved", "proven", "level gave way"}
 # Whole units rule out a promise for every run, so these are limited to one in so many.

@@ -9,7 +9,6 @@ from tieline.study.documents import write_json
 
 from bench.rehearsal import Rehearsal, Setting, rehearse
 from tests.catalogue.handmade import unit_document
-from tests.known_issues import expect, known_issue
 
 OFF = {"unit_on_t0": 0, "power_output_t0": 0, "time_up_t0": 0, "time_down_t0": 9}
 CHANGES = {
@@ -51,18 +50,8 @@ def cheap_unit_runs(run: Rehearsal) -> list[int]:
     return on
 
 
-SMALL_SHARE = known_issue(
-    "known issue W1761: If the published plans still fit, an update of a study that is not tiny"
-    " keeps its flows without a search, even where a wider tie or a lower minimum now lets a large"
-    " cheap unit run. It can so miss a saving of up to a tenth of the value traded, with"
-    " `wide_gap` set as it was before."
-)
-
-
 @pytest.mark.parametrize("change", CHANGES)
-@pytest.mark.parametrize(
-    ("idle_units", "other_trade_mw"), [(0, 0), (8, 0), pytest.param(8, 5000, marks=SMALL_SHARE)]
-)
+@pytest.mark.parametrize(("idle_units", "other_trade_mw"), [(0, 0), (8, 0), (8, 5000)])
 def test_an_update_starts_a_unit_that_now_fits(
     tmp_path: Path, negotiator: Path, idle_units: int, other_trade_mw: int, change: str
 ) -> None:
@@ -71,7 +60,7 @@ def test_an_update_starts_a_unit_that_now_fits(
     path, patch = CHANGES[change]
     write_json(tmp_path / "scenarios/later" / path, patch)
     update = rehearse(load_study(tmp_path, "later"), Setting(negotiator, base=base))
-    expect(cheap_unit_runs(update) == [1] * 4)  # which saves about 12,000 of 15,000 a period
+    assert cheap_unit_runs(update) == [1] * 4  # which saves about 12,000 of 15,000 a period
 
 
 def test_a_repeated_run_keeps_a_tiny_studys_flows_and_its_narrow_bound(
@@ -85,3 +74,4 @@ def test_a_repeated_run_keeps_a_tiny_studys_flows_and_its_narrow_bound(
     before, after = (json.loads(run.result.plan_json["a"]) for run in (base, again) if run.result)
     assert after["flows"]["link"] == pytest.approx(before["flows"]["link"], abs=0.5)
     assert again.gap_bound < 600  # a hundredth of the cost
+    assert {line.task for line in again.history} <= {"keep", "appraise"}

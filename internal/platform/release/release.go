@@ -9,10 +9,10 @@ const (
 	// Name is the release, as pyproject.toml has it.
 	Name = "0.1.0"
 	// Protocol is that of one party's replicas and workers, which work together only if theirs are equal.
-	Protocol = 7
+	Protocol = 8
 	// Border is that of gateways and the coordinator, likewise. A release that keeps it can be installed one party at
 	// a time. It rises with any change to border.proto's messages, which a test notices, or to what they mean.
-	Border = 7
+	Border = 8
 	// API is that of users' programs. It rises only with a change that would break one.
 	API = 4
 	// Format is that of a store. Package migration brings any earlier one up to it. None has format 5,

@@ -5,8 +5,8 @@ from typing import Any, NamedTuple
 import grpc
 
 # internal/platform/release has the same numbers, and their rules.
-PROTOCOL = 7
-BORDER = 7
+PROTOCOL = 8
+BORDER = 8
 API = 4
 HEADER = "tieline-protocol"
 _NODE_OFFSET = 1000

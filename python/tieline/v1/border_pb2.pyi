@@ -1115,6 +1115,11 @@ class KeepTask(_message.Message):
     TARGETS_MW_FIELD_NUMBER: _builtins.int
     MULTIPLIERS_FIELD_NUMBER: _builtins.int
     TERMS_FIELD_NUMBER: _builtins.int
+    UNCHANGED_ONLY_FIELD_NUMBER: _builtins.int
+    unchanged_only: _builtins.bool
+    """The plan stands only on the files for which it was negotiated. The coordinator asks so if the base version's
+    gap was wide enough to hide a change.
+    """
     @_builtins.property
     def targets_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """Tables: the base version's flows, and the multipliers for the bound."""
@@ -1134,10 +1139,11 @@ class KeepTask(_message.Message):
         targets_mw: _abc.Iterable[_builtins.float] | None = ...,
         multipliers: _abc.Iterable[_builtins.float] | None = ...,
         terms: Global___Terms | None = ...,
+        unchanged_only: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["multipliers", b"multipliers", "targets_mw", b"targets_mw", "terms", b"terms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["multipliers", b"multipliers", "targets_mw", b"targets_mw", "terms", b"terms", "unchanged_only", b"unchanged_only"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -125,7 +125,7 @@ func (h *history) firstChange(read func(string, *run) map[string]any, area strin
 		}
 	}
 	then, now := read(area, earlier), read(area, later)
-	for _, key := range []string{"initial", "followed", "x-end_prices", "x-outages", "x-unfit_openings"} { // No dispatch is in those.
+	for _, key := range []string{"initial", "followed", "x-end_prices", "x-files", "x-outages", "x-unfit_openings"} { // No dispatch is in those.
 		delete(then, key)
 		delete(now, key)
 	}

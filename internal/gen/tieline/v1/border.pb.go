@@ -2809,7 +2809,10 @@ type KeepTask struct {
 	// If given, the area also answers these as it would a PriceTask, in relaxed_exports_mw and multipliers.
 	// It may then also reject a valid plan that has become needlessly dear. Where its plan no longer
 	// stands, the residual is that answer's.
-	Terms         *Terms `protobuf:"bytes,3,opt,name=terms,proto3" json:"terms,omitempty"`
+	Terms *Terms `protobuf:"bytes,3,opt,name=terms,proto3" json:"terms,omitempty"`
+	// The plan stands only on the files for which it was negotiated. The coordinator asks so if the base version's
+	// gap was wide enough to hide a change.
+	UnchangedOnly bool `protobuf:"varint,5,opt,name=unchanged_only,json=unchangedOnly,proto3" json:"unchanged_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2863,6 +2866,13 @@ func (x *KeepTask) GetTerms() *Terms {
 		return x.Terms
 	}
 	return nil
+}
+
+func (x *KeepTask) GetUnchangedOnly() bool {
+	if x != nil {
+		return x.UnchangedOnly
+	}
+	return false
 }
 
 // PlanTask is the one task of a slow area: a whole mixed-integer solve, whose plan the validator checks.
@@ -6810,12 +6820,13 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\fhigh_draw_mw\x18\x06 \x03(\x01R\n" +
 	"highDrawMw\x12\x18\n" +
 	"\apremium\x18\a \x01(\x01R\apremium\x12+\n" +
-	"\x11bound_multipliers\x18\b \x03(\x01R\x10boundMultipliers\"z\n" +
+	"\x11bound_multipliers\x18\b \x03(\x01R\x10boundMultipliers\"\xa1\x01\n" +
 	"\bKeepTask\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
 	"\vmultipliers\x18\x02 \x03(\x01R\vmultipliers\x12'\n" +
-	"\x05terms\x18\x03 \x01(\v2\x11.tieline.v1.TermsR\x05termsJ\x04\b\x04\x10\x05\"\x89\x01\n" +
+	"\x05terms\x18\x03 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12%\n" +
+	"\x0eunchanged_only\x18\x05 \x01(\bR\runchangedOnlyJ\x04\b\x04\x10\x05\"\x89\x01\n" +
 	"\bPlanTask\x12'\n" +
 	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12\x1a\n" +
 	"\bpremiums\x18\x02 \x03(\x01R\bpremiums\x12\x1c\n" +

@@ -309,7 +309,7 @@ class Tasks:
             relaxed = self._engine.solve(terms, _nothing_fixed(state))
             state = _after(state, relaxed)
         state = self._from_base(task, task.keep.multipliers, state)
-        standing = standing_plan(self._inputs, self._terms.table(task.keep.targets_mw))
+        standing = plan_to_keep(self._inputs, task.keep, self._terms.table(task.keep.targets_mw))
         if relaxed and standing and self._is_outdated(task, state, *standing):
             standing = None
         if standing:
@@ -407,6 +407,13 @@ def _to_grain(task: Task, residual: float, rounded: Callable[[float], int]) -> f
     """Or each repetition of a question, with a better expectation, would show two more digits."""
     grain = _GRAIN_PRICES * (task.typical_price or 1)
     return grain * rounded(residual / grain)
+
+
+def plan_to_keep(
+    inputs: AreaInputs, task: KeepTask, targets_mw: Floats
+) -> tuple[float, Floats] | None:
+    """The responder has lifted the task's condition if the files are unchanged."""
+    return None if task.unchanged_only else standing_plan(inputs, targets_mw)
 
 
 def kept(

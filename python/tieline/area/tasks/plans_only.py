@@ -20,6 +20,7 @@ from tieline.area.tasks.answers import (
     alternative,
     confirmed,
     kept,
+    plan_to_keep,
     round_up,
     solved,
     with_change,
@@ -29,7 +30,6 @@ from tieline.area.tasks.answers import (
 from tieline.area.tasks.band import band_estimates, has_band
 from tieline.area.tasks.engine_prices import EnginePrices
 from tieline.area.tasks.joint_dispatch import EngineRedispatcher
-from tieline.area.tasks.standing import standing_plan
 from tieline.area.tasks.state import NO_PRICES, State
 from tieline.area.validator import Verdict, validate
 from tieline.common.arrays import Floats
@@ -247,7 +247,7 @@ class PlansOnlyTasks:
     def _keep(self, task: Task, state: PlanState) -> FinishJobRequest:
         if state.bound == -np.inf:
             return self._declined(state)
-        standing = standing_plan(self._inputs, self._reader.table(task.keep.targets_mw))
+        standing = plan_to_keep(self._inputs, task.keep, self._reader.table(task.keep.targets_mw))
         if standing and (base := self._inputs.base):
             state = with_end_prices(state, self._prices.of_kept_plan(task, base, standing[1]))
             plan = np.frombuffer(base.to_json(), np.uint8)

@@ -17,6 +17,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.outage_note import OutageNote, note_of, with_note
 from tieline.area.tasks.answers import Tasks
 from tieline.area.tasks.band import BandTasks, has_band
+from tieline.area.tasks.files_note import files_note, with_files_note
 from tieline.area.tasks.frozen import FrozenJob
 from tieline.area.tasks.meshed import MeshedTasks, check_bids_suffice, survey
 from tieline.area.tasks.numbers import check_task
@@ -71,9 +72,12 @@ class Responder:
             if job.HasField("frozen"):
                 reply = self._do(job)
             else:
+                if job.task.keep.unchanged_only and self._files in self._message.base_plan_json:
+                    job.task.keep.unchanged_only = False  # The condition is met.
                 reply = self._steps.do(job, self._do_or_repeat, self._doer_for)
                 if reply.plan_json:
-                    reply.plan_json = with_unfit_openings(reply.plan_json, self._inputs, self._file)
+                    plan_json = with_unfit_openings(reply.plan_json, self._inputs, self._file)
+                    reply.plan_json = with_files_note(plan_json, self._files)
             if reply.plan_json:
                 reply.plan_json = with_note(reply.plan_json, self._note_for(job))
         except InputError as error:
@@ -99,6 +103,10 @@ class Responder:
     @cached_property
     def _steps(self) -> SheddingSteps:
         return SheddingSteps(self._inputs)
+
+    @cached_property
+    def _files(self) -> bytes:
+        return files_note(self._message, levels_give_way=self._steps.has_levels)
 
     def _file(self) -> AreaFile | OwnFile:
         sent = self._message

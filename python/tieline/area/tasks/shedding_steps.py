@@ -51,14 +51,14 @@ class SheddingSteps:
         if (step := job.task.step) == Task.STEP_UNSPECIFIED:
             reply = usual(job)
             if reply.answer.status != Answer.STATUS_SOLVER_FAILED:
-                reply.answer.steps, reply.answer.has_levels = self._steps, self._has_levels
+                reply.answer.steps, reply.answer.has_levels = self._steps, self.has_levels
             return self._completed(job.task, reply)
         made_in, caps, state = job.state.split(b"\n", 2) if job.state else (b"", b"", b"")
         own_step = b"%d" % step
         job = Job(task=job.task, state=state if made_in == own_step else b"")
         caps = caps if step == Task.STEP_CAPPED_SHEDDING else b""
         if step == Task.STEP_FREE_LEVELS:
-            reply = (self._doer(step, b"", doer_for) if self._has_levels else usual)(job)
+            reply = (self._doer(step, b"", doer_for) if self.has_levels else usual)(job)
             caps = self._caps_in(reply.plan_json) if reply.plan_json else b""
         elif not self._steps or job.task.WhichOneof("kind") in _PRICING_KINDS:
             reply = usual(job)
@@ -74,7 +74,7 @@ class SheddingSteps:
 
     def _completed(self, task: Task, reply: FinishJobRequest) -> FinishJobRequest:
         """No step may follow, so the area does what it can alone."""
-        if reply.plan_json and self._steps and self._has_levels and not task.plan.exploring:
+        if reply.plan_json and self._steps and self.has_levels and not task.plan.exploring:
             inputs, plan = self._inputs, self._plan(reply.plan_json)
             if (better := with_least_shedding(inputs, plan)) is not plan:
                 # It may have run a unit that is dearer than shedding, which the gap must count.
@@ -104,7 +104,7 @@ class SheddingSteps:
         return Plan.from_json(self._inputs.name, self._inputs.brief.periods, plan_json)
 
     @cached_property
-    def _has_levels(self) -> bool:
+    def has_levels(self) -> bool:
         return has_levels(self._inputs)
 
     @cached_property
