@@ -1,8 +1,8 @@
 """Scarce intraday runs with the real method, against central solves.
 
-    python -m bench.shedding_rehearsed FIRST_SEED COUNT [KIND ...] [--rounds N]
+    python -m bench.shedding_rehearsed FIRST_SEED COUNT [KIND ...] [--rounds N] [--slow SECONDS]
 
-With `--rounds`, the deadline has room for only so many.
+With `--rounds`, the deadline has room for only so many. With `--slow`, area b's calls take so long.
 journal/shedding-across-borders.md has the results.
 """
 
@@ -121,10 +121,12 @@ def judge(negotiator: Path, folder: Path, seed: int, kind: str, **setting: Any) 
     return Verdict(needless_mwh, is_drained, len(checked.violations), has_bound, done.rounds)
 
 
-def main(first_seed: int, count: int, kinds: list[str], rounds: int | None) -> None:
+def main(first_seed: int, count: int, kinds: list[str], rounds: int | None, slow: int) -> None:
     setting: dict[str, Any] = {"improve_for_s": IMPROVE_FOR_S}
     if rounds:
         setting = {"floor": lambda *_: 1, "floors_only": True, "deadline_s": rounds}
+    if slow:
+        setting = {"floor": lambda area, _: slow if area == "b" else 1, "floors_only": True}
     with tempfile.TemporaryDirectory() as name:
         negotiator = build_negotiator(folder := Path(name))
         for kind in kinds:
@@ -152,4 +154,5 @@ if __name__ == "__main__":
     parser.add_argument("count", type=int)
     parser.add_argument("kinds", nargs="*", default=[*KINDS])
     parser.add_argument("--rounds", type=int)
+    parser.add_argument("--slow", type=int)
     main(**vars(parser.parse_args()))

@@ -1,7 +1,6 @@
 package method
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -85,6 +84,9 @@ func (r *Run) consider(b *branch, m *market) bool {
 		beforeSettling = r.Equilibrium.Market.Areas
 	}
 	found.Areas, found.ApartMW = m.withCurvesOf(beforeSettling).Areas, r.apartMW(m, found.FlowsMW)
+	if r.staysSafe(found) {
+		return true
+	}
 	r.noteScore(b, found.Score)
 	if r.Best == nil || found.GapBound < r.LeastGap {
 		r.LeastGap = found.GapBound
@@ -143,7 +145,7 @@ func (r *Run) hasAgreed() bool { return r.hasAgreement() || r.Best != nil && r.B
 // publishable extends the best agreement over the past, and adds what later runs and readers need.
 func (r *Run) publishable() *Agreement {
 	result := &Agreement{States: map[string]uint64{}, GapBound: r.Best.provenGap(), Prices: r.tiePrices(), WarmStart: r.warmStart(), Loops: r.loopRecords()}
-	result.NoGapBound, result.WideGap = cmp.Or(r.stepsLeftOut(), r.noGapBound()), r.gapIsWide()
+	result.NoGapBound, result.WideGap = r.noGapBound(), r.gapIsWide()
 	for i, name := range r.Names {
 		result.States[name] = r.Best.States[i]
 	}

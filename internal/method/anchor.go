@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
 )
 
 // anchoring lets a proof begin before the prices have converged. Whole plans may swing about any prices, and a slow area's calls may
@@ -42,6 +43,17 @@ func (*anchoring) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	(&pricing{}).learn(b, a, task, answer)
 }
 
+// revalue takes the value traded from the root of the proof. At the prices that anchored it, it can be twenty times too high.
+func (e *equilibrium) revalue(flowsMW table.Table, center []table.Table) {
+	m := e.Market.copy()
+	m.setFlows(flowsMW)
+	for i, a := range m.Areas {
+		own, draw := center[i], len(a.Ends)
+		a.Terms.Multipliers = own[:draw].Map(func(row, t int) float64 { return own[row][t] + own[draw][t] })
+	}
+	e.ValueTraded = m.valueTraded()
+}
+
 func hasDearCalls(b *branch) bool { return b.Market.some(b.run.dearToAsk) }
 
 func planBesideProof(b *branch) stage {
@@ -58,7 +70,7 @@ func (b *branch) pricesBesideProof() bool {
 func (b *branch) concludePricing(e *equilibrium) event {
 	r := b.run
 	if b.pricesBesideProof() && r.Best != nil { // Its agreement is counted from the earlier bounds.
-		r.Equilibrium.Converged = true
+		r.Equilibrium.Converged, r.Equilibrium.ValueTraded = true, e.ValueTraded
 		return overtaken
 	}
 	if r.worthAnotherPlan(e) {

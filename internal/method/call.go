@@ -64,7 +64,7 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 			r.Budget.record(a.Index, open.Task.task, open.Left-left)
 		}
 	}
-	r.noteForSteps(a.Index, open.Task.task, answer)
+	r.noteForSteps(a, open.Task.task, answer)
 	r.noteWork(b, a, open.Task.task, answer)
 	b.receive(a, open, answer)
 	r.advance()

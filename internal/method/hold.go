@@ -80,19 +80,10 @@ func (r *Run) withHeldFlows(a *area, exportsMW []float64) []float64 {
 // SettleForBest ends the run on the best agreement that it has, and reports whether it had one. An area
 // whose solver goes down after that need not be held, since its gateway has the plan that it confirmed.
 func (r *Run) SettleForBest() bool {
-	if r.isAmidSteps() && r.Steps.canFallBack() {
-		r.fallBack()
-	} else if r.OwesSteps() || !r.hasAgreed() {
+	if r.OwesSteps() || !r.hasAgreed() {
 		return false
 	}
 	stopAll(r.Branches)
 	r.Branches, r.Failure = nil, nil
 	return true
-}
-
-// OwesSteps reports whether the run has yet to end the steps that keep load from being shed for a level.
-func (r *Run) OwesSteps() bool { return r.isAmidSteps() || r.hasAgreed() && r.mayShedForLevel() }
-
-func (r *Run) isAmidSteps() bool {
-	return r.Steps.Now == freeLevels || r.Steps.Now != firstStep && !r.hasAgreed()
 }

@@ -17,6 +17,8 @@ type keeping struct {
 	// Plans are copies of the areas, whose latest answers are their plans of the base version.
 	Plans []*area
 	Asked []bool
+	// Step is the one in which they have been checked.
+	Step pb.Task_Step
 }
 
 // allowedGap is the most at which the base version's flows can stay: their gap may exceed the one that the
@@ -99,7 +101,7 @@ func startKeeping(b *branch) stage {
 	}
 	r.Base.Tried = true
 	b.begin(attempt{Holding: true})
-	k := &keeping{Plans: m.copy().Areas, Asked: make([]bool, len(m.Areas))}
+	k := &keeping{Plans: m.copy().Areas, Asked: make([]bool, len(m.Areas)), Step: r.Steps.Now}
 	for _, a := range k.Plans {
 		a.Residual, a.Confirmed, a.StandIn = 0, true, false
 	}
@@ -110,6 +112,13 @@ func (k *keeping) step(b *branch) event {
 	r, plans := b.run, b.Market.with(k.Plans)
 	if b.StageRounds == 1 && !pricesHaveConverged(b) {
 		r.Equilibrium.ValueTraded = b.Market.valueTradedAsQuoted()
+	}
+	if k.Step != r.Steps.Now { // Some area has levels, so the others must say whether their plans can be published.
+		k.Step = r.Steps.Now
+		k.ask(b, func(a *area) bool { return r.Steps.isUnsafe(a.Index, k.Plans[a.Index].State) && !a.WantsFreeLevels })
+		if len(b.Calls) > 0 {
+			return pending
+		}
 	}
 	r.Base.Unchanged = r.Base.Unchanged && plans.every(confirmed)
 	// Once the prices have converged, a new schedule is about to be compared with the old plans.

@@ -77,6 +77,8 @@ type area struct {
 	Lines      lineCheck
 	// Confirmed says that Latest has a validated plan behind it.
 	Confirmed bool
+	// WantsFreeLevels is as in its latest answer that had exports: see steps.go.
+	WantsFreeLevels bool
 	// MarginalCosts are the multipliers of the last plan that it was asked to confirm: see relief.go.
 	MarginalCosts table.Table
 	// DearestCost is the largest of them that is the area's own. At a step in its costs they only repeat the premium.

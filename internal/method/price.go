@@ -37,6 +37,8 @@ func (p *pricing) step(b *branch) event {
 	m, s, test := b.Market, b.run.Settings.Price, p.Test
 	p.Test = nil
 	switch {
+	case pricesShed(b):
+		return sheds
 	case test == nil && p.twinsCannotAgree(b):
 		b.run.forgetTwins()
 		b.run.reprice()

@@ -78,7 +78,8 @@ func New(problem Problem) *Run {
 		GridDigest: digestOf(grid), FromPeriod: problem.FromPeriod, PastMW: table.Zeros(len(grid.GetTies()), problem.FromPeriod),
 		Budget: &budget{Paces: make([]pace, len(grid.GetAreas()))}, Solves: make([]uint32, len(grid.GetAreas())),
 		NoOffer: make([]bool, len(grid.GetAreas())), Twins: make([]twin, len(grid.GetAreas())),
-		Rises: make([]float64, len(grid.GetAreas())), BandFailed: make([]bool, len(grid.GetAreas())), Steps: newSteps(grid),
+		Rises: make([]float64, len(grid.GetAreas())), BandFailed: make([]bool, len(grid.GetAreas())),
+		Steps: steps{Unsafe: make([][]uint64, len(grid.GetAreas()))},
 	}
 	for k, tie := range r.Coupling.RealTies() {
 		copy(r.PastMW[k], tie.FlowIn(problem.Base))
@@ -121,7 +122,7 @@ func (r *Run) setClock(left time.Duration) {
 
 // advance lets each branch take its next step.
 func (r *Run) advance() {
-	if r.abandonLateSteps(); len(r.Branches) == 0 {
+	if len(r.Branches) == 0 {
 		return
 	}
 	for i := 0; i < len(r.Branches); i++ { // A branch may start others.
@@ -145,8 +146,6 @@ func (r *Run) advance() {
 	}
 	if r.Branches = slices.DeleteFunc(r.Branches, func(b *branch) bool { return b.Stage == nil }); len(r.Branches) == 0 {
 		r.conclude(main)
-	} else {
-		r.leaveVainStep()
 	}
 }
 

@@ -159,4 +159,5 @@ func TestNothingOutlastsTheUsersTimeForImproving(t *testing.T) {
 		t.Logf("relief has delayed the first agreement by %v", late)
 		t.Skip("known issue KB3: Relief for a slow area outlasts `--improve-for`.")
 	}
+	t.Error("known issue KB3 is gone")
 }

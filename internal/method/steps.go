@@ -9,26 +9,21 @@ import (
 )
 
 // No load may be shed for the sake of a store's final level. In a run that continues a version such a level has a price,
-// and no one price suits every outlet and every neighbour. So as soon as that may shed load, the run leaves its first step for
-// two others: with the levels free, and then with them priced and each area shedding no more than it did then. If time is short or
-// those fail, one step with shedding made dear finds an agreement that is safe, but may not be the cheapest.
-// Nothing else is ever published: a run that can end neither way is refused.
+// and no one price suits every outlet and every neighbour. So in a grid with such levels, the first agreement is published only
+// if no plan sheds. Otherwise two steps follow: with the levels free, and then with them priced and each area shedding no more than
+// it did then. Nothing else is ever published, so a run that has no time for them is refused.
 //
-// An area whose shedding may not show in its prices asks for the steps in every such run, and for any other its prices decide. So the
-// coordinator is never told who sheds. Each area finds its caps in its own state. journal/shedding-across-borders.md and
-// journal/a-safe-step-for-shedding.md have the options and the measurements.
+// An area asks for a step, and says nothing else. It finds its caps in its own state. journal/load-before-levels.md has the options
+// and the measurements.
 
 const (
 	firstStep      = pb.Task_STEP_UNSPECIFIED
-	dearShedding   = pb.Task_STEP_DEAR_SHEDDING
+	pricedLevels   = pb.Task_STEP_PRICED_LEVELS
 	freeLevels     = pb.Task_STEP_FREE_LEVELS
 	cappedShedding = pb.Task_STEP_CAPPED_SHEDDING
 
-	// scarcityPerMWh is the price that border.proto gives, less the error that an end price may have.
-	scarcityPerMWh = 900 * (1 - agreedShare)
-
-	// These steps make do with such a share of the time, if others are to follow.
-	dearStepShare, freeStepShare = 0.25, 0.4
+	// The search with free levels makes do with this share of the time.
+	freeStepShare = 0.4
 	// A step is counted on only if there is time for so many rounds, and so many calls to a slow area.
 	roundsAStep, slowCallsAStep = 40, 12
 )
@@ -36,25 +31,16 @@ const (
 // steps is the part of a run's state that lasts from one of its negotiations to the next.
 type steps struct {
 	Now pb.Task_Step
-	// ScarcityPrice is for a MW and a period.
-	ScarcityPrice float64
-	// Wanted has what each area has said. HasLevels says that some area has levels that may give way.
-	Wanted    []pb.Answer_Steps
-	HasLevels bool
-	// Earlier is a checkpoint of the run as the latest step before that with free levels ended. It may have no agreement.
-	Earlier     []byte
-	EarlierStep pb.Task_Step
-	// By area: the states of the plans to fall back on, which are those with dear shedding, and of those with free levels.
-	EarlierStates, FreeStates []uint64
-	// FreeUntil is the time left at which the step with free levels ends, or 0 until it has begun.
-	// FreeAgreed is how long the run took to its first agreement in that step.
-	FreeUntil, FreeAgreed time.Duration
-	// UsersTime is the user's limit on the search, or negative. It ends that step too, but only once it has converged.
+	// Unsafe has, by area, the states of plans that shed, or that were made before it was asked to say so.
+	Unsafe [][]uint64
+	// Earlier is a checkpoint of the run as the step with priced levels ended.
+	Earlier []byte
+	// FreeStates are those of the plans with free levels, by area.
+	FreeStates []uint64
+	// FreeUntil is the time left at which the search with free levels ends.
+	FreeUntil time.Duration
+	// UsersTime is the user's limit on the search, or negative. It ends that search too.
 	UsersTime time.Duration
-}
-
-func newSteps(grid *pb.Grid) steps {
-	return steps{ScarcityPrice: scarcityPerMWh * grid.GetPeriodMinutes() / 60, Wanted: make([]pb.Answer_Steps, len(grid.GetAreas()))}
 }
 
 // address has a task that would start with nothing start from the plan that gives the area's caps.
@@ -64,139 +50,93 @@ func (s *steps) address(area int, task *pb.Task) {
 	}
 }
 
-func (r *Run) noteForSteps(area int, task *pb.Task, answer *pb.Answer) {
-	s := &r.Steps
-	s.Wanted[area], s.HasLevels = max(s.Wanted[area], answer.GetSteps()), s.HasLevels || answer.GetHasLevels()
-	if s.Now == cappedShedding && answer.GetStatus() == pb.Answer_STATUS_STATE_LOST && task.GetFromState() == s.FreeStates[area] {
+func (r *Run) noteForSteps(a *area, task *pb.Task, answer *pb.Answer) {
+	s, wanted := &r.Steps, answer.GetWantedStep()
+	if s.Now == firstStep && wanted != firstStep {
+		s.Now = pricedLevels // The problem is the same, so the run goes on.
+	}
+	a.WantsFreeLevels = wanted == freeLevels || a.WantsFreeLevels && len(answer.GetExportsMw()) == 0
+	hasPlan := answer.GetStatus() == pb.Answer_STATUS_SOLVED && (task.GetConfirm() != nil || task.GetKeep() != nil || task.GetPlan() != nil)
+	// Every area has been heard before there is an agreement, so no later one can turn out to have levels.
+	wasNotAsked := task.GetStep() == firstStep && wanted == firstStep && (s.Now == pricedLevels || r.Best == nil)
+	if hasPlan && (wanted == freeLevels || wasNotAsked) {
+		s.Unsafe[a.Index] = append(s.Unsafe[a.Index], answer.GetState())
+	}
+	if s.Now == cappedShedding && answer.GetStatus() == pb.Answer_STATUS_STATE_LOST && task.GetFromState() == s.FreeStates[a.Index] {
 		r.enter(freeLevels) // The run is about to start over, and the caps are gone.
 	}
 }
 
-func (s *steps) statesInUse(area int) (states []uint64) {
-	if s.canFallBack() {
-		states = append(states, s.EarlierStates[area])
-	}
+func (s *steps) statesInUse(area int) []uint64 {
 	if s.Now == cappedShedding {
-		states = append(states, s.FreeStates[area])
+		return []uint64{s.FreeStates[area]}
 	}
-	return states
+	return nil
 }
 
-func (s *steps) canFallBack() bool { return len(s.EarlierStates) > 0 }
-
-// safeStepCameFirst holds while the two steps that may find a cheaper agreement are still to be tried.
-func (s *steps) safeStepCameFirst() bool { return s.Now == dearShedding && s.FreeUntil == 0 }
-
-// mayShedForLevel reports whether the first step's agreement is unsafe.
-func (r *Run) mayShedForLevel() bool {
-	return r.stepsAreCertain() || r.Equilibrium != nil && r.wantsSteps(r.Equilibrium.Market, func(a *area) bool {
-		return slices.ContainsFunc(r.Best.EndPrices[a.Index].Flatten(), r.Steps.isScarce)
-	})
+func (s *steps) isUnsafe(area int, state uint64) bool {
+	return s.Now == pricedLevels && slices.Contains(s.Unsafe[area], state)
 }
 
-func (s *steps) isScarce(price float64) bool { return price >= s.ScarcityPrice }
-
-// stepsAreCertain holds if pricing has shown that already, so that the first step need not go on.
-func (r *Run) stepsAreCertain() bool {
-	return r.Equilibrium != nil && r.showsScarcity(r.Equilibrium.Market)
+func (s *steps) mayShedForLevel(g *agreement) bool {
+	for area, state := range g.States {
+		if s.isUnsafe(area, state) {
+			return true
+		}
+	}
+	return false
 }
 
-// showsScarcity goes by the multipliers. They miss load that is shed in place of a start, which only the end prices show.
-func (r *Run) showsScarcity(m *market) bool {
-	return r.wantsSteps(m, func(a *area) bool {
-		onTies := a.Curve.Multipliers[:min(a.Ties, len(a.Curve.Multipliers))]
-		return slices.ContainsFunc(onTies.Flatten(), func(paid float64) bool { return r.Steps.isScarce(-paid) })
-	})
+// OwesSteps reports whether the run has yet to end the steps that keep load from being shed for a level.
+func (r *Run) OwesSteps() bool {
+	s := &r.Steps
+	return s.Now == freeLevels || s.Now == cappedShedding && !r.hasAgreed() || r.Best != nil && s.mayShedForLevel(r.Best)
 }
 
-func (r *Run) wantsSteps(m *market, isScarce func(*area) bool) bool {
-	return r.Steps.Now == firstStep && r.Steps.HasLevels && m.some(func(a *area) bool {
-		wanted := r.Steps.Wanted[a.Index]
-		return wanted > pb.Answer_STEPS_AT_SCARCITY || wanted == pb.Answer_STEPS_AT_SCARCITY && isScarce(a)
-	})
-}
-
-func (r *Run) affordsTwoSteps() bool {
-	return r.Budget.affords(2*roundsAStep) && r.Budget.spare() > 2*slowCallsAStep*r.Budget.dearCall()
+// staysSafe reports whether the run had better keep its best agreement than take up the steps for a cheaper one.
+func (r *Run) staysSafe(found *agreement) bool {
+	affordsSteps := r.Budget.affords(2*roundsAStep) && r.Budget.spare() > 2*slowCallsAStep*r.Budget.dearCall()
+	return r.Best != nil && !affordsSteps && r.Steps.mayShedForLevel(found) && !r.Steps.mayShedForLevel(r.Best)
 }
 
 // yieldsToNextStep reports whether the search for a better agreement must end for the sake of the later steps.
 func (r *Run) yieldsToNextStep() bool {
-	b, usersTime := r.Budget, r.Steps.UsersTime
-	return r.hasAgreement() && (r.Steps.Now == freeLevels && (b.Left < r.Steps.FreeUntil || 0 <= usersTime && usersTime <= b.elapsed() && r.converged()) ||
-		r.Steps.safeStepCameFirst() && (r.converged() || b.elapsed() > b.part(dearStepShare)) || r.stepsAreCertain())
-}
-
-// stepsLeftOut is empty unless the run has had to end with the safe step. It follows the word "because".
-func (r *Run) stepsLeftOut() string {
-	if r.Steps.Now == dearShedding {
-		return "the run counted shedding as dearer than it is, so that none serves a store's final level, and could not finish at its true price"
-	}
-	return ""
+	b, s := r.Budget, &r.Steps
+	isLate := s.Now == freeLevels && (b.Left < s.FreeUntil || 0 <= s.UsersTime && s.UsersTime <= b.elapsed())
+	return r.hasAgreement() && (s.mayShedForLevel(r.Best) || isLate && r.converged())
 }
 
 // conclude takes up a negotiation whose branches have all ended.
 func (r *Run) conclude(main *branch) {
-	s := &r.Steps
-	if s.Now != freeLevels { // Its prices are of no use.
+	switch s := &r.Steps; {
+	case r.Failure != nil:
+	case s.Now == freeLevels && !r.converged(): // What that sheds would be no cap to trust.
+		r.beginStep(freeLevels)
+	case s.Now == freeLevels:
+		s.FreeStates = r.Best.States
+		r.beginStep(cappedShedding)
+	case r.Best == nil || s.mayShedForLevel(r.Best):
+		r.takeSteps()
+	default:
 		r.appraise(main)
 	}
-	switch failed := r.Failure != nil || r.Best == nil; {
-	case len(r.Branches) > 0:
-	case failed || s.Now == freeLevels && !r.converged(): // What that sheds would be no cap to trust.
-		r.giveUpStep()
-	case s.Now == freeLevels:
-		s.FreeStates, s.FreeAgreed = r.Best.States, r.Budget.FirstAgreement
-		r.beginStep(cappedShedding)
-	case r.mayShedForLevel():
-		r.goOnFrom(nil)
-	case s.safeStepCameFirst() && r.Budget.spare() > 0:
-		r.goOnFrom(r.Best.States)
-	}
 }
 
-// goOnFrom begins the steps that follow this one. The states are those of its agreement, if that is safe to fall back on.
-func (r *Run) goOnFrom(states []uint64) {
-	s := &r.Steps
-	s.Earlier, s.EarlierStates = nil, nil
-	s.Earlier, s.EarlierStates = r.smallCheckpoint(), states
-	s.EarlierStep = s.Now
-	if s.Now == firstStep && !r.affordsTwoSteps() {
-		r.beginStep(dearShedding)
-	} else {
-		r.beginStep(freeLevels)
-	}
+// pricesShed reports whether an area sheds even while pricing, so that an agreement with priced levels would be in vain.
+func pricesShed(b *branch) bool {
+	return b.run.Steps.Now == pricedLevels && !b.run.hasAgreement() && b.Market.some(func(a *area) bool { return a.WantsFreeLevels })
 }
 
-// giveUpStep turns to the safe step if that is still to be tried, and otherwise to its agreement.
-func (r *Run) giveUpStep() {
-	switch s := &r.Steps; {
-	case s.Now == firstStep:
-	case s.Now != dearShedding && s.EarlierStep == firstStep:
-		r.Failure = nil
-		r.beginStep(dearShedding)
-	case s.canFallBack():
-		r.fallBack()
-	}
+func leaveForSteps(b *branch) stage {
+	m := b.Market
+	b.run.Equilibrium, b.run.Best = &equilibrium{Market: m.copy(), Prices: m.prices(), ValueTraded: m.valueTraded()}, nil
+	return endRun(b)
 }
 
-// leaveVainStep ends a step that has no agreement, and would find one that is unsafe or too late.
-func (r *Run) leaveVainStep() {
-	s, left := &r.Steps, r.Budget.Left
-	isLate := s.Now == freeLevels && left < s.FreeUntil || s.Now == cappedShedding && left < s.FreeUntil/2 && r.Budget.spare() > 2*s.FreeAgreed
-	switch {
-	case r.Failure != nil || r.hasAgreed():
-	case isLate && s.EarlierStep == firstStep:
-		r.beginStep(dearShedding)
-	case r.showsScarcity(r.Branches[0].Market) && !r.affordsTwoSteps():
-		s.Now, r.Equilibrium = dearShedding, nil // Pricing goes on from where it is.
-		r.reprice()
-		r.advance()
-	case r.stepsAreCertain() && r.Equilibrium.Converged:
-		stopAll(r.Branches)
-		r.Branches, r.Best = nil, nil
-		r.goOnFrom(nil)
-	}
+func (r *Run) takeSteps() {
+	r.Best, r.Steps.Unsafe = nil, make([][]uint64, len(r.Names))
+	r.Steps.Earlier = r.smallCheckpoint()
+	r.beginStep(freeLevels)
 }
 
 func (r *Run) beginStep(step pb.Task_Step) {
@@ -210,40 +150,19 @@ func (r *Run) beginStep(step pb.Task_Step) {
 // last step. So it must converge whatever the user's limits on the search, and has no preference for the base version's
 // flows. Its own prices may be nearly zero, and are no measure of its gap.
 func (r *Run) enter(step pb.Task_Step) {
-	first := r.Steps.earlier()
+	first, err := Restore(r.Steps.Earlier)
+	if err != nil {
+		panic(fmt.Sprintf("method: cannot read the run's own earlier step: %v", err))
+	}
+	if step == cappedShedding && r.Equilibrium.Market.largestPrice() > first.Equilibrium.Market.largestPrice() { // They have less far to climb.
+		first.Equilibrium, first.Base.Warm = r.Equilibrium, r.Base.Warm
+	}
 	r.Steps.Now, r.Settings, r.Equilibrium, r.Base, r.Budget.FirstAgreement = step, first.Settings, first.Equilibrium, first.Base, 0
-	r.Base.Fell, r.Base.Held, r.Base.Repaired = false, false, false
+	r.Base.Fell, r.Base.Held, r.Base.Repaired, r.Base.Unchanged = false, false, false, false
 	if s := &r.Settings.Improve; step == freeLevels {
 		r.Steps.UsersTime = s.MostTime
 		s.MostTime, s.WideGap, s.GoodEnoughMoney, r.Base.FlowsMW = -1, s.StandardGap, first.standardGap(), nil
 		r.Steps.FreeUntil = r.Budget.Left - time.Duration(freeStepShare*float64(r.Budget.spare()))
 	}
 	r.link()
-}
-
-// abandonLateSteps keeps the reserve of time for publishing the earlier agreement, unless a better one is ready.
-func (r *Run) abandonLateSteps() {
-	if !r.Steps.canFallBack() || len(r.Branches) == 0 || r.Budget.spare() > 0 {
-		return
-	}
-	if isReady := !r.isAmidSteps() && !r.Withholds(); !isReady {
-		r.fallBack()
-	}
-}
-
-// fallBack ends the run on the earlier agreement, but for the record of what has been done since.
-func (r *Run) fallBack() {
-	stopAll(r.Branches)
-	first := r.Steps.earlier()
-	first.trace, first.Round, first.Solves, first.Twins, first.Budget = r.trace, r.Round, r.Solves, r.Twins, r.Budget
-	*r = *first
-	r.link()
-}
-
-func (s *steps) earlier() *Run {
-	r, err := Restore(s.Earlier)
-	if err != nil {
-		panic(fmt.Sprintf("method: cannot read the run's own earlier step: %v", err))
-	}
-	return r
 }

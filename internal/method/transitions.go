@@ -41,6 +41,7 @@ const (
 	strained                // an area has closed a mismatch dearly, and a slow one may do it for less
 	overtaken               // the side branches' proof has taken the place of pricing
 	unclosed                // walls and bids have not brought the flows together
+	sheds                   // load may be shed for a final level
 	stuck                   // these unit commitments cannot be brought to agree
 )
 
@@ -67,6 +68,7 @@ var transitions = []transition{
 	{is[*keeping], needsPlans, always, startHolding},
 	{is[*keeping], stuck, always, negotiate},
 
+	{is[*pricing], sheds, always, leaveForSteps},
 	{is[*pricing], needsPlans, worthAnchoring, startAnchoring},
 	{is[*pricing], needsPlans, always, startPlanning},
 	{is[*pricing], finished, needsProbe, startProbing},

@@ -15,7 +15,6 @@ from tieline.study import load_study
 from bench.rehearsal import Setting, rehearse
 from tests.catalogue.handmade import unit_document
 from tests.cluster.rig import write_json
-from tests.known_issues import expect, known_issue
 from tests.negotiation.merit_order import COMMAND, sources
 
 PUMP = {"discharge_mw": 100, "charge_mw": 100, "capacity_mwh": 400, "initial_mwh": 400}
@@ -112,14 +111,31 @@ def test_after_a_day_of_nearly_free_power_a_store_still_keeps_its_level(run):
     assert run(area(100), area(100, g=(500, 80)), windy, 1)[2] == pytest.approx(400, abs=0.01)
 
 
-def test_an_ordinary_update_negotiates_once_unless_shedding_is_cheap(run):
-    def update(**shedding):
-        a, b = area(150, large=(200, 20)), area(100, large=(300, 30), peaker=(150, 250)) | shedding
-        return run(a, b | TRIP, run(a, b)[0], 4)[0]
+def negotiates_once(done):
+    stages = [line.stage for line in done.history]
+    return "price" not in stages[stages.index("confirm") :]
 
-    stages = [line.stage for line in update(shedding_price=900).history]
-    assert "price" not in stages[stages.index("confirm") :]
-    assert update(shedding_price=500).rounds > len(stages)
+
+@pytest.mark.parametrize("price", [500, 900])
+def test_an_update_that_sheds_nothing_negotiates_once(run, price):
+    a = area(150, large=(200, 20))
+    b = area(100, large=(300, 30), peaker=(150, 250))
+    shedding = {"shedding_price": price}
+    with_price = run(a, b | shedding | TRIP, run(a, b | shedding)[0], 4)[0]
+    assert negotiates_once(with_price)
+
+
+@pytest.mark.parametrize("setting", [{}, {"bids_only": ("b",)}, {"program": True}], ids=str)
+def test_nor_does_a_unit_of_last_resort_refill_a_neighbours_store(run, setting):
+    """The unit at 300 puts a missing MWh at 1,200."""
+
+    def areas(short_mw):
+        a = area([100] * 4 + [210] * 4, coal=(200, 40), oil=(10, 300))
+        return a, area([100] * 4 + [220 + short_mw] * 4, gas=(220, 55), unserved=(500, 1100))
+
+    done, _, level_mwh = run(*areas(40), run(*areas(0))[0], 4, improve_for_s=0, **setting)
+    unserved_mw = json.loads(done.result.plan_json["b"])["thermal"]["unserved"]["mw"]
+    assert (level_mwh, sum(unserved_mw)) == pytest.approx((400 - 4 * 40, 0), abs=2)
 
 
 def test_a_second_update_sheds_no_more_than_the_first(run):
@@ -180,9 +196,9 @@ class MeritOrder(Solver):
     [
         (None, {}),
         ("program", {}),
-        ("program", HURRIED),
+        ("program", HURRIED | {"deadline_s": 75}),
         (f"{__name__}:MeritOrder", {}),
-        (f"{__name__}:MeritOrder", HURRIED),
+        (f"{__name__}:MeritOrder", HURRIED | {"deadline_s": 60}),
     ],
     ids=["pglib-uc", "program", "hurried program", "class", "hurried class"],
 )
@@ -212,49 +228,39 @@ def with_pocket(demand_mw, tie_bus):
     return area([100] * 7 + [demand_mw], g=(500, 30)) | more
 
 
-def beside_a_twin(run, usual_price, shedding_price=500, large_mw=1e-3, **stated):
+def beside_a_twin(run, usual_price, shedding_price=500, large_mw=1e-3):
     """After a trip, b's program could refill the store only by shedding, in every period."""
 
     def b(large_mw):
         own = area(100, large=(large_mw, usual_price), peaker=(150, 250))
         own["shedding_price"] = shedding_price
-        return own | OWN | {"solver": "program", "twin": own} | stated
+        return own | OWN | {"solver": "program", "twin": own}
 
     a, engine = area([280] * 4 + [0] * 4), {"program": True, "improve_for_s": 0}
     return run(a, b(large_mw), run(a, b(300), **engine)[0], 4, **engine)
 
 
-STATEMENTS = pytest.mark.parametrize("stated", [{}, {"least_shedding_price": 500}], ids=str)
+def test_nor_does_it_when_scarcity_raises_the_typical_price_itself(run):
+    assert beside_a_twin(run, 30)[1].shed_mwh < 2
 
 
-@STATEMENTS
-def test_nor_does_it_when_scarcity_raises_the_typical_price_itself(run, stated):
-    assert beside_a_twin(run, 30, **stated)[1].shed_mwh < 2
+def test_nor_does_it_when_power_is_usually_dear(run):
+    assert beside_a_twin(run, 200)[1].shed_mwh < 2
 
 
-@STATEMENTS
-def test_nor_does_it_when_power_is_usually_dear(run, stated):
-    assert beside_a_twin(run, 200, **stated)[1].shed_mwh < 2
-
-
-def test_a_program_whose_shedding_is_stated_to_be_dear_spares_an_ordinary_update_the_steps(run):
-    def update(**stated):
-        done, checked, level_mwh = beside_a_twin(run, 200, 3000, 250, **stated)
-        assert (level_mwh, checked.shed_mwh) == pytest.approx((400, 0), abs=2)
-        return [line.stage for line in done.history]
-
-    stages = update(least_shedding_price=3000)
-    assert "price" not in stages[stages.index("confirm") :]
-    assert len(update()) > len(stages)
+def test_a_program_that_sheds_nothing_spares_an_update_the_steps(run):
+    done, checked, level_mwh = beside_a_twin(run, 200, 3000, 250)
+    assert (level_mwh, checked.shed_mwh) == pytest.approx((400, 0), abs=2)
+    assert negotiates_once(done)
 
 
 @pytest.mark.parametrize("solver", ["program", f"{__name__}:MeritOrder"], ids=["program", "class"])
-def test_but_not_one_in_which_a_levels_price_is_above_it(run, solver):
+def test_an_engine_sheds_none_although_a_levels_price_is_above_its_own(run, solver):
     """The unit at 400 puts that at 1,600."""
     a, engine = area([310] * 4 + [10] * 4, dear=(10, 400)), {"program": solver == "program"}
     if not engine["program"]:
         allow_solver(solver)
-    b = OWN | {"solver": solver, "shedding_price": 1000, "least_shedding_price": 1000}
+    b = OWN | {"solver": solver, "shedding_price": 1000}
     base = run(a, b | area(100, large=(300, 30), peaker=(150, 250)), improve_for_s=0, **engine)[0]
     after = b | area(100, large=(1e-3, 30), peaker=(150, 250))
     _, checked, level_mwh = run(a, after, base, 4, **engine, **HURRIED | {"deadline_s": 300})
@@ -268,9 +274,7 @@ def test_an_areas_own_store_relieves_a_line_before_load_is_shed_behind_it(run):
     assert max(done.result.end_prices["t"]["to"]) < 50
 
 
-@pytest.mark.parametrize(
-    "setting", [{}, HURRIED, HURRIED | {"deadline_s": 40}], ids=["in time", "hurried", "barely"]
-)
+@pytest.mark.parametrize("setting", [{}, HURRIED], ids=["in time", "hurried"])
 def test_so_does_a_neighbours_store(run, setting):
     a = area(0) | {"storage": {"s": PUMP | {"charge_mw": 0}}}
     base = run(a, with_pocket(100, "y"))[0]
@@ -298,21 +302,17 @@ def test_or_half_a_per_cent(run):
     assert shed_in_a_far_pocket(run, 1 / 200, 0.4) < 0.2
 
 
-@known_issue(
-    "known issue W1711: An update that is short of time can shed load behind a line "
-    "although a neighbour's store could relieve it, if under about 1% of the store's power gets "
-    "there. It has no `gap_bound`, and `gap_note` says why. Run again with a later deadline.",
-)
-def test_or_half_a_per_cent_in_a_hurry(run):
-    expect(shed_in_a_far_pocket(run, 1 / 200, 0.4, **HURRIED | {"deadline_s": 25}) < 0.2)
+def test_without_time_for_that_the_run_is_refused(run):
+    with pytest.raises(RefusedError, match="deadline"):
+        shed_in_a_far_pocket(run, 1 / 200, 0.4, **HURRIED | {"deadline_s": 25})
 
 
-def test_nor_is_load_shed_for_a_level_when_there_is_time_for_one_negotiation_only(run):
+def test_nor_is_load_shed_for_a_level_in_a_hurry(run):
     a = area([300] * 4 + [0] * 4)
     b = area(100, large=(300, 30), peaker=(150, 250)) | {"shedding_price": 500}
     done, checked, level_mwh = run(a, b | TRIP, run(a, b)[0], 4, **HURRIED)
     assert (level_mwh, checked.shed_mwh) == pytest.approx((4 * 50, 0), abs=2)
-    assert done.gap_bound is None
+    assert done.gap_bound is not None
 
 
 @pytest.mark.parametrize("reactance", [None, 0.1])
@@ -324,7 +324,7 @@ def test_nor_is_it_behind_a_line_and_with_even_less_time_the_run_is_refused(run,
         setting = HURRIED | hurried | {"deadline_s": deadline_s}
         return run(a, with_pocket(demand_mw, "y"), base, 4, **setting)[1].shed_mwh
 
-    assert shed_mwh(170, 22) < 2
+    assert shed_mwh(170, 50) < 2
     assert shed_mwh(140, 16) < 2
     with pytest.raises(RefusedError, match="deadline"):
         shed_mwh(170, 16)

@@ -8,7 +8,6 @@ from bench.rehearsal import Setting, rehearse
 from tests.differential.costs import linear_trial
 from tests.differential.lumpy import LumpyDraw
 from tests.differential.trial import central_cost
-from tests.known_issues import expect, known_issue
 
 
 @pytest.mark.parametrize(
@@ -32,22 +31,13 @@ def test_the_first_attempt_reaches_the_optimum(seed, scarce, tmp_path, negotiato
 
 @pytest.mark.parametrize(
     "seed",
-    [170121, 170134, 830433],
+    [170121, 170134, 830433, 830626],
     ids=[
         "the version's bound was at loose prices",
         "the root of the search takes many rounds",
         "the version needed no search",
+        "the search begins at prices that swell the value traded",
     ],
 )
 def test_an_update_is_no_dearer_than_a_first_run(seed, tmp_path, negotiator):
     assert list(dict(linear_trial(seed, tmp_path, negotiator))) == ["published"]
-
-
-@known_issue(
-    "known issue W1720: Beside an engine at 40 s a call, the search of a tiny study's "
-    "update can stop 0.4% of the value traded dearer than a first run on the same files."
-)
-def test_an_update_beside_a_slow_engine_is_no_dearer(tmp_path, negotiator):
-    findings = dict(linear_trial(830626, tmp_path, negotiator))
-    assert findings.keys() - {"dearer when warm"} == {"published"}, findings
-    expect("dearer when warm" not in findings, findings)

@@ -207,7 +207,7 @@ def test_an_area_states_end_prices_for_its_own_ties_only(recording: Recording) -
             assert len(answer.end_prices) == len(answer.exports_mw)
         else:  # An appraisal has nothing else, not even the flows at which it found them.
             fields = {field.name for field, _ in answer.ListFields()}
-            of_its_files = {"plans_only", "steps", "has_levels"}  # Every answer repeats those.
+            of_its_files = {"plans_only", "wanted_step"}  # Every answer repeats those.
             assert fields <= {"status", "state", "end_prices", *of_its_files}
 
 

@@ -112,14 +112,6 @@ def test_an_own_engines_file_is_asked_how_its_searches_end(solver):
         assert remarks_on("a.json", file) == []
 
 
-def test_one_that_can_shed_load_is_asked_at_what_price():
-    file = {"solver": "program", "always_finishes": False, "shedding": {"slack": 1}}
-    (remark,) = remarks_on("a.json", file)
-    assert '"least_shedding_price"' in remark
-    for key, value in ("least_shedding_price", 0), ("shedding", {}), ("solver", "model-file"):
-        assert remarks_on("a.json", file | {key: value}) == []
-
-
 def test_a_networks_measurement_is_no_series():
     def network(mw):
         return {"solver": "pypsa", "generators": {"coal": {"measured": {"on": 1, "mw": mw}}}}

@@ -22,12 +22,6 @@ def remarks_on(name: str, file: Document) -> list[str]:
             'over 2%. If it does, add "always_finishes": false. If it cannot, and no limit ever '
             'ends its search, add "always_finishes": true. `tieline conform` tests this.'
         )
-    if has_own_engine and file.get("shedding") and "least_shedding_price" not in file:
-        remarks.append(
-            f"{name}: its price of shedding is not known, so in a grid with stores every update "
-            'takes several times as long. If it has a single bus, add "least_shedding_price": '
-            "PRICE, with the least that shedding a MWh costs it."
-        )
     if "solver" not in file and (units := [*_cheapened(file)]):
         more = f" and {len(units) - _NAMED} more" * (len(units) > _NAMED)
         remarks.append(

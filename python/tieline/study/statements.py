@@ -1,18 +1,16 @@
 """What the file of an own model states, because no rule can read it from the model.
 
 `shedding` is Tieline's key in every own format. It has the series of a plan that are shed load,
-each with the MW in one of its units. journal/stated-meaning.md has the reasons. The costs of a
-program or a class cannot be read, so its file may also state `least_shedding_price`.
+each with the MW in one of its units. journal/stated-meaning.md has the reasons.
 """
 
-import math
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple, Protocol, TypeVar, runtime_checkable
 
 from tieline.common.known_fields import suggestion
 from tieline.common.name_pattern import matches, placeholders
 from tieline.study.errors import FieldError
-from tieline.study.fields import Amount, Model, Positive
+from tieline.study.fields import Model, Positive
 
 Value = TypeVar("Value")
 
@@ -35,7 +33,6 @@ class Asks(Protocol):
 
 class _Shedding(Model):
     shedding: dict[str, Positive] | None = None
-    least_shedding_price: Amount = 0
 
 
 def check_stated(document: dict[str, Any], engine: object, *, has_times: bool) -> None:
@@ -61,10 +58,8 @@ def _need(document: dict[str, Any]) -> str:
     return "an area with stores" if has_stores and document["solver"] in _EXAMPLES else ""
 
 
-def stated_shedding_price(document: dict[str, Any]) -> float:
-    """The least for a MWh. It is infinite if no shedding is listed, and 0 if it is not known."""
-    stated = _Shedding.model_validate(document)
-    return stated.least_shedding_price if stated.shedding else math.inf
+def lists_shedding(document: dict[str, Any]) -> bool:
+    return bool(_Shedding.model_validate(document).shedding)
 
 
 def shedding_among(

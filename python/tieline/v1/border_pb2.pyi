@@ -425,25 +425,25 @@ class Task(_message.Message):
     class _StepEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[Task._Step.ValueType], _builtins.type):
         DESCRIPTOR: _descriptor.EnumDescriptor
         STEP_UNSPECIFIED: Task._Step.ValueType  # 0
-        """A level that may give way has its price."""
+        """A level that may give way has its price. An area that has one asks for a later step, and no other area asks for any."""
+        STEP_PRICED_LEVELS: Task._Step.ValueType  # 4
+        """The same negotiation, in which an answer that sheds load asks for the next step."""
         STEP_FREE_LEVELS: Task._Step.ValueType  # 1
         """Such levels cost nothing to miss. The state of a plan remembers what it sheds."""
         STEP_CAPPED_SHEDDING: Task._Step.ValueType  # 2
         """They have their prices again, and the area sheds no more than in the plan of the step before that `from_state` leads back to."""
-        STEP_DEAR_SHEDDING: Task._Step.ValueType  # 3
-        """If those two may not end in time: levels have their prices, and shedding costs so much more that none serves a level."""
 
     class Step(_Step, metaclass=_StepEnumTypeWrapper):
-        """Step keeps load from being shed for the sake of a store's final level. Each is a negotiation, and most runs need only the first."""
+        """Step keeps load from being shed for the sake of a store's final level. Most runs need only one negotiation."""
 
     STEP_UNSPECIFIED: Task.Step.ValueType  # 0
-    """A level that may give way has its price."""
+    """A level that may give way has its price. An area that has one asks for a later step, and no other area asks for any."""
+    STEP_PRICED_LEVELS: Task.Step.ValueType  # 4
+    """The same negotiation, in which an answer that sheds load asks for the next step."""
     STEP_FREE_LEVELS: Task.Step.ValueType  # 1
     """Such levels cost nothing to miss. The state of a plan remembers what it sheds."""
     STEP_CAPPED_SHEDDING: Task.Step.ValueType  # 2
     """They have their prices again, and the area sheds no more than in the plan of the step before that `from_state` leads back to."""
-    STEP_DEAR_SHEDDING: Task.Step.ValueType  # 3
-    """If those two may not end in time: levels have their prices, and shedding costs so much more that none serves a level."""
 
     STEP_FIELD_NUMBER: _builtins.int
     FROM_STATE_FIELD_NUMBER: _builtins.int
@@ -1427,31 +1427,7 @@ class Answer(_message.Message):
     """Its engine, with the unit commitment of its latest plan."""
     SOURCE_ENGINE: Answer.Source.ValueType  # 3
 
-    class _Steps:
-        ValueType = _typing.NewType("ValueType", _builtins.int)
-        V: _TypeAlias = ValueType  # noqa: Y015
-
-    class _StepsEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[Answer._Steps.ValueType], _builtins.type):
-        DESCRIPTOR: _descriptor.EnumDescriptor
-        STEPS_UNSPECIFIED: Answer._Steps.ValueType  # 0
-        """It has no shedding that it could cap."""
-        STEPS_AT_SCARCITY: Answer._Steps.ValueType  # 1
-        """Its shedding costs 900 a MWh or more, and so shows in its end prices."""
-        STEPS_ALWAYS: Answer._Steps.ValueType  # 3
-        """Its shedding may not show so: it costs less, its price is not known, or the area has lines or a tie with a reactance."""
-
-    class Steps(_Steps, metaclass=_StepsEnumTypeWrapper):
-        """Steps says when the area wants the run to take all of them. It follows from its files alone, and never from a plan."""
-
-    STEPS_UNSPECIFIED: Answer.Steps.ValueType  # 0
-    """It has no shedding that it could cap."""
-    STEPS_AT_SCARCITY: Answer.Steps.ValueType  # 1
-    """Its shedding costs 900 a MWh or more, and so shows in its end prices."""
-    STEPS_ALWAYS: Answer.Steps.ValueType  # 3
-    """Its shedding may not show so: it costs less, its price is not known, or the area has lines or a tie with a reactance."""
-
-    STEPS_FIELD_NUMBER: _builtins.int
-    HAS_LEVELS_FIELD_NUMBER: _builtins.int
+    WANTED_STEP_FIELD_NUMBER: _builtins.int
     STATUS_FIELD_NUMBER: _builtins.int
     STATE_FIELD_NUMBER: _builtins.int
     EXPORTS_MW_FIELD_NUMBER: _builtins.int
@@ -1479,9 +1455,8 @@ class Answer(_message.Message):
     END_PRICES_FIELD_NUMBER: _builtins.int
     PRICES_KEPT_BACK_FIELD_NUMBER: _builtins.int
     SOURCE_FIELD_NUMBER: _builtins.int
-    steps: Global___Answer.Steps.ValueType
-    """In a run that continues a version. Unless some area has levels that may give way, no step follows the first."""
-    has_levels: _builtins.bool
+    wanted_step: Global___Task.Step.ValueType
+    """The step that the area asks for, in a run that continues a version: see Task.Step."""
     status: Global___Answer.Status.ValueType
     state: _builtins.int
     """The gateway's random name for the private state that this call left behind."""
@@ -1568,8 +1543,7 @@ class Answer(_message.Message):
     def __init__(
         self,
         *,
-        steps: Global___Answer.Steps.ValueType = ...,
-        has_levels: _builtins.bool = ...,
+        wanted_step: Global___Task.Step.ValueType = ...,
         status: Global___Answer.Status.ValueType = ...,
         state: _builtins.int = ...,
         exports_mw: _abc.Iterable[_builtins.float] | None = ...,
@@ -1600,7 +1574,7 @@ class Answer(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_least_change", b"_least_change", "_residual_change", b"_residual_change", "base_mva", b"base_mva", "least_change", b"least_change", "residual_change", b"residual_change"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_least_change", b"_least_change", "_residual_change", b"_residual_change", "alternatives", b"alternatives", "base_mva", b"base_mva", "bounded", b"bounded", "descends", b"descends", "end_prices", b"end_prices", "estimated", b"estimated", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "has_band", b"has_band", "has_levels", b"has_levels", "least_change", b"least_change", "multipliers", b"multipliers", "needs_outside", b"needs_outside", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "prices_kept_back", b"prices_kept_back", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shares_equivalent", b"shares_equivalent", "shortfall", b"shortfall", "source", b"source", "state", b"state", "status", b"status", "steps", b"steps", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_least_change", b"_least_change", "_residual_change", b"_residual_change", "alternatives", b"alternatives", "base_mva", b"base_mva", "bounded", b"bounded", "descends", b"descends", "end_prices", b"end_prices", "estimated", b"estimated", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "has_band", b"has_band", "least_change", b"least_change", "multipliers", b"multipliers", "needs_outside", b"needs_outside", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "prices_kept_back", b"prices_kept_back", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shares_equivalent", b"shares_equivalent", "shortfall", b"shortfall", "source", b"source", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven", "wanted_step", b"wanted_step"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__base_mva: _TypeAlias = _typing.Literal["base_mva"]  # noqa: Y015
     _WhichOneofArgType__base_mva: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva"]  # noqa: Y015

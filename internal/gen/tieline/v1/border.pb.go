@@ -161,33 +161,33 @@ func (Tie_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{0, 0}
 }
 
-// Step keeps load from being shed for the sake of a store's final level. Each is a negotiation, and most runs need only the first.
+// Step keeps load from being shed for the sake of a store's final level. Most runs need only one negotiation.
 type Task_Step int32
 
 const (
-	// A level that may give way has its price.
+	// A level that may give way has its price. An area that has one asks for a later step, and no other area asks for any.
 	Task_STEP_UNSPECIFIED Task_Step = 0
+	// The same negotiation, in which an answer that sheds load asks for the next step.
+	Task_STEP_PRICED_LEVELS Task_Step = 4
 	// Such levels cost nothing to miss. The state of a plan remembers what it sheds.
 	Task_STEP_FREE_LEVELS Task_Step = 1
 	// They have their prices again, and the area sheds no more than in the plan of the step before that `from_state` leads back to.
 	Task_STEP_CAPPED_SHEDDING Task_Step = 2
-	// If those two may not end in time: levels have their prices, and shedding costs so much more that none serves a level.
-	Task_STEP_DEAR_SHEDDING Task_Step = 3
 )
 
 // Enum value maps for Task_Step.
 var (
 	Task_Step_name = map[int32]string{
 		0: "STEP_UNSPECIFIED",
+		4: "STEP_PRICED_LEVELS",
 		1: "STEP_FREE_LEVELS",
 		2: "STEP_CAPPED_SHEDDING",
-		3: "STEP_DEAR_SHEDDING",
 	}
 	Task_Step_value = map[string]int32{
 		"STEP_UNSPECIFIED":     0,
+		"STEP_PRICED_LEVELS":   4,
 		"STEP_FREE_LEVELS":     1,
 		"STEP_CAPPED_SHEDDING": 2,
-		"STEP_DEAR_SHEDDING":   3,
 	}
 )
 
@@ -508,59 +508,6 @@ func (Answer_Source) EnumDescriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 3}
 }
 
-// Steps says when the area wants the run to take all of them. It follows from its files alone, and never from a plan.
-type Answer_Steps int32
-
-const (
-	// It has no shedding that it could cap.
-	Answer_STEPS_UNSPECIFIED Answer_Steps = 0
-	// Its shedding costs 900 a MWh or more, and so shows in its end prices.
-	Answer_STEPS_AT_SCARCITY Answer_Steps = 1
-	// Its shedding may not show so: it costs less, its price is not known, or the area has lines or a tie with a reactance.
-	Answer_STEPS_ALWAYS Answer_Steps = 3
-)
-
-// Enum value maps for Answer_Steps.
-var (
-	Answer_Steps_name = map[int32]string{
-		0: "STEPS_UNSPECIFIED",
-		1: "STEPS_AT_SCARCITY",
-		3: "STEPS_ALWAYS",
-	}
-	Answer_Steps_value = map[string]int32{
-		"STEPS_UNSPECIFIED": 0,
-		"STEPS_AT_SCARCITY": 1,
-		"STEPS_ALWAYS":      3,
-	}
-)
-
-func (x Answer_Steps) Enum() *Answer_Steps {
-	p := new(Answer_Steps)
-	*p = x
-	return p
-}
-
-func (x Answer_Steps) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Answer_Steps) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[8].Descriptor()
-}
-
-func (Answer_Steps) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[8]
-}
-
-func (x Answer_Steps) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Answer_Steps.Descriptor instead.
-func (Answer_Steps) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 4}
-}
-
 type UpcomingRun_Kind int32
 
 const (
@@ -595,11 +542,11 @@ func (x UpcomingRun_Kind) String() string {
 }
 
 func (UpcomingRun_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[9].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[8].Descriptor()
 }
 
 func (UpcomingRun_Kind) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[9]
+	return &file_tieline_v1_border_proto_enumTypes[8]
 }
 
 func (x UpcomingRun_Kind) Number() protoreflect.EnumNumber {
@@ -670,11 +617,11 @@ func (x Obstacle_Cause) String() string {
 }
 
 func (Obstacle_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[10].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[9].Descriptor()
 }
 
 func (Obstacle_Cause) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[10]
+	return &file_tieline_v1_border_proto_enumTypes[9]
 }
 
 func (x Obstacle_Cause) Number() protoreflect.EnumNumber {
@@ -764,11 +711,11 @@ func (x Decline_Cause) String() string {
 }
 
 func (Decline_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[11].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[10].Descriptor()
 }
 
 func (Decline_Cause) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[11]
+	return &file_tieline_v1_border_proto_enumTypes[10]
 }
 
 func (x Decline_Cause) Number() protoreflect.EnumNumber {
@@ -814,11 +761,11 @@ func (x Receipt_Upgrade) String() string {
 }
 
 func (Receipt_Upgrade) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[12].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[11].Descriptor()
 }
 
 func (Receipt_Upgrade) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[12]
+	return &file_tieline_v1_border_proto_enumTypes[11]
 }
 
 func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
@@ -864,11 +811,11 @@ func (x Inquiry_Archived) String() string {
 }
 
 func (Inquiry_Archived) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[13].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[12].Descriptor()
 }
 
 func (Inquiry_Archived) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[13]
+	return &file_tieline_v1_border_proto_enumTypes[12]
 }
 
 func (x Inquiry_Archived) Number() protoreflect.EnumNumber {
@@ -3185,10 +3132,9 @@ func (x *CheckTask) GetMarginsMw() []float64 {
 // Answer is an area's reply to a Task.
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In a run that continues a version. Unless some area has levels that may give way, no step follows the first.
-	Steps     Answer_Steps  `protobuf:"varint,1200,opt,name=steps,proto3,enum=tieline.v1.Answer_Steps" json:"steps,omitempty"`
-	HasLevels bool          `protobuf:"varint,1201,opt,name=has_levels,json=hasLevels,proto3" json:"has_levels,omitempty"`
-	Status    Answer_Status `protobuf:"varint,1,opt,name=status,proto3,enum=tieline.v1.Answer_Status" json:"status,omitempty"`
+	// The step that the area asks for, in a run that continues a version: see Task.Step.
+	WantedStep Task_Step     `protobuf:"varint,1202,opt,name=wanted_step,json=wantedStep,proto3,enum=tieline.v1.Task_Step" json:"wanted_step,omitempty"`
+	Status     Answer_Status `protobuf:"varint,1,opt,name=status,proto3,enum=tieline.v1.Answer_Status" json:"status,omitempty"`
 	// The gateway's random name for the private state that this call left behind.
 	State uint64 `protobuf:"fixed64,2,opt,name=state,proto3" json:"state,omitempty"`
 	// Tables: the area's exports, and the multipliers at which they are its best answer.
@@ -3285,18 +3231,11 @@ func (*Answer) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
 }
 
-func (x *Answer) GetSteps() Answer_Steps {
+func (x *Answer) GetWantedStep() Task_Step {
 	if x != nil {
-		return x.Steps
+		return x.WantedStep
 	}
-	return Answer_STEPS_UNSPECIFIED
-}
-
-func (x *Answer) GetHasLevels() bool {
-	if x != nil {
-		return x.HasLevels
-	}
-	return false
+	return Task_STEP_UNSPECIFIED
 }
 
 func (x *Answer) GetStatus() Answer_Status {
@@ -6702,7 +6641,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06charge\x18\xce\x04 \x01(\v2\x12.tieline.v1.ChargeR\x06charge\x128\n" +
 	"\aoutside\x18\x84\a \x01(\v2\x1d.tieline.v1.OutsideEquivalentR\aoutside\x12/\n" +
 	"\n" +
-	"rated_ties\x18\x85\a \x03(\v2\x0f.tieline.v1.TieR\tratedTiesJ\x06\b\x84\x01\x10\x85\x01\"\xec\t\n" +
+	"rated_ties\x18\x85\a \x03(\v2\x0f.tieline.v1.TieR\tratedTiesJ\x06\b\x84\x01\x10\x85\x01\"\xf2\t\n" +
 	"\x04Task\x12*\n" +
 	"\x04step\x18\xb0\t \x01(\x0e2\x15.tieline.v1.Task.StepR\x04step\x12\x1d\n" +
 	"\n" +
@@ -6728,12 +6667,12 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\bappraise\x18= \x01(\v2\x18.tieline.v1.AppraiseTaskH\x00R\bappraise\x127\n" +
 	"\bdispatch\x18\xf0\x06 \x01(\v2\x18.tieline.v1.DispatchTaskH\x00R\bdispatch\x12+\n" +
 	"\x04note\x18\xf1\x06 \x01(\v2\x14.tieline.v1.NoteTaskH\x00R\x04note\x12@\n" +
-	"\valternative\x18\x99\a \x01(\v2\x1b.tieline.v1.AlternativeTaskH\x00R\valternative\"d\n" +
+	"\valternative\x18\x99\a \x01(\v2\x1b.tieline.v1.AlternativeTaskH\x00R\valternative\"j\n" +
 	"\x04Step\x12\x14\n" +
-	"\x10STEP_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10STEP_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12STEP_PRICED_LEVELS\x10\x04\x12\x14\n" +
 	"\x10STEP_FREE_LEVELS\x10\x01\x12\x18\n" +
-	"\x14STEP_CAPPED_SHEDDING\x10\x02\x12\x16\n" +
-	"\x12STEP_DEAR_SHEDDING\x10\x03B\x06\n" +
+	"\x14STEP_CAPPED_SHEDDING\x10\x02\"\x04\b\x03\x10\x03B\x06\n" +
 	"\x04kindB\x14\n" +
 	"\x12_expected_residualJ\x04\b\x01\x10\x02J\x04\b\x03\x10\aJ\x04\b\b\x10\x0fJ\x04\b\x19\x10\x1a\"\x8a\x01\n" +
 	"\x05Terms\x12\x1d\n" +
@@ -6844,11 +6783,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"exports_mw\x18\x01 \x03(\x01R\texportsMw\x12\x1d\n" +
 	"\n" +
-	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xf9\r\n" +
-	"\x06Answer\x12/\n" +
-	"\x05steps\x18\xb0\t \x01(\x0e2\x18.tieline.v1.Answer.StepsR\x05steps\x12\x1e\n" +
-	"\n" +
-	"has_levels\x18\xb1\t \x01(\bR\thasLevels\x121\n" +
+	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xa2\r\n" +
+	"\x06Answer\x127\n" +
+	"\vwanted_step\x18\xb2\t \x01(\x0e2\x15.tieline.v1.Task.StepR\n" +
+	"wantedStep\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
 	"\n" +
@@ -6906,14 +6844,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x12SOURCE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vSOURCE_TWIN\x10\x01\x12\x15\n" +
 	"\x11SOURCE_REDISPATCH\x10\x02\x12\x11\n" +
-	"\rSOURCE_ENGINE\x10\x03\"M\n" +
-	"\x05Steps\x12\x15\n" +
-	"\x11STEPS_UNSPECIFIED\x10\x00\x12\x15\n" +
-	"\x11STEPS_AT_SCARCITY\x10\x01\x12\x10\n" +
-	"\fSTEPS_ALWAYS\x10\x03\"\x04\b\x02\x10\x02B\v\n" +
+	"\rSOURCE_ENGINE\x10\x03B\v\n" +
 	"\t_base_mvaB\x12\n" +
 	"\x10_residual_changeB\x0f\n" +
-	"\r_least_changeJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
+	"\r_least_changeJ\x06\b\xb0\t\x10\xb1\tJ\x06\b\xb1\t\x10\xb2\tJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
 	"J\x04\b\x18\x10\x19\"\xa3\x02\n" +
 	"\aPlanKey\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
@@ -7243,7 +7177,7 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_border_proto_rawDescData
 }
 
-var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 14)
+var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 13)
 var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                     // 0: tieline.v1.Vote
@@ -7254,185 +7188,184 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(Answer_Alternatives)(0),      // 5: tieline.v1.Answer.Alternatives
 	(Answer_Descends)(0),          // 6: tieline.v1.Answer.Descends
 	(Answer_Source)(0),            // 7: tieline.v1.Answer.Source
-	(Answer_Steps)(0),             // 8: tieline.v1.Answer.Steps
-	(UpcomingRun_Kind)(0),         // 9: tieline.v1.UpcomingRun.Kind
-	(Obstacle_Cause)(0),           // 10: tieline.v1.Obstacle.Cause
-	(Decline_Cause)(0),            // 11: tieline.v1.Decline.Cause
-	(Receipt_Upgrade)(0),          // 12: tieline.v1.Receipt.Upgrade
-	(Inquiry_Archived)(0),         // 13: tieline.v1.Inquiry.Archived
-	(*Tie)(nil),                   // 14: tieline.v1.Tie
-	(*OutsideEquivalent)(nil),     // 15: tieline.v1.OutsideEquivalent
-	(*Flow)(nil),                  // 16: tieline.v1.Flow
-	(*EndPrices)(nil),             // 17: tieline.v1.EndPrices
-	(*Brief)(nil),                 // 18: tieline.v1.Brief
-	(*Task)(nil),                  // 19: tieline.v1.Task
-	(*Terms)(nil),                 // 20: tieline.v1.Terms
-	(*QuoteTask)(nil),             // 21: tieline.v1.QuoteTask
-	(*PriceTask)(nil),             // 22: tieline.v1.PriceTask
-	(*BoundTask)(nil),             // 23: tieline.v1.BoundTask
-	(*CertifyTask)(nil),           // 24: tieline.v1.CertifyTask
-	(*FixTask)(nil),               // 25: tieline.v1.FixTask
-	(*Descent)(nil),               // 26: tieline.v1.Descent
-	(*OfferTask)(nil),             // 27: tieline.v1.OfferTask
-	(*NetBids)(nil),               // 28: tieline.v1.NetBids
-	(*SettleTask)(nil),            // 29: tieline.v1.SettleTask
-	(*ConfirmTask)(nil),           // 30: tieline.v1.ConfirmTask
-	(*AlternativeTask)(nil),       // 31: tieline.v1.AlternativeTask
-	(*KeepTask)(nil),              // 32: tieline.v1.KeepTask
-	(*PlanTask)(nil),              // 33: tieline.v1.PlanTask
-	(*AppraiseTask)(nil),          // 34: tieline.v1.AppraiseTask
-	(*DispatchTask)(nil),          // 35: tieline.v1.DispatchTask
-	(*NoteTask)(nil),              // 36: tieline.v1.NoteTask
-	(*SurveyTask)(nil),            // 37: tieline.v1.SurveyTask
-	(*CheckTask)(nil),             // 38: tieline.v1.CheckTask
-	(*Answer)(nil),                // 39: tieline.v1.Answer
-	(*PlanKey)(nil),               // 40: tieline.v1.PlanKey
-	(*Instruction)(nil),           // 41: tieline.v1.Instruction
-	(*GridQuestion)(nil),          // 42: tieline.v1.GridQuestion
-	(*UpcomingRun)(nil),           // 43: tieline.v1.UpcomingRun
-	(*Obstacle)(nil),              // 44: tieline.v1.Obstacle
-	(*GridVerdict)(nil),           // 45: tieline.v1.GridVerdict
-	(*Agenda)(nil),                // 46: tieline.v1.Agenda
-	(*Order)(nil),                 // 47: tieline.v1.Order
-	(*HoldQuestion)(nil),          // 48: tieline.v1.HoldQuestion
-	(*Prepare)(nil),               // 49: tieline.v1.Prepare
-	(*Token)(nil),                 // 50: tieline.v1.Token
-	(*Report)(nil),                // 51: tieline.v1.Report
-	(*Decline)(nil),               // 52: tieline.v1.Decline
-	(*Receipt)(nil),               // 53: tieline.v1.Receipt
-	(*LocateRequest)(nil),         // 54: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),        // 55: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),               // 56: tieline.v1.Inquiry
-	(*Decisions)(nil),             // 57: tieline.v1.Decisions
-	(*VersionQuery)(nil),          // 58: tieline.v1.VersionQuery
-	(*Bulletin)(nil),              // 59: tieline.v1.Bulletin
-	(*ReachedLimits)(nil),         // 60: tieline.v1.ReachedLimits
-	(*Version)(nil),               // 61: tieline.v1.Version
-	(*Certificate)(nil),           // 62: tieline.v1.Certificate
-	(*Origin)(nil),                // 63: tieline.v1.Origin
-	(*Recall)(nil),                // 64: tieline.v1.Recall
-	(*Recollection)(nil),          // 65: tieline.v1.Recollection
-	(*Holding)(nil),               // 66: tieline.v1.Holding
-	(*Charge)(nil),                // 67: tieline.v1.Charge
-	(*Agenda_OpenOrder)(nil),      // 68: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil),      // 69: tieline.v1.Decisions.Ending
-	(*Decisions_WhatIf)(nil),      // 70: tieline.v1.Decisions.WhatIf
-	(*Bulletin_RefusedRun)(nil),   // 71: tieline.v1.Bulletin.RefusedRun
-	(*Bulletin_ChangedLimit)(nil), // 72: tieline.v1.Bulletin.ChangedLimit
-	(*ReachedLimits_Reached)(nil), // 73: tieline.v1.ReachedLimits.Reached
-	(*ReachedLimits_Period)(nil),  // 74: tieline.v1.ReachedLimits.Period
+	(UpcomingRun_Kind)(0),         // 8: tieline.v1.UpcomingRun.Kind
+	(Obstacle_Cause)(0),           // 9: tieline.v1.Obstacle.Cause
+	(Decline_Cause)(0),            // 10: tieline.v1.Decline.Cause
+	(Receipt_Upgrade)(0),          // 11: tieline.v1.Receipt.Upgrade
+	(Inquiry_Archived)(0),         // 12: tieline.v1.Inquiry.Archived
+	(*Tie)(nil),                   // 13: tieline.v1.Tie
+	(*OutsideEquivalent)(nil),     // 14: tieline.v1.OutsideEquivalent
+	(*Flow)(nil),                  // 15: tieline.v1.Flow
+	(*EndPrices)(nil),             // 16: tieline.v1.EndPrices
+	(*Brief)(nil),                 // 17: tieline.v1.Brief
+	(*Task)(nil),                  // 18: tieline.v1.Task
+	(*Terms)(nil),                 // 19: tieline.v1.Terms
+	(*QuoteTask)(nil),             // 20: tieline.v1.QuoteTask
+	(*PriceTask)(nil),             // 21: tieline.v1.PriceTask
+	(*BoundTask)(nil),             // 22: tieline.v1.BoundTask
+	(*CertifyTask)(nil),           // 23: tieline.v1.CertifyTask
+	(*FixTask)(nil),               // 24: tieline.v1.FixTask
+	(*Descent)(nil),               // 25: tieline.v1.Descent
+	(*OfferTask)(nil),             // 26: tieline.v1.OfferTask
+	(*NetBids)(nil),               // 27: tieline.v1.NetBids
+	(*SettleTask)(nil),            // 28: tieline.v1.SettleTask
+	(*ConfirmTask)(nil),           // 29: tieline.v1.ConfirmTask
+	(*AlternativeTask)(nil),       // 30: tieline.v1.AlternativeTask
+	(*KeepTask)(nil),              // 31: tieline.v1.KeepTask
+	(*PlanTask)(nil),              // 32: tieline.v1.PlanTask
+	(*AppraiseTask)(nil),          // 33: tieline.v1.AppraiseTask
+	(*DispatchTask)(nil),          // 34: tieline.v1.DispatchTask
+	(*NoteTask)(nil),              // 35: tieline.v1.NoteTask
+	(*SurveyTask)(nil),            // 36: tieline.v1.SurveyTask
+	(*CheckTask)(nil),             // 37: tieline.v1.CheckTask
+	(*Answer)(nil),                // 38: tieline.v1.Answer
+	(*PlanKey)(nil),               // 39: tieline.v1.PlanKey
+	(*Instruction)(nil),           // 40: tieline.v1.Instruction
+	(*GridQuestion)(nil),          // 41: tieline.v1.GridQuestion
+	(*UpcomingRun)(nil),           // 42: tieline.v1.UpcomingRun
+	(*Obstacle)(nil),              // 43: tieline.v1.Obstacle
+	(*GridVerdict)(nil),           // 44: tieline.v1.GridVerdict
+	(*Agenda)(nil),                // 45: tieline.v1.Agenda
+	(*Order)(nil),                 // 46: tieline.v1.Order
+	(*HoldQuestion)(nil),          // 47: tieline.v1.HoldQuestion
+	(*Prepare)(nil),               // 48: tieline.v1.Prepare
+	(*Token)(nil),                 // 49: tieline.v1.Token
+	(*Report)(nil),                // 50: tieline.v1.Report
+	(*Decline)(nil),               // 51: tieline.v1.Decline
+	(*Receipt)(nil),               // 52: tieline.v1.Receipt
+	(*LocateRequest)(nil),         // 53: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),        // 54: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),               // 55: tieline.v1.Inquiry
+	(*Decisions)(nil),             // 56: tieline.v1.Decisions
+	(*VersionQuery)(nil),          // 57: tieline.v1.VersionQuery
+	(*Bulletin)(nil),              // 58: tieline.v1.Bulletin
+	(*ReachedLimits)(nil),         // 59: tieline.v1.ReachedLimits
+	(*Version)(nil),               // 60: tieline.v1.Version
+	(*Certificate)(nil),           // 61: tieline.v1.Certificate
+	(*Origin)(nil),                // 62: tieline.v1.Origin
+	(*Recall)(nil),                // 63: tieline.v1.Recall
+	(*Recollection)(nil),          // 64: tieline.v1.Recollection
+	(*Holding)(nil),               // 65: tieline.v1.Holding
+	(*Charge)(nil),                // 66: tieline.v1.Charge
+	(*Agenda_OpenOrder)(nil),      // 67: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil),      // 68: tieline.v1.Decisions.Ending
+	(*Decisions_WhatIf)(nil),      // 69: tieline.v1.Decisions.WhatIf
+	(*Bulletin_RefusedRun)(nil),   // 70: tieline.v1.Bulletin.RefusedRun
+	(*Bulletin_ChangedLimit)(nil), // 71: tieline.v1.Bulletin.ChangedLimit
+	(*ReachedLimits_Reached)(nil), // 72: tieline.v1.ReachedLimits.Reached
+	(*ReachedLimits_Period)(nil),  // 73: tieline.v1.ReachedLimits.Period
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,   // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
-	17,  // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
-	14,  // 2: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
-	16,  // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
-	67,  // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
-	15,  // 5: tieline.v1.Brief.outside:type_name -> tieline.v1.OutsideEquivalent
-	14,  // 6: tieline.v1.Brief.rated_ties:type_name -> tieline.v1.Tie
+	16,  // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
+	13,  // 2: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
+	15,  // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
+	66,  // 4: tieline.v1.Brief.charge:type_name -> tieline.v1.Charge
+	14,  // 5: tieline.v1.Brief.outside:type_name -> tieline.v1.OutsideEquivalent
+	13,  // 6: tieline.v1.Brief.rated_ties:type_name -> tieline.v1.Tie
 	2,   // 7: tieline.v1.Task.step:type_name -> tieline.v1.Task.Step
-	21,  // 8: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
-	22,  // 9: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
-	23,  // 10: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
-	24,  // 11: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
-	25,  // 12: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
-	29,  // 13: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
-	30,  // 14: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
-	32,  // 15: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
-	33,  // 16: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
-	37,  // 17: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
-	38,  // 18: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
-	27,  // 19: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
-	34,  // 20: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
-	35,  // 21: tieline.v1.Task.dispatch:type_name -> tieline.v1.DispatchTask
-	36,  // 22: tieline.v1.Task.note:type_name -> tieline.v1.NoteTask
-	31,  // 23: tieline.v1.Task.alternative:type_name -> tieline.v1.AlternativeTask
-	20,  // 24: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	20,  // 25: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	20,  // 8: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
+	21,  // 9: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
+	22,  // 10: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
+	23,  // 11: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
+	24,  // 12: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
+	28,  // 13: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
+	29,  // 14: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
+	31,  // 15: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
+	32,  // 16: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
+	36,  // 17: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
+	37,  // 18: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
+	26,  // 19: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
+	33,  // 20: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
+	34,  // 21: tieline.v1.Task.dispatch:type_name -> tieline.v1.DispatchTask
+	35,  // 22: tieline.v1.Task.note:type_name -> tieline.v1.NoteTask
+	30,  // 23: tieline.v1.Task.alternative:type_name -> tieline.v1.AlternativeTask
+	19,  // 24: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	19,  // 25: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
 	3,   // 26: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	26,  // 27: tieline.v1.FixTask.descent:type_name -> tieline.v1.Descent
-	28,  // 28: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
-	20,  // 29: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	20,  // 30: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
-	20,  // 31: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
-	20,  // 32: tieline.v1.DispatchTask.terms:type_name -> tieline.v1.Terms
-	8,   // 33: tieline.v1.Answer.steps:type_name -> tieline.v1.Answer.Steps
+	25,  // 27: tieline.v1.FixTask.descent:type_name -> tieline.v1.Descent
+	27,  // 28: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
+	19,  // 29: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	19,  // 30: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	19,  // 31: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	19,  // 32: tieline.v1.DispatchTask.terms:type_name -> tieline.v1.Terms
+	2,   // 33: tieline.v1.Answer.wanted_step:type_name -> tieline.v1.Task.Step
 	4,   // 34: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
 	5,   // 35: tieline.v1.Answer.alternatives:type_name -> tieline.v1.Answer.Alternatives
 	6,   // 36: tieline.v1.Answer.descends:type_name -> tieline.v1.Answer.Descends
 	7,   // 37: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
-	46,  // 38: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	47,  // 39: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	57,  // 40: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	64,  // 41: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	42,  // 42: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
-	14,  // 43: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
-	43,  // 44: tieline.v1.GridQuestion.runs:type_name -> tieline.v1.UpcomingRun
-	9,   // 45: tieline.v1.UpcomingRun.kind:type_name -> tieline.v1.UpcomingRun.Kind
-	10,  // 46: tieline.v1.Obstacle.cause:type_name -> tieline.v1.Obstacle.Cause
-	43,  // 47: tieline.v1.Obstacle.run:type_name -> tieline.v1.UpcomingRun
-	52,  // 48: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
-	9,   // 49: tieline.v1.GridVerdict.unfit_for:type_name -> tieline.v1.UpcomingRun.Kind
-	68,  // 50: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	50,  // 51: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
-	18,  // 52: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	19,  // 53: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	49,  // 54: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	48,  // 55: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	40,  // 56: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	16,  // 57: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	50,  // 58: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
-	53,  // 59: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	39,  // 60: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	45,  // 38: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	46,  // 39: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	56,  // 40: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	63,  // 41: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	41,  // 42: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
+	13,  // 43: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
+	42,  // 44: tieline.v1.GridQuestion.runs:type_name -> tieline.v1.UpcomingRun
+	8,   // 45: tieline.v1.UpcomingRun.kind:type_name -> tieline.v1.UpcomingRun.Kind
+	9,   // 46: tieline.v1.Obstacle.cause:type_name -> tieline.v1.Obstacle.Cause
+	42,  // 47: tieline.v1.Obstacle.run:type_name -> tieline.v1.UpcomingRun
+	51,  // 48: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
+	8,   // 49: tieline.v1.GridVerdict.unfit_for:type_name -> tieline.v1.UpcomingRun.Kind
+	67,  // 50: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	49,  // 51: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
+	17,  // 52: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	18,  // 53: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	48,  // 54: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	47,  // 55: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	39,  // 56: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	15,  // 57: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	49,  // 58: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
+	52,  // 59: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	38,  // 60: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
 	0,   // 61: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	65,  // 62: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	52,  // 63: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	45,  // 64: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
-	11,  // 65: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	12,  // 66: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	13,  // 67: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	61,  // 68: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	69,  // 69: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	50,  // 70: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
-	70,  // 71: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
-	14,  // 72: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
-	71,  // 73: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
-	42,  // 74: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
-	72,  // 75: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
-	44,  // 76: tieline.v1.Bulletin.obstacles:type_name -> tieline.v1.Obstacle
-	74,  // 77: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
-	40,  // 78: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	16,  // 79: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	63,  // 80: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	14,  // 81: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
-	50,  // 82: tieline.v1.Version.salts:type_name -> tieline.v1.Token
-	62,  // 83: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
-	50,  // 84: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
-	50,  // 85: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
-	50,  // 86: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
-	50,  // 87: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
-	66,  // 88: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	66,  // 89: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	61,  // 90: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	50,  // 91: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
-	61,  // 92: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
-	67,  // 93: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
-	61,  // 94: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	14,  // 95: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	40,  // 96: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	73,  // 97: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
-	51,  // 98: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	51,  // 99: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	54,  // 100: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	56,  // 101: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	58,  // 102: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
-	58,  // 103: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
-	41,  // 104: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	41,  // 105: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	55,  // 106: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	57,  // 107: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	59,  // 108: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
-	60,  // 109: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
+	64,  // 62: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	51,  // 63: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	44,  // 64: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
+	10,  // 65: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	11,  // 66: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	12,  // 67: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	60,  // 68: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	68,  // 69: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	49,  // 70: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
+	69,  // 71: tieline.v1.Decisions.what_ifs:type_name -> tieline.v1.Decisions.WhatIf
+	13,  // 72: tieline.v1.Bulletin.changed_ties:type_name -> tieline.v1.Tie
+	70,  // 73: tieline.v1.Bulletin.refused_runs:type_name -> tieline.v1.Bulletin.RefusedRun
+	41,  // 74: tieline.v1.Bulletin.next_grid:type_name -> tieline.v1.GridQuestion
+	71,  // 75: tieline.v1.Bulletin.changed_limits:type_name -> tieline.v1.Bulletin.ChangedLimit
+	43,  // 76: tieline.v1.Bulletin.obstacles:type_name -> tieline.v1.Obstacle
+	73,  // 77: tieline.v1.ReachedLimits.periods:type_name -> tieline.v1.ReachedLimits.Period
+	39,  // 78: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	15,  // 79: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	62,  // 80: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	13,  // 81: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
+	49,  // 82: tieline.v1.Version.salts:type_name -> tieline.v1.Token
+	61,  // 83: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
+	49,  // 84: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
+	49,  // 85: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
+	49,  // 86: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
+	49,  // 87: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
+	65,  // 88: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	65,  // 89: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	60,  // 90: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	49,  // 91: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
+	60,  // 92: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
+	66,  // 93: tieline.v1.Recollection.charges:type_name -> tieline.v1.Charge
+	60,  // 94: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	13,  // 95: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	39,  // 96: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	72,  // 97: tieline.v1.ReachedLimits.Period.reached:type_name -> tieline.v1.ReachedLimits.Reached
+	50,  // 98: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	50,  // 99: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	53,  // 100: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	55,  // 101: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	57,  // 102: tieline.v1.BorderService.Review:input_type -> tieline.v1.VersionQuery
+	57,  // 103: tieline.v1.BorderService.ListReached:input_type -> tieline.v1.VersionQuery
+	40,  // 104: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	40,  // 105: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	54,  // 106: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	56,  // 107: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	58,  // 108: tieline.v1.BorderService.Review:output_type -> tieline.v1.Bulletin
+	59,  // 109: tieline.v1.BorderService.ListReached:output_type -> tieline.v1.ReachedLimits
 	104, // [104:110] is the sub-list for method output_type
 	98,  // [98:104] is the sub-list for method input_type
 	98,  // [98:98] is the sub-list for extension type_name
@@ -7490,7 +7423,7 @@ func file_tieline_v1_border_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
-			NumEnums:      14,
+			NumEnums:      13,
 			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,

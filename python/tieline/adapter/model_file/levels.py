@@ -48,16 +48,6 @@ def level_prices(
     return {store: price * store.mwh for store in stores}
 
 
-def least_shedding_price(shape: Shape, costs: Floats, shedding: Mapping[str, float]) -> float:
-    """In any period, for a MWh. It is 0 if a piecewise curve has the cost on another variable."""
-    prices = (
-        float(costs[[*shape.named.numbered[name].values()]].min()) / (mw * shape.period_hours)
-        for name, mw in shedding.items()
-        if mw > 0
-    )
-    return min(prices, default=math.inf)
-
-
 class Levels:
     """Eases the matrix of one run. `hard` has all that a plan must still keep."""
 

@@ -13,7 +13,7 @@ from tieline.adapter.model_file.carried import Carried
 from tieline.adapter.model_file.continuation import Continuation
 from tieline.adapter.model_file.file import ModelFile
 from tieline.adapter.model_file.horizon import Horizon
-from tieline.adapter.model_file.levels import Levels, least_shedding_price, level_prices
+from tieline.adapter.model_file.levels import Levels, level_prices
 from tieline.adapter.model_file.misnumbered import by_longer_periods
 from tieline.adapter.model_file.numbering import check_periods, period_numbers
 from tieline.adapter.model_file.objective import (
@@ -137,16 +137,8 @@ class ModelFileSolver(Solver):
     def has_levels(self) -> bool:
         return bool(self._levels and self._levels.aims)
 
-    def least_shedding_price(self) -> float:
-        return least_shedding_price(self._shape, self._costs, self._shedding)
-
     def ignore_levels(self) -> None:
         self._ignores_levels = True
-
-    def raise_shedding_price(self, per_mwh: float) -> None:
-        shape, self._costs = self._shape, self._costs.copy()
-        for name, mw in self._shedding.items():
-            self._costs[[*shape.named.numbered[name].values()]] += per_mwh * mw * shape.period_hours
 
     def cap_series(self, most: Mapping[str, Floats]) -> None:
         self._most = {**most}

@@ -49,13 +49,6 @@ def giving_way(
     return eased, aims
 
 
-def least_shedding_price(file: NetworkFile) -> float:
-    """In any period, for a MWh."""
-    costs = {f"generators/{name}/p": g.marginal_cost for name, g in file.generators.items()}
-    prices = (float(costs[name].min()) / mw for name, mw in file.shedding_mw().items())
-    return min(prices, default=math.inf)
-
-
 def _costs(file: NetworkFile) -> tuple[list[float], float]:
     """Those of all generators but load shedding, and the lowest of that."""
     shedding = file.shedding_mw()

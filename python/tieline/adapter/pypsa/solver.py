@@ -12,7 +12,7 @@ from tieline.adapter import Area, Dispatch, Line, Network, Request, Solution, So
 from tieline.adapter.pypsa.allowances import Allowances
 from tieline.adapter.pypsa.file import NetworkFile
 from tieline.adapter.pypsa.history import History
-from tieline.adapter.pypsa.levels import giving_way, least_shedding_price
+from tieline.adapter.pypsa.levels import giving_way
 from tieline.adapter.pypsa.outages import taken_out
 from tieline.adapter.pypsa.plant import own_store, own_unit
 from tieline.adapter.pypsa.reach import level_limits, with_reachable_set_points
@@ -131,20 +131,9 @@ class PypsaSolver(Solver):
     def has_levels(self) -> bool:
         return bool(self._allowances.aims)
 
-    def least_shedding_price(self) -> float:
-        return least_shedding_price(self._file)
-
     def ignore_levels(self) -> None:
         aims = {series: aim._replace(price=0) for series, aim in self._allowances.aims.items()}
         self._allowances = replace(self._allowances, aims=aims)
-
-    def raise_shedding_price(self, per_mwh: float) -> None:
-        generators, shedding = dict(self._file.generators), self._file.shedding_mw()
-        for name, generator in generators.items():
-            if mw := shedding.get(f"generators/{name}/p"):
-                cost = generator.marginal_cost + per_mwh * mw
-                generators[name] = generator.model_copy(update={"marginal_cost": cost})
-        self._file = self._file.model_copy(update={"generators": generators})
 
     def cap_series(self, most: Mapping[str, Floats]) -> None:
         generators = dict(self._file.generators)

@@ -12,7 +12,15 @@ from tieline.area.engines.appraisal import REACH_MW, Appraiser
 from tieline.area.engines.branching import whole_unit_bound
 from tieline.area.engines.descent import Descender, descends
 from tieline.area.engines.dive import Diver, Node
-from tieline.area.engines.engine import NOISE_MW, Alternative, Bounds, Offer, Optimum, Redispatch
+from tieline.area.engines.engine import (
+    NOISE_MW,
+    SHED_MW,
+    Alternative,
+    Bounds,
+    Offer,
+    Optimum,
+    Redispatch,
+)
 from tieline.area.engines.offers import commit_against_bids, makes_offers, net_exports_mw
 from tieline.area.engines.recommit import (
     advance_and_mend,
@@ -40,7 +48,7 @@ from tieline.solvers.columns.hybrid import is_large_mesh
 from tieline.solvers.columns.reach import least_exports, least_shortfall_mw
 from tieline.solvers.outlets import with_outlets
 from tieline.solvers.plain.whole_units import WholeUnitModel
-from tieline.solvers.problem import AreaProblem, without_costs
+from tieline.solvers.problem import AreaProblem, Need, without_costs
 from tieline.solvers.program import InfeasibleError, SolverError, TimeLimitError
 from tieline.solvers.relaxation import (
     FREE,
@@ -322,6 +330,10 @@ class BuiltinEngine:
             plan=lambda: self._plan(solution),
             price_noise=solution.price_noise,
             end_prices=lambda: self._own_prices(terms, solution),
+            sheds=any(
+                relief.need == Need.DEMAND and solution.relief_mw[row].max() > SHED_MW
+                for row, relief in enumerate(self._problem.reliefs)
+            ),
         )
 
     def _own_prices(self, terms: Terms, solution: Solution) -> Floats | None:

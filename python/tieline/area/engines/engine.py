@@ -12,6 +12,7 @@ from tieline.solvers.relaxation import Fixings, Tangent, Terms
 from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask, Task
 
 NOISE_MW = 1e-4  # a shortfall or a missed target of less than this is a solver's rounding
+SHED_MW = 0.5  # A relaxed answer may shed less only because a tie's ends differ.
 
 
 @dataclass(frozen=True)
@@ -28,6 +29,7 @@ class Optimum:
     # For an integral optimum: its end prices without a proposal, if they take next to no work.
     end_prices: Callable[[], Floats | None] = lambda: None
     timed_out: bool = False  # the task's time ended a search that could have gone on
+    sheds: bool = False  # as far as the engine can tell without a plan
 
     @property
     def integral(self) -> bool:

@@ -23,7 +23,7 @@ from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.engines.translated_engine import engine_for_own_file
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.level_price import Caps, PutsSheddingFirst
+from tieline.area.model.level_price import Caps, PutsSheddingFirst, slack_units, unit_costs
 from tieline.area.model.plan import SHED, Plan
 from tieline.area.validator import validate
 from tieline.area.validator.findings import TOLERANCE_MW
@@ -31,6 +31,8 @@ from tieline.area.validator.physical import market_flows_mw
 from tieline.common.arrays import Floats
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.solvers.relaxation import FREE
+from tieline.study import OwnFile
+from tieline.study.statements import lists_shedding
 from tieline.v1.border_pb2 import FixTask, Task
 
 
@@ -61,6 +63,18 @@ def has_levels(inputs: AreaInputs) -> bool:
     return any(s.least_final_mwh > s.minimum_mwh[-1] for s in stores)
 
 
+def can_shed(inputs: AreaInputs) -> bool:
+    if isinstance(inputs.content, OwnFile):
+        return lists_shedding(inputs.content.document)
+    return inputs.file.shedding_price is not None or bool(_slack_units(inputs))
+
+
+def sheds(inputs: AreaInputs, plan: Plan) -> bool:
+    first = inputs.brief.from_period
+    by_units_mw = sum(plan.thermal[name].output_mw[first:].sum() for name in _slack_units(inputs))
+    return bool(plan.total_shortage_mw(SHED, first) + by_units_mw > TOLERANCE_MW)
+
+
 def caps_of(inputs: AreaInputs, plan: Plan, room_mw: float) -> Caps:
     """What a plan sheds, and as much again up to `room_mw`."""
     first = inputs.brief.from_period
@@ -71,6 +85,11 @@ def caps_of(inputs: AreaInputs, plan: Plan, room_mw: float) -> Caps:
 
     units = (plan.shedding or {}).items()
     series = {name: with_room(plan.series[name][first:], mw) for name, mw in units if mw}
+    for name in _slack_units(inputs):  # Its cap bounds its reserve too, as far as that is needed.
+        unit, holders = plan.thermal[name], (*plan.thermal.values(), *plan.storage.values())
+        spare_mw = sum(holder.reserve_mw for holder in holders) - inputs.file.reserves
+        held_mw = (unit.reserve_mw - spare_mw).clip(0, unit.reserve_mw)
+        series[name] = with_room(unit.output_mw + held_mw, 1)[first:]
     return Caps(with_room(plan.shortage(SHED) + np.zeros(inputs.brief.periods), 1), series)
 
 
@@ -86,6 +105,12 @@ def by_bids(inputs: AreaInputs, planner: Planner, exports_mw: Floats) -> Plan:
         return Attempt(found, found.timed_out, gap)
 
     return until_good(search, planner.first_limit_s).plan
+
+
+def _slack_units(inputs: AreaInputs) -> list[str]:
+    if inputs.own:
+        return []
+    return slack_units(unit_costs(inputs.file, inputs.brief), inputs.past.typical_per_mwh)
 
 
 def _at_flows_of(plan: Plan, inputs: AreaInputs) -> Plan:

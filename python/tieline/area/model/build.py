@@ -28,6 +28,7 @@ from tieline.area.model.overhead import overhead
 from tieline.area.model.plan import OVERLOAD, RESERVE_SHORT, SHED, UnitPlan
 from tieline.common.arrays import Floats
 from tieline.solvers.problem import (
+    NOISE_MW,
     AreaProblem,
     InfeasibleAreaError,
     Line,
@@ -36,6 +37,7 @@ from tieline.solvers.problem import (
     Relief,
     Renewable,
     TieEnd,
+    Unit,
 )
 from tieline.study import Study
 from tieline.study.meshed import shift_mw
@@ -78,7 +80,7 @@ def build_problem(inputs: AreaInputs) -> AreaProblem:
         reserve_mw=np.maximum(file.reserves[start:], 0),
         load_share=load_share,
         lines=_lines(network, bus, start) if network else (),
-        units=tuple(unit for unit in units if unit is not None),
+        units=tuple(_capped(unit, inputs) for unit in units if unit is not None),
         renewables=tuple(renewables),
         ties=tuple(ties),
         reliefs=_reliefs(inputs),
@@ -91,6 +93,16 @@ def build_problem(inputs: AreaInputs) -> AreaProblem:
 def study_problem(study: Study, area: str) -> AreaProblem:
     """One area's problem over a study's whole horizon."""
     return build_problem(AreaInputs.from_study(study, area))
+
+
+def _capped(unit: Unit, inputs: AreaInputs) -> Unit:
+    """A slack unit's caps come from a plan of its own, so it can keep them."""
+    if inputs.caps is None or (most_mw := inputs.caps.series.get(unit.name)) is None:
+        return unit
+    is_off = (most_mw < unit.minimum_mw - NOISE_MW) & ~unit.must_be_on
+    available_mw = unit.maximum_mw if unit.available_mw is None else unit.available_mw
+    most_mw = np.clip(most_mw, unit.minimum_mw, available_mw)
+    return replace(unit, must_be_off=unit.must_be_off | is_off, available_mw=most_mw)
 
 
 def _reliefs(inputs: AreaInputs) -> tuple[Relief, ...]:

@@ -241,8 +241,6 @@ class AreaInputs:
             engine.let_levels_give_way(self.past.typical_per_mwh)
         if self.ignores_levels and isinstance(engine, PutsSheddingFirst):
             engine.ignore_levels()
-        if self.shedding_premium and isinstance(engine, PutsSheddingFirst):
-            engine.raise_shedding_price(self.shedding_premium)
         if self.caps and isinstance(engine, PutsSheddingFirst):
             engine.cap_series(self.caps.series)
         return engine

@@ -15,6 +15,9 @@ import numpy as np
 
 from tieline.common.arrays import Floats
 from tieline.common.solver_interface import Dispatch
+from tieline.study import AreaFile
+from tieline.study.times import hours
+from tieline.v1.border_pb2 import Brief
 
 # A neighbour's peaking units are to run first, and shedding is dearer. In euros or dollars this
 # price lies between the two. For smaller units of money it is so many typical prices. It is never
@@ -42,6 +45,22 @@ def level_price(
         price = math.inf
     price = min(price, _IN_SHEDDING_PRICES * shedding)
     return price if 0 < price < math.inf else None
+
+
+def unit_costs(file: AreaFile, brief: Brief) -> dict[str, float]:
+    """For a MWh at each unit's full output."""
+    costs = {}
+    for name, unit in file.thermal_generators.items():
+        full = max(unit.piecewise_production, key=lambda point: point.mw)
+        factor = 1.0 if unit.cost_factor is None else float(unit.cost_factor.max())
+        costs[name] = factor * full.cost / (hours(brief) * full.mw) if full.mw > 0 else 0
+    return costs
+
+
+def slack_units(costs: Mapping[str, float], typical: float | None) -> list[str]:
+    """The sources of last resort, which count as shedding."""
+    _, least = _apart_from_shedding(costs.values(), typical, math.inf)
+    return [name for name, cost in costs.items() if cost >= least]
 
 
 def _apart_from_shedding(
@@ -77,10 +96,10 @@ class Miss(NamedTuple):
 
 
 class Caps(NamedTuple):
-    """The most load that a plan may shed."""
+    """The most load that a plan may shed. `series` cover the open periods."""
 
     mw: Floats  # in every period of the horizon
-    series: Mapping[str, Floats]  # an own solver's, in their own units and over the open periods
+    series: Mapping[str, Floats]  # an own solver's in their own units, or a slack unit's MW
 
 
 @runtime_checkable
@@ -102,15 +121,9 @@ class PutsSheddingFirst(Protocol):
         """Whether any may give way."""
         ...
 
-    def least_shedding_price(self) -> float:
-        """For a MWh. It is infinite without shedding, and 0 if it is not known."""
-        ...
-
     def ignore_levels(self) -> None:
         """Those that give way cost nothing to miss."""
         ...
-
-    def raise_shedding_price(self, per_mwh: float) -> None: ...
 
     def cap_series(self, most: Mapping[str, Floats]) -> None:
         """Bound the series that are shed load, over the open periods."""

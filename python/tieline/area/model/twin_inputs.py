@@ -16,7 +16,6 @@ def twin_inputs(inputs: AreaInputs, file: AreaFile) -> AreaInputs:
     made = replace(inputs.past, initial=inputs.initial)
     twin = AreaInputs.over_horizon(inputs.name, file, inputs.brief, inputs.base, made=made)
     twin = replace(twin, ignores_levels=inputs.ignores_levels, caps=inputs.caps)
-    twin = twin.with_dearer_shedding(inputs.shedding_premium)
     return _with_guessed_past(twin) if inputs.follows_on else twin
 
 

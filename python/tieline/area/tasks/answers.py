@@ -119,7 +119,10 @@ class Tasks:
         state = replace(state, fixings=_nothing_fixed(state))
         terms = self._terms.quadratic(task, task.price.terms)
         optimum = _without_degenerate_prices(self._engine.solve(terms, state.fixings), terms)
-        return solved(_after(state, optimum), _answer(optimum))
+        answer = _answer(optimum)
+        if optimum.sheds:  # shedding_steps.py decides whether that leaves.
+            answer.wanted_step = Task.STEP_FREE_LEVELS
+        return solved(_after(state, optimum), answer)
 
     def _bound(self, task: Task, state: State) -> FinishJobRequest:
         """The stopping test compares a relaxed answer with the relaxation's own bound. Plans are

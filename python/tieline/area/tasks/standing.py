@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.level_price import Caps
 from tieline.area.model.plan import OVERLOAD, SHED, Plan
 from tieline.area.model.ramp_start import TOLERATED_MW
 from tieline.area.validator import Verdict, validate
@@ -53,13 +54,18 @@ def standing_plan(inputs: AreaInputs, targets_mw: Floats) -> tuple[float, Floats
 def may_be_bettered(inputs: AreaInputs, plan: Plan, verdict: Verdict) -> bool:
     """Whether an old plan misses a final level or sheds load for one, is charged for an overload
     that has gone, or follows from an earlier release's wrong counters."""
-    if inputs.caps and np.any(plan.shortage(SHED) > inputs.caps.mw + TOLERANCE_MW):
-        return True
-    if inputs.shedding_premium and plan.total_shortage_mw(SHED, inputs.brief.from_period) > 0:
+    if inputs.caps and _passes(inputs.caps, plan, inputs.brief.from_period):
         return True
     return verdict.misses_a_level or (
         verdict.valid and (_overstates_overloads(inputs, plan) or _is_miscounted(inputs, plan))
     )
+
+
+def _passes(caps: Caps, plan: Plan, first: int) -> bool:
+    units = caps.series.keys() & plan.thermal.keys()
+    excess_mw = [plan.thermal[name].output_mw[first:] - caps.series[name] for name in units]
+    excess_mw.append((plan.shortage(SHED) - caps.mw)[first:])
+    return bool(np.max(excess_mw) > TOLERANCE_MW)
 
 
 def _is_miscounted(inputs: AreaInputs, plan: Plan) -> bool:

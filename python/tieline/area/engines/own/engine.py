@@ -12,7 +12,7 @@ from typing import Any, Protocol, runtime_checkable
 
 import numpy as np
 
-from tieline.area.engines.engine import NOISE_MW, Bounds, Offer, Optimum, Redispatch
+from tieline.area.engines.engine import NOISE_MW, SHED_MW, Bounds, Offer, Optimum, Redispatch
 from tieline.area.engines.own.appraisal import redispatched, searched_prices
 from tieline.area.engines.own.model import NoSolutionError, OwnAnswer, OwnModel
 from tieline.area.engines.patience import Attempt, relative_gap, until_good
@@ -26,6 +26,8 @@ from tieline.common.engine_error import EngineError
 from tieline.common.solver_interface import OutOfTimeError
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.solvers.relaxation import FREE, Fixings, Terms, prices_only
+from tieline.study import OwnFile
+from tieline.study.statements import shedding_among
 from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask, Task
 
 _DEARER_STILL = 1000
@@ -254,4 +256,12 @@ class OwnEngine:
             cost=answer.cost,
             shortfall=np.zeros(self._model.periods, bool),
             plan=lambda: self._model.plan(answer),
+            sheds=self._sheds(answer),
         )
+
+    def _sheds(self, answer: OwnAnswer) -> bool:
+        inputs = self._model.inputs
+        if not (inputs.levels_give_way and isinstance(inputs.content, OwnFile)):
+            return False
+        units = shedding_among(inputs.content.document, answer.plan, must_fit=False) or {}
+        return any(mw * answer.plan[name].max() > SHED_MW for name, mw in units.items())

@@ -18,7 +18,6 @@ from tieline.common.arrays import Floats
 from tieline.common.solver_interface import Charge, Engine
 from tieline.study import OwnFile
 from tieline.study.statements import shedding_among
-from tieline.study.times import hours
 
 Found = TypeVar("Found")
 
@@ -32,18 +31,16 @@ class HeldExports:
     """What the engine may shed in this step, and the price of a MW that it exports for all that."""
 
     def __init__(self, inputs: AreaInputs, engine: Engine) -> None:
-        assert isinstance(inputs.content, OwnFile)
-        self._document = inputs.content.document
         brief, caps = inputs.brief, inputs.caps
-        self._caps_mw = (caps.mw if caps else np.zeros(brief.periods))[brief.from_period :]
-        premium = inputs.shedding_premium * hours(brief)
-        self._price = premium or _IN_TYPICAL_PRICES * engine.typical_price
+        assert caps
+        self._content, self._price = inputs.content, _IN_TYPICAL_PRICES * engine.typical_price
+        self._caps_mw, self._slack_mw = caps.mw[brief.from_period :], caps.series
         self.unlimited_mw = np.full(len(self._caps_mw), _UNLIMITED_MW)
 
     @classmethod
     def of(cls, inputs: AreaInputs, engine: Engine) -> Self | None:
         """None unless the step limits shedding, and the engine cannot be told so."""
-        is_limited = inputs.own and (inputs.caps or inputs.shedding_premium)
+        is_limited = inputs.caps and (inputs.own or inputs.caps.series)
         can_be_told = isinstance(engine, PutsSheddingFirst)
         return cls(inputs, engine) if is_limited and not can_be_told else None
 
@@ -88,7 +85,11 @@ class HeldExports:
         return [Charge([(tie, t, 1) for tie in ties], mw, blocks) for t, mw in limits]
 
     def _excess_mw(self, series: Mapping[str, Floats]) -> Floats:
-        units = shedding_among(self._document, series) or {}
-        shed_mw = sum(mw * np.clip(series[name], 0, None) for name, mw in units.items())
-        excess_mw = shed_mw - self._caps_mw
+        if isinstance(self._content, OwnFile):
+            units = shedding_among(self._content.document, series) or {}
+            shed_mw = sum(mw * np.clip(series[name], 0, None) for name, mw in units.items())
+            excess_mw = shed_mw - self._caps_mw
+        else:  # A pglib-uc file can cap all but its slack units.
+            caps = self._slack_mw.items()
+            excess_mw = np.sum([series.get(f"thermal/{name}/mw", 0) - mw for name, mw in caps], 0)
         return np.where(excess_mw > NOISE_MW, excess_mw, 0)
