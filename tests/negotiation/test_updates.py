@@ -27,8 +27,10 @@ def run(tmp_path, negotiator):
         study, past = load_study(tmp_path), base and base.result
         setting = Setting(negotiator, floor=lambda *_: 0.1, floors_only=True, base=base, **more)
         done = rehearse(study, replace(setting, from_period=first))
-        cost = audit(study, done.result, first, past).cost
-        return done, cost / central_cost(study, first, past) - 1
+        assert done.result, done.reason
+        cost, least = audit(study, done.result, first, past).cost, central_cost(study, first, past)
+        assert cost and least
+        return done, cost / least - 1
 
     return one
 

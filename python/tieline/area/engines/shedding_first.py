@@ -86,8 +86,9 @@ def caps_of(inputs: AreaInputs, plan: Plan, room_mw: float) -> Caps:
     units = (plan.shedding or {}).items()
     series = {name: with_room(plan.series[name][first:], mw) for name, mw in units if mw}
     for name in _slack_units(inputs):  # Its cap bounds its reserve too, as far as that is needed.
-        unit, holders = plan.thermal[name], (*plan.thermal.values(), *plan.storage.values())
-        spare_mw = sum(holder.reserve_mw for holder in holders) - inputs.file.reserves
+        unit, spare_mw = plan.thermal[name], -inputs.file.reserves
+        spare_mw = spare_mw + sum(each.reserve_mw for each in plan.thermal.values())
+        spare_mw = spare_mw + sum(each.reserve_mw for each in plan.storage.values())
         held_mw = (unit.reserve_mw - spare_mw).clip(0, unit.reserve_mw)
         series[name] = with_room(unit.output_mw + held_mw, 1)[first:]
     return Caps(with_room(plan.shortage(SHED) + np.zeros(inputs.brief.periods), 1), series)
