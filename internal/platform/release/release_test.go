@@ -31,10 +31,10 @@ func TestNodesOfDifferentProtocolsAreToldWhoMustUpgrade(t *testing.T) {
 		check(t, path, map[string]string{
 			"":     "north must be upgraded: it names no protocol",
 			"x":    "north must be upgraded: it names no protocol",
-			"4":    "north must be upgraded: it has protocol 4, which cannot work with protocol 7",
-			"1006": "north must be upgraded: it has protocol 6, which cannot work with protocol 7",
-			"1007": "<nil>",
-			"1008": "the coordinator must be upgraded: it has protocol 7, which cannot work with protocol 8",
+			"4":    "north must be upgraded: it has protocol 4, which cannot work with protocol 8",
+			"1007": "north must be upgraded: it has protocol 7, which cannot work with protocol 8",
+			"1008": "<nil>",
+			"1009": "the coordinator must be upgraded: it has protocol 8, which cannot work with protocol 9",
 		})
 	}
 }
