@@ -5,12 +5,18 @@ import json
 import math
 from dataclasses import replace
 
+import numpy as np
 import pytest
+from tieline.area.engines.dive import Diver
+from tieline.area.engines.recommit import recommit_exactly
 from tieline.area.model.build import study_problem
 from tieline.reference.audit import audit
 from tieline.reference.central import solve_central
 from tieline.reference.central.by_area import relax_by_area
+from tieline.solvers.backed import BackedRelaxation
+from tieline.solvers.relaxation import prices_only
 from tieline.study import InputError, load_study
+from tieline.study.documents import write_json
 
 from bench.rehearsal import Setting, rehearse
 from tests.catalogue.handmade import unit_document
@@ -233,3 +239,44 @@ def test_a_file_without_a_base_needs_the_others_to_agree(tmp_path):
         tie.pop("shift_degrees", None)
     with pytest.raises(InputError, match=r"grid\.json: base_mva: is needed, .* 100 .* and 250"):
         study_of(tmp_path, files)
+
+
+@pytest.fixture
+def forced_beyond_security(tmp_path):
+    line = {"from": "x", "to": "y", "limit_mw": 900}
+    network = {
+        "load_share": {"x": 1, "y": 0},
+        "lines": {"l1": line | {"reactance": 0.1}, "l2": line | {"reactance": 0.3}},
+        "generator_bus": {"g": "x"},
+        "tie_bus": {"t1": "x", "t2": "y"},
+    }
+    tie = {"from": "north", "to": "south", "reactance": 0.1, "emergency_limit_mw": 300}
+    ties = {
+        name: tie | {"limit_mw": mw, "reverse_limit_mw": -mw}
+        for name, mw in (("t1", 300), ("t2", 120))
+    }
+    write_json(tmp_path / "grid.json", {"periods": 4, "areas": ["north", "south"], "ties": ties})
+    for name, demand_mw, price, more in (
+        ("north", 100, 10, {"contingencies": "all"}),
+        ("south", 500, 60, {}),
+    ):
+        file = {"time_periods": 4, "demand": demand_mw, "reserves": 0, "network": network | more}
+        file |= {"share_market_flows": True, "share_equivalent": True}
+        units = {"g": unit_document(0, 900, price)}
+        write_json(tmp_path / f"areas/{name}.json", file | {"thermal_generators": units})
+    return load_study(tmp_path)
+
+
+@pytest.mark.parametrize("solver", ["default", "plain"])
+def test_forced_flows_that_are_insecure_are_not_blamed_on_a_solver(
+    forced_beyond_security, negotiator, solver
+):
+    setting = Setting(negotiator, solver, floor=lambda *_: 0.1, floors_only=True)
+    assert "no agreement exists" in (rehearse(forced_beyond_security, setting).reason or "")
+
+
+def test_nor_do_they_crash_the_search_for_other_units(forced_beyond_security):
+    problem = study_problem(forced_beyond_security, "north")
+    terms, on = prices_only(np.zeros((4, 4)), 1e4), np.ones((1, 4), np.int8)
+    diver = Diver(BackedRelaxation(problem), problem, terms, seed=0)
+    assert recommit_exactly(diver, diver.solve(on).solution, np.ones(4, bool), 0).all()

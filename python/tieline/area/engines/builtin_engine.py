@@ -48,7 +48,7 @@ from tieline.solvers.columns.hybrid import is_large_mesh
 from tieline.solvers.columns.reach import least_exports, least_shortfall_mw
 from tieline.solvers.outlets import with_outlets
 from tieline.solvers.plain.whole_units import WholeUnitModel
-from tieline.solvers.problem import AreaProblem, Need, without_costs
+from tieline.solvers.problem import AreaProblem, InfeasibleAreaError, Need, without_costs
 from tieline.solvers.program import InfeasibleError, SolverError, TimeLimitError
 from tieline.solvers.relaxation import (
     FREE,
@@ -111,8 +111,12 @@ class BuiltinEngine:
         return twin
 
     def solve(self, terms: Terms, fixings: Fixings) -> Optimum:
-        solver = self._solver if (fixings == FREE).all() else self._searcher
-        return self._optimum(terms, solver.solve(terms, fixings))
+        if not (fixings == FREE).all():
+            return self._optimum(terms, self._searcher.solve(terms, fixings))
+        try:
+            return self._optimum(terms, self._solver.solve(terms, fixings))
+        except ImpossibleFixingsError:  # as where forced flows break a contingency's limit
+            raise InfeasibleAreaError("no flows that its ties allow leave it a plan") from None
 
     def end_prices(
         self, on: Bools, exports_mw: Floats, proposed: Floats, shortfall_price: float

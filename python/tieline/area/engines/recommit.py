@@ -11,7 +11,8 @@ from tieline.area.model.stretch import NOISE, Stretch, stretches, windows
 from tieline.common.arrays import Bools, Floats
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import AreaProblem, Renewable
-from tieline.solvers.relaxation import FREE, OFF, ON, Fixings, Solution
+from tieline.solvers.program import SolverError
+from tieline.solvers.relaxation import FREE, OFF, ON, Fixings, ImpossibleFixingsError, Solution
 
 _USUAL_PERIODS, _WIDEST_SCALED_MARGIN = 48, 32
 
@@ -211,7 +212,10 @@ def recommit_exactly(diver: Diver, plan: Solution, released: Bools, seed: int) -
     fixings = fixed_except(on[chosen], released)
     model = PlainRelaxation(_holding(diver.problem, plan, ~chosen))
     most_s = min(diver.left_s, diver.settings.exact_search_s)
-    found = model.commit(diver.terms, fixings, most_s, gap=1e-4, start=on[chosen])
+    try:
+        found = model.commit(diver.terms, fixings, most_s, gap=1e-4, start=on[chosen])
+    except (ImpossibleFixingsError, SolverError):
+        return on  # In that model no shortfall mends forced flows that break a contingency's limit.
     if found.on is not None:
         on[chosen] = found.on
     return on

@@ -69,6 +69,10 @@ class MeshedTasks:
         certify, unseen = job.task.certify, slice(self._engines_size, None)
         unseen_excess_mw = -float(np.dot(certify.direction[unseen], certify.targets_mw[unseen]))
         _resize(job.task, size, self._engines_size)
+        if response := job.task.fix.descent.response:  # Each triangle begins with the ties' rows.
+            rows = self._engines_size // self._periods
+            triangles = np.reshape(response, (self._periods, -1))
+            response[:] = triangles[:, : rows * (rows + 1) // 2].ravel().tolist()
         reply = do(job)
         reply.answer.excess_mw += unseen_excess_mw
         _resize(reply.answer, self._engines_size, size)
