@@ -23,6 +23,8 @@ const (
 	// A price is known if it has kept within this share of itself for two windows, and if the means of the last one leave
 	// no area in its period further than this from its targets. A smaller price than leastShare of the typical one counts as that.
 	steadyShare, balancedMW, leastShare = 0.01, 0.3, 0.1
+	// Those MW are for a tie that carries this much or is not full.
+	strongMW = 100
 	// Among many ties, output is nearly always sliding between two units of one cost. So there the distance may be this, and
 	// other areas' multipliers so many times further from their terms than an area's own.
 	slidingMW, distantFactor = 3, 3
@@ -209,6 +211,9 @@ func (d *jointDispatch) absorb(b *branch) {
 	d.Windows.absorb(d.Market, func(a *area) bool { return d.Areas[a.Index].Called })
 	for _, own := range areas {
 		own.absorb(d.Windows.length())
+	}
+	for n, own := range d.Areas {
+		own.Leverage = d.Market.leverage(d.Market.Areas[n])
 	}
 	agreed := d.periodsIn(exactlyMW, func(own *dispatchedArea, t int) bool { return own.isExact(t, leastShare*typical) })
 	isExact, endsWindow := !slices.Contains(agreed, false), d.Windows.ended()

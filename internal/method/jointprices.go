@@ -18,6 +18,7 @@ type dispatchedArea struct {
 	Multipliers, Prices table.Table
 	Off                 point
 	Short               []bool
+	Leverage            table.Table
 
 	// MeanOff is over the present window, and Ranges are those of its prices in that and the last.
 	MeanOff point
@@ -62,15 +63,33 @@ func (own *dispatchedArea) endWindow(multipliers table.Table) {
 // isExact reports whether the latest answer is so near to its terms that its prices need not have been steady.
 // A small price can be the difference of large multipliers, so each of them must be exact to a share of the smallest price.
 func (own *dispatchedArea) isExact(t int, leastPrice float64) bool {
+	offMW := table.Row(len(own.Leverage), func(i int) float64 { return own.Off.ExportsMW[i][t] * own.Leverage[i][t] })
 	return floats.Norm(own.Off.Multipliers.Column(t), math.Inf(1)) <= exactShare*own.smallestPrice(t, leastPrice) &&
-		floats.Norm(own.Off.ExportsMW.Column(t), math.Inf(1)) <= exactlyMW
+		floats.Norm(offMW, math.Inf(1)) <= exactlyMW
+}
+
+// leverage gives the MW that one of each row stands for. A full tie limits all the trade of which it carries a share. So if it is weak,
+// a distance that would be nothing on another tie hides that limit, and its rent.
+func (m *market) leverage(a *area) table.Table {
+	leverage := everywhere(len(a.Ends), m.coupling.Periods, 1)
+	for n, i := range m.coupling.Meshes[a.Index].Ends {
+		k := a.Ends[i].Tie
+		tie := m.coupling.Ties[k]
+		for t, mw := range m.FlowsMW[k] {
+			if widthMW := tie.HighMW[t] - tie.LowMW[t]; widthMW > 0 && min(tie.HighMW[t]-mw, mw-tie.LowMW[t]) <= balancedMW {
+				leverage[i][t] = max(strongMW/max(math.Abs(mw), balancedMW), 1)
+				leverage[a.Ties+n][t] = leverage[i][t]
+			}
+		}
+	}
+	return leverage
 }
 
 // rests reports whether the window's mean distance from the area's terms is within some MW, and within a share of each multiplier or of a least price.
 func (own *dispatchedArea) rests(t int, mw, share, leastPrice float64) bool {
 	off, smallest := own.MeanOff, own.smallestPrice(t, leastPrice)
 	for i, row := range off.Multipliers {
-		if !(math.Abs(row[t]) <= share*max(math.Abs(own.Multipliers[i][t]), smallest) && math.Abs(off.ExportsMW[i][t]) <= mw) {
+		if !(math.Abs(row[t]) <= share*max(math.Abs(own.Multipliers[i][t]), smallest) && math.Abs(off.ExportsMW[i][t])*own.Leverage[i][t] <= mw) {
 			return false
 		}
 	}

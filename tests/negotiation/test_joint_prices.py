@@ -289,3 +289,27 @@ def test_a_store_carries_no_shortfalls_price_to_a_far_period(negotiator, tmp_pat
     prices = played(study_of(tmp_path, files), negotiator).result.end_prices["p"]["to"]
     assert [prices[0], prices[-1]] == [None, None]
     assert prices[3:5] == pytest.approx([10, 10], rel=0.01)
+
+
+@pytest.mark.parametrize(("reactance", "limit_mw"), [(10, 6.3), (2, 30)])
+def test_no_price_overlooks_a_weak_tie_that_is_full(tmp_path, negotiator, reactance, limit_mw):
+    def with_line(demand_mw, units, at_x, at_y):
+        network = {
+            "load_share": {"x": 0.5, "y": 0.5},
+            "lines": {"l": {"from": "x", "to": "y", "reactance": 0.05, "limit_mw": 5000}},
+            "generator_bus": {at_x: "x", at_y: "y"},
+            "tie_bus": {"t0": "x", "t1": "y", "weak": "x"},
+        }
+        fleet = {name: unit_document(0, *figures) for name, figures in units.items()}
+        return area(demand_mw, {}, network=network, thermal_generators=fleet)
+
+    strong = {"from": "a", "to": "b", "reactance": 0.09, "limit_mw": 2000}
+    weak = strong | {"reactance": reactance, "limit_mw": limit_mw}
+    ties = {"t0": strong, "t1": strong, "weak": weak}
+    files = {
+        "grid.json": {"periods": 1, "areas": ["a", "b"], "ties": ties},
+        "areas/a.json": with_line(500, {"hydro": (1500, 10), "gas": (500, 80)}, "hydro", "gas"),
+        "areas/b.json": with_line(2000, {"oil": (3000, 60), "peak": (500, 120)}, "peak", "oil"),
+    }
+    result = played(study := study_of(tmp_path, files), negotiator).result
+    assert audit(study, result, also=wrong_prices).violations == ()
