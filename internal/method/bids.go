@@ -56,7 +56,7 @@ func (c *closing) askForBids(b *branch) bool {
 	}
 	d.Rounds++
 	d.Conflicts, d.FromMW = c.conflicts(m)
-	d.LeastOffer = m.settings.Confirm.NegligibleShare * b.run.Equilibrium.ValueTraded / (floats.Sum(c.ConflictsMW) + m.settings.Close.SpareMW)
+	d.LeastOffer = m.settings.Confirm.NegligibleShare * b.run.Equilibrium.ValueCarried / (floats.Sum(c.ConflictsMW) + m.settings.Close.SpareMW)
 	b.askOnly(func(a *area) bool { return b.run.givesAlternatives(a) && !a.short() }, func(a *area) *pb.Task { return d.task(b, a, walled) })
 	if d.Last = b.StageRounds; len(b.Calls) == 0 {
 		d.Conflicts, d.FromMW, d.Vain = nil, nil, d.Vain+1
@@ -119,7 +119,7 @@ func (d *bidding) learn(b *branch, a *area, task *pb.ConfirmTask, answer *pb.Ans
 		}
 	}
 	a.Latest.ExportsMW, a.Confirmed = exportsMW, false
-	nuisance := b.run.Settings.Close.ChangeShare * b.run.Equilibrium.ValueTraded / float64(len(b.Market.Areas))
+	nuisance := b.run.Settings.Close.ChangeShare * b.run.Equilibrium.ValueCarried / float64(len(b.Market.Areas))
 	d.Bids = append(d.Bids, alternative{a, max(cost, 0) + nuisance})
 }
 

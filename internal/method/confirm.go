@@ -166,7 +166,7 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 	converged, latest := r.Equilibrium.Market.Areas[a.Index].Curve.Multipliers, b.tempered(a)
 	least, negligible := math.Pow(r.Settings.SlowAreas.Premium, float64(c.PinnedCalls[a.Index])), 0.0
 	if c.MismatchMW > exactMW || !b.Market.some(integerOnly) && !b.Attempt.Relieved { // Otherwise there is no mismatch yet, and the area is meant to make one.
-		negligible = s.NegligibleShare * r.Equilibrium.ValueTraded / max(c.MismatchMW, toleratedMW)
+		negligible = s.NegligibleShare * r.Equilibrium.ValueCarried / max(c.MismatchMW, toleratedMW)
 		if a.IntegerOnly && a.Pinned { // A lesser premium would leave misses that are within the engine's own tolerance.
 			negligible *= r.Settings.SlowAreas.Premium
 		}

@@ -50,7 +50,7 @@ func (f *fixing) step(b *branch) event {
 	if b.Market.clear(); f.Repriced > 0 && bandsCannotFollow(b) {
 		return needsPlans
 	}
-	before, unrest := f.Rung, b.Market.estimatedGap(called)/r.Equilibrium.ValueTraded
+	before, unrest := f.Rung, b.Market.estimatedGap(called)/r.Equilibrium.ValueCarried
 	unitsAreFree, again := f.Rung <= len(s.RungsMW), f.worthRepricing(b, unrest)
 	switch {
 	case b.StageRounds == 0 && b.Attempt.Move != nil: // The first round only makes that move.
@@ -108,7 +108,7 @@ func (f *fixing) worthRepricing(b *branch, unrest float64) bool {
 		if tolerance = s.CalmTolerance * float64(1+f.Repriced); r.narrow(b.Market.optimalityResidual()) || r.Budget.lastRound() > r.Settings.SlowAreas.BriefCall {
 			tolerance *= r.Settings.Price.MostLeniency
 		}
-		unrest = max(unrest, imbalanceShare*b.Market.imbalance()/r.Equilibrium.ValueTraded)
+		unrest = max(unrest, imbalanceShare*b.Market.imbalance()/r.Equilibrium.ValueCarried)
 	}
 	if fixesBriskly(b) && unrest <= s.ClashTolerance {
 		most = s.BriskRepricing
@@ -155,7 +155,7 @@ func (f *fixing) worthPolishing(b *branch) bool {
 	r, s := b.run, b.run.Settings.Fix
 	pays := f.Polished == 0 || f.Polished%2 == 1 || b.Market.optimalityResidual() < (1-r.Settings.Improve.WorthwhileGain)*f.Unpolished
 	// The residuals cannot show a gain while the flows are far apart.
-	pays = pays || b.Market.primalResidual() > r.Equilibrium.ValueTraded/2
+	pays = pays || b.Market.primalResidual() > r.Equilibrium.ValueCarried/2
 	return pays && b.Attempt.Move == nil && f.Polished < s.PolishRounds && !r.Budget.late() && r.Budget.affords(s.RoundsPerRepricing) &&
 		!r.narrow(b.Market.optimalityResidual())
 }

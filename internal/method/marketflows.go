@@ -65,16 +65,16 @@ func (m *market) lawfulPrices() table.Table {
 	return m.prices()
 }
 
-// tradedMW is the area's net export, either way. But the loop law leaves no flow to chance, and what passes
+// carriedMW is the area's net export, either way. But the loop law leaves no flow to chance, and what passes
 // through an area with a network must be agreed as well. So there it is the sum of the flows, if that is more.
-func (m *market) tradedMW(a *area, t int) float64 {
+func (m *market) carriedMW(a *area, t int) float64 {
 	sumMW := 0.0
 	if m.steers(a) {
 		for _, i := range m.coupling.Meshes[a.Index].Ends {
 			sumMW += math.Abs(a.Terms.ExportsMW[i][t])
 		}
 	}
-	return max(math.Abs(a.Terms.ExportsMW.Net(t)), sumMW)
+	return max(netMW(a, t), sumMW)
 }
 
 func (a *area) meets(rows, t int) bool {

@@ -86,7 +86,7 @@ func TestAnAreaIsAskedForDeeperSearchesUntilOneClosesTheGap(t *testing.T) {
 func (m *trial) inLargeSystem() *trial {
 	m.watch = func() {
 		if e := m.run.Equilibrium; e != nil {
-			e.ValueTraded = 5e7 // That is 20,000 MW for two days.
+			e.ValueCarried = 5e7 // That is 20,000 MW for two days.
 		}
 	}
 	return m

@@ -38,7 +38,7 @@ func (r *Run) strain(a *area) (price float64) {
 	if a.IntegerOnly && !r.Budget.dearToCall(a.Index) {
 		loss = math.Inf(1)
 	}
-	if min(loss, a.Residual-priced.Residual) <= max(r.Settings.SlowAreas.StrainShare*e.Market.valueOfExports(), r.Settings.Improve.GoodEnoughMoney) {
+	if min(loss, a.Residual-priced.Residual) <= max(r.Settings.SlowAreas.StrainShare*e.Market.valueOfExports(e.Market.carriedMW), r.Settings.Improve.GoodEnoughMoney) {
 		return 0
 	}
 	if a.IntegerOnly {

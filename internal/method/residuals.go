@@ -17,14 +17,21 @@ func (m *market) valuation(multiplier float64) float64 {
 	return table.Clamp(math.Abs(multiplier), 1/factor*m.TypicalPrice, factor*m.TypicalPrice)
 }
 
-// valueTraded is the value of the exports, and a tenth of that of any price spikes. It takes areas that hardly trade to
-// exchange a few MW, however large their ties are.
-func (m *market) valueTraded() float64 {
-	value := m.valueOfExports()
+// valueTraded is that of the areas' net exports, so flows round a loop do not count. Gaps are shares of it.
+func (m *market) valueTraded() float64 { return m.valueOf(netMW) }
+
+// valueCarried also has the flows that the loop law sends through an area, whose mismatches the rounds must close too.
+func (m *market) valueCarried() float64 { return m.valueOf(m.carriedMW) }
+
+func netMW(a *area, t int) float64 { return math.Abs(a.Terms.ExportsMW.Net(t)) }
+
+// valueOf counts a tenth of any price spikes. It takes areas that hardly trade to exchange a few MW, however large their ties are.
+func (m *market) valueOf(mw func(a *area, t int) float64) float64 {
+	value := m.valueOfExports(mw)
 	if !m.short() {
-		value += m.valueOfSpikes() / m.settings.Price.ValuationRange
+		value += m.valueOfSpikes(mw) / m.settings.Price.ValuationRange
 	}
-	return max(value, m.sum(m.leastTradeMW)*float64(m.coupling.Periods)*m.TypicalPrice/2)
+	return max(value, m.leastValue())
 }
 
 // valueTradedAsQuoted is at the prices of the latest answers, for a market whose own are inherited.
@@ -40,7 +47,15 @@ func (m *market) valueTradedAsQuoted() float64 {
 // pricingScale is what pricing's tolerances are shares of. Whole plans jump by a unit's size however little is traded in the
 // end, so beside them it is at least a share of the trade that those jumps have shown.
 func (m *market) pricingScale() float64 {
-	return max(m.valueTraded(), m.settings.SlowAreas.PeakShare*m.PeakTradeMW*m.TypicalPrice)
+	return max(m.valueCarried(), m.settings.SlowAreas.PeakShare*m.PeakTradeMW*m.TypicalPrice)
+}
+
+func (m *market) scaleWithoutSpikes() float64 {
+	return max(m.valueOfExports(m.carriedMW), m.leastValue(), m.settings.SlowAreas.PeakShare*m.PeakTradeMW*m.TypicalPrice)
+}
+
+func (m *market) leastValue() float64 {
+	return m.sum(m.leastTradeMW) * float64(m.coupling.Periods) * m.TypicalPrice / 2
 }
 
 func (m *market) notePeakTrade() {
@@ -52,33 +67,36 @@ func (m *market) leastTradeMW(a *area) float64 {
 	return min(m.settings.Price.LeastTradeMW, m.settings.Price.LeastTradedShare*max(a.CapacityMW, 1))
 }
 
-// valueOfExports prices the areas' net exports, so flows round a loop do not count.
-func (m *market) valueOfExports() float64 {
+func (m *market) valueOfExports(mw func(a *area, t int) float64) float64 {
 	return m.sumOverPeriods(func(a *area, t int) float64 {
-		return m.valuation(a.Terms.Multipliers.Net(t)/float64(max(a.Ties, 1))) * m.tradedMW(a, t) / 2
+		return m.valuation(a.Terms.Multipliers.Net(t)/float64(max(a.Ties, 1))) * mw(a, t) / 2
 	})
 }
 
-// valueOfSpikes is what valueTraded leaves out where prices are over a hundred times the typical one. A quarter-hour at such a
+// valueOfSpikes is what the valuation leaves out where prices are over a hundred times the typical one. A quarter-hour at such a
 // price can be worth more than the rest of the day, and the solvers' own errors grow with it.
-func (m *market) valueOfSpikes() float64 {
+func (m *market) valueOfSpikes(mw func(a *area, t int) float64) float64 {
 	spike := math.Pow(m.settings.Price.ValuationRange, 2) * m.TypicalPrice
 	return m.sumOverPeriods(func(a *area, t int) float64 {
-		return max(m.usualPrice(a, a.Terms.Multipliers, t)-spike, 0) * m.tradedMW(a, t) / 2
+		return max(m.usualPrice(a, a.Terms.Multipliers, t)-spike, 0) * mw(a, t) / 2
 	})
 }
 
 // primalResidual is how far the areas are from their targets, in money. A stand-in counts by its estimated gap instead,
 // since the split between its ties may cost nothing. A spike counts as it does in the value traded.
 func (m *market) primalResidual() float64 {
-	factor, counted := m.settings.Price.ValuationRange, 1.0
 	if m.short() || m.some(standIn) { // Beside an engine's whole units, there may be no price at which the flows meet.
-		counted = 0
+		return m.mismatchValue(0)
 	}
+	return m.mismatchValue(1)
+}
+
+func (m *market) mismatchValue(spikeShare float64) float64 {
+	factor := m.settings.Price.ValuationRange
 	return m.with(m.chosen(called)).sumOverEnds(func(a *area, i, t int) float64 {
 		multiplier := a.Terms.Multipliers[i][t]
 		spike := max(math.Abs(multiplier)/factor-factor*m.TypicalPrice, 0)
-		return (m.valuation(multiplier) + counted*spike) * math.Abs(a.offTargetMW(i, t))
+		return (m.valuation(multiplier) + spikeShare*spike) * math.Abs(a.offTargetMW(i, t))
 	})
 }
 

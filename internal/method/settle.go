@@ -55,14 +55,14 @@ func (s *settling) step(b *branch) event {
 	m.clear()
 	s.Residual = m.primalResidual()
 	settings, rounds := r.Settings.Settle, b.StageRounds
-	near := m.estimatedGap(called) <= settings.Tolerance*math.Pow(max(r.Budget.haste(), float64(rounds-1)), 2)*r.Equilibrium.ValueTraded
-	near = near && s.Residual <= r.Settings.Price.MismatchTolerance/r.Settings.Price.MostLeniency*r.Equilibrium.ValueTraded // To confirm more is dear.
+	near := m.estimatedGap(called) <= settings.Tolerance*math.Pow(max(r.Budget.haste(), float64(rounds-1)), 2)*r.Equilibrium.ValueCarried
+	near = near && s.Residual <= r.Settings.Price.MismatchTolerance/r.Settings.Price.MostLeniency*r.Equilibrium.ValueCarried // To confirm more is dear.
 	stalled := s.Residual > settings.StalledShare*was
 	// Fixing ended with every unit fixed, so where calls are dear its last round may count as the first of these.
 	judged := rounds > 0 || r.Budget.dear() && !b.Attempt.SettledAgain && m.every(called) && !r.Coupling.Meshed()
 	done := judged && near || rounds > 1 && stalled || rounds >= settings.MostRounds
 	// Rounds of confirming cost ten of these, and lose more. So a first attempt that has no room for that goes on a little.
-	if b.Attempt.Number == 0 && rounds < r.Settings.Confirm.ExactRounds && m.estimatedGap(called) > settings.Tolerance*r.Equilibrium.ValueTraded {
+	if b.Attempt.Number == 0 && rounds < r.Settings.Confirm.ExactRounds && m.estimatedGap(called) > settings.Tolerance*r.Equilibrium.ValueCarried {
 		done = done && (r.Budget.roundsAreLong() || r.narrow(m.with(b.Attempt.Fixed).gap()))
 	}
 	done = done || rounds >= r.Settings.Close.SettleRounds && closes(b) // Walls take the flows further in a round.

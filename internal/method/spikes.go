@@ -47,7 +47,7 @@ func (f *fixing) cancelsErrors(b *branch) bool {
 	}
 	c.Weighed = true
 	lacks := lacksIn(b, m)
-	if lossOf(needsOf(lacks), nil) <= r.Settings.Spikes.Tolerance*r.Equilibrium.ValueTraded {
+	if lossOf(needsOf(lacks), nil) <= r.Settings.Spikes.Tolerance*r.Equilibrium.ValueCarried {
 		return false
 	}
 	marginal := marginalAreas(b, lacks)

@@ -30,13 +30,14 @@ func (t *stoppingTest) equilibrium(m *market) *equilibrium {
 	return e
 }
 
-// flowsMeet is the first half.
+// flowsMeet is the first half. It is also taken without the spikes, since one of those could outweigh any mismatch in the other periods.
 func (p *pricing) flowsMeet(b *branch) bool {
 	m, leniency := b.Market, p.leniency(b)
 	if m.Sliding { // Its calls are dear, and it trades some of the mismatch for better prices.
 		leniency = max(leniency, math.Sqrt(m.settings.Price.MostLeniency))
 	}
-	return m.primalResidual() <= m.settings.Price.MismatchTolerance*leniency*m.pricingScale()
+	tolerance := m.settings.Price.MismatchTolerance * leniency
+	return m.primalResidual() <= tolerance*m.pricingScale() && m.mismatchValue(0) <= tolerance*m.scaleWithoutSpikes()
 }
 
 // converged is the second half, once the areas have proven their bounds. A slow area's residual is that
@@ -150,8 +151,8 @@ func askForBounds(b *branch, failedTests int, earlier *stoppingTest) *stoppingTe
 type equilibrium struct {
 	Market *market
 	// Prices has a row for each tie and each limit, at which the areas proved their bounds.
-	Prices      table.Table
-	ValueTraded float64
+	Prices                    table.Table
+	ValueTraded, ValueCarried float64
 	// SlowGap is the part of any gap that the slow areas' plans and tangents leave, and no attempt mends.
 	// Where ties are many, it is the part that pricing has left, since that stops early there.
 	SlowGap float64
@@ -170,7 +171,7 @@ type equilibrium struct {
 
 func newEquilibrium(m *market, prices table.Table) *equilibrium {
 	m.BoundLimitPrices = m.coupling.LimitPrices(prices)
-	e := &equilibrium{Market: m.copy(), Prices: prices, ValueTraded: m.valueTraded()}
+	e := &equilibrium{Market: m.copy(), Prices: prices, ValueTraded: m.valueTraded(), ValueCarried: m.valueCarried()}
 	if m.some(standIn) {
 		agreed := m.copy()
 		for _, a := range agreed.Areas {

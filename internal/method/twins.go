@@ -215,7 +215,7 @@ func needsProbe(b *branch) bool {
 			gain += math.Abs(product) / 2
 		}
 	}
-	return gain > probeTolerance*m.valueTraded()
+	return gain > probeTolerance*m.valueCarried()
 }
 
 func startProbing(b *branch) stage {

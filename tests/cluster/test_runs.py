@@ -76,7 +76,8 @@ def test_an_intraday_run_keeps_the_past_exactly(rig: Rig) -> None:
 
     def part(document: object, periods: slice) -> object:
         if isinstance(document, dict):
-            return {key: part(item, periods) for key, item in document.items() if key != "version"}
+            keys = document.keys() - {"version", "x-files"}
+            return {key: part(document[key], periods) for key in keys}
         return document[periods] if isinstance(document, list) else document
 
     for file in ("schedule.json", f"dispatch/{NORTH}.json", f"dispatch/{BASIN}.json"):

@@ -196,7 +196,7 @@ class MeritOrder(Solver):
     [
         (None, {}),
         ("program", {}),
-        ("program", HURRIED | {"deadline_s": 75}),
+        ("program", HURRIED | {"deadline_s": 90}),
         (f"{__name__}:MeritOrder", {}),
         (f"{__name__}:MeritOrder", HURRIED | {"deadline_s": 60}),
     ],

@@ -1,6 +1,7 @@
 """With open ties too, a lake's poorest turbine runs before load is shed, and replaces no gas."""
 
 import json
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -10,7 +11,6 @@ from tieline.study import load_study
 from bench.rehearsal import Setting, rehearse
 from tests.adapter.test_poor_outlets import model_file, network
 from tests.cluster.rig import write_json
-from tests.known_issues import expect, known_issue
 from tests.negotiation.test_final_levels import area
 
 SCARCE = 5
@@ -39,6 +39,7 @@ def replan(negotiator, tmp_path):
         write_json(tmp_path / "s/areas/b.json", b)
         first = 4 if base else 0
         setting = Setting(negotiator, base=base, from_period=first, improve_for_s=0)
+        setting = replace(setting, floor=lambda *_: 0.1, floors_only=True)
         done = rehearse(study := load_study(tmp_path / "s"), setting)
         assert done.result, done.reason
         checked = audit(study, done.result, first, base and base.result)
@@ -71,21 +72,10 @@ def test_the_area_sheds_only_what_both_turbines_and_its_neighbour_cannot_give(
     # In the other periods its gas, at 80, also serves the neighbour.
     least = 3 * 300 * 80 + gas_mw * 80 + 130 * 100 + shed_mwh * 1000
     assert checked.cost == pytest.approx(least, rel=0.005)
-    # Pricing stops within some per cent of the poor water's price, which loosens an engine's bound.
-    assert 0 <= done.gap_bound < (0.05 if write is counted else 0.01) * checked.cost
+    assert 0 <= done.gap_bound < 0.01 * checked.cost
     price = done.result.end_prices["t"]["from"][SCARCE]
     # An integer-only engine cannot be told to keep its poor turbine on while it finds a price.
     assert price == pytest.approx(1000, rel=0.02) or (write is counted and price is None)
-
-
-@known_issue(
-    "known issue B1634: In an update in which a model file with general integers sheds load "
-    "and misses a store's final level, `gap_bound` can be 4% of the cost although the schedule is "
-    "within 0.5% of the cheapest.",
-)
-def test_an_engines_bound_is_as_narrow_there(replan):
-    done, checked, _ = replan(counted, 40, {})
-    expect(done.gap_bound < 0.01 * checked.cost, done.gap_bound)
 
 
 @pytest.mark.parametrize("price", [3000, 1000, 500])
