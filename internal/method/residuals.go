@@ -76,27 +76,38 @@ func (m *market) valueOfExports(mw func(a *area, t int) float64) float64 {
 // valueOfSpikes is what the valuation leaves out where prices are over a hundred times the typical one. A quarter-hour at such a
 // price can be worth more than the rest of the day, and the solvers' own errors grow with it.
 func (m *market) valueOfSpikes(mw func(a *area, t int) float64) float64 {
-	spike := math.Pow(m.settings.Price.ValuationRange, 2) * m.TypicalPrice
-	return m.sumOverPeriods(func(a *area, t int) float64 {
-		return max(m.usualPrice(a, a.Terms.Multipliers, t)-spike, 0) * mw(a, t) / 2
-	})
+	return m.sumOverPeriods(func(a *area, t int) float64 { return m.spike(a, t) * mw(a, t) / 2 })
+}
+
+func (m *market) spike(a *area, t int) float64 {
+	return max(m.usualPrice(a, a.Terms.Multipliers, t)-math.Pow(m.settings.Price.ValuationRange, 2)*m.TypicalPrice, 0)
 }
 
 // primalResidual is how far the areas are from their targets, in money. A stand-in counts by its estimated gap instead,
 // since the split between its ties may cost nothing. A spike counts as it does in the value traded.
 func (m *market) primalResidual() float64 {
+	factor, counted := m.settings.Price.ValuationRange, 1.0
 	if m.short() || m.some(standIn) { // Beside an engine's whole units, there may be no price at which the flows meet.
-		return m.mismatchValue(0)
+		counted = 0
 	}
-	return m.mismatchValue(1)
-}
-
-func (m *market) mismatchValue(spikeShare float64) float64 {
-	factor := m.settings.Price.ValuationRange
 	return m.with(m.chosen(called)).sumOverEnds(func(a *area, i, t int) float64 {
 		multiplier := a.Terms.Multipliers[i][t]
 		spike := max(math.Abs(multiplier)/factor-factor*m.TypicalPrice, 0)
-		return (m.valuation(multiplier) + spikeShare*spike) * math.Abs(a.offTargetMW(i, t))
+		return (m.valuation(multiplier) + counted*spike) * math.Abs(a.offTargetMW(i, t))
+	})
+}
+
+// calmResidual is that of the periods without a price spike.
+func (m *market) calmResidual() float64 {
+	isCalm := make([]bool, m.coupling.Periods)
+	for t := range isCalm {
+		isCalm[t] = m.every(func(a *area) bool { return m.spike(a, t) == 0 })
+	}
+	return m.with(m.chosen(called)).sumOverEnds(func(a *area, i, t int) float64 {
+		if !isCalm[t] {
+			return 0
+		}
+		return m.valuation(a.Terms.Multipliers[i][t]) * math.Abs(a.offTargetMW(i, t))
 	})
 }
 

@@ -37,7 +37,7 @@ func (p *pricing) flowsMeet(b *branch) bool {
 		leniency = max(leniency, math.Sqrt(m.settings.Price.MostLeniency))
 	}
 	tolerance := m.settings.Price.MismatchTolerance * leniency
-	return m.primalResidual() <= tolerance*m.pricingScale() && m.mismatchValue(0) <= tolerance*m.scaleWithoutSpikes()
+	return m.primalResidual() <= tolerance*m.pricingScale() && m.calmResidual() <= tolerance*m.scaleWithoutSpikes()
 }
 
 // converged is the second half, once the areas have proven their bounds. A slow area's residual is that

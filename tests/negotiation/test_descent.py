@@ -71,7 +71,7 @@ def test_a_neighbour_whose_ties_meet_at_one_bus_takes_part(tmp_path, negotiator)
     tie = {"from": "north", "to": "south", "reactance": 0.1, "limit_mw": 150}
     grid = {"periods": 2, "areas": ["north", "south"], "ties": {"t1": tie, "t2": tie}}
     write_json(tmp_path / "grid.json", grid)
-    own = {
+    own: dict[str, dict[str, object]] = {
         "north": {"thermal_generators": units, "network": network},
         "south": {"thermal_generators": {"coal": unit_document(180, 600, 33)}},
     }
