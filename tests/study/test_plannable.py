@@ -14,6 +14,7 @@ from tieline.area.validator import validate
 from tieline.reference.central import solve_central
 from tieline.study import InputError, load_study, parse_area
 from tieline.study.documents import write_json
+from tieline.study.remarks import remarks_on
 from tieline.v1.border_pb2 import Brief
 from tieline.v1.worker_pb2 import GetInputsResponse
 
@@ -141,10 +142,7 @@ def test_the_file_of_a_stored_version_still_opens(file: dict[str, Any]) -> None:
         AreaInputs.from_message(used)
 
 
-def test_negative_reserves_are_rejected_but_a_stored_version_is_still_read(tmp_path: Path) -> None:
-    write(tmp_path, area(), {"reserves": [0, -5]})
-    load_study(tmp_path)
-    with pytest.raises(InputError, match=r"s/areas/a.json: reserves: is negative in period 1"):
-        load_study(tmp_path, "s")
-    stored = json.dumps(area() | {"reserves": -5}).encode()
-    parse_area("a", Brief(periods=2, period_ms=3_600_000), stored, b"", stored=True)
+def test_a_file_with_negative_reserves_goes_on_being_planned_with_a_remark() -> None:
+    file = area() | {"reserves": [0, -0.001]}
+    parse_area("a", Brief(periods=2, period_ms=3_600_000), json.dumps(file).encode(), b"")
+    assert "a.json: reserves: a negative number counts as 0." in remarks_on("a.json", file)

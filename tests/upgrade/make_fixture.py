@@ -139,7 +139,7 @@ def play() -> None:
     if "a tie" in tieline("outage", "--help"):
         tieline("outage", "east-south", *span)
         tieline("outage", "north-east", "--from", "2199-01-01T00:00Z", "--until=2199-01-02T00:00Z")
-    run("roll", "--start", ROLLED)
+    run("roll", "--start", ROLLED, "--from-period", 0)
     run("again", "--from-period", 0)
     run("second-intraday", "--from-period", 1)
     run("third-intraday", "--from-period", 2)

@@ -13,7 +13,9 @@ import (
 
 	records "tieline/internal/gen/tieline/records/v1"
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/absence"
 	"tieline/internal/protocol/gateway/areafiles"
+	"tieline/internal/protocol/publish/archive"
 	"tieline/internal/protocol/publish/participant"
 )
 
@@ -21,7 +23,8 @@ import (
 const measurementsKey = "measurements"
 
 // dateEvents begins a gateway's record of events.
-func dateEvents(ctx context.Context, s store.Store) error {
+func dateEvents(ctx context.Context, a archive.Archive) error {
+	s := a.Store
 	var isDone bool
 	var record []byte
 	var installed uint64
@@ -40,7 +43,7 @@ func dateEvents(ctx context.Context, s store.Store) error {
 		}
 	}
 	unstated, unstatedErr := unstatedLevels(ctx, s, installed)
-	start, err := firstStart(ctx, s, installed)
+	start, err := startOfUndated(ctx, a, installed)
 	if err = errors.Join(err, unstatedErr); err != nil {
 		return err
 	}
@@ -51,19 +54,48 @@ func dateEvents(ctx context.Context, s store.Store) error {
 	return write(ctx, s, store.Change{Put: entries, Delete: []store.Span{store.Key(measurementsKey)}})
 }
 
-// firstStart returns that of the oldest version with times whose files are still kept. Earlier releases took an undated
-// outage to have begun once the horizon had rolled, so an older one would date it no differently.
-func firstStart(ctx context.Context, s store.Store, installed uint64) (time.Time, error) {
-	for number := max(installed, participant.RunsKept) - participant.RunsKept + 1; number <= installed; number++ {
-		sources, err := keptSources(ctx, s, number)
-		if err != nil {
-			return time.Time{}, err
-		}
-		if ms := sources.GetBrief().GetStartUnixMs(); ms != 0 {
-			return time.UnixMilli(ms), nil
-		}
+// startOfUndated returns the first start. If that cannot be read, it goes by the earlier releases, which took an undated
+// outage to have begun once the horizon had rolled.
+func startOfUndated(ctx context.Context, a archive.Archive, installed uint64) (time.Time, error) {
+	start, isFirst, err := firstStart(ctx, a, installed)
+	if err != nil || isFirst || start.IsZero() {
+		return start, err
 	}
-	return time.Time{}, nil
+	var latest *records.Prepared
+	var plan struct{ Initial struct{ Carried bool } }
+	err = store.Read(ctx, a.Store, store.One(numbered("plan", installed), &latest))
+	if readJSON(latest.GetPlanGzip(), &plan); plan.Initial.Carried {
+		start = start.AddDate(-1, 0, 0)
+	}
+	return start, err
+}
+
+// withdrawImpossibleLevels is for those that format 7 recorded without a check, and that its workers passed over.
+func withdrawImpossibleLevels(ctx context.Context, a archive.Archive) error {
+	entries, err := areafiles.WithoutImpossibleLevels(ctx, a.Store)
+	if err != nil {
+		return err
+	}
+	return write(ctx, a.Store, store.Change{Put: entries})
+}
+
+// keepVoteOnItsFiles has a standing vote of format 7 name its files as runs now get them, with the record of events.
+// Otherwise the area would take them for revised.
+func keepVoteOnItsFiles(ctx context.Context, a archive.Archive) error {
+	var own *records.StandingPlan
+	if err := store.Read(ctx, a.Store, store.One(participant.StandingPlanKey, &own)); err != nil || own == nil {
+		return err
+	}
+	var today records.Inputs
+	var then *records.Inputs
+	var hasReplans bool
+	err := areafiles.ReadFiles(ctx, a.Store, own.Brief.GetScenario(), &today, store.Count(areafiles.RevisionKey, &today.Revision),
+		store.One(numbered("sources", own.Vote.GetVersion()), &then), store.Has(absence.ReplansKey(own), &hasReplans))
+	if err != nil || hasReplans || then == nil || !bytes.Equal(own.Files, areafiles.FilesDigest(then)) || !areafiles.SameFiles(then, &today) {
+		return err
+	}
+	own.Files = areafiles.FilesDigest(&today)
+	return write(ctx, a.Store, store.Change{Put: []store.Entry{store.Record(participant.StandingPlanKey, own)}})
 }
 
 // unstatedLevels returns nil unless the latest plan has stores and no accounts. Such a plan does not say where it has counted

@@ -92,8 +92,11 @@ func migrate(ctx context.Context, a archive.Archive, now clock.Source, log *slog
 	if err == nil && format < 7 {
 		err = toFormat7(ctx, a)
 	}
-	if err == nil {
+	if err == nil && format < 8 {
 		err = toFormat8(ctx, a)
+	}
+	if err == nil {
+		err = toFormat9(ctx, a)
 	}
 	if err == nil {
 		log.Info("the store has this release's format", "format", release.Format)
@@ -134,7 +137,7 @@ func toFormat8(ctx context.Context, a archive.Archive) error {
 		return err
 	}
 	if a.Area != "" {
-		if err := dateEvents(ctx, a.Store); err != nil {
+		if err := dateEvents(ctx, a); err != nil {
 			return err
 		}
 		if err := indexRevisions(ctx, a.Store); err != nil {
@@ -144,6 +147,20 @@ func toFormat8(ctx context.Context, a archive.Archive) error {
 		return err
 	}
 	return write(ctx, a.Store, store.Change{Put: []store.Entry{store.Counter(formatKey, 8)}})
+}
+
+// toFormat9 also mends what the first migration to format 8 had changed the meaning of.
+func toFormat9(ctx context.Context, a archive.Archive) error {
+	steps := []func(context.Context, archive.Archive) error{dateTieOutages}
+	if a.Area != "" {
+		steps = []func(context.Context, archive.Archive) error{correctFirstStart, withdrawImpossibleLevels, keepVoteOnItsFiles}
+	}
+	for _, step := range steps {
+		if err := step(ctx, a); err != nil {
+			return err
+		}
+	}
+	return write(ctx, a.Store, store.Change{Put: []store.Entry{store.Counter(formatKey, 9)}})
 }
 
 func formatOf(ctx context.Context, s store.Store) (format uint64, err error) {

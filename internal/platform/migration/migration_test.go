@@ -235,7 +235,7 @@ func TestAnOutageKeepsItsMarkAndAMarkWithoutOneGoes(t *testing.T) {
 	o.migrate()
 	var grid *pb.Grid
 	must(t, store.Read(t.Context(), o.Memory, store.One("grid/", &grid)))
-	if len(grid.Outages) != 2 || grid.Outages[0].Booked != nil || !grid.Outages[1].GetBooked() || len(grid.MarkedOutages) > 0 {
+	if len(grid.Outages) != 2 || grid.Outages[0].GetBooked() || !grid.Outages[1].GetBooked() || len(grid.MarkedOutages) > 0 {
 		t.Error(grid)
 	}
 }

@@ -17,7 +17,7 @@ const (
 	API = 4
 	// Format is that of a store. Package migration brings any earlier one up to it. None has format 5,
 	// which the builds of format 4 would have opened.
-	Format = 8
+	Format = 9
 )
 
 // String describes this build.

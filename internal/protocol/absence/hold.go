@@ -1,7 +1,6 @@
 package absence
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -111,7 +110,7 @@ func compareSources(then, today *records.Inputs, brief *pb.Brief) pb.Vote {
 		return pb.Vote_VOTE_OTHER_PERIODS
 	case !slices.EqualFunc(was.Ties, brief.Ties, sameTie):
 		return pb.Vote_VOTE_OTHER_TIES
-	case !bytes.Equal(then.AreaGzip, today.GetAreaGzip()) || !bytes.Equal(then.PatchGzip, today.GetPatchGzip()):
+	case !areafiles.SameFiles(then, today):
 		return pb.Vote_VOTE_FILES_REVISED
 	}
 	return pb.Vote_VOTE_PLAN_STANDS

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -53,7 +52,7 @@ func Changes(ctx context.Context, area participant.Area) (*pb.GetChangesResponse
 		return nil, err
 	}
 	if sources != nil {
-		changes.FilesChanged = !bytes.Equal(sources.AreaGzip, inForce.AreaGzip) || !bytes.Equal(sources.PatchGzip, inForce.PatchGzip)
+		changes.FilesChanged = !areafiles.SameFiles(sources, &inForce)
 	} else if i := slices.IndexFunc(answered, func(run *pb.AnsweredRun) bool { return run.Run == published }); i >= 0 {
 		changes.FilesChanged = answered[i].AreaRevision != inForce.Revision // The files were too large to keep.
 	} else {

@@ -206,7 +206,6 @@ class AreaFile(Model):
         return cls.model_validate(document, context={"periods": periods})
 
     def check_plannable(self, brief: border_pb2.Brief) -> None:
-        forbid(self.reserves < 0, "is negative", "reserves")
         for name, unit in self.thermal_generators.items():
             if unit.power_output_maximum > 0:
                 first_mw = min(point.mw for point in unit.piecewise_production)

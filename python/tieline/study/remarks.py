@@ -22,6 +22,8 @@ def remarks_on(name: str, file: Document) -> list[str]:
             'over 2%. If it does, add "always_finishes": false. If it cannot, and no limit ever '
             'ends its search, add "always_finishes": true. `tieline conform` tests this.'
         )
+    if "solver" not in file and np.min(file.get("reserves") or 0) < 0:
+        remarks.append(f"{name}: reserves: a negative number counts as 0.")
     if "solver" not in file and (units := [*_cheapened(file)]):
         more = f" and {len(units) - _NAMED} more" * (len(units) > _NAMED)
         remarks.append(

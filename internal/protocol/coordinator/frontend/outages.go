@@ -57,6 +57,21 @@ func (d Frontend) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOut
 	})
 }
 
+// dateOutages comes before a publishing run that may give the study its first start.
+func (d Frontend) dateOutages(ctx context.Context, request *pb.SubmitRunRequest) error {
+	var grid *pb.Grid
+	if request.Start == nil || request.WhatIf {
+		return nil
+	}
+	if err := store.Read(ctx, d.Ledger.Store, store.One(GridKey, &grid)); err != nil || !gridrules.HasUndatedOutage(grid) {
+		return err
+	}
+	return d.reviseGrid(ctx, outagesNote, nil, func(grid *pb.Grid) (*pb.Grid, error) {
+		gridrules.DateOutages(grid, request.Start.AsTime())
+		return grid, nil
+	})
+}
+
 // outagesNote describes what has changed. A request may ask for more, and so could put any words in the log.
 func outagesNote(before, after *pb.Grid) audit.Note {
 	var changes []string

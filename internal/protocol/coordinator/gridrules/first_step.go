@@ -30,7 +30,7 @@ var ErrBeyondRamp = errors.New(BeyondRamp)
 func tiesBefore(grid, placed *pb.Grid) (ties []*pb.Tie) {
 	earlier := publish.HorizonOf(placed, placed.Start)
 	earlier.Start = earlier.Start.Add(-earlier.Period)
-	wasOut := func(o *pb.TieOutage) bool { return touches(o, grid, earlier, 0) }
+	wasOut := func(o *pb.TieOutage) bool { return o.From != nil && touches(o, earlier, 0) }
 	if span := grid.ForgottenOutages; span != nil && wasOut(span) {
 		return nil
 	}

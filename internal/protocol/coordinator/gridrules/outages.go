@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/coupling"
@@ -77,11 +78,14 @@ func WithOutages(grid *pb.Grid, from int, base publish.Base) *pb.Grid {
 		return grid
 	}
 	grid, h := proto.CloneOf(grid), publish.HorizonOf(grid, grid.Start)
+	if h.Timed() { // A what-if may have the study's first start, which dates nothing for good.
+		DateOutages(grid, h.Start)
+	}
 	earlier := h
 	earlier.Start = h.Start.Add(-h.Period)
 	for _, tie := range grid.Ties {
 		isOut := func(h publish.Horizon, period int) bool {
-			return slices.ContainsFunc(grid.Outages, func(o *pb.TieOutage) bool { return o.Tie == tie.Name && touches(o, grid, h, period) })
+			return slices.ContainsFunc(grid.Outages, func(o *pb.TieOutage) bool { return o.Tie == tie.Name && touches(o, h, period) })
 		}
 		out, wasOut := make([]bool, h.Periods), h.Timed() && isOut(earlier, 0)
 		for period := range out {
@@ -99,29 +103,43 @@ func WithOutages(grid *pb.Grid, from int, base publish.Base) *pb.Grid {
 
 func HasRamp(tie *pb.Tie) bool { return len(tie.RampMw) > 0 }
 
-// touches reports whether an outage closes its tie in a period of a horizon. If the study has gained times since it was
-// recorded, its periods count from midnight, as those of a file without a start do.
-func touches(o *pb.TieOutage, grid *pb.Grid, h publish.Horizon, period int) bool {
-	first, end := periodsOf(o, h)
-	found := true
-	if h.Timed() && o.From == nil && o.UntilPeriod != 0 {
-		period, found = locate(&pb.Grid{PeriodMinutes: grid.PeriodMinutes, Day: grid.Day}, h.Periods, h.Start, period)
+// HasUndatedOutage reports whether a grid, or nil, has one that was recorded while the study had no times.
+func HasUndatedOutage(grid *pb.Grid) bool {
+	return slices.ContainsFunc(grid.GetOutages(), func(o *pb.TieOutage) bool { return o.From == nil })
+}
+
+// DateOutages gives those their times, once the study has its first start. They count from that day's midnight, as a unit's do.
+func DateOutages(grid *pb.Grid, firstStart time.Time) {
+	at := func(period uint32) *timestamppb.Timestamp {
+		return timestamppb.New(firstStart.Truncate(DayOf(grid)).Add(time.Duration(period) * publish.HorizonOf(grid, nil).Period))
 	}
-	return found && first <= period && period < end
+	grid.Outages = slices.Clone(grid.Outages)
+	for i, o := range grid.Outages {
+		if o.From == nil {
+			grid.Outages[i] = &pb.TieOutage{Tie: o.Tie, From: at(o.FromPeriod), Booked: o.Booked}
+			if o.UntilPeriod != 0 {
+				grid.Outages[i].Until = at(o.UntilPeriod)
+			} else if o.Booked == nil { // It has been a trip, wherever the clock is.
+				grid.Outages[i].Booked = new(false)
+			}
+		}
+	}
+}
+
+// touches reports whether an outage closes its tie in a period of a horizon.
+func touches(o *pb.TieOutage, h publish.Horizon, period int) bool {
+	first, end := periodsOf(o, h)
+	return first <= period && period < end
 }
 
 // periodsOf returns the first period of a horizon that an outage touches, and the one after the last.
 func periodsOf(o *pb.TieOutage, h publish.Horizon) (first, end int) {
 	first, end = int(o.FromPeriod), cmp.Or(int(o.UntilPeriod), h.Periods)
-	switch {
-	case h.Timed() && o.From != nil:
+	if h.Timed() && o.From != nil {
 		first = h.PeriodAt(o.From.AsTime().Add(time.Nanosecond)) - 1
 		if o.Until != nil {
 			end = h.PeriodAt(o.Until.AsTime())
 		}
-	case h.Timed() && o.UntilPeriod == 0:
-		// The study has gained times since. An outage with no end must not begin anew in each horizon.
-		first = 0
 	}
 	return max(first, 0), min(end, h.Periods)
 }

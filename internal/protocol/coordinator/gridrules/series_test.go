@@ -77,9 +77,10 @@ func TestTheTieOfAnAreaThatTheGridLacksIsNotHeldBeyondItsVersion(t *testing.T) {
 }
 
 func TestATiesOutageWithoutADateKeepsItsHours(t *testing.T) {
-	for begins, want := range map[float64]string{0: "-xx---", 4: "xx----", 8: "x----x", 20: "--xx--"} {
+	for begins, want := range map[float64]string{0: "-xx---", 4: "xx----", 8: "x-----", 20: "------", 24: "------"} {
 		grid := rampedGrid(hour(begins), &pb.TieOutage{FromPeriod: 1, UntilPeriod: 3})
 		grid.PeriodMinutes = 240
+		DateOutages(grid, hour(4).AsTime())
 		if got := strings.ToLower(marks(WithOutages(grid, 0, publish.Base{Version: &pb.Version{}}).Ties[0])); got != want {
 			t.Errorf("from hour %g the tie is %s", begins, got)
 		}

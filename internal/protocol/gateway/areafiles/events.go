@@ -86,45 +86,6 @@ func (all *events) takeIn(ctx context.Context, s store.Store, now present, path 
 	return changes, err
 }
 
-// EarlierLevel is a store's measurement from a record of an earlier format. At is a time, or a period from CountedFrom.
-type EarlierLevel struct {
-	At          any     `json:"at"`
-	LevelMWh    float64 `json:"level_mwh"`
-	CountedFrom string  `json:"counted_from"`
-}
-
-// FirstEvents returns what must be stored to begin the record, with the file in force and these earlier measurements.
-func FirstEvents(ctx context.Context, s store.Store, levels map[string][]EarlierLevel, unstated *UnstatedLevels, firstStart time.Time) ([]store.Entry, error) {
-	held, err := readHeld(ctx, s)
-	if err != nil {
-		return nil, err
-	}
-	now, err := readPresent(ctx, s)
-	if err != nil {
-		return nil, err
-	}
-	var file document
-	_ = json.Unmarshal(held.file, &file) // There may be none.
-	all := events{Stores: gauges{}, Unstated: unstated}
-	for _, said := range statementsOf(file) {
-		if said.isStore && said.measured != nil {
-			all.Stores.add(said.name, said.dated(now))
-		}
-	}
-	for name, own := range levels {
-		for _, level := range own {
-			m := measurement{Measured: map[string]any{"at": level.At, "level_mwh": level.LevelMWh}, CountedFrom: level.CountedFrom}
-			all.Stores.add(name, m)
-		}
-	}
-	all.Undated = file.hasUndatedOutage() || all.Stores.hasUndated()
-	entries := []store.Entry{{Key: EventsKey, Value: all.record()}}
-	if !firstStart.IsZero() {
-		entries = append(entries, store.Entry{Key: firstStartKey, Value: []byte(timeText(firstStart))})
-	}
-	return entries, nil
-}
-
 // withEvents adds the recorded events to a run's copy of the area's file.
 func withEvents(fileGzip, record, firstStart []byte) ([]byte, error) {
 	if len(record) == 0 || len(fileGzip) == 0 {

@@ -186,6 +186,23 @@ func HasStart(files *records.Inputs) (has bool) {
 	return has
 }
 
+// SameFiles reports whether a plan's sources are the files that a run would now get. Those of format 7 lack the record
+// of events, which only a revision changes.
+func SameFiles(then, today *records.Inputs) bool {
+	switch {
+	case !bytes.Equal(then.GetPatchGzip(), today.GetPatchGzip()):
+		return false
+	case bytes.Equal(then.GetAreaGzip(), today.GetAreaGzip()):
+		return true
+	case then.GetRevision() == 0 || then.GetRevision() != today.GetRevision():
+		return false
+	}
+	old, oldErr := gzipped.Decompress(then.AreaGzip)
+	file, err := gzipped.Decompress(today.AreaGzip)
+	return oldErr == nil && err == nil && !bytes.Contains(old, []byte(`"`+eventsField+`"`)) &&
+		bytes.Equal(digestOf(old, "x-recorded_measurements"), digestOf(file, eventsField))
+}
+
 func FilesDigest(files *records.Inputs) []byte {
 	digest := sha256.Sum256(slices.Concat(files.GetAreaGzip(), files.GetPatchGzip()))
 	return digest[:]
