@@ -42,4 +42,4 @@ alone would keep 150,000 entries for 800 units that are measured every quarter-h
 Nearly all of them could count only in a run that reopens periods, so an area keeps the newest 2,000 of those.
 
 A repeated measurement used to move to the end of the list, so that a withdrawal took both. It is now a new statement,
-unless it repeats the last.
+unless it repeats the last that stands. That exception is the way to withdraw two mistakes in turn.

@@ -152,6 +152,18 @@ def test_a_repair_keeps_the_time_out_until_that_is_taken_back(tmp_path):
         assert north.coal_mw(first=3) == [300] * 8
 
 
+def test_a_repeated_withdrawal_says_that_it_takes_nothing_and_how_to_go_on(tmp_path):
+    with North(tmp_path).running() as north:
+        north.coal_mw()
+        for fields in measured(1, 0, 1), measured(2, 0, 2), {"measured": None}:
+            assert len(north.patch_coal(fields).json()["events"]) == 1
+        again = north.patch_coal({"measured": None})
+        assert again.json()["events"] == [] and "nothing was withdrawn of coal" in again.stderr
+        for fields in measured(1, 0, 1), {"measured": None}:
+            assert "nothing was" not in north.patch_coal(fields).stderr
+        assert north.coal_mw(first=2) == [300] * 8
+
+
 def test_going_back_to_a_revision_states_nothing_and_answers_for_no_later_one(tmp_path):
     with North(tmp_path).running() as north:
         north.coal_mw()

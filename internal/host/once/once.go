@@ -212,17 +212,26 @@ func (a *attempt) store(ctx context.Context, s store.Store, change store.Change)
 	return err
 }
 
+// MayChange returns the error that Write would, for a request that prepares its change by other writes or must wait for it.
+func MayChange(ctx context.Context) error {
+	a, within := ctx.Value(attemptKey{}).(*attempt)
+	switch {
+	case !within:
+		return nil
+	case a.answered:
+		return errRepeated
+	}
+	return a.overtaken
+}
+
 // Write is the store's own, except within Do. There it stores the request's answer with the change, and
 // the caller must pass on its error.
 func Write(ctx context.Context, s store.Store, change store.Change) (bool, error) {
 	a, within := ctx.Value(attemptKey{}).(*attempt)
-	switch {
-	case !within:
+	if !within {
 		return s.Write(ctx, change)
-	case a.answered:
-		return false, errRepeated
-	case a.overtaken != nil:
-		return false, a.overtaken
+	} else if err := MayChange(ctx); err != nil {
+		return false, err
 	}
 	err := a.store(ctx, s, change)
 	return err == nil, err

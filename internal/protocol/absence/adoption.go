@@ -58,7 +58,7 @@ func tryToAdopt(ctx context.Context, area participant.Area, request *pb.AdoptPla
 	}
 	newest := s.Newest()
 	if !bytes.Equal(s.Files(), areafiles.FilesDigest(&files)) || s.AwaitsPlan() {
-		return nil, ErrNotPlanned
+		return nil, cmp.Or(once.MayChange(ctx), ErrNotPlanned)
 	}
 	known, err := areafiles.ReadEvents(measured)
 	if err != nil {
@@ -81,6 +81,9 @@ func tryToAdopt(ctx context.Context, area participant.Area, request *pb.AdoptPla
 		return nil, err
 	}
 	if isOutdated || newest != nil && (from < newest.AskedFromPeriod || from > newest.DepartsPeriod) {
+		if err := once.MayChange(ctx); err != nil { // A late copy must not replace a later plan.
+			return nil, err
+		}
 		asked := &records.Replans_Replan{Files: s.Files(), AskedFromPeriod: from, Stated: request.FromPeriod != nil}
 		if _, err := ListReplan(ctx, area, s, asked, &files); err != nil {
 			return nil, err

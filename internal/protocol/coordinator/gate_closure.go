@@ -74,26 +74,27 @@ func (l *Leader) keepClosed(r *run) error {
 		from = max(from, min(gridrules.ClosedAt(h, past, r.expected), h.Periods-1))
 	}
 	r.keep(uint32(from))
-	return checkKeepsLatest(h, int(r.Request.FromPeriod), past, l.latest)
+	closed, latest := int(r.Request.FromPeriod), l.latest.Version
+	if key := latest.GetKey(); cmp.Or(key.GetBackToVersion(), key.GetBaseVersion()) != past.Version.GetNumber() {
+		latest = &pb.Version{Number: latest.GetNumber(), Key: key} // What it has kept may be of another version.
+	}
+	return cmp.Or(checkKeeps(h, closed, past.Version, r.firstSince), checkKeeps(h, closed, past.Version, latest))
 }
 
-// checkKeepsLatest checks that a run's closed periods, which it takes from `past`, are also as the latest version has them.
+// checkKeeps checks that a run's closed periods, which it takes from `past`, are also as a later version, or nil, has them.
 // They need not be if the run goes back. The coordinator sees no plans, so only a period that was kept is known to be the same.
-func checkKeepsLatest(h publish.Horizon, closed int, past, latest publish.Base) error {
-	key := latest.Version.GetKey()
-	if latest.Version.GetNumber() == past.Version.GetNumber() || publish.StartOf(key) == nil {
+func checkKeeps(h publish.Horizon, closed int, past, later *pb.Version) error {
+	start := publish.StartOf(later.GetKey())
+	if later.GetNumber() == past.GetNumber() || start == nil {
 		return nil
 	}
-	shift, _ := latest.Shift(h)
-	differs := -shift
-	if cmp.Or(key.BackToVersion, key.BaseVersion) == past.Version.Number {
-		differs += int(latest.Version.Origin.GetFromPeriod())
-	}
-	if differs = max(differs, 0); differs >= min(closed, h.Periods-shift) {
+	begins := h.PeriodAt(start.AsTime())
+	differs := max(begins+int(later.Origin.GetFromPeriod()), 0)
+	if differs >= min(closed, begins+h.Periods) {
 		return nil
 	}
 	return fmt.Errorf("back_to_version: version %d may differ from version %d in period %d, whose gate has closed: "+
-		"if the operators have kept following version %[2]d, give from_period %[4]d", latest.Version.Number, past.Version.Number, differs, closed)
+		"if the operators have kept following version %[2]d, give from_period %[4]d", later.Number, past.Number, differs, closed)
 }
 
 // keep has a run keep at least so many periods.

@@ -53,6 +53,8 @@ type run struct {
 	startingFlows []*pb.Flow
 	// backTo is zero unless the run goes back to an earlier version: see pastOf.
 	backTo publish.Base
+	// firstSince is as in ledger.Work.
+	firstSince *pb.Version
 	// unreadableAt is when a queued what-if's version last could not be read, or zero: see unreadablePause.
 	unreadableAt time.Time
 	overtaking
@@ -147,7 +149,7 @@ func (l *Leader) left(r *run) time.Duration {
 // takeUp ends a run's time in the queue.
 func (l *Leader) takeUp(r *run, work *ledger.Work) {
 	r.enter(negotiating)
-	r.submittedGrid, r.grid, r.backTo = work.Grid, work.Grid, work.BackTo
+	r.submittedGrid, r.grid, r.backTo, r.firstSince = work.Grid, work.Grid, work.BackTo, work.FirstSince
 	r.gridReadAfter, r.firstBase = work.GridReadAfter, l.latest.Version.Number
 	r.longestStep = method.LongestStep(work.Grid, max(r.Deadline.AsTime().Sub(r.Submitted.AsTime()), 0))
 	r.pagedLines, r.suspected = work.Checkpoint.GetPagedLines(), work.Suspected

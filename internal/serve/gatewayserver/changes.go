@@ -5,10 +5,12 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/once"
+	"tieline/internal/protocol/absence"
 	"tieline/internal/protocol/acceptance"
 	"tieline/internal/protocol/coordinator/frontend"
 	"tieline/internal/protocol/gateway"
@@ -31,7 +33,7 @@ func (s *Service) LoadArea(ctx context.Context, request *pb.LoadAreaRequest) (*p
 		things = append(things, once.Scenarios+request.Scenario)
 	}
 	revision, err := once.Do(ctx, s.area.Store, request, things, func(ctx context.Context) error {
-		_, err := areafiles.LoadArea(s.dated(ctx), s.area.Store, s.node.Area, request)
+		_, err := areafiles.LoadArea(s.loading(ctx), s.area.Store, s.node.Area, request)
 		return err
 	})
 	return &pb.LoadAreaResponse{Revision: revision}, err
@@ -43,7 +45,18 @@ func (s *Service) LoadFolder(ctx context.Context, request *pb.LoadFolderRequest)
 			return nil, err
 		}
 	}
-	return areafiles.LoadFolder(s.dated(ctx), s.area.Store, s.node.Area, request)
+	return areafiles.LoadFolder(s.loading(ctx), s.area.Store, s.node.Area, request)
+}
+
+// loading has what a new file is compared with: the time, and the plan that the operator has adopted.
+func (s *Service) loading(ctx context.Context) context.Context {
+	return areafiles.WithAdopted(s.dated(ctx), func(ctx context.Context, number uint64) (*records.StandingPlan, error) {
+		version, err := s.area.AsInstalled(ctx, number)
+		if err != nil {
+			return nil, err
+		}
+		return absence.AdoptedPlans(ctx, s.area, version, true)
+	})
 }
 
 func (s *Service) ConfirmFiles(ctx context.Context, request *pb.ConfirmFilesRequest) (*pb.ConfirmFilesResponse, error) {

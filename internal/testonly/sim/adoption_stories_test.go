@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/once"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/absence"
 	"tieline/internal/protocol/gateway"
@@ -322,4 +323,24 @@ func TestAHoldAsksThePlanThatConfirmedItsFirstPeriod(t *testing.T) {
 	s.wantCommitted(s.submit(keeping(2)), 3)
 	s.dismiss(s.north)
 	s.wantNotHeld(s.submit(mayHold(keeping(1))), "does not cover this run's periods")
+}
+
+func TestALateCopyOfAnAdoptionAsksForNoNewPlan(t *testing.T) {
+	s := newWithAUnit(t, evening)
+	request := &pb.AdoptPlanRequest{FromPeriod: new(uint32(2)), Ticket: &pb.Ticket{Id: "first"}}
+	send := func() error {
+		_, err := once.Do(s.dated(), s.anyReplica(s.north), request, nil, func(ctx context.Context) error {
+			_, err := absence.Adopt(ctx, s.gateway(s.north), request)
+			return err
+		})
+		return err
+	}
+	s.must(func() (err error) { request.Ticket.Mark, err = once.Mark(ctx, s.anyReplica(s.north)); return err })
+	s.must(send)
+	s.wantCommitted(s.submit(from(evening, dayAhead(time.Minute))), 2)
+	s.setOutput(7)
+	s.must(send)
+	s.runFor(10 * time.Second)
+	s.dismiss(s.north)
+	s.wantCommitted(s.submit(keeping(0)), 3)
 }

@@ -259,7 +259,12 @@ func TestARunThatGoesBackChangesNoClosedPeriodUnlessItSaysSo(t *testing.T) {
 	s.wantKept(s.submit(back(byHand(time.Minute))), 3, 1) // Version 2 has kept the only closed period.
 	s.wantKept(s.submit(from(dawn.Add(time.Hour), byHand(time.Minute))), 4, 0)
 	s.runTo(20 * time.Minute)
-	s.wantKept(s.submit(back(byHand(time.Minute))), 5, 2) // Version 4 has none of them.
+	if run := s.await(s.submit(back(byHand(time.Minute)))); !strings.Contains(run.Reason, "version 3 may differ from version 1 in period 1,") {
+		t.Errorf("version 4 has no closed period, but version 3 has planned one, and a run that goes back gave %v", run)
+	}
+	told := back(byHand(time.Minute))
+	told.FromPeriod = 2
+	s.wantKept(s.submit(told), 5, 2)
 
 	s.runTo(30*time.Minute - 10*time.Second)
 	late := s.submit(back(s.slowPlain(20*time.Second, time.Hour)))
@@ -313,4 +318,14 @@ func TestARunThatTakesSeveralPeriodsLosesAtMostTwoOfThem(t *testing.T) {
 	}
 	t.Skip("known issue H1008: A run by hand that takes several periods begins again at each gate that it misses, " +
 		"and so can need twice as long or more. Give it a longer deadline, or a `--from-period` that will still be open.")
+}
+
+func TestARunGoesBackOverVersionsThatHaveNoClosedPeriod(t *testing.T) {
+	s := newQuarterHours(t, 0)
+	s.wantKept(s.submit(from(dawn.Add(time.Hour), byHand(time.Minute))), 2, 0)
+	s.wantKept(s.submit(byHand(time.Minute)), 3, 0)
+	s.runTo(20 * time.Minute)
+	back := byHand(time.Minute)
+	back.BackToVersion = 1
+	s.wantKept(s.submit(back), 4, 2)
 }

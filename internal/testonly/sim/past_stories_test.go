@@ -290,3 +290,22 @@ func TestAWhatIfThatWasQueuedThroughARollNamesTheVersionThatItContinues(t *testi
 		})
 	}
 }
+
+func TestATiesOutageIsDatedOnceByTheFirstStart(t *testing.T) {
+	for name, giveAStart := range map[string]func(*story){
+		"of the grid": func(s *story) { s.changeGrid(func(grid *pb.Grid) { grid.Start = timestamppb.New(dawn) }) },
+		"of a run":    func(s *story) { s.wantCommitted(s.submit(startingAt(dawn)), 1) },
+	} {
+		s := newStory(t, 1)
+		var listed *pb.ListTieOutagesResponse
+		list := func() (err error) { listed, err = s.frontend(&process{}).TieOutages(ctx); return err }
+		s.must(list)
+		s.must(func() error {
+			return s.frontend(&process{}).ChangeTieOutages(ctx, &pb.ChangeTieOutagesRequest{Add: []*pb.TieOutage{{Tie: listed.Ties[0], FromPeriod: 1, UntilPeriod: 2}}})
+		})
+		giveAStart(s)
+		if s.must(list); !listed.Outages[0].Until.AsTime().Equal(dawn.Truncate(24 * time.Hour).Add(2 * time.Hour)) {
+			t.Errorf("after the start %s, the outages are %v", name, listed.Outages)
+		}
+	}
+}

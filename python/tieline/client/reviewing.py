@@ -55,9 +55,11 @@ class ReviewingGateway(Gateway):
         super().__init__(endpoint)
         self._name, self._option = name, "" if replace else "--replace"
         self.comparison: Comparison | None = None
+        self.replaced = 0  # the revision that was in force. To load the same again makes no other.
 
     def load_area(self, content: bytes, scenario: str = "", *args: Any, **options: Any) -> int:
-        old, new = json.loads(self.area().json or b"{}"), json.loads(content)
+        self.replaced = (held := self.area()).revision
+        old, new = json.loads(held.json or b"{}"), json.loads(content)
         old, new = (old, merge_patch(old, new)) if scenario else (_without_kept(old, new), new)
         if not (scenario or STATED in new or options.get("outage_changes")):  # Those stay.
             old = {field: value for field, value in old.items() if field != STATED}

@@ -78,6 +78,9 @@ func (d Frontend) LoadGrid(ctx context.Context, grid *pb.Grid, fenced ...string)
 		}
 		grid.Outages = current.GetOutages() // A new file must not put a broken tie back in service.
 		grid.ForgottenOutages, grid.MarkedOutages = current.GetForgottenOutages(), nil
+		if grid.Start != nil && gridrules.HasUndatedOutage(grid) {
+			gridrules.DateOutages(grid, grid.Start.AsTime())
+		}
 		forced, err = d.letLeave(grid, current, gridrules.Union(shape.GetAreas(), latest.Areas()), fenced)
 		return grid, err
 	})
@@ -170,6 +173,9 @@ func (d Frontend) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb
 	now, unconfirmed := d.Clock(ctx)
 	if unconfirmed != nil && request.Key == "" {
 		return nil, unconfirmed
+	}
+	if err := d.dateOutages(ctx, request); err != nil {
+		return nil, err
 	}
 	prefetched, err := d.forSubmission(ctx, request)
 	if err != nil {
@@ -286,7 +292,11 @@ func (d Frontend) draft(ctx context.Context, request *pb.SubmitRunRequest, now t
 		return nil, err
 	}
 	gridrules.WarnOfDroppedScenario(run, latest)
-	return &ledger.Work{Run: run, Grid: grid, GridReadAfter: latest.Version.Number, GridUnconfirmed: unconfirmed, BackTo: backTo}, nil
+	work := &ledger.Work{Run: run, Grid: grid, GridReadAfter: latest.Version.Number, GridUnconfirmed: unconfirmed, BackTo: backTo}
+	if backTo.Version != nil && run.FromPeriodChosen && !request.WhatIf {
+		work.FirstSince, err = d.firstToReplan(ctx, backTo.Version, latest.Version)
+	}
+	return work, err
 }
 
 // gridFor returns the grid in force, with the patch of the request's scenario applied, and its revision.

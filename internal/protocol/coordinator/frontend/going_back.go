@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
+	"tieline/internal/host/store"
 	"tieline/internal/protocol/coordinator/gridrules"
 	"tieline/internal/protocol/publish"
 	"tieline/internal/protocol/publish/ledger"
@@ -33,6 +35,31 @@ func (d Frontend) backTo(ctx context.Context, request *pb.SubmitRunRequest, late
 		return base, machine.InputErrorf("back_to_version: %q joined after version %d, which has no plan for them", joined, number)
 	}
 	return base, nil
+}
+
+// firstToReplan returns the version that opens earliest of those that lead from an earlier one to the latest, or nil. It has
+// only its number, key and origin.
+func (d Frontend) firstToReplan(ctx context.Context, earlier, version *pb.Version) (first *pb.Version, err error) {
+	opens := func(v *pb.Version) int64 { return v.Key.StartUnixMs + int64(v.Origin.GetFromPeriod())*v.Key.PeriodMs }
+	for version.GetNumber() > earlier.Number {
+		before := cmp.Or(version.Repeats, version.Number-1)
+		if key := version.Key; key != nil && publish.ByVote(version) {
+			before = cmp.Or(key.BackToVersion, before)
+			found := &pb.Version{Number: version.Number, Key: key, Origin: version.Origin}
+			if before < earlier.Number { // What it has kept is of yet another version.
+				found.Origin = nil
+			}
+			if first == nil || opens(found) <= opens(first) {
+				first = found
+			}
+		}
+		if version = nil; before > earlier.Number {
+			if err := store.Read(ctx, d.Ledger.Store, store.One(publish.VersionKey(before), &version)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return first, nil
 }
 
 // horizonTakenBack reports whether a publishing run merely took its horizon from a version, and the latest begins

@@ -3,19 +3,14 @@ package areafiles
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"reflect"
 	"slices"
-	"time"
 
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/frozen"
-	"tieline/internal/protocol/publish"
-	"tieline/internal/protocol/publish/participant"
 )
 
 // A new file's initial conditions may be the plant's real state, or a template's leftovers. Only its operator knows which,
@@ -125,41 +120,6 @@ func (u initialState) contradicts(planned unitState) bool {
 		planned.Periods >= 0 && min(u.Periods, u.leastPeriods) != min(planned.Periods, u.leastPeriods)
 }
 
-// plannedUnits is what a plan says of the units, in either format.
-type plannedUnits struct {
-	Thermal map[string]struct{ On, MW []float64 }
-	Series  map[string][]float64
-	Initial struct {
-		Carried bool
-		Thermal map[string]unitState
-		Series  map[string][]float64
-	}
-}
-
-// before reports false if the plan does not have the unit's state as that period begins.
-func (p plannedUnits) before(name string, period int) (state unitState, known bool) {
-	state, known = p.Initial.Thermal[name]
-	on, mw := p.Thermal[name].On, p.Thermal[name].MW
-	if output := "generators/" + name + "/p"; p.Series[output] != nil {
-		status := "generators/" + name + "/status"
-		on, mw = slices.Concat(p.Initial.Series[status], p.Series[status]), slices.Concat(p.Initial.Series[output], p.Series[output])
-		period += len(p.Initial.Series[output])
-	}
-	for t := range min(period, len(mw)) {
-		isOn := len(on) != len(mw) || on[t] > 0.5
-		switch {
-		case known && isOn != state.On:
-			state.Periods = 1
-		case known && state.Periods >= 0:
-			state.Periods++
-		default:
-			state.Periods = -1
-		}
-		state.On, state.MW, known = isOn, &mw[t], true
-	}
-	return state, known && state.MW != nil
-}
-
 // takeInitialState is for a file that changes some units' initial conditions. It is rejected if they contradict the plan in
 // force, and it does not say what they are. Without times each run from period 0 takes them as they stand, and so does a run
 // whose file begins after that plan.
@@ -169,34 +129,40 @@ func (all *events) takeInitialState(ctx context.Context, s store.Store, now pres
 	}
 	start, meaning := timeOf(next.text("start")), next.text(initialStateField)
 	before, after := initialStates(old), initialStates(next)
+	// Without that word, a run from the first horizon's beginning takes the conditions that it had been told to pass over.
+	wasPassedOver := old.text(initialStateField) == "planned" && meaning == ""
+	isUnchanged := func(name string, state initialState) bool {
+		return reflect.DeepEqual(before[name].unitState, state.unitState)
+	}
 	maps.DeleteFunc(after, func(name string, state initialState) bool {
-		was, existed := before[name]
-		return !existed || reflect.DeepEqual(was.unitState, state.unitState)
+		_, existed := before[name]
+		return !existed || isUnchanged(name, state) && !wasPassedOver
 	})
 	if meaning == "measured" && start.IsZero() && (len(after) > 0 || old.text(initialStateField) != meaning) {
 		return machine.InputErrorf(`%s: initial_state: "measured" needs the file's "start", which says when that was`, path)
 	} else if meaning == "measured" || len(after) == 0 {
 		return nil
 	}
-	_, planGzip, err := participant.Area{Store: s}.Plan(ctx, now.version)
-	if errors.Is(err, publish.ErrNotFound) {
-		return nil
-	} else if err != nil {
+	plans, err := plansInForce(ctx, s, now)
+	if err != nil || len(plans) == 0 {
 		return err
 	}
-	var plan plannedUnits
-	if text, _, err := frozen.AsFollowed(planGzip); err != nil || json.Unmarshal(text, &plan) != nil {
-		return nil // No run can continue it either.
+	plan := plans[0]
+	if plan.Initial.Carried {
+		maps.DeleteFunc(after, isUnchanged)
 	}
 	if meaning == "planned" {
-		if !plan.Initial.Carried && slices.Contains(now.periodsAt(timeOf(old.text("start"))), 0) { // The first horizon began as the file before had it, which a run from period 0 must still know.
+		if !plan.Initial.Carried && slices.Contains(plan.periodsAt(timeOf(old.text("start"))), 0) { // The first horizon began as the file before had it, which a run from period 0 must still know.
 			for name := range after {
 				all.Units.addFirst(name, measurement{Measured: before[name].measuredAt(timeText(now.Start))}, now)
 			}
 		}
 		return nil
 	}
-	periods := now.periodsAt(start)
+	if len(plan.periodsAt(start)) == 0 {
+		plan = plans[len(plans)-1]
+	}
+	periods := plan.periodsAt(start)
 	for _, name := range slices.Sorted(maps.Keys(after)) {
 		var conflicts []string
 		for _, period := range periods {
@@ -205,7 +171,7 @@ func (all *events) takeInitialState(ctx context.Context, s store.Store, now pres
 				planned, known = before[name].unitState, before[name].MW != nil
 			}
 			if known && after[name].contradicts(planned) {
-				conflicts = append(conflicts, fmt.Sprintf("%s at %s", planned, timeText(now.startOf(period))))
+				conflicts = append(conflicts, fmt.Sprintf("%s at %s", planned, timeText(plan.startOf(period))))
 			}
 		}
 		if len(conflicts) > 0 && len(conflicts) == len(periods) {
@@ -215,14 +181,4 @@ func (all *events) takeInitialState(ctx context.Context, s store.Store, now pres
 		}
 	}
 	return nil
-}
-
-// periodsAt lists the boundaries of the horizon at which a file begins: at its start, or without one at any midnight.
-func (p present) periodsAt(start time.Time) (periods []int) {
-	for period := range p.Periods + 1 {
-		if at := p.startOf(period); at.Equal(start) || start.IsZero() && timeText(at) == midnight(at) {
-			periods = append(periods, period)
-		}
-	}
-	return periods
 }

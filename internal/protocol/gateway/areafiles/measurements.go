@@ -95,11 +95,17 @@ func (all gauges) hasUndated() bool {
 	return false
 }
 
-// add keeps those that m corrects, since they count again if it is withdrawn. To repeat the last one states nothing new.
+// add keeps those that m corrects, since they count again if it is withdrawn. To repeat the last one that stands states
+// nothing new, but lets the next withdrawal take it.
 func (all gauges) add(name string, m measurement) {
 	own := all[name]
-	if last := len(own) - 1; last >= 0 && m.repeats(own[last]) {
-		own = own[:last]
+	for i, last := range slices.Backward(own) {
+		if m.repeats(last) {
+			own = slices.Delete(own, i, i+1)
+		}
+		if !last.Withdrawn || m.repeats(last) {
+			break
+		}
 	}
 	all[name] = append(own, m)
 }

@@ -99,6 +99,7 @@ func TestAMeasurementStaysOnRecordUntilItIsWithdrawn(t *testing.T) {
 		"null":                        {[]string{at(8, 8), at(9, 9), null}, "8=8"},
 		"null again":                  {[]string{at(8, 8), at(9, 9), null, null + " ", plain, null}, "8=8"},
 		"null after two mistakes":     {[]string{at(8, 8), at(29, 9), at(30, 9), null}, "8=8"},
+		"two mistakes in turn":        {[]string{at(7, 7), at(8, 8), at(9, 9), null, at(8, 8), null}, "7=7"},
 		"stated again after null":     {[]string{at(9, 9), null, at(9, 9)}, "9=9"},
 		"many":                        {[]string{at(3, 3), at(4, 4), at(5, 5), at(6, 6), at(7, 7)}, "3=3 4=4 5=5 6=6 7=7"},
 	} {

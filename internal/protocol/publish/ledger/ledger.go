@@ -101,6 +101,9 @@ func Opening(work *Work) []store.Entry {
 	if work.BackTo.Version != nil {
 		entries = append(entries, store.Record(backToKey(id, "version"), work.BackTo.Version), store.Record(backToKey(id, "basis"), work.BackTo.Basis))
 	}
+	if work.FirstSince != nil {
+		entries = append(entries, store.Record(backToKey(id, "first-since"), work.FirstSince))
+	}
 	if work.GridUnconfirmed {
 		entries = append(entries, store.Entry{Key: workPrefix(id) + publish.UnconfirmedKey})
 	}
@@ -199,7 +202,9 @@ type Work struct {
 	Suspected bool
 	// BackTo is zero unless the run goes back to an earlier version. It is a copy, so that the leader
 	// never waits for the archive.
-	BackTo     publish.Base
+	BackTo publish.Base
+	// FirstSince is the version that opens earliest of those since, if it matters.
+	FirstSince *pb.Version
 	Checkpoint *records.Checkpoint
 	Proposal   *records.Proposal
 }
@@ -219,7 +224,7 @@ func workQueries(ids []string) (found []storedWork, queries []store.Query) {
 			store.Count(gridReadKey(id), &f.GridReadAfter), store.Count(gridChangedKey(id), &f.GridChangedAfter),
 			store.Has(workPrefix(id)+publish.UnconfirmedKey, &f.GridUnconfirmed), store.Has(suspectKey(id), &f.Suspected),
 			store.One(backToKey(id, "version"), &f.BackTo.Version), store.One(backToKey(id, "basis"), &f.BackTo.Basis),
-			store.One(checkpointKey(id), &f.Checkpoint), store.One(proposalKey(id), &f.Proposal))
+			store.One(backToKey(id, "first-since"), &f.FirstSince), store.One(checkpointKey(id), &f.Checkpoint), store.One(proposalKey(id), &f.Proposal))
 	}
 	return found, queries
 }

@@ -80,6 +80,7 @@ class Reviser:
     def load_file(self, file: Source) -> Revision:
         """The area's whole file, a patch on it, or a scenario's."""
         from tieline.client import revising
+        from tieline.client.recorded_events import warn_of_idle_withdrawals
 
         def load(gateway: Gateway) -> int:
             if scenario := self._scenario:
@@ -88,7 +89,10 @@ class Reviser:
                 return revising.patch_file(gateway, file, self._coordinator)
             return revising.replace_file(gateway, file, self._coordinator, self._before)
 
-        return self._store(file.name, load, replace=self._replace)
+        stored = self._store(file.name, load, replace=self._replace)
+        if self._patch and not self._scenario:
+            warn_of_idle_withdrawals(file, stored.events)
+        return stored
 
     def go_back(self, revision: int) -> Revision:
         from tieline.client import revising
@@ -105,5 +109,6 @@ class Reviser:
 
         with ReviewingGateway(self._endpoint, name, replace=replace) as gateway:
             revision = load(gateway)
-            events = [] if self._scenario else recorded_events(gateway, revision)
+            is_new = not self._scenario and revision != gateway.replaced
+            events = recorded_events(gateway, revision) if is_new else []
         return Revision(self._area, revision, self._scenario or None, events, gateway.comparison)
