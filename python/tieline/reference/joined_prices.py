@@ -78,9 +78,10 @@ class CentralDispatch(JointModel):
         first = next(iter(plans.values()))[0].brief.from_period
         problems = {area: problem for area, (problem, _) in parts.items()}
         for area in frozen:
-            problems[area] = _at_planned_flows(problems[area], *plans[area])
+            ends = [plans[each][1] for each in frozen]
+            problems[area] = _at_planned_flows(problems[area], *plans[area], ends)
         on = np.vstack([on for _, on in parts.values()])
-        exports_mw = {area: _planned_exports_mw(*plans[area]) for area in study.areas}
+        exports_mw = {area: _exports_mw(i, plan.flows_mw) for area, (i, plan) in plans.items()}
         frozen_mw = {area: market_flows_mw(*plans[area]) for area in frozen}
         return cls(problems, joint_limits(study, first), on, exports_mw, frozen_mw)
 
@@ -155,11 +156,11 @@ def wrong_joined_prices(
     study: Study, plans: Plans, result: Result, unjudged: list[str]
 ) -> Iterator[Violation]:
     """Judge the areas that have a tie with a reactance. That takes every area's model and plan,
-    without which they are added to `unjudged`."""
+    and a central dispatch, without which they are added to `unjudged`."""
     joined = {area: inputs for area, (inputs, _) in plans.items() if is_joined(inputs)}
     central = None
     if joined and plans.keys() == study.areas.keys():
-        with suppress(UntranslatableError):
+        with suppress(UntranslatableError, InfeasibleError):
             central = CentralDispatch.of(study, plans, {*result.held, *result.absent})
     if central is None:
         unjudged += joined
@@ -182,21 +183,24 @@ def is_joined(inputs: AreaInputs) -> bool:
     return bool(reactance_ties(inputs.brief))
 
 
-def _planned_exports_mw(inputs: AreaInputs, plan: Plan) -> Floats:
+def _exports_mw(inputs: AreaInputs, flows_mw: Mapping[str, Floats]) -> Floats:
     brief = inputs.brief
     rows = [
-        (1.0 if tie.from_area == inputs.name else -1.0) * plan.flows_mw[tie.name]
-        for tie in brief.ties
+        (1.0 if tie.from_area == inputs.name else -1.0) * flows_mw[tie.name] for tie in brief.ties
     ]
     return np.reshape(rows, (-1, brief.periods))[:, brief.from_period :]
 
 
-def _at_planned_flows(problem: AreaProblem, inputs: AreaInputs, plan: Plan) -> AreaProblem:
+def _at_planned_flows(
+    problem: AreaProblem, inputs: AreaInputs, plan: Plan, frozen: Sequence[Plan]
+) -> AreaProblem:
+    """Where both ends of a tie are frozen, it lies between their flows, which may differ."""
+    ends_mw = np.array([_exports_mw(inputs, {**plan.flows_mw, **p.flows_mw}) for p in frozen])
     ties = []
-    for end, mw in zip(problem.ties, _planned_exports_mw(inputs, plan), strict=True):
+    for end, *range_mw in zip(problem.ties, ends_mw.min(axis=0), ends_mw.max(axis=0), strict=True):
         # A tie whose limits are both 0 is open.
         is_open = (end.minimum_mw == 0) & (end.maximum_mw == 0)
-        low_mw, high_mw = (np.where(is_open, 0, mw + room) for room in (-_ROOM_MW, _ROOM_MW))
+        low_mw, high_mw = np.where(is_open, 0, np.add(range_mw, [[-_ROOM_MW], [_ROOM_MW]]))
         ties.append(replace(end, minimum_mw=low_mw, maximum_mw=high_mw))
     return replace(problem, ties=tuple(ties))
 

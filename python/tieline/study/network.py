@@ -124,6 +124,12 @@ class Network(Model):
         }
         return self.model_copy(update={"lines": lines, "base_mva": base_mva})
 
+    def exact_shares(self) -> Floats:
+        """[bus, period]. They sum to 1, since the first bus takes up the file's rounding."""
+        shares = np.array(list(self.load_share.values()))
+        shares[0] += 1 - shares.sum(axis=0)
+        return shares
+
     def power_flow(self, border: Border | None = None) -> SwitchedPowerFlow:
         """Its buses and lines are in the order of the file, and any border's come after them."""
         index = {bus: number for number, bus in enumerate(self.load_share)}

@@ -68,6 +68,13 @@ def joint_duals_of(problem: AreaProblem, on: Bools, exports_mw: Floats, prices: 
         )
         for tie, mw, row in zip(with_room(problem.ties), exports_mw, prices, strict=False)
     )
+    if border := problem.border:
+        # A tie that is out carries nothing whatever is lost, so its room must meet no limit.
+        is_out = [(tie.minimum_mw == 0) & (tie.maximum_mw == 0) for tie in problem.ties]
+        room_mw = np.multiply.outer([-2 * REACH_MW, 2 * REACH_MW], np.array(is_out)[border.ties])
+        problem = replace(
+            problem, border=replace(border, emergency_mw=border.emergency_mw + room_mw)
+        )
     paid = np.nan_to_num(prices[: None if problem.market_flows else len(ties)])
     targets_mw = np.pad(exports_mw, ((0, len(paid) - len(ties)), (0, 0)))
     # At a negative price it would pay to turn a tie with losses round.

@@ -140,11 +140,9 @@ def _lines(network: Network, bus: dict[str, int], start: int) -> tuple[Line, ...
 
 
 def _load_share(network: Network | None, start: int) -> Floats:
-    """Shares that sum to 1 exactly: the first bus takes up the file's rounding."""
     if network is None:
         return np.ones(1)
-    shares = np.array(list(network.load_share.values()))[:, start:]
-    shares[0] += 1 - shares.sum(axis=0)
+    shares = network.exact_shares()[:, start:]
     return shares if np.ptp(shares, axis=1).any() else shares[:, 0].copy()
 
 

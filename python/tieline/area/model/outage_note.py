@@ -35,9 +35,9 @@ def note_of(area_json: bytes, patch_json: bytes, brief: Brief) -> OutageNote:
             for each in own if isinstance(own, list) else [own or {}]:
                 if each.get("counted_from") and "from" in each and not each.get("until"):
                     recorded.setdefault(unit, []).append(each)
-    for tie in brief.ties:
-        if {tie.from_area, tie.to_area} & {*brief.held}:  # Its limits are just its flows.
-            continue
+    # The limits of a frozen tie are just its flows, so the gateway adds its own.
+    free = (tie for tie in brief.ties if {tie.from_area, tie.to_area}.isdisjoint(brief.held))
+    for tie in *free, *brief.rated_ties:
         limits_mw = zip(tie.limit_mw, tie.reverse_limit_mw, strict=True)
         if periods := [t for t, both in enumerate(limits_mw) if not any(both)]:
             ties[tie.name] = ClosedTie.model_construct(periods=periods, ramp_mw=[*tie.ramp_mw])

@@ -9,7 +9,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.validator.contingencies import Contingencies
 from tieline.area.validator.lines import Branches
-from tieline.area.validator.system import injections_mw
+from tieline.area.validator.system import imports_mw, injections_mw
 from tieline.common.arrays import Bools, Floats
 from tieline.study.network import Network
 
@@ -75,8 +75,9 @@ def injections_at_mw(
     for name, line in network.lines.items():
         at[line.from_bus] += plan.series[name]
         at[line.to_bus] -= plan.series[name]
-    for tie, sign in _signs(inputs).items():
-        at[network.tie_bus[tie]] += sign * (plan.flows_mw[tie] - flows_mw[tie])
+    for sign, each_mw in (-1, plan.flows_mw), (1, flows_mw):
+        for tie, mw in imports_mw(inputs, each_mw):
+            at[network.tie_bus[tie]] += sign * mw
     return np.array(list(at.values()))
 
 

@@ -1,5 +1,7 @@
 """The rules of an area as a whole: renewables, ties, shortages, balance, reserve and lines."""
 
+from collections.abc import Mapping
+
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
@@ -77,7 +79,7 @@ def check_flow(
 
 def surplus_mw(inputs: AreaInputs, plan: Plan) -> Floats:
     """Generation and imports, less the demand that is served."""
-    feeds = [*_generation_mw(inputs, plan), *_imports_mw(inputs, plan)]
+    feeds = [*_generation_mw(inputs, plan), *imports_mw(inputs, plan.flows_mw)]
     return sum((mw for _, mw in feeds), -_served_mw(inputs, plan))
 
 
@@ -93,20 +95,22 @@ def _generation_mw(inputs: AreaInputs, plan: Plan) -> list[tuple[str, Floats]]:
     ]
 
 
-def _imports_mw(inputs: AreaInputs, plan: Plan) -> list[tuple[str, Floats]]:
+def imports_mw(inputs: AreaInputs, flows_mw: Mapping[str, Floats]) -> list[tuple[str, Floats]]:
     """What reaches the area's end of each tie, after its half of the loss."""
     imports = []
     for tie in inputs.brief.ties:
-        mw = plan.flows_mw[tie.name] * (1.0 if tie.to_area == inputs.name else -1.0)
+        mw = flows_mw[tie.name] * (1.0 if tie.to_area == inputs.name else -1.0)
         imports.append((tie.name, mw - tie.loss_factor * np.abs(mw) / 2))
     return imports
 
 
 def injections_mw(inputs: AreaInputs, network: Network, plan: Plan) -> Floats:
     """[bus, period]."""
-    at = {bus: -share * _served_mw(inputs, plan) for bus, share in network.load_share.items()}
+    at = dict(
+        zip(network.load_share, -network.exact_shares() * _served_mw(inputs, plan), strict=True)
+    )
     for name, mw in _generation_mw(inputs, plan):
         at[network.generator_bus[name]] += mw
-    for name, mw in _imports_mw(inputs, plan):
+    for name, mw in imports_mw(inputs, plan.flows_mw):
         at[network.tie_bus[name]] += mw
     return np.array(list(at.values()))
