@@ -168,9 +168,8 @@ func FixHeldTies(ctx context.Context, area participant.Area, inputs *pb.GetInput
 		for period, mw := range flowsMW { // Only the limits have been checked against what the operator accepts.
 			flowsMW[period] = min(max(mw, -tie.ReverseLimitMw[period]), tie.LimitMw[period])
 		}
-		if brief.Ties[k] = publish.FixedInService(tie, flowsMW); tie.Reactance != nil {
-			brief.RatedTies = append(brief.RatedTies, tie)
-		}
+		brief.Ties[k] = publish.FixedInService(tie, flowsMW)
+		brief.RatedTies = append(brief.RatedTies, tie)
 	}
 	inputs.Brief = brief
 	return nil
