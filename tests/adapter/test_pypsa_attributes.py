@@ -105,19 +105,45 @@ def test_what_is_not_supported_is_named(attribute, value, tmp_path):
         write_area(n, tmp_path / "a.json", {"t": "x"})
 
 
-def test_a_capacity_that_was_added_after_the_optimisation_is_refused(tmp_path):
+def saved(n, folder):
+    n.export_to_netcdf(folder / "n.nc")
+    return pypsa.Network(folder / "n.nc")
+
+
+EXTENDABLE = {
+    "Generator": {"bus": "x", "p_nom_extendable": True},
+    "StorageUnit": {"bus": "x", "p_nom_extendable": True},
+    "Store": {"bus": "x", "e_nom_extendable": True},
+    "Link": {"bus0": "y", "bus1": "x", "p_nom_extendable": True},
+    "Line": {"bus0": "y", "bus1": "x", "x": 1e9, "s_nom_extendable": True},
+}
+
+
+@pytest.mark.parametrize("kind", EXTENDABLE)
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_a_capacity_that_was_added_after_the_optimisation_is_refused(tmp_path, kind, is_saved):
     optimum(n := network())
-    n.add("Generator", "wind", bus="x", p_nom=80, p_nom_extendable=True)
-    with pytest.raises(InputError, match=r"not been optimised.*generators\.wind"):
+    (n := saved(n, tmp_path) if is_saved else n).add(kind, "new", **EXTENDABLE[kind])
+    with pytest.raises(InputError, match=r"not been optimised.*s\.new"):
         write_area(n, tmp_path / "a.json", {"t": "x"})
 
 
-@pytest.mark.parametrize("share", [1e-5, [1e-5, 0.5]])
+@pytest.mark.parametrize("kind", ["Generator", "StorageUnit", "Store", "Link"])
+def test_one_that_was_optimised_to_nothing_is_not(tmp_path, kind):
+    (n := network()).add(kind, "dear", capital_cost=1e6, **EXTENDABLE[kind])
+    n.add(kind, "cheap", capital_cost=0.01, **EXTENDABLE[kind])
+    optimum(n)
+    write_area(saved(n, tmp_path), tmp_path / "a.json", {"t": "x"})
+
+
+def test_a_twin_is_written(tmp_path):
+    write_area(network(), path := tmp_path / "a.json", {"t": "x"}, twin="relaxation")
+    assert inputs(json.loads(path.read_text())).content.twin == "relaxation"
+
+
+@pytest.mark.parametrize("share", [1e-5, [1e-5, *[0.5] * (PERIODS - 1)]])
 def test_a_share_of_an_infinite_capacity_is_no_limit(tmp_path, share):
-    network = pypsa.Network()
-    network.set_snapshots(range(2))
-    network.add("Bus", "x")
-    network.add("Generator", "g", bus="x", p_nom=float("inf"), p_max_pu=share, marginal_cost=1)
-    write_area(network, path := tmp_path / "a.json", tie_bus={"t": "x"})
-    written = json.loads(path.read_text())["generators"]["g"]
-    assert written["p_nom"] * np.min(written.get("p_max_pu", 1)) == 1e6
+    (n := network()).add("Generator", "g", bus="x", p_nom=np.inf, p_max_pu=share, marginal_cost=1)
+    write_area(n, path := tmp_path / "a.json", tie_bus={"t": "x"})
+    series = by_built_in_solver(inputs(json.loads(path.read_text()))).series
+    assert series["generators/g/p"] == pytest.approx(n.loads_t.p_set["town"].to_numpy())

@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 from tieline.adapter.pypsa import write_area
 from tieline.area.validator import validate
-from tieline.solvers.problem import InfeasibleAreaError
 
 from tests.adapter.price_taker import PERIODS, by_built_in_solver, by_own_model, inputs
 from tests.adapter.test_pypsa_attributes import network, optimum
@@ -76,12 +75,6 @@ def test_an_infinite_capacity_has_room_for_whatever_the_network_has(solve, add, 
     assert cost(written(n, tmp_path), solve) == pytest.approx(optimum(n), rel=1e-5)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=InfeasibleAreaError,
-    reason="known issue H1022: An infinite PyPSA capacity is written as a large number, so a patch "
-    "that needs more has the run refused. Raise the capacity in that patch too.",
-)
 def test_an_infinite_store_has_room_for_what_a_patch_adds(tmp_path):
     fuel(n := network(), 1e3)
     file = written(n, tmp_path)

@@ -17,14 +17,13 @@ IDLE = frozenset({
 })  # fmt: skip
 ALSO_IDLE = {
     "buses": {"x", "y"},
-    "generators": {"efficiency"},
     "links": {"stand_by_cost", "start_up_cost", "shut_down_cost", "min_up_time", "min_down_time"},
 }
 # What these do is written into other fields, by PyPSA itself or by convert.py.
 ABSORBED = frozenset({"active", "carrier", "length", "num_parallel", "r", "tap_position", "type"})
-# Of all those, these matter after all if the network has a global constraint.
+# Of all those, these are written after all, since a patch may add a budget.
 COUNTED = {
-    "generators": {"carrier", "efficiency"},
+    "generators": {"carrier"},
     "storage_units": {"carrier"},
     "stores": {"carrier"},
     "global_constraints": {"type"},
@@ -33,7 +32,7 @@ COUNTED = {
 UNSUPPORTED = frozenset({
     "delay", "e_sum_max", "e_sum_min", "investment_period", "maintainable",
     "marginal_cost_quadratic", "p_dispatch_set", "p_store_set", "phase_shift_max",
-    "phase_shift_min", "sign", "tap_ratio", "v_ang_max",
+    "phase_shift_min", "sign",
     *(f"{capacity}_{way}" for capacity in _CAPACITIES for way in ("extendable", "mod")),
 })  # fmt: skip
 ALSO_UNSUPPORTED = {

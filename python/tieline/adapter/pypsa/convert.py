@@ -27,6 +27,8 @@ _ON_EXPANSION = (
     "transmission_expansion_cost_limit",
     "transmission_volume_expansion_limit",
 )
+_FOR_ANY_SOLVER = "twin", "always_finishes"  # Whoever loads the file checks these keys.
+_ON_GROWTH = ["max_growth", "max_relative_growth"]
 
 
 def write_area(
@@ -44,7 +46,7 @@ def write_area(
     It raises InputError, and writes nothing, if the network uses what the adapter cannot check.
     """
     for item in _unoptimised(network):
-        reason = f"are not supported, and {item} has one"
+        reason = f"are not supported, as in {item}. If it was, call fix_optimal_capacities first"
         raise InputError(str(path), "extendable capacities that have not been optimised", reason)
     network = _copy(network)
     without_transformer_types(network)
@@ -85,20 +87,26 @@ def write_area(
     simplify(network)
     document = {"solver": "pypsa", "snapshot_hours": float(hours[0]), "tie_bus": dict(tie_bus)}
     document |= {kind: _members(network, kind, str(path)) for kind in COMPONENTS}
-    if has_budgets:
-        named = network.carriers.columns.intersection(network.global_constraints.carrier_attribute)
-        document["carriers"] = network.carriers[named].fillna(0).to_dict("index")
+    factors = network.carriers.select_dtypes("number").drop(columns=_ON_GROWTH)
+    document["carriers"] = (
+        factors.where(np.isfinite(factors), 0).drop("", errors="ignore").to_dict("index")
+    )
     if start := _start(network.snapshots, timedelta(hours=float(hours[0])), str(path)):
         document["start"] = time_text(start)
     document |= stated_shedding(network, shedding, document | keys, str(path))
     source = Source(str(path), json.dumps(document | keys).encode())
     periods = len(network.snapshots)
-    parse(lambda file: NetworkFile.read(Area(file, [*tie_bus], periods, 0, hours[0], {})), source)
+
+    def check(file: dict[str, Any]) -> None:
+        own = {key: value for key, value in file.items() if key not in _FOR_ANY_SOLVER}
+        NetworkFile.read(Area(own, [*tie_bus], periods, 0, hours[0], {}))
+
+    parse(check, source)
     write_whole(Path(path), source.content)
 
 
 def _unoptimised(network: "pypsa.Network") -> Iterator[str]:
-    """A network that was read from a file has no model, so there only a broken minimum shows it."""
+    """A network that was read from a file has no model, but has results for all that it had."""
     model = vars(network).get("_model")
     for components in network.components:
         static = components.static
@@ -109,7 +117,10 @@ def _unoptimised(network: "pypsa.Network") -> Iterator[str]:
             if model is not None:
                 variable = f"{components.name}-{capacity}"
                 chosen = model[variable].indexes["name"] if variable in model.variables else []
-                is_chosen &= static.index.isin(chosen) | (static[f"{capacity}_opt"] > 0)
+            else:
+                results = ("p", "p0", "e", "state_of_charge")
+                chosen = [name for r in results for name in components.dynamic.get(r, ())]
+            is_chosen &= static.index.isin(chosen) | (static[f"{capacity}_opt"] > 0)
             is_open = static[f"{capacity}_extendable"] & static.active
             for name in static.index[is_open & ~(is_chosen & network.is_solved)]:
                 yield f"{components.list_name}.{name}"
@@ -142,7 +153,7 @@ def _members(network: "pypsa.Network", kind: str, file: str) -> dict[str, dict[s
     components = network.components[COMPONENTS[kind]]
     static, defaults = components.static, components.defaults
     inputs = defaults.default[defaults.status.str.startswith("Input")]
-    counted = set() if network.global_constraints.empty else attributes.COUNTED.get(kind, set())
+    counted = attributes.COUNTED.get(kind, set())
     ignored = list(
         {*attributes.IDLE, *attributes.ALSO_IDLE.get(kind, ()), *attributes.ABSORBED} - counted
     )

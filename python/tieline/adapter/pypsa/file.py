@@ -18,6 +18,7 @@ from pydantic import (
 
 from tieline.adapter import Area
 from tieline.adapter.big_m import LARGEST_M
+from tieline.adapter.pypsa.infinite import INFINITE, Ample, is_infinite
 from tieline.common.arrays import Floats
 from tieline.study.errors import FieldError
 from tieline.study.fields import Amount, Count, Flag, Model, Name, Number, Positive, Series, Time
@@ -85,7 +86,7 @@ class Load(Component):
 class Generator(Component):
     bus: str
     carrier: str = ""
-    efficiency: Efficiencies = _default(1)
+    efficiency: ValuesOrGaps = _default(1)  # It matters only in a budget.
     p_nom: Amount = 0
     p_min_pu: Values = _default(0)
     p_max_pu: Values = _default(1)
@@ -107,10 +108,8 @@ class Generator(Component):
 
     @model_validator(mode="after")
     def _check_size(self) -> Self:
-        if (
-            self.committable
-            and self.p_nom * np.abs([self.p_min_pu, self.p_max_pu]).max() > LARGEST_M
-        ):
+        most_mw = self.p_nom * np.abs([self.p_min_pu, self.p_max_pu]).max()
+        if self.committable and self.p_nom < INFINITE and most_mw > LARGEST_M:
             reason = "so that a solver could run it while it is off: give its real capacity"
             raise FieldError(f"lets a committable unit pass {LARGEST_M:,.0f} MW, {reason}", "p_nom")
         return self
@@ -196,6 +195,7 @@ class Line(Component):
     x: Number
     s_nom: Amount = 0
     s_max_pu: Amounts = _default(1)
+    v_ang_max: Amount | None = None
 
     @model_validator(mode="after")
     def _check(self) -> Self:
@@ -211,6 +211,7 @@ class Transformer(Line):
     """`x` is per unit of its `s_nom`."""
 
     s_nom: Positive
+    tap_ratio: Positive = 1
     phase_shift: Values = _default(0)
 
     def shift_radians(self) -> Floats:
@@ -324,7 +325,32 @@ class NetworkFile(Model):
         if file.single_bus and len(landings) > 1:
             raise FieldError("is true, but tie_bus puts the ties on several buses", "single_bus")
         file.shedding_mw()
-        return file
+        return file._with_finite_capacities(area)._with_angles_as_ratings()
+
+    def _with_finite_capacities(self, area: Area) -> Self:
+        if not (infinite := [each for each in self.components() if is_infinite(each[2])]):
+            return self
+        parts = [dict(component) for *_, component in self.components()]
+        ample = Ample(parts, area.periods * area.period_hours, area.past)
+        lists = {kind: dict(getattr(self, kind)) for kind in COMPONENTS}
+        for kind, name, component in infinite:
+            lists[kind][name] = ample.applied_to(component)
+        return self.model_copy(update=lists)
+
+    def _with_angles_as_ratings(self) -> Self:
+        """A limit on a branch's angle is one on its flow. With a phase shift it must never bind."""
+        lists = {"lines": dict(self.lines), "transformers": dict(self.transformers)}
+        for series, (branch, per_unit) in self.branches().items():
+            kind, _, name = series.removesuffix("/s").partition("/")
+            if branch.v_ang_max is not None and branch.s_nom:
+                shift = np.abs(branch.shift_radians())
+                most_pu = (np.radians(branch.v_ang_max) - shift) / abs(per_unit) / branch.s_nom
+                if shift[most_pu < branch.s_max_pu].any():
+                    reason = "is not supported where it can bind beside a phase_shift"
+                    raise FieldError(reason, kind, name, "v_ang_max")
+                rated = {"s_max_pu": np.minimum(branch.s_max_pu, most_pu), "v_ang_max": None}
+                lists[kind][name] = branch.model_copy(update=rated)
+        return self.model_copy(update=lists)
 
     def shedding_mw(self) -> dict[str, float]:
         """By the series of each generator that is load shedding, the MW in one unit."""
@@ -354,7 +380,8 @@ class NetworkFile(Model):
             for name, line in self.lines.items()
         }
         return lines | {
-            f"transformers/{n}/s": (t, t.x / t.s_nom) for n, t in self.transformers.items()
+            f"transformers/{n}/s": (t, t.x * t.tap_ratio / t.s_nom)
+            for n, t in self.transformers.items()
         }
 
     def weight(self, constraint: GlobalConstraint, item: Generator | StorageUnit | Store) -> float:
@@ -383,6 +410,9 @@ class NetworkFile(Model):
             if constraint.type == "primary_energy" and constraint.carrier_attribute not in known:
                 reason = "is an attribute of none of the carriers"
                 raise FieldError(reason, "global_constraints", name, "carrier_attribute")
+            for unit, generator in self.generators.items():
+                if self.weight(constraint, generator) and not (generator.efficiency > 0).all():
+                    raise FieldError("must be above 0", "generators", unit, "efficiency")
         return self
 
     @model_validator(mode="after")

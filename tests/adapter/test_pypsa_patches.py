@@ -1,0 +1,92 @@
+"""A patched area means what the patched network means in PyPSA, also after a roll."""
+
+import os
+from random import Random
+
+import numpy as np
+import pandas as pd
+import pytest
+from tieline.area.validator import validate
+from tieline.study.documents import merge_patch
+
+from tests.adapter.price_taker import PERIODS, by_built_in_solver, inputs
+from tests.adapter.test_pypsa_attributes import optimum, pypsa
+from tests.adapter.test_pypsa_sizes import SOLVERS, written
+
+SEEDS = range(*map(int, os.environ.get("PATCH_SEEDS", "1:4").split(":")))
+HOURS, ROLL, KEPT = pd.date_range("2090-01-01", periods=2 * PERIODS, freq="h"), 2, 2
+LEVEL = "storage_units/lake/state_of_charge"
+
+
+def network(rng):
+    """Cheap power lies behind a line and a transformer. The oil plant is idle at first."""
+    n = pypsa.Network()
+    n.set_snapshots(HOURS)
+    n.add("Carrier", ["coal", "gas"], co2_emissions=[0.34, 0.2])
+    n.add("Bus", ["x", "y"], v_nom=380)
+    n.add("Load", "town", bus="x", p_set=[rng.uniform(150, 400) for _ in HOURS])
+    for name, bus, mw, price in ("coal", "y", 400, 20), ("gas", "x", 150, 60):
+        burns = {"carrier": name, "efficiency": rng.uniform(0.3, 0.6)}
+        n.add("Generator", name, bus=bus, p_nom=mw, marginal_cost=price, **burns)
+    n.add("Generator", "oil", bus="x", p_nom=400, marginal_cost=300, up_time_before=0)
+    n.add("Generator", "market", bus="x", p_nom=np.inf, p_max_pu=0.5, marginal_cost=120)
+    n.add("Line", "l", bus0="x", bus1="y", x=100, s_nom=300, v_ang_max=rng.uniform(3, 6))
+    n.add("Transformer", "t", bus0="x", bus1="y", x=0.2, s_nom=250, tap_ratio=rng.uniform(0.9, 1.2))
+    lake = {"p_nom": 50, "max_hours": 4, "state_of_charge_initial": 100, "efficiency_store": 0.8}
+    n.add("StorageUnit", "lake", bus="x", **lake)
+    return n
+
+
+def random_patch(rng):
+    budget = {"sense": "<=", "constant": rng.uniform(1300, 1600)}
+    changes = [
+        {"global_constraints": {"co2": budget}},
+        {"lines": {"l": {"s_max_pu": rng.uniform(0.3, 0.9)}}},
+        {"lines": {"l": {"s_nom": rng.uniform(100, 600), "x": rng.uniform(60, 140)}}},
+        {"transformers": {"t": {"x": rng.uniform(0.1, 0.3)}}},
+        {"generators": {"market": {"p_nom": rng.uniform(50, 100)}}},
+    ]
+    patch = {}
+    for change in rng.sample(changes, 4):
+        patch = merge_patch(patch, change)
+    return patch
+
+
+def patched(n, patch):
+    n = n.copy()
+    for kind, members in patch.items():
+        for name, attributes in members.items():
+            if kind == "global_constraints":
+                n.add("GlobalConstraint", name, **attributes)
+            for attribute, value in attributes.items():
+                getattr(n, kind).loc[name, attribute] = value
+    return n
+
+
+def going_on(n, series, first):
+    """As docs/pypsa.md has it: a budget has what is left, and a cycle ends where it begins."""
+    level_mwh = n.storage_units.loc["lake", "state_of_charge_initial"] = series[LEVEL][first - 1]
+    for name in "coal", "gas":
+        per_mwh = n.carriers.co2_emissions[name] / n.generators.efficiency[name]
+        n.global_constraints["constant"] -= per_mwh * series[f"generators/{name}/p"][:first].sum()
+    n.set_snapshots(HOURS[first : ROLL + PERIODS])
+    if n.storage_units.cyclic_state_of_charge["lake"]:
+        n.storage_units["cyclic_state_of_charge"] = False
+        n.storage_units_t.state_of_charge_set["lake"] = pd.Series({n.snapshots[-1]: level_mwh})
+    return n
+
+
+@SOLVERS
+@pytest.mark.parametrize("seed", SEEDS)
+def test_the_cost_is_pypsas_own(solve, seed, tmp_path):
+    n, patch = network(rng := Random(seed)), random_patch(rng)
+    file, whole = written(n, tmp_path), patched(n, patch)
+    whole.set_snapshots(HOURS[:PERIODS])
+    given = inputs(merge_patch(file, patch), hour=0)
+    assert validate(given, solve(given)).paid_cost == pytest.approx(optimum(whole), rel=2e-4)
+
+    plan = by_built_in_solver(inputs(file, hour=0))
+    right = optimum(going_on(patched(n, patch), plan.series, ROLL + KEPT))
+    for _ in range(2):  # The second run has the first one's counters.
+        plan = solve(given := inputs(merge_patch(file, patch), plan, KEPT, hour=ROLL))
+        assert validate(given, plan).paid_cost == pytest.approx(right, rel=2e-4), patch
