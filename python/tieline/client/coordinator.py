@@ -107,7 +107,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         In a study with times, a run without `from_period` keeps the periods that have closed.
         With `check_only` it raises the same errors for bad input, but starts no run.
         """
-        if deadline <= timedelta(0):  # There would be no time to hear the coordinator say so.
+        if deadline <= timedelta(0) and not key:  # With a key, the run may be over already.
             raise BadRequestError(f"deadline: must be positive, not {deadline.total_seconds():g} s")
         if not 0 <= (from_period or 0) < 2**32:
             raise BadRequestError(f"from_period: {from_period} is not a period of the horizon")
@@ -129,7 +129,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
             self.check(pb.CheckInputRequest(run=request))
             return pb.Run()
         request.id = uuid.uuid4().hex
-        patience_s = min(self._patience_s, deadline.total_seconds() + GRACE_S)
+        patience_s = min(self._patience_s, max(deadline.total_seconds(), 0) + GRACE_S)
         try:
             run = self.change(lambda stub: stub.SubmitRun, request, patience_s).run
         except (TurnedAwayError, MismatchError):

@@ -149,12 +149,25 @@ func checkShape(grid, shape *pb.Grid, latest publish.Base) error {
 
 // Submit accepts a run, or returns the one that the request's key has already started.
 func (d Frontend) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Run, error) {
+	key := strings.TrimPrefix(request.Key, d.keyPrefix())
+	if request.Key != "" && !gridrules.ValidName(key) {
+		return nil, machine.InputErrorf("key: must be printable, and at most %d bytes long", gridrules.MaxNameBytes)
+	}
+	run, err := d.submit(ctx, request)
+	// A key's run comes before any fault of the request. Another copy of that may also have been stored meanwhile,
+	// and be what is in the way.
+	if err != nil && request.Key != "" {
+		if run, again := d.Ledger.Submitted(ctx, &pb.SubmitRunRequest{Key: d.keyPrefix() + key}); !errors.Is(again, publish.ErrNotFound) {
+			return run, again
+		}
+	}
+	return run, err
+}
+
+func (d Frontend) submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Run, error) {
 	deadline := request.Deadline.AsDuration()
 	if deadline <= 0 || deadline > MaxDeadline {
 		return nil, machine.InputErrorf("deadline: must be positive and at most %v, not %v", MaxDeadline, deadline)
-	}
-	if request.Key != "" && !gridrules.ValidName(strings.TrimPrefix(request.Key, d.keyPrefix())) {
-		return nil, machine.InputErrorf("key: must be printable, and at most %d bytes long", gridrules.MaxNameBytes)
 	}
 	if request.Id != "" && !gridrules.ValidName(request.Id) {
 		return nil, machine.InputErrorf("id: must be printable, and at most %d bytes long", gridrules.MaxNameBytes)
@@ -193,13 +206,7 @@ func (d Frontend) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb
 	if err == nil {
 		return run, nil
 	}
-	err = d.rejectForGood(ctx, request.Id, err)
-	if request.Key != "" { // Another copy of the request may have been stored meanwhile, and be what is in the way.
-		if run, again := d.Ledger.Submitted(ctx, request); !errors.Is(again, publish.ErrNotFound) {
-			return run, again
-		}
-	}
-	return nil, err
+	return nil, d.rejectForGood(ctx, request.Id, err)
 }
 
 // forSubmission reads in one round trip all that a submission depends on and that can change. The run's deadline

@@ -67,6 +67,19 @@ func TestAKeyWhoseTwinTookTheLastPlaceGetsThatRun(t *testing.T) {
 	}
 }
 
+func TestAKeyGetsItsRunWhateverTheDeadline(t *testing.T) {
+	d := loadedFrontend(t)
+	first, _ := d.Submit(t.Context(), &pb.SubmitRunRequest{Key: "k", Deadline: durationpb.New(time.Hour)})
+	for _, deadline := range []*durationpb.Duration{nil, durationpb.New(-time.Second), durationpb.New(2 * MaxDeadline)} {
+		if run, err := d.Submit(t.Context(), &pb.SubmitRunRequest{Key: "k", Deadline: deadline}); err != nil || run.Id != first.Id {
+			t.Errorf("with the deadline %v: got %v, %v", deadline, run, err)
+		}
+		if _, err := d.Submit(t.Context(), &pb.SubmitRunRequest{Key: "new", Deadline: deadline}); err == nil {
+			t.Errorf("a new key was accepted with the deadline %v", deadline)
+		}
+	}
+}
+
 func TestADeletionThatIsHeldUpSparesTheRunsOfTheScenarioThatFollows(t *testing.T) {
 	d, ctx := loadedFrontend(t), t.Context()
 	_ = d.LoadScenario(ctx, "gale", nil)
