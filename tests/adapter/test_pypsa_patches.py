@@ -1,6 +1,7 @@
 """A patched area means what the patched network means in PyPSA, also after a roll."""
 
 import os
+from functools import reduce
 from random import Random
 
 import numpy as np
@@ -46,10 +47,7 @@ def random_patch(rng):
         {"transformers": {"t": {"x": rng.uniform(0.1, 0.3)}}},
         {"generators": {"market": {"p_nom": rng.uniform(50, 100)}}},
     ]
-    patch = {}
-    for change in rng.sample(changes, 4):
-        patch = merge_patch(patch, change)
-    return patch
+    return reduce(merge_patch, rng.sample(changes, 4))
 
 
 def patched(n, patch):

@@ -339,7 +339,10 @@ class NetworkFile(Model):
 
     def _with_angles_as_ratings(self) -> Self:
         """A limit on a branch's angle is one on its flow. With a phase shift it must never bind."""
-        lists = {"lines": dict(self.lines), "transformers": dict(self.transformers)}
+        lists: dict[str, dict[str, Line]] = {
+            "lines": {**self.lines},
+            "transformers": {**self.transformers},
+        }
         for series, (branch, per_unit) in self.branches().items():
             kind, _, name = series.removesuffix("/s").partition("/")
             if branch.v_ang_max is not None and branch.s_nom:
