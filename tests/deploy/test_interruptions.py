@@ -1,13 +1,18 @@
 """Each of a party's changes can be repeated, after whichever write it was interrupted."""
 
 import errno
+from functools import partial
 from itertools import count
+from unittest.mock import Mock
 
 import pytest
 from tieline.client.renewals import take_up_personal
 from tieline.common import files
-from tieline.operations.party import cards, expiry
+from tieline.operations.party import cards, enrolment, expiry
+from tieline.operations.party.invitation import Invitation, _enrol
 from tieline.operations.party.party import Party
+
+from tests.deploy.parties import new_host
 
 
 def found(party):
@@ -78,3 +83,16 @@ def test_an_expulsion_can_be_repeated(tmp_path):
     for _ in range(2):
         party.expel(None)
     assert (party.trust.partners, party.trust.own.serial) == ((), 3)
+
+
+def test_an_interrupted_invitation_leaves_a_replica_that_has_never_run(tmp_path):
+    replica = "north-gateway-0"
+    asked = {"workers": 1, "requests": [enrolment.request(tmp_path / n).read_text() for n in "ab"]}
+    line = Mock(**{"receive.return_value": asked})
+    for number in count():
+        party = Party.found(tmp_path / f"{number}/party", "north", [new_host()])
+        invited = Invitation.to("127.0.0.1:7400", replica)
+        failed = fails_at_write(number, partial(_enrol, invitation=invited, line=line), party)
+        assert party.register.may_be_in_use(replica) != failed
+        if not failed:
+            return

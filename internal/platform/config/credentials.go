@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"time"
 
 	"tieline/internal/platform/durable"
 	"tieline/internal/platform/identity"
@@ -109,7 +110,7 @@ func (n *Node) saveRenewal() error {
 	if err != nil {
 		return nil // reloadCertificate reports it.
 	}
-	if chain := n.Credentials.Trust().RenewalOf(held.Leaf); chain != nil {
+	if chain := n.Credentials.Trust().RenewalOf(held.Leaf, time.Now()); chain != nil {
 		return savePublic(n.TLS.Cert, chain)
 	}
 	return nil

@@ -175,13 +175,14 @@ def renew(
 ) -> None:
     """Renew the certificates that are due. Their holders keep their keys, and need no visit."""
     from tieline.client.renewals import take_up_personal
-    from tieline.operations.party.expiry import due
+    from tieline.operations.party.expiry import due, own_due
 
     with _changing(folder, wait_for_all=True) as group:
         running = (issued.name for issued in group.in_use())
         behind, marks = group.party.behind_grants(group.in_use()), group.missing_marks()
         renewed = sorted({*due(group.party, running, behind), *marks, *(names or ())})
-        group.party.renew(renewed, group.in_use(), marks)
+        group.party.renew(renewed, group.in_use(), marks, own := own_due(group.party))
+        renewed = sorted({*renewed, *(issued.name for issued in own)})
         take_up_personal(folder)
     lines = [f"Renewed {name}." for name in renewed] or ["Nothing was due."]
     _publish(group.party, as_json, *lines, may_wait=not group.may_run())

@@ -1,5 +1,6 @@
 """Taking up a renewed certificate, which reaches its holder in the party's trust file."""
 
+from datetime import UTC, datetime
 from pathlib import Path
 
 from cryptography import x509
@@ -20,11 +21,15 @@ def take_up_personal(folder: Path) -> None:
 
 
 def take_up(trust: Trust, path: Path) -> None:
-    """Replaces the certificate in a file with the latest that the party has issued for its key."""
-    held = x509.load_pem_x509_certificate(path.read_bytes())
+    """Replaces the certificate in a file with the latest that the party has issued for its key.
+
+    One that was issued by a fast clock counts only once its term has begun.
+    """
+    held, now = x509.load_pem_x509_certificate(path.read_bytes()), datetime.now(UTC)
     for renewal in reversed(trust.renewals):
         offered = x509.load_pem_x509_certificate(renewal.certificate.encode())
-        if offered.public_key() == held.public_key():
-            if offered != held and offered.not_valid_before_utc >= held.not_valid_before_utc:
+        if offered.public_key() == held.public_key() and offered.not_valid_before_utc <= now:
+            is_older = offered.not_valid_before_utc < held.not_valid_before_utc <= now
+            if offered != held and not is_older:
                 files.write(path, renewal.certificate.encode())
             return

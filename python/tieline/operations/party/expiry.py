@@ -9,7 +9,7 @@ from tieline.client.renewals import personal_certificates
 from tieline.client.trust import Card
 from tieline.operations.party.authority import term
 from tieline.operations.party.party import Party
-from tieline.operations.party.register import Issued
+from tieline.operations.party.register import Issued, holder_of
 from tieline.v1.trust_pb2 import Expiry
 
 _NOTICE = timedelta(days=30)
@@ -21,7 +21,7 @@ def of_authorities(card: Card) -> list[datetime]:
 
 
 def of_party(party: Party) -> Iterable[Expiry]:
-    """Of its authority, of each admitted party's, and of each holder's newest certificate.
+    """Of the authorities, of each holder's newest certificate, and of the folder's own.
 
     A holder whose certificate has run out stays listed until it is renewed or revoked.
     """
@@ -33,6 +33,33 @@ def of_party(party: Party) -> Iterable[Expiry]:
         for newest in party.register.of(name)[-1:]:
             if newest.serial not in trust.own.revoked:
                 yield _expiry(name, newest.certificate.not_valid_after_utc, of_authority=False)
+    for own in _own_certificates(party):
+        yield _expiry(holder_of(own)[1], own.not_valid_after_utc, of_authority=False)
+
+
+def _own_certificates(party: Party) -> list[x509.Certificate]:
+    paths = personal_certificates(party.folder)
+    return [x509.load_pem_x509_certificate(path.read_bytes()) for path in paths]
+
+
+def _is_old(held: x509.Certificate) -> bool:
+    return 3 * (held.not_valid_after_utc - datetime.now(UTC)) < term(held)
+
+
+def own_due(party: Party) -> list[Issued]:
+    """The folder's own that are due, although their names have since been given to other keys.
+
+    Like `Party.behind_grants`, it carries no such key over to a new authority.
+    """
+    issuer = x509.load_pem_x509_certificate(party.trust.own.authorities[-1].encode()).subject
+    return [
+        issued
+        for issued in party.in_force()
+        if (held := issued.certificate) in _own_certificates(party)
+        and held.public_key() != party.register.of(issued.name)[-1].certificate.public_key()
+        and held.issuer == issuer
+        and _is_old(held)
+    ]
 
 
 def due(party: Party, running: Iterable[str], behind: Iterable[Issued] = ()) -> list[str]:
@@ -45,18 +72,19 @@ def due(party: Party, running: Iterable[str], behind: Iterable[Issued] = ()) -> 
     own, now = party.trust.own, datetime.now(UTC)
     issuer = x509.load_pem_x509_certificate(own.authorities[-1].encode()).subject
     nodes = {*running, *(replica.name for replica in own.replicas)}
-    own_keys = [
-        x509.load_pem_x509_certificate(path.read_bytes()).public_key()
-        for path in personal_certificates(party.folder)
-    ]
+    own_keys = [certificate.public_key() for certificate in _own_certificates(party)]
 
     def is_due(newest: Issued) -> bool:
         held = newest.certificate
         is_wanted = newest.name in nodes or held.public_key() in own_keys
-        is_old = 3 * (held.not_valid_after_utc - now) < term(held) or held.issuer != issuer
+        is_old = _is_old(held) or held.issuer != issuer
         return is_wanted and is_old and newest.serial not in own.revoked
 
-    latest = (issued for name in party.register.names() for issued in party.register.of(name)[-1:])
+    def begun(name: str) -> list[Issued]:
+        """Its holder has not taken up one from a fast clock."""
+        return [i for i in party.register.of(name) if i.certificate.not_valid_before_utc <= now]
+
+    latest = (issued for name in party.register.names() for issued in begun(name)[-1:])
     return sorted({issued.name for issued in (*latest, *behind) if is_due(issued)})
 
 

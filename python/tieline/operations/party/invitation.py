@@ -130,13 +130,11 @@ def _enrol(party: Party, invitation: Invitation, line: _Line) -> list[str]:
         grants, request = [], Path(scratch.name)
         for (role, name), text in zip(holders, asked["requests"], strict=True):
             request.write_text(text)
-            grants.append(asdict(party.sign(request, role, name)))
-        if replica:
-            party.register.mark_unused(replica, unused=True)
+            grants.append(asdict(party.sign(request, role, name, unused=name == replica)))
     line.send("grants", grants=grants, founds=founds)
     line.receive("installed")
     if replica:
-        party.register.mark_unused(replica, unused=False)
+        party.register.mark_used(replica)
     line.send("start")
     return [name for _, name in holders]
 

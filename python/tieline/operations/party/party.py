@@ -199,11 +199,13 @@ class Party:
             whom = repr(area) if area else "the coordination service"
             raise BadRequestError(f"{self.folder / FILE}: has not admitted {whom}")
 
-    def sign(self, request: Path, role: str, name: str, days: int = DAYS) -> Grant:
+    def sign(
+        self, request: Path, role: str, name: str, days: int = DAYS, *, unused: bool = False
+    ) -> Grant:
         """Issues a certificate. Only the key is taken from the request."""
         self._check_holder(self.trust.own, role, name, self.register.of(name))
         issued, chain = self._certify(self._unrevoked(request), role, name, days)
-        self.register.add(issued)
+        self.register.add(issued, unused=unused)
         token = enrolment.new_node_token(self.folder) if role in enrolment.NODE_ROLES else ""
         return Grant(name, role, chain, self.trust.document.decode(), token)
 
@@ -221,12 +223,17 @@ class Party:
         ]
 
     def renew(
-        self, names: Sequence[str], in_use: Sequence[Issued] = (), marks: Mapping[str, str] = {}
+        self,
+        names: Sequence[str],
+        in_use: Sequence[Issued] = (),
+        marks: Mapping[str, str] = {},
+        also: Sequence[Issued] = (),
     ) -> None:
         """Certifies each holder's newest key for as long again, in a new trust file.
 
         A node may never have accepted that key, so the one that it runs with is certified too.
-        `marks` has the machines of holders whose certificates name none.
+        `marks` has the machines of holders whose certificates name none. Those in `also` are
+        renewed without their names' newest keys.
         """
         trust, newest = self.trust, [self._issued_to(name)[-1] for name in names]
         for issued in (issued for issued in newest if issued.serial in trust.own.revoked):
@@ -234,6 +241,7 @@ class Party:
         older = {i.name: i for i in self.behind_grants(in_use) if i.name in names}
         made = [self._again(issued) for issued in older.values()]
         made += (self._again(i, int(i.name in older), marks.get(i.name)) for i in newest)
+        made += (self._again(i, sum(m.name == i.name for m, _ in made)) for i in also)
         if renewals := [Renewal(issued.name, issued.generation, chain) for issued, chain in made]:
             # The register comes second. A certificate that was only there would never arrive.
             self._sign_trust("renew", trust.own, trust.partners, *renewals)

@@ -36,7 +36,7 @@ class Issued:
 
     @property
     def role(self) -> str:
-        return _holder_of(self.certificate)[0]
+        return holder_of(self.certificate)[0]
 
     @property
     def names_its_serial(self) -> bool:
@@ -75,13 +75,18 @@ class Register:
         known = [granted for granted, _ in self._granted(name)]
         return succession.following(known, time.time_ns() // 1000)
 
-    def add(self, issued: Issued) -> None:
-        """Adds a certificate that this folder has just issued."""
+    def add(self, issued: Issued, *, unused: bool = False) -> None:
+        """Adds a certificate that this folder has just issued.
+
+        It is `unused` while its machine may not start yet. An interruption must not lose that mark.
+        """
+        if unused:
+            files.write(self._unused_mark(issued), issued.serial.encode())
         self._file(issued.name, issued.generation, issued.certificate)
 
     def learn(self, certificate: x509.Certificate, generation: int = 0) -> None:
         """Adds a certificate that another copy of the party's folder may have issued."""
-        name, at = _holder_of(certificate)[1], certificate.not_valid_before_utc
+        name, at = holder_of(certificate)[1], certificate.not_valid_before_utc
         known = [(place, issued.certificate) for place, issued in self._placed(name)]
         next_free = max((p for p, c in known if c.not_valid_before_utc <= at), default=0) + 1
         key = certificate.public_key()
@@ -123,17 +128,19 @@ class Register:
             )
             files.write(free, certificate.public_bytes(PEM))
 
-    def mark_unused(self, name: str, *, unused: bool) -> None:
-        """Notes whether a holder's newest certificate is with a machine that may not start yet."""
-        mark = self._holder(name) / f"{self.of(name)[-1].generation}.unused"
-        if unused:
-            files.write(mark, b"")
-        else:
-            mark.unlink()
+    def mark_used(self, name: str) -> None:
+        self._unused_mark(self.of(name)[-1]).unlink()
 
     def may_be_in_use(self, name: str) -> bool:
         """Whether a node may ever have run with one of a holder's certificates."""
-        return len(self.of(name)) > len(list(self._holder(name).glob("*.unused")))
+        held = self.of(name)
+        marks = [(issued, self._unused_mark(issued)) for issued in held]
+        # Another certificate may have the number of one that was never filed. Old marks are empty.
+        unused = {m for i, m in marks if m.exists() and m.read_text() in (i.serial, "")}
+        return len(held) > len(unused)
+
+    def _unused_mark(self, issued: Issued) -> Path:
+        return self._holder(issued.name) / f"{issued.generation}.unused"
 
     def _holder(self, name: str) -> Path:
         return self.folder / quote(name, safe="").replace(".", "%2E")
@@ -149,7 +156,7 @@ def _stated(certificate: x509.Certificate) -> int:
     return max(map(generation_in, hosts), default=0)
 
 
-def _holder_of(certificate: x509.Certificate) -> tuple[str, str]:
+def holder_of(certificate: x509.Certificate) -> tuple[str, str]:
     """Its role and its name."""
     (uri,) = _names_in(certificate).get_values_for_type(x509.UniformResourceIdentifier)
     *_, role, name = uri.split("/")
