@@ -42,6 +42,7 @@ func (u *uplink) heedRefusals(ctx context.Context, area participant.Area) {
 			if confirmMembership(ctx, area) != nil {
 				_ = area.TurnedAway(ctx) // The next refusal tries again.
 			}
+			_ = area.ReconcileAsFormer(ctx)
 			heeded[stream] = time.Now()
 		}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -217,4 +218,33 @@ func TestAStoreThatIsReplacedBeforeTheFirstVersionLearnsThatItsAreaAgreedToLeave
 	s.wantCommitted(s.submit(dayAhead(time.Minute)), 2)
 	s.wantNoAnswer(s.west)
 	s.runFor(25 * time.Second)
+}
+
+func TestOnlyAnAreaThatHadLeftEndsARestoreWithoutTheCoordinator(t *testing.T) {
+	for _, hadLeft := range []bool{true, false} {
+		s, far, _ := withAFarTie(t)
+		if hadLeft {
+			for _, g := range far {
+				s.must(func() error { return s.gateway(g).Leave(ctx) })
+			}
+			if err := s.loadGrid("north", "south"); err != nil {
+				t.Fatal(err)
+			}
+			s.commit(3, 3)
+			s.wantLatest(3, far...)
+		}
+		s.lose(far[0])
+		s.backUp(far[0])()
+		s.runFor(restoreTakes + 5*time.Second)
+		var restored bool
+		s.must(func() error {
+			area := s.gateway(far[0])
+			area.Store = replica{s.world, far[0], far[0].life, nil} // as its leader has it
+			return errors.Join(area.ReconcileAsFormer(ctx), store.Read(ctx, area.Store, store.Has(store.RestoredKey, &restored)))
+		})
+		if s.wantNoAnswer(far[0]); restored == hadLeft {
+			t.Errorf("having left is %v, and waiting %v", hadLeft, restored)
+		}
+		s.bringBack(far[0])
+	}
 }

@@ -275,9 +275,9 @@ func (c *Copies) mend(ctx context.Context, number uint64) error {
 	for keys := []string{publish.VersionKey(number)}; len(keys) > 0; {
 		file, denials, err := c.obtain(ctx, keys[0])
 		switch denied := 2*denials > c.Replicas; {
-		case denied && number > c.LostThrough():
+		case denials == c.Replicas && number > c.LostThrough():
 			return fmt.Errorf("%w. If it is lost for good, create an empty file %s%d in this replica's archive", err, LostMark, number)
-		case denied:
+		case denied && number <= c.LostThrough():
 			doubted, file.With = doubted || denials < c.Replicas, mayGoWith(keys[0], number)
 		case err != nil:
 			return err

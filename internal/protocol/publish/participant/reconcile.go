@@ -42,8 +42,30 @@ func (a Area) reconcile(ctx context.Context, s position) error {
 			return err
 		}
 	}
+	return a.endReconciliation(ctx, decisions.LatestVersion)
+}
+
+// ReconcileAsFormer is for a restored area whose certificates the coordinator refuses. If its backup shows that it had
+// left the grid, it has nobody to compare with, and its old plans are all that it serves. Being no member, it never answers alone.
+func (a Area) ReconcileAsFormer(ctx context.Context) error {
+	s, err := a.position(ctx)
+	if err != nil || !s.restored || s.member || s.installed == 0 {
+		return err
+	}
+	if last, err := a.AsInstalled(ctx, s.installed); err != nil || !last.Absent || last.Unread {
+		return err
+	}
+	asking, cancel := context.WithTimeout(ctx, doubtfulPatience)
+	defer cancel()
+	if _, refused := a.askMembership(asking, s); refused == nil { // One replica's refusal may come from its own clock.
+		return nil
+	}
+	return a.endReconciliation(ctx, s.installed)
+}
+
+func (a Area) endReconciliation(ctx context.Context, installed uint64) error {
 	change := publish.Reconciled()
-	change.If = append(change.If, store.CounterAt(publish.InstalledKey, decisions.LatestVersion))
+	change.If = append(change.If, store.CounterAt(publish.InstalledKey, installed))
 	change.Put = append(change.Put, store.Entry{Key: founderInDoubtKey})
 	change.Delete = append(change.Delete, store.Key(StandingPlanKey)) // It may have been revoked since the backup.
 	return writeRefusingWhatIfs(ctx, a.Store, change)
