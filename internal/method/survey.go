@@ -15,6 +15,8 @@ import (
 // even a slow area is waited for.
 type surveying struct {
 	Heard map[int]survey // by area
+	// AskedAgain is set once the areas whose consent an equivalent needs have been asked a second time.
+	AskedAgain bool
 }
 
 // A survey is what an area has said besides its Thevenin matrix.
@@ -27,7 +29,9 @@ type survey struct {
 
 func needsSurvey(b *branch) bool { return b.run.Coupling.Meshed() && !b.run.Surveyed }
 
-func startSurveying(b *branch) stage { return &surveying{b.run.heldSurveys()} }
+func startSurveying(b *branch) stage { return &surveying{Heard: b.run.heldSurveys()} }
+
+func surveyTask(*area) *pb.Task { return &pb.Task{Kind: &pb.Task_Survey{Survey: &pb.SurveyTask{}}} }
 
 func (s *surveying) step(b *branch) event {
 	r, m := b.run, b.Market
@@ -35,9 +39,18 @@ func (s *surveying) step(b *branch) event {
 	b.askOnly(func(a *area) bool {
 		_, heard := s.Heard[a.Index]
 		return !heard && (a.meshed() || !r.isHeld(a.Index) && (len(s.securedBeside(r, a.Index)) > 0 || s.sharedBeside(r, a.Index)))
-	}, func(*area) *pb.Task { return &pb.Task{Kind: &pb.Task_Survey{Survey: &pb.SurveyTask{}}} })
+	}, surveyTask)
 	if len(b.Calls) > 0 {
 		return pending
+	}
+	if !s.AskedAgain { // A consent may have been withdrawn while another area was waited for.
+		s.AskedAgain = true
+		b.askOnly(func(a *area) bool {
+			return s.Heard[a.Index].SharesEquivalent && !r.isHeld(a.Index) && len(s.securedBeside(r, a.Index)) > 0
+		}, surveyTask)
+		if len(b.Calls) > 0 {
+			return pending
+		}
 	}
 	if r.Failure = s.conclude(r); r.Failure != nil {
 		b.stop()

@@ -65,6 +65,17 @@ func TestNoEquivalentIsMadeWithoutEveryOtherAreasConsent(t *testing.T) {
 	}
 }
 
+func TestAConsentIsAskedForAgainOnceAllHaveAnswered(t *testing.T) {
+	withdrawn := false
+	r := surveyRing(t, 0, func(area string) *pb.Answer {
+		defer func() { withdrawn = withdrawn || area == "d" }() // It answers last.
+		return &pb.Answer{NeedsOutside: area == "a", SharesEquivalent: area != "b" || !withdrawn}
+	})
+	if _, failure := r.Outcome(); failure == nil || !slices.Equal(failure.Areas, []string{"b"}) || r.Outside("a") != nil {
+		t.Errorf("the failure is %v, and a gets %v", failure, r.Outside("a"))
+	}
+}
+
 func TestAFileWithoutABaseNeedsTheOthersToAgree(t *testing.T) {
 	for _, c := range []struct {
 		ties, a, b float64

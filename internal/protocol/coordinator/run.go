@@ -60,6 +60,7 @@ type run struct {
 	overtaking
 	lateness
 	holding
+	consents
 	// calls is kept only for a run that may hold an area.
 	calls map[string]callTimes
 
@@ -260,6 +261,7 @@ func (l *Leader) receive(r *run, area string, open *pb.Instruction, report *pb.R
 		l.takeDecline(r, area, order.Brief, report.GetDecline())
 	case order.GetTask() != nil && report.GetAnswer() != nil:
 		r.orders.remove(area, open)
+		r.noteConsent(area, report.GetAnswer())
 		call := method.CallName{Area: area, Branch: order.Branch, Round: order.Round - r.earlier.GetRound()}
 		r.inbox = append(r.inbox, arrival{call, report.GetAnswer(), l.leftToNegotiate(r)})
 		l.step(r)
@@ -284,6 +286,7 @@ func (l *Leader) advance(r *run) {
 	if r.asksAreas() || r.phase == publishing {
 		l.followClosure(r)
 	}
+	l.followConsents(r)
 	if !l.awaitsGrid(r) {
 		l.reviewHolding(r)
 	}

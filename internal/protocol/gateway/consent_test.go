@@ -26,3 +26,18 @@ func TestOnlyTheFilesCanConsentToAnEquivalent(t *testing.T) {
 		}
 	}
 }
+
+func TestNoStandingVoteRestsOnAScenariosConsentToAnEquivalent(t *testing.T) {
+	for _, c := range []struct {
+		file, patch string
+		votes       bool
+	}{
+		{`{"standing_vote": true}`, `{"demand": 1}`, true},
+		{`{"standing_vote": true, "share_equivalent": true}`, `{"share_equivalent": true}`, true},
+		{`{"standing_vote": true}`, `{"share_equivalent": true}`, false},
+	} {
+		if consentOf(&records.Inputs{AreaGzip: gzipped.Compress([]byte(c.file)), PatchGzip: gzipped.Compress([]byte(c.patch))}).standingVote != c.votes {
+			t.Errorf("%+v does not hold", c)
+		}
+	}
+}

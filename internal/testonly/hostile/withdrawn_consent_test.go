@@ -20,6 +20,9 @@ func TestAYoungRunLosesTheConsentThatWasWithdrawn(t *testing.T) {
 		"equivalent": {`{"share_market_flows": true}`, func(k *keptOpen) bool {
 			return k.isAnswered(survey) && k.reports[0].GetAnswer().SharesEquivalent
 		}},
+		"equivalent, after the survey": {`{"share_market_flows": true}`, func(k *keptOpen) bool {
+			return !k.isAnswered(quote) || !k.reports[0].GetAnswer().WithdrawsEquivalent
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			k := &keptOpen{border: newBorder(t), alter: func(b *pb.Brief) { b.Ties[0].Reactance = new(1.0) }}

@@ -1446,6 +1446,7 @@ class Answer(_message.Message):
     THEVENIN_FIELD_NUMBER: _builtins.int
     NEEDS_OUTSIDE_FIELD_NUMBER: _builtins.int
     SHARES_EQUIVALENT_FIELD_NUMBER: _builtins.int
+    WITHDRAWS_EQUIVALENT_FIELD_NUMBER: _builtins.int
     BASE_MVA_FIELD_NUMBER: _builtins.int
     OFFERED_MW_FIELD_NUMBER: _builtins.int
     RESIDUAL_CHANGE_FIELD_NUMBER: _builtins.int
@@ -1489,6 +1490,8 @@ class Answer(_message.Message):
     """For a SurveyTask: the area is meshed and has contingencies, so it can answer no other task without Brief.outside."""
     shares_equivalent: _builtins.bool
     """For a SurveyTask: the area's file sets `share_equivalent`. The gateway fills this in, whatever its worker says."""
+    withdraws_equivalent: _builtins.bool
+    """For any task: that consent has been withdrawn since the run began. The gateway fills this in too."""
     base_mva: _builtins.float
     """For a SurveyTask, if the area's file has lines: their `base_mva`, or 0 if it gives none. The Thevenin matrix is on the ties' base."""
     residual_change: _builtins.float
@@ -1562,6 +1565,7 @@ class Answer(_message.Message):
         thevenin: _abc.Iterable[_builtins.float] | None = ...,
         needs_outside: _builtins.bool = ...,
         shares_equivalent: _builtins.bool = ...,
+        withdraws_equivalent: _builtins.bool = ...,
         base_mva: _builtins.float | None = ...,
         offered_mw: _abc.Iterable[_builtins.float] | None = ...,
         residual_change: _builtins.float | None = ...,
@@ -1574,7 +1578,7 @@ class Answer(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_least_change", b"_least_change", "_residual_change", b"_residual_change", "base_mva", b"base_mva", "least_change", b"least_change", "residual_change", b"residual_change"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_least_change", b"_least_change", "_residual_change", b"_residual_change", "alternatives", b"alternatives", "base_mva", b"base_mva", "bounded", b"bounded", "descends", b"descends", "end_prices", b"end_prices", "estimated", b"estimated", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "has_band", b"has_band", "least_change", b"least_change", "multipliers", b"multipliers", "needs_outside", b"needs_outside", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "prices_kept_back", b"prices_kept_back", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shares_equivalent", b"shares_equivalent", "shortfall", b"shortfall", "source", b"source", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven", "wanted_step", b"wanted_step"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva", "_least_change", b"_least_change", "_residual_change", b"_residual_change", "alternatives", b"alternatives", "base_mva", b"base_mva", "bounded", b"bounded", "descends", b"descends", "end_prices", b"end_prices", "estimated", b"estimated", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "has_band", b"has_band", "least_change", b"least_change", "multipliers", b"multipliers", "needs_outside", b"needs_outside", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "prices_kept_back", b"prices_kept_back", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shares_equivalent", b"shares_equivalent", "shortfall", b"shortfall", "source", b"source", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven", "wanted_step", b"wanted_step", "withdraws_equivalent", b"withdraws_equivalent"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__base_mva: _TypeAlias = _typing.Literal["base_mva"]  # noqa: Y015
     _WhichOneofArgType__base_mva: _TypeAlias = _typing.Literal["_base_mva", b"_base_mva"]  # noqa: Y015

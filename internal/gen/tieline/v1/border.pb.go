@@ -3174,6 +3174,8 @@ type Answer struct {
 	NeedsOutside bool `protobuf:"varint,900,opt,name=needs_outside,json=needsOutside,proto3" json:"needs_outside,omitempty"`
 	// For a SurveyTask: the area's file sets `share_equivalent`. The gateway fills this in, whatever its worker says.
 	SharesEquivalent bool `protobuf:"varint,901,opt,name=shares_equivalent,json=sharesEquivalent,proto3" json:"shares_equivalent,omitempty"`
+	// For any task: that consent has been withdrawn since the run began. The gateway fills this in too.
+	WithdrawsEquivalent bool `protobuf:"varint,2800,opt,name=withdraws_equivalent,json=withdrawsEquivalent,proto3" json:"withdraws_equivalent,omitempty"`
 	// For a SurveyTask, if the area's file has lines: their `base_mva`, or 0 if it gives none. The Thevenin matrix is on the ties' base.
 	BaseMva *float64 `protobuf:"fixed64,902,opt,name=base_mva,json=baseMva,proto3,oneof" json:"base_mva,omitempty"`
 	// For an OfferTask: the net export at each level of price, laid out as the shifts are. An area that makes no
@@ -3360,6 +3362,13 @@ func (x *Answer) GetNeedsOutside() bool {
 func (x *Answer) GetSharesEquivalent() bool {
 	if x != nil {
 		return x.SharesEquivalent
+	}
+	return false
+}
+
+func (x *Answer) GetWithdrawsEquivalent() bool {
+	if x != nil {
+		return x.WithdrawsEquivalent
 	}
 	return false
 }
@@ -6783,7 +6792,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"exports_mw\x18\x01 \x03(\x01R\texportsMw\x12\x1d\n" +
 	"\n" +
-	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xa2\r\n" +
+	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xd6\r\n" +
 	"\x06Answer\x127\n" +
 	"\vwanted_step\x18\xb2\t \x01(\x0e2\x15.tieline.v1.Task.StepR\n" +
 	"wantedStep\x121\n" +
@@ -6807,7 +6816,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x0eno_solver_call\x18\x17 \x01(\bR\fnoSolverCall\x12\x1a\n" +
 	"\bthevenin\x18\x1e \x03(\x01R\bthevenin\x12$\n" +
 	"\rneeds_outside\x18\x84\a \x01(\bR\fneedsOutside\x12,\n" +
-	"\x11shares_equivalent\x18\x85\a \x01(\bR\x10sharesEquivalent\x12\x1f\n" +
+	"\x11shares_equivalent\x18\x85\a \x01(\bR\x10sharesEquivalent\x122\n" +
+	"\x14withdraws_equivalent\x18\xf0\x15 \x01(\bR\x13withdrawsEquivalent\x12\x1f\n" +
 	"\bbase_mva\x18\x86\a \x01(\x01H\x00R\abaseMva\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"offered_mw\x182 \x03(\x01R\tofferedMw\x12,\n" +
