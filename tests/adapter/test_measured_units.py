@@ -344,10 +344,21 @@ def test_a_pypsa_store_has_not_had_what_a_link_that_was_out_was_to_carry(
     assert plan.flows_mw["t"][first:].sum() == pytest.approx(right_mwh, abs=1e-3)
 
 
+@pytest.mark.parametrize("rolls", [False, True])
+def test_a_plan_keeps_no_earlier_opening_that_was_close_to_the_plan(rolls):
+    plan, measured = at_full_output(pglib_uc), []
+    for now in range(1, PERIODS):
+        measured.append(unit(now, 390, 9 + now))
+        file = pglib_uc({"units": {"coal": measured}}, {})
+        plan = by_built_in_solver(inputs(file, plan, now * (not rolls), now * rolls, 500), 50)
+    assert [*plan.initial.units["coal"].openings] == [0 if rolls else PERIODS - 1]
+    assert not plan.initial.past.units.by_name["coal"].has_steps
+
+
 def test_a_plans_past_does_not_grow_with_the_studys_age():
     plan, measured, sizes = None, [], []
     for hour in range(5 * PERIODS):
-        measured.append(unit(hour, 390, 9))
+        measured.append(unit(hour, 390, 5))
         file = pglib_uc({"units": {"coal": measured}}, {})
         plan = by_built_in_solver(inputs(file, plan, 0, hour, 500), 50)
         assert plan.initial.past

@@ -7,7 +7,7 @@ from functools import lru_cache
 from typing import Annotated, Any, NamedTuple, Self
 
 import numpy as np
-from pydantic import Field, PlainSerializer, PlainValidator, Strict
+from pydantic import Field, PlainValidator, Strict
 from pydantic_core import to_json
 
 from tieline.area.model.earlier_notes import converted
@@ -143,7 +143,7 @@ class Initial(Model):
     accounts: dict[str, StoreAccount] = Field(default_factory=dict)  # by store
     units: dict[str, UnitAccount] = Field(default_factory=dict)
     # What replay.py needs. Only a run reads it: others take the openings as they are recorded.
-    past: Annotated[Past, PlainValidator(Past.read), PlainSerializer(Past.document)] | None = None
+    past: Annotated[Past, PlainValidator(Past.read)] | None = None
     # Without times, the version before the last run from period 0, if anything has been measured.
     day_began_after: Count = 0
     # From an area's own solver: up to a horizon's length of each series, oldest first.
@@ -266,12 +266,13 @@ class Plan:
         if self.typical_per_mwh:
             document["x-typical_per_mwh"] = self.typical_per_mwh
         if self.initial:
-            unused = None if self.initial.storage else {"storage"}
+            unused = {"past"} if self.initial.storage else {"past", "storage"}
             initial = self.initial.model_dump(exclude=unused, exclude_none=True)
             for name, note in _NOTES.items():
                 if value := initial.pop(name, None):
                     initial[note] = value
-            document["initial"] = initial
+            past = {_NOTES["past"]: self.initial.past.json} if self.initial.past else {}
+            document["initial"] = _json_object(initial | past)
         return _json_object(document)
 
     @staticmethod

@@ -4,7 +4,7 @@ This gives replay.py each unit's and store's track and statements. It records th
 run's opening, wherever that is not what the plans lead to.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cache
 from typing import Any, Generic, NamedTuple, Self
@@ -14,7 +14,14 @@ from tieline.area.model.built_in_plant import BuiltInPlant
 from tieline.area.model.openings import store_track, unit_track
 from tieline.area.model.plan import IDLE_MW, Initial, Plan, StoreAccount, UnitAccount, UnitState
 from tieline.area.model.plant import Part, Plant
-from tieline.area.model.replay import Facts, Missed, folded, missed_by, replay
+from tieline.area.model.replay import (
+    Facts,
+    Missed,
+    folded,
+    missed_by,
+    moot_openings,
+    replay,
+)
 from tieline.area.model.store_levels import has_scheduled_past
 from tieline.area.model.track import Inherited, Leg, Past, Reading, S, State, Track, Tracks
 from tieline.common.pypsa_plans import units_with_a_state
@@ -119,6 +126,7 @@ class _Replayed(NamedTuple, Generic[S]):
     inherited: Inherited[S]
     opening: S | None = None
     measured_at: int | None = None
+    moot: Collection[int] = ()  # the periods of earlier openings that it need not keep
 
 
 @dataclass(frozen=True)
@@ -222,7 +230,9 @@ class _Kind(Generic[S]):
         )
         if measured_at != first:
             real = _with_reserve(real, part.opening)
-        return _Replayed(track, inherited, real if is_news else None, measured_at)
+        moot = moot_openings(whole, part.rules)
+        track = track.without_openings(moot) if moot else track
+        return _Replayed(track, inherited, real if is_news else None, measured_at, moot)
 
     def when_out(self, name: str, tracks: Tracks[S]) -> tuple[Track[S], Sequence[Span]] | None:
         """Its whole track and its outages, if it has had any."""
@@ -305,8 +315,9 @@ def _unit_accounts(
     left: Initial, kept: Initial, replayed: Mapping[str, _Replayed[State]], first: int
 ) -> dict[str, UnitAccount]:
     accounts = {name: UnitAccount(openings=each.openings) for name, each in left.units.items()}
-    for name, (_, _, opening, measured_at) in replayed.items():
-        openings = kept.units[name].openings if name in kept.units else {}
+    for name, (_, _, opening, measured_at, moot) in replayed.items():
+        earlier = kept.units[name].openings if name in kept.units else {}
+        openings = {t: state for t, state in earlier.items() if not (t and t in moot)}
         if opening is not None:
             openings = openings | {first: UnitState.of(opening)}
         accounts[name] = UnitAccount.model_construct(openings=openings, measured_at=measured_at)
@@ -322,7 +333,7 @@ def _store_accounts(
     accounts = {
         name: StoreAccount(openings_mwh=left.store_openings(name)) for name in left.accounts
     }
-    for name, (_, _, opening, measured_at) in replayed.items():
+    for name, (_, _, opening, measured_at, _) in replayed.items():
         openings = kept.store_openings(name) | ({} if opening is None else {first: opening})
         accounts[name] = StoreAccount(openings_mwh=openings, measured_at=measured_at)
     return {n: each for n, each in accounts.items() if n in left.storage or each != StoreAccount()}

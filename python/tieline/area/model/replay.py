@@ -66,6 +66,10 @@ class Rules(Protocol[S]):
     def is_running(self, state: S) -> bool: ...
     def as_measured(self, state: S, planned: S, *, has_tripped: bool) -> S: ...
 
+    def is_moot(self, planned: S, leg: Leg[S]) -> bool:
+        """Whether every replay would be the same if the leg began as `planned`, and not anew."""
+        ...
+
     def after(self, state: S, before: S, leg: Leg[S], period: int, trouble: Trouble) -> S:
         """After a leg that begins with this period, and was planned from `before`."""
         ...
@@ -114,8 +118,19 @@ def folded(track: Track[S], facts: Facts[S], rules: Rules[S], bound: int) -> Tra
     if bound <= track.period:
         return track
     real, planned, _ = replay(track, facts, rules, bound, due=bound - 1)
-    legs = [leg for _, leg in _pieces(track, bound, track.end)]
-    return Track(bound, bound, planned if rules.is_same(real, planned) else real, planned, legs)
+    moved = Track(bound, bound, planned if rules.is_same(real, planned) else real, planned)
+    return moved.followed_by(leg for _, leg in _pieces(track, bound, track.end))
+
+
+def moot_openings(track: Track[S], rules: Rules[S]) -> set[int]:
+    """The periods of those that no replay needs. A unit may be measured before every run, and is
+    mostly close to its plan."""
+    found, planned = set(), track.planned
+    for period, leg in track.timed_legs() if track.has_steps else ():
+        if leg.opening is not None and rules.is_moot(planned, leg):
+            found.add(period)
+        planned = rules.as_planned(_before(planned, leg), leg)
+    return found
 
 
 def missed_by(link: Track[State], outages: Sequence[Span], mwh_per_mw: float) -> list[Missed]:
@@ -138,16 +153,21 @@ def _pieces(
 ) -> Iterator[tuple[int, Leg[S]]]:
     """The legs between two periods, cut at some others, each with its first period. Before the
     checkpoint no plan is known."""
+    if start >= stop:
+        return
     begins = min(start, track.period)
     unknown: Leg[S] = Leg.gap(track.period - begins)
-    for leg in (unknown, *track.legs):
-        first, last = max(begins, start), min(begins + leg.periods, stop)
-        inner = [cut for cut in cuts if first < cut < last]
-        for a, b in pairwise([first, *inner, last]) if first < last else ():
-            opening = leg.opening if a == begins else None
-            yield a, leg if b - a == leg.periods else leg._replace(periods=b - a, opening=opening)
-        if (begins := begins + leg.periods) >= stop:
+    for leg in (unknown, *track.legs) if unknown.periods else track.legs:
+        if begins >= stop:
             return
+        ends = begins + leg.periods
+        if start <= begins and ends <= stop and not cuts:  # Most are whole.
+            yield begins, leg
+        elif ends > start:
+            first, last = max(begins, start), min(ends, stop)
+            for a, b in pairwise([first, *(cut for cut in cuts if first < cut < last), last]):
+                yield a, leg._replace(periods=b - a, opening=leg.opening if a == begins else None)
+        begins = ends
 
 
 @dataclass(frozen=True)
@@ -191,6 +211,13 @@ class UnitRules:
                 return state.then(leg.end, left)  # even through a trip
             state, before = self._towards(leg.end, state), before.then(leg.end)
         return state
+
+    def is_moot(self, planned: State, leg: Leg[State]) -> bool:
+        """From either, a unit that moves towards its plan keeps to it."""
+        opening = leg.opening or planned
+        return opening[:2] == planned[:2] and all(
+            self._towards(leg.end, each) == each.then(leg.end) for each in (opening, planned)
+        )
 
     def _is_on_plan(self, state: State, planned: State) -> bool:
         least = self.limits.min_up_periods if state.on else self.limits.min_down_periods
@@ -240,6 +267,9 @@ class StoreRules:
 
     def is_same(self, one: float, other: float) -> bool:
         return abs(one - other) <= _SAME_MWH
+
+    def is_moot(self, planned: float, leg: Leg[float]) -> bool:
+        return False
 
     def is_running(self, state: float) -> bool:
         return False

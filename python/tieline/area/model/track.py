@@ -5,9 +5,13 @@ have stated: their gateway keeps that, and replay.py puts the two together. Peri
 plan's period 0.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from functools import cached_property
+from itertools import accumulate
 from typing import Any, Generic, NamedTuple, Self, TypeVar
+
+from pydantic_core import to_json
 
 from tieline.study.errors import FieldError
 from tieline.study.fields import LARGEST_COUNT
@@ -87,6 +91,15 @@ class Track(Generic[S]):
                 joined.append(leg)
         return replace(self, legs=joined)
 
+    def timed_legs(self) -> Iterator[tuple[int, Leg[S]]]:
+        """Each with its first period."""
+        periods = accumulate((leg.periods for leg in self.legs), initial=self.period)
+        return zip(periods, self.legs, strict=False)
+
+    def without_openings(self, periods: Container[int]) -> Self:
+        legs = (leg._replace(opening=None) if t in periods else leg for t, leg in self.timed_legs())
+        return replace(self, legs=()).followed_by(legs)
+
     def seen_later(self, shift: int) -> Self:
         return replace(self, period=self.period - shift, heard_from=self.heard_from - shift)
 
@@ -131,8 +144,10 @@ class Past:
     units: Tracks[State] = field(default_factory=Tracks)
     stores: Tracks[float] = field(default_factory=Tracks)
 
-    def document(self) -> dict[str, Any]:
-        return {"units": _written(self.units), "stores": _written(self.stores)}
+    @cached_property
+    def json(self) -> bytes:
+        """All the plans of a run have the same."""
+        return to_json({"units": _written(self.units), "stores": _written(self.stores)})
 
     @classmethod
     def read(cls, document: Any) -> "Past":
