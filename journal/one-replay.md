@@ -57,3 +57,17 @@ from zeros, and a gap's rules heeded an outage that a measurement had overruled.
 The converter was compared by playing short histories on 33868b8a, and three more runs on the new code. Of 200, the old
 code got 57 right, and the new code continues all of those rightly. At first it missed four: the notes of PyPSA stores
 did not say when they were busy, and a half-past measurement that the old rounding had counted fell behind the checkpoint.
+
+## What it costs
+
+The worker's time to read, continue and write one plan of 800 units and 96 periods, three in ten of which vary. Each
+figure is one run's processor time on a busy machine, so differences under about 0.2 s mean little.
+
+| Case | 33868b8a | Every opening kept | Now | Plan, before and now |
+|---|---|---|---|---|
+| Rolled every period, nothing measured | 0.18 s | | 0.32 s | 1.06 MB, 1.39 MB |
+| The same, with every unit measured each time | 0.57 s | 2.5 s | 0.58 to 0.95 s | 1.49 MB, 1.47 MB |
+| Not rolled, with every unit measured each time | 0.94 s, in period 39 | | 0.83 s, in period 94 | 5.04 MB, 1.22 MB |
+
+The design kept every opening. A unit's is *moot* if its status and count are the plan's, and the next row can be reached
+both from it and from the row before: then every replay gives the same with it or without. The next run drops it.

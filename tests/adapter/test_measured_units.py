@@ -290,8 +290,16 @@ def out(begins, until, **more):
         ([unit(2.5, 100, 9)], {}, [400, 400, 400]),
         ([unit(3.3, 400, 9)], out(3.1, 4, **{"x-stamped": True}), [400, 400, 400]),
         ([unit(3.3, 400, 9)], out(3.1, 4), [0, 0, 0]),
+        ([unit(3, 400, 9)], out(3, 4, **{"x-stamped": True}), [0, 0, 100]),
     ],
-    ids=["the later wins", "a trip after it", "half past", "repaired by then", "out until then"],
+    ids=[
+        "the later wins",
+        "a trip after it",
+        "half past",
+        "repaired by then",
+        "out until then",
+        "tripped just then",
+    ],
 )
 def test_statements_count_by_their_exact_times(write, hour, measured, outages, right_mw):
     given = inputs(

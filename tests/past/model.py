@@ -107,7 +107,7 @@ class Model:
         due = [m for m in (*self.measurements, *scenario) if m.name == name and m.hour <= hour]
         due = sorted((m for m in due if not m.is_withdrawn), key=lambda m: m.at)
         if due and isinstance(part, Unit) and due[-1].value is not None:
-            outages = [o for o in outages if not (o.is_stamped and o.begins <= due[-1].at)]
+            outages = [o for o in outages if not (o.is_stamped and o.begins < due[-1].at)]
         if due and due[-1].hour >= self.heard_from:
             begins, known_at, state = due[-1].hour, due[-1].at, due[-1].value
             if isinstance(part, Unit):

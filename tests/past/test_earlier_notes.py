@@ -71,3 +71,14 @@ def test_a_stores_measurement_from_before_a_roll_can_still_be_withdrawn(is_withd
     events = {"stores": {"lake": [level | {"withdrawn": True}] * is_withdrawn}}
     given = inputs(pglib_uc(events, {}), with_notes(plan, "x-accounts", "lake", notes), 0, 4)
     assert given.file.storage["lake"].initial_mwh == pytest.approx(right_mwh)
+
+
+@pytest.mark.parametrize("write", [pglib_uc, pypsa])
+def test_a_stores_counted_outage_stands_too(write):
+    """It was out in periods 1 and 2, and so has more than was planned."""
+    out = {"lake": {"from": 1, "x-actual_from": 1, "until": 3}}
+    plan = version(write, {}, at_full_output(write), 3, outages=out)
+    [(name, account)] = plan.initial.accounts.items()
+    idled = {period: {"change_mwh": 5, "counted_from": 3} for period in "12"}
+    plan = version(write, {}, with_notes(plan, "x-accounts", name, {"idled": idled}), 3)
+    assert plan.initial.accounts[name].openings_mwh == account.openings_mwh != {}

@@ -13,13 +13,15 @@ from tests.past.history import History
 FORMATS = pytest.mark.parametrize("form", ["pglib", "pypsa"])
 
 
-def seeds(usual):
-    first, _, last = os.environ.get("PAST_SEEDS", f"0:{usual}").partition(":")
-    return pytest.mark.parametrize("seed", range(int(first), int(last)))
+def seeds(count, *others):
+    """The others have each found a fault."""
+    first, _, end = os.environ.get("PAST_SEEDS", "").partition(":")
+    chosen = range(int(first), int(end)) if end else [*range(count), *others]
+    return pytest.mark.parametrize("seed", chosen)
 
 
 @FORMATS
-@seeds(20)
+@seeds(20, 226, 236)
 def test_a_worker_starts_from_the_models_state(form, seed):
     if form == "pypsa":
         pytest.importorskip("pypsa", reason="`make test` installs it")

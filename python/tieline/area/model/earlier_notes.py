@@ -1,7 +1,7 @@
 """Reading a plan whose release kept notes of what it had counted, and no tracks.
 
 Its planned states and levels from before the horizon become tracks. Its counted measurements and
-its units' outages become inherited statements, since that release's gateway may have dropped them.
+outages become inherited statements, since that release's gateway may have dropped them.
 """
 
 from collections.abc import Sequence
@@ -134,7 +134,7 @@ def _of_unit(unit: _Unit) -> Inherited[State]:
 
 def _of_store(store: _Store) -> Inherited[float]:
     real = [Reading(r.period, r.period, r.level_mwh) for r in store.readings if not r.of_scenario]
-    return Inherited(real)
+    return Inherited(real, sorted(period for period in store.idled if period >= 0))
 
 
 def _unit_track(name: str, unit: _Unit, notes: _Notes, periods: int) -> Track[State] | None:

@@ -251,7 +251,8 @@ class _Kind(Generic[S]):
             return run.first_track(self.part(name))
         is_store = not isinstance(track.state, State)
         if run.begins_as_stated and (is_store or not run.file.initial_state):
-            return replace(run.first_track(self.part(name)), heard_from=track.heard_from)
+            state = _earlier(self.part(name).opening, -track.period)
+            return replace(track, state=state, planned=state)
         return track
 
     def _facts(

@@ -84,7 +84,7 @@ def replay(
     latest = max(heard, key=lambda reading: reading.at, default=None)
     outages = facts.outages
     if latest and rules.is_running(latest.state):  # So it had been repaired sooner than stamped.
-        outages = [each for each in outages if not (each.is_stamped and each.begins <= latest.at)]
+        outages = [each for each in outages if not (each.is_stamped and each.begins < latest.at)]
     if latest and latest.period < track.heard_from:
         latest = None
     known_at, begins = (latest.at, latest.period) if latest else (track.period, track.period)
@@ -125,11 +125,11 @@ def folded(track: Track[S], facts: Facts[S], rules: Rules[S], bound: int) -> Tra
 def moot_openings(track: Track[S], rules: Rules[S]) -> set[int]:
     """The periods of those that no replay needs. A unit may be measured before every run, and is
     mostly close to its plan."""
-    found, planned = set(), track.planned
+    found, planned, follows_rows = set(), track.planned, False
     for period, leg in track.timed_legs() if track.has_steps else ():
-        if leg.opening is not None and rules.is_moot(planned, leg):
+        if leg.opening is not None and follows_rows and rules.is_moot(planned, leg):
             found.add(period)
-        planned = rules.as_planned(_before(planned, leg), leg)
+        planned, follows_rows = rules.as_planned(_before(planned, leg), leg), leg.is_planned
     return found
 
 
