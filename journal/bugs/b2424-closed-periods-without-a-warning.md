@@ -1,4 +1,4 @@
-# B2424: `--from-period` changed closed periods without a warning
+# B2424 and B2702: `--from-period` changed closed periods without a warning
 
 **State:** fixed.
 

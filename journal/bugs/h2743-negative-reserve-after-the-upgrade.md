@@ -12,3 +12,5 @@ refused.
 **Fix.** A negative reserve counts as 0, as it did, and loading such a file says so.
 
 **Test.** `test_a_file_with_negative_reserves_goes_on_being_planned_with_a_remark`.
+
+The script that showed it upgrades one area alone, which the new border protocol no longer allows, so it cannot tell.

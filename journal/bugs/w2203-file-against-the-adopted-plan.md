@@ -7,7 +7,7 @@
 **How it showed.** A cut-off area adopted a plan with its unit off at midnight. The new day's file that agreed was
 rejected, and one with the unit at 300 MW was accepted without a word.
 
-**Cause.** `takeInitialState` read the installed version's plan.
+**Cause.** The check read the installed version's plan.
 
 **Fix.** It reads the adopted plan and its tail, and a run's recorded opening where there is one.
 

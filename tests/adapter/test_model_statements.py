@@ -153,6 +153,22 @@ def test_a_stored_version_reads_without_them(tmp_path, style, kept):
     assert Explainer(Published(message)).explain(PERIODS - 1)
 
 
+def test_a_stored_version_would_have_gone_alone_from_the_level_that_it_took_over(tmp_path):
+    """The first day leaves 200 MWh of 1,000, so oil must give 600 on the second."""
+    rows = ["hydro_{t} + oil_{t} - out_{t} = 100", "lake_{t} - lake_{s} + hydro_{t} = 0"]
+    stated = lake(mwh=1) | {"carried": {"lake_2": "lake_{t}"}}
+    file = daily(tmp_path, rows, "lake_2 = 1000", "200 oil_{t}", **stated)
+    base = by_own_model(inputs(file, hour=0))
+    plan = by_own_model(given := inputs(file, base, hour=PERIODS))
+    message = OwnVersion()
+    message.plan.json, sources = plan.to_json(), message.plan.inputs
+    sources.area, sources.base_plan_json = "a", base.to_json()
+    sources.area_json = json.dumps(without(file, *KEYS)).encode()
+    sources.brief.CopyFrom(given.brief)
+    message.schedule.flows.add(tie="t", mw=plan.flows_mw["t"])
+    assert Account(Published(message)).alone.cost == pytest.approx(600 * 200)
+
+
 def with_a_lapse(plan):
     """Periods 2 and 3 had no plan, and each series has kept its last value."""
     held = {name: np.append(row[:2], [row[1]] * 6) for name, row in plan.series.items()}

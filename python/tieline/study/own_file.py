@@ -17,7 +17,7 @@ from pydantic import ValidationError
 from tieline.common.arrays import Floats
 from tieline.common.engine_error import EngineError
 from tieline.common.named_code import allow_solver, is_named
-from tieline.common.solver_interface import Area, Engine, Solver
+from tieline.common.solver_interface import Area, Dispatch, Engine, Solver
 from tieline.common.time_limit import interrupted_if_hung, watched_while_loading
 from tieline.external.engine import ProgramEngine
 from tieline.external.program import SOLVER, ExternalProgram
@@ -54,6 +54,13 @@ class ChecksPast(Protocol):
 
 
 @runtime_checkable
+class TakesOver(Protocol):
+    """An own solver whose stored files may not say what a plan took over from the day before."""
+
+    def take_over_as(self, dispatch: Dispatch) -> None: ...
+
+
+@runtime_checkable
 class ListsStores(Protocol):
     """An own solver that knows which of its series are levels."""
 
@@ -70,6 +77,7 @@ class OwnFile:
     document: dict[str, Any]
     twin: Model | str | None = None  # as in an AreaFile
     events: Events = field(default_factory=Events)
+    began_as: Dispatch | None = None  # a stored plan that shows it instead
 
     @property
     def initial_state(self) -> object:
@@ -227,6 +235,8 @@ class OwnFile:
             raise FieldError(f"cannot be read by {self.solver}: {error}") from None
         if isinstance(area, _DailyArea):
             area.check_asked()
+        if self.began_as and isinstance(solver, TakesOver):
+            solver.take_over_as(self.began_as)
         if not getattr(solver, "typical_price", 0) > 0:
             raise FieldError(f"{self.solver} must set typical_price above 0", "solver")
         if not 0 < solver.time_limit_s < math.inf:

@@ -78,7 +78,7 @@ func (all *events) takeIn(ctx context.Context, s store.Store, now present, path 
 	var old, next document
 	_, _ = json.Unmarshal(before, &old), json.Unmarshal(file, &next) // There may be no old one, and the next has been read.
 	all.Units, all.Stores = all.Units.unmarked(), all.Stores.unmarked()
-	if err = all.takeInitialState(ctx, s, now, path, old, next); err == nil {
+	if err = checkInitialState(ctx, s, now, path, old, next); err == nil {
 		changes, err = all.measure(now, path, old, next)
 	}
 	all.prune(now)

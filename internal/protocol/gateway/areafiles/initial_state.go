@@ -120,10 +120,10 @@ func (u initialState) contradicts(planned unitState) bool {
 		planned.Periods >= 0 && min(u.Periods, u.leastPeriods) != min(planned.Periods, u.leastPeriods)
 }
 
-// takeInitialState is for a file that changes some units' initial conditions. It is rejected if they contradict the plan in
+// checkInitialState is for a file that changes some units' initial conditions. It is rejected if they contradict the plan in
 // force, and it does not say what they are. Without times each run from period 0 takes them as they stand, and so does a run
 // whose file begins after that plan.
-func (all *events) takeInitialState(ctx context.Context, s store.Store, now present, path string, old, next document) error {
+func checkInitialState(ctx context.Context, s store.Store, now present, path string, old, next document) error {
 	if !now.Timed() || !next.takesOutages() {
 		return nil
 	}
@@ -140,7 +140,7 @@ func (all *events) takeInitialState(ctx context.Context, s store.Store, now pres
 	})
 	if meaning == "measured" && start.IsZero() && (len(after) > 0 || old.text(initialStateField) != meaning) {
 		return machine.InputErrorf(`%s: initial_state: "measured" needs the file's "start", which says when that was`, path)
-	} else if meaning == "measured" || len(after) == 0 {
+	} else if meaning == "measured" || meaning == "planned" || len(after) == 0 {
 		return nil
 	}
 	plans, err := plansInForce(ctx, s, now)
@@ -150,14 +150,6 @@ func (all *events) takeInitialState(ctx context.Context, s store.Store, now pres
 	plan := plans[0]
 	if plan.Initial.Carried {
 		maps.DeleteFunc(after, isUnchanged)
-	}
-	if meaning == "planned" {
-		if !plan.Initial.Carried && slices.Contains(plan.periodsAt(timeOf(old.text("start"))), 0) { // The first horizon began as the file before had it, which a run from period 0 must still know.
-			for name := range after {
-				all.Units.addFirst(name, measurement{Measured: before[name].measuredAt(timeText(now.Start))}, now)
-			}
-		}
-		return nil
 	}
 	if len(plan.periodsAt(start)) == 0 {
 		plan = plans[len(plans)-1]

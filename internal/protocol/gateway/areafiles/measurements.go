@@ -110,13 +110,6 @@ func (all gauges) add(name string, m measurement) {
 	all[name] = append(own, m)
 }
 
-// addFirst is for the horizon's beginning, unless that has been measured.
-func (all gauges) addFirst(name string, m measurement, now present) {
-	if !slices.ContainsFunc(all[name], func(other measurement) bool { return !other.Withdrawn && math.Abs(other.place(now)) < 0.5 }) {
-		all[name] = slices.Insert(all[name], 0, m)
-	}
-}
-
 // withdraw takes back the one that was stated last, and all whose time has yet to come. It returns their times.
 func (all gauges) withdraw(name string, now present) (times []string) {
 	for i, m := range all[name] {

@@ -187,6 +187,10 @@ class ModelFileSolver(Solver):
     def questions(self, *, has_times: bool) -> Iterator[Question]:
         return questions(self._file, self._shape, self._stores, self._carried, has_times=has_times)
 
+    def take_over_as(self, dispatch: Dispatch) -> None:
+        values = self._values(dispatch)
+        self._matrix = as_planned(self._matrix, values, tolerances_for(self._units))
+
     def check_follows_past(self) -> None:
         self._horizon.check_followed()
 

@@ -7,7 +7,7 @@ is proven, since it starts from the lower bound `alone.least_cost`.
 
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -16,6 +16,8 @@ from tieline.area.alone import Alone, go_alone
 from tieline.area.explain.congestion import congestion
 from tieline.area.explain.published import Border, Published
 from tieline.area.validator import Verdict, validate
+from tieline.area.validator.own import dispatch_of
+from tieline.study import OwnFile
 
 
 @dataclass(frozen=True)
@@ -66,7 +68,11 @@ class Account:
     @cached_property
     def alone(self) -> Alone:
         """Solves the area without its ties, which takes seconds."""
-        return go_alone(self._inputs, self._verdict.penalty if self._verdict.misses_a_level else 0)
+        inputs, verdict = self._inputs, self._verdict
+        if isinstance(inputs.content, OwnFile) and not verdict.valid:  # It began otherwise.
+            content = replace(inputs.content, began_as=dispatch_of(inputs, self.plan))
+            inputs = replace(inputs, content=content)
+        return go_alone(inputs, verdict.penalty if verdict.misses_a_level else 0)
 
     @property
     def gain(self) -> float | None:

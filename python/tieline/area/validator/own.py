@@ -26,19 +26,24 @@ class HasConstantCost(Protocol):
     def constant_cost(self) -> float: ...
 
 
+def dispatch_of(inputs: AreaInputs, plan: Plan) -> Dispatch:
+    """Its open periods, as the area's own solver sees them."""
+    exports_mw, start = {}, inputs.brief.from_period
+    for tie in inputs.brief.ties:
+        flow_mw = plan.flows_mw[tie.name]
+        exports_mw[tie.name] = flow_mw[start:] * (1 if tie.from_area == inputs.name else -1)
+        exports_mw[tie.name] += tie.loss_factor * np.abs(flow_mw[start:]) / 2
+    return Dispatch(exports_mw, {name: row[start:] for name, row in plan.series.items()})
+
+
 def check_own(
     findings: Findings, inputs: AreaInputs, plan: Plan
 ) -> tuple[float | None, Mapping[str, Miss], float]:
     """Return the plan's cost, unless it is not a plan for this file at all, its misses, and
     the constant that comes on top."""
-    solver, start = inputs.own_solver(), inputs.brief.from_period
+    solver = inputs.own_solver()
     check_flows(findings, inputs, plan)
-    exports_mw = {}
-    for tie in inputs.brief.ties:
-        flow_mw = plan.flows_mw[tie.name]
-        exports_mw[tie.name] = flow_mw[start:] * (1 if tie.from_area == inputs.name else -1)
-        exports_mw[tie.name] += tie.loss_factor * np.abs(flow_mw[start:]) / 2
-    dispatch = Dispatch(exports_mw, {name: row[start:] for name, row in plan.series.items()})
+    dispatch = dispatch_of(inputs, plan)
     try:
         for name in solver.decisions:
             faulty = ~np.isin(plan.series[name], (0, 1))
