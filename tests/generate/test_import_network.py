@@ -3,6 +3,7 @@
 import json
 import math
 import re
+import shutil
 import sys
 import zipfile
 from datetime import UTC, datetime
@@ -13,6 +14,7 @@ from tieline.client.stored_files import StoredFiles
 from tieline.generate.grid_model import Choices, import_network
 from tieline.generate.grid_model.raw_ratings import emergency_factors
 from tieline.study import InputError, load_study
+from tieline.study.grid_document import grid_document
 
 from tests.known_issues import expect, known_issue
 
@@ -201,6 +203,7 @@ def test_the_template_can_be_filled_in_where_it_is_and_is_never_replaced(study):
         ("unit,kind,cost_per_mwh\nB1-G1,thermal,1.250", "could be thousands"),
         ("unit,kind,cost_per_mwh,min_mw\nB1-G1,thermal,2,900", "min_mw: is above max_mw"),
         ("unit,kind,cost_per_mwh,initial_mw\nB1-G1,thermal,2,50", "initial_mw: must be 0, or"),
+        ("unit,kind,max_mw\nB1-G1,thermal,200", "line 2, max_mw: differs .* needs cost_per_mwh"),
         ("unit,kind,cost\nB1-G1,thermal,20", "column cost: is none of"),
         (UNITS + "B1-G1,thermal,20,,,,", "line 4, unit: 'B1-G1' has a row already"),
     ],
@@ -298,6 +301,87 @@ def test_a_refresh_follows_the_model_and_keeps_what_the_operator_gave(study):
     imported(RAW, study, UNITS.replace(",20,", ",30,"))
     unit = read(study, "areas/NORTH")["thermal_generators"]["B1-G1"]
     assert (unit["piecewise_production"][0]["cost"], unit["cost_factor"]) == (3400, [1, 2])
+
+
+TIE_OPEN = r"^(1,3,'1 '(,[^,]*){10}),1,", r"\1,0,"
+SPARE = "^(1,2,)'1 '(.*)", r"\g<0>\n\1'2 '\2"
+SPARE_OPEN = r"^(1,2,'2 '(,[^,]*){10}),1,", r"\1,0,"
+
+
+@pytest.mark.parametrize(
+    ("edits", "afterwards"),
+    [
+        ({}, {"limit_mw": 150}),
+        ({"limit_mw": 120}, {"limit_mw": 120}),
+        ({"limit_mw": [120, 100]}, {"limit_mw": 120}),
+        ({"reverse_limit_mw": 90}, {"limit_mw": 150, "reverse_limit_mw": 90}),
+    ],
+)
+def test_no_edit_outlasts_a_ties_outage_and_numbers_return_after_it(study, edits, afterwards):
+    imported(RAW, study, periods=2)
+    edit(study, "grid", lambda grid: grid["ties"]["L-1-3-1"].update(edits))
+    for _ in range(2):
+        assert not named(imported(changed(RAW, study, TIE_OPEN), study), "were kept")
+        tie = load_study(study).grid.ties["L-1-3-1"]
+        assert [*tie.limit_mw, *tie.reverse_limit_mw, *tie.emergency_limit_mw] == [0] * 6
+    imported(RAW, study)
+    tie = read(study, "grid")["ties"]["L-1-3-1"]
+    limits = {field: mw for field, mw in tie.items() if field.endswith("limit_mw")}
+    assert limits == afterwards | {"emergency_limit_mw": 180}
+
+
+def test_an_outage_holds_for_a_fixed_tie_and_one_to_an_area_that_was_not_imported(study, tmp_path):
+    imported(RAW, study, only="NORTH")
+    export = {"limit_mw": 70, "reverse_limit_mw": -70}
+    edit(study, "grid", lambda grid: grid["ties"]["L-1-3-1"].update(export))
+    imported(RAW, fetched := tmp_path / "fetched")
+    shutil.rmtree(fetched / ".imported")
+    shutil.rmtree(fetched / "borders")
+    for folder, usual_mw in (study, 70), (fetched, 150):
+        for model, mw in (changed(RAW, study, TIE_OPEN), 0), (RAW, usual_mw):
+            imported(model, folder, only="NORTH")
+            assert read(folder, "grid")["ties"]["L-1-3-1"]["limit_mw"] == mw
+
+
+def test_no_edit_outlasts_a_lines_outage(study):
+    def line(area):
+        return area["network"]["lines"]["L-1-2-2"]
+
+    imported(changed(RAW, study, SPARE), study, periods=2)
+    edit(study, "areas/NORTH", lambda area: line(area).update(in_service=[1, 0]))
+    found = imported(model := changed(RAW, study, SPARE, SPARE_OPEN), study)
+    assert named(found, "to load again") == ["NORTH: network.lines.L-1-2-2.in_service"]
+    edit(study, "areas/NORTH", lambda area: line(area).pop("in_service"))
+    imported(model, study)
+    assert line(read(study, "areas/NORTH"))["in_service"] == 0
+    imported(changed(RAW, study, SPARE), study)
+    assert line(read(study, "areas/NORTH")).get("in_service", 1) == 1
+
+
+def test_fetching_the_grid_keeps_its_notes_and_makes_no_differences(study):
+    imported(RAW, study)
+    edit(study, "grid", lambda grid: grid.update({"x-agreement": "annex 2"}))
+    before = read(study, "grid")
+    files = {name: (study / name).read_bytes() for name in ("areas/NORTH.json", "areas/SOUTH.json")}
+    files["grid.json"] = json.dumps(grid_document(load_study(study).grid.message())).encode()
+    StoredFiles(files, []).write(study, overwrite=True)
+    assert not named(imported(RAW, study), "differ from the model")
+    assert read(study, "grid") == before
+
+
+def test_a_stores_emptied_cells_lose_their_values(study):
+    header = "unit,kind,charge_mw,capacity_mwh,initial_mwh,charge_efficiency,cost_per_mwh\n"
+    imported(RAW, study, header + "B3-G1,store,80,400,200,0.8,30")
+    edit(study, "areas/SOUTH", lambda area: area["storage"]["B3-G1"].update(final_mwh=100))
+    imported(RAW, study, header + "B3-G1,store,,400,200,,")
+    store = {"discharge_mw": 500, "capacity_mwh": 400, "initial_mwh": 200, "final_mwh": 100}
+    assert read(study, "areas/SOUTH")["storage"] == {"B3-G1": store}
+
+
+def test_an_untouched_row_of_an_older_models_template_is_skipped(study):
+    table = imported(RAW, study).template.read_text()
+    found = imported(changed(RAW, study, ("800.0,100.0", "820.0,100.0")), study, table)
+    assert "B1-G1" in named(found, "without data")
 
 
 def test_a_file_without_its_record_gets_the_models_network_and_keeps_its_units(study):

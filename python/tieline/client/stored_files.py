@@ -17,7 +17,13 @@ from tieline.client.gateway import Gateway
 from tieline.study.documents import Source, is_public, merge_patch, write_in_study
 from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import check_file_name
-from tieline.study.grid_document import SEEN_BY, as_seen_by, grid_document, patch_document
+from tieline.study.grid_document import (
+    SEEN_BY,
+    as_seen_by,
+    grid_document,
+    patch_document,
+    with_notes_of,
+)
 from tieline.study.grid_file import parse_grid
 from tieline.v1.coordinator_pb2 import Grid
 
@@ -52,6 +58,8 @@ class StoredFiles:
                 new = {name: text for name, text in new.items() if not is_public(name)}
             else:  # Even if `files` wrote them, these credentials cannot fetch them again.
                 written = {name: digest for name, digest in written.items() if not is_public(name)}
+        if "grid.json" in old and "grid.json" in new:
+            new = new | {"grid.json": _with_own_notes(old["grid.json"], new["grid.json"])}
         for name, path in () if overwrite else old.items():
             content = path.read_bytes()
             if content != new.get(name) and _digest(content) != written.get(name):
@@ -74,6 +82,14 @@ def _whole_grid(path: Path) -> Grid | None:
         if SEEN_BY not in (source := Source.read(path)).decode():
             return parse_grid(source).message()
     return None
+
+
+def _with_own_notes(path: Path, content: bytes) -> bytes:
+    with suppress(InputError):
+        grid = json.loads(content)
+        if (noted := with_notes_of(Source.read(path).decode(), grid)) != grid:
+            return _text(noted)
+    return content
 
 
 def has_written(folder: Path) -> bool:

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from copy import deepcopy
 from datetime import UTC
 
+from tieline.common.known_fields import COMMENT_PREFIX
 from tieline.study.documents import Source
 from tieline.study.errors import InputError
 from tieline.study.fields import LARGEST_NUMBER
@@ -49,6 +50,25 @@ def grid_document(grid: Grid) -> Document:
         if each.HasField("usual") and each.field in document["ties"].get(each.tie, ())
     }
     return document | ({NOTE: notes_on(document, usual)} if usual else {})
+
+
+def is_implied(field: str, value: object) -> bool:
+    """Whether a tie means the same without this field."""
+    return field.startswith(COMMENT_PREFIX) or _DEFAULTS.get(field) == value
+
+
+def with_notes_of(own: Document, grid: Document) -> Document:
+    """The coordinator keeps none of a file's notes, so a grid from it takes those of `own`."""
+
+    def notes(part: object) -> Document:
+        fields = part if isinstance(part, dict) else {}
+        return {k: v for k, v in fields.items() if k.startswith(COMMENT_PREFIX)}
+
+    grid = grid | {key: note for key, note in notes(own).items() if key not in (NOTE, SEEN_BY)}
+    for kind in ("ties", "limits"):
+        if kind in grid and isinstance(parts := own.get(kind), dict):
+            grid[kind] = {name: part | notes(parts.get(name)) for name, part in grid[kind].items()}
+    return grid
 
 
 def as_seen_by(area: str, grid: Grid) -> Document:

@@ -6,7 +6,13 @@ from collections.abc import Iterable, Mapping
 from tieline.generate.grid_model.areas import Area
 from tieline.generate.grid_model.model import BASE_MVA, Document, Remarks
 from tieline.generate.grid_model.refresh import merged
-from tieline.generate.grid_model.units import RENEWABLE, TABLES, UnitRow, unit_document
+from tieline.generate.grid_model.units import (
+    RENEWABLE,
+    STORE_FIELDS,
+    TABLES,
+    UnitRow,
+    unit_document,
+)
 
 LEFT_OUT = "x-left_out"  # keeps the data of units that the latest model lacks, until they return
 
@@ -37,6 +43,7 @@ def with_rows(
             lists = {
                 f: v for f, v in entry.items() if isinstance(v, list) and row.kind != "thermal"
             }
+            entry = {field: v for field, v in entry.items() if field not in STORE_FIELDS}
             units[unit.name] = TABLES[row.kind], entry | unit_document(row, unit, hours) | lists
     return units
 

@@ -90,13 +90,17 @@ def cut(model: GridModel, operator: dict[str, str], remarks: Remarks) -> list[Ar
         if any(bus in operator for bus in buses) or {*buses} == {NO_BUS}:
             remarks[f"{what}, left out"].append(name)
 
+    def is_reached(bus: str) -> bool:
+        """In an area, or another operator's."""
+        return bus in area or (bus != NO_BUS and bus not in operator)
+
     for branch in branches:
         start, end = area.get(branch.start), area.get(branch.end)
         if branch.start == branch.end != NO_BUS:
             leave_out("Branches with both ends at one bus", branch.name, branch.start)
         elif start and start is end:
             start.lines[branch.name] = _line(branch, remarks)
-        elif (start and end) or (branch.in_service and (start or end)):
+        elif (start or end) and all(map(is_reached, (branch.start, branch.end))):
             _add_tie(branch, start, end)
         else:
             leave_out("Disconnected branches", branch.name, branch.start, branch.end)

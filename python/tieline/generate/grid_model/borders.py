@@ -54,6 +54,15 @@ class Border(Model):
         return all(half.reactance is not None for half in self.halves if half.kind == "ac")
 
 
+def open_ties(borders: Mapping[str, Border]) -> list[str]:
+    """Those with an area that has no half in service, unless two other areas have."""
+    areas, closed = defaultdict[str, set[str]](set), defaultdict[str, set[str]](set)
+    for half in (half for border in borders.values() for half in border.halves):
+        areas[half.tie].add(half.area)
+        closed[half.tie] |= {half.area} if half.in_service else set()
+    return [name for name in areas if len(closed[name]) < min(2, len(areas[name]))]
+
+
 def joined(borders: Mapping[str, Border], remarks: Remarks) -> Document:
     """The fields of grid.json that these borders give, by their files' names."""
     halves = defaultdict[str, list[Half]](list)

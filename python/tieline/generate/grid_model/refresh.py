@@ -8,6 +8,7 @@ from typing import Any
 
 from tieline.generate.grid_model.borders import OUTSIDE
 from tieline.generate.grid_model.model import Document
+from tieline.study.grid_document import is_implied
 
 _ABSENT: Any = object()
 
@@ -54,6 +55,12 @@ def merged_grid(last: Document, edited: Document, new: Document, kept: list[str]
         }
         return grid | {"areas": new["areas"], "ties": ties}
 
+    def as_imported(name: str, tie: Document) -> Document:
+        """`tieline files` writes no defaults, and the service keeps no notes."""
+        made = last.get("ties", {}).get(name, {})
+        return {f: v for f, v in made.items() if f in tie or is_implied(f, v)} | tie
+
+    edited = edited | {"ties": {n: as_imported(n, t) for n, t in edited.get("ties", {}).items()}}
     if not last:  # A grid of other origin gets the model's ties in place of those of their names.
         own = {name: tie for name, tie in edited.get("ties", {}).items() if name in new["ties"]}
         last = {"ties": {n: {f: t[f] for f in t if f in new["ties"][n]} for n, t in own.items()}}

@@ -11,13 +11,19 @@ from pathlib import Path
 from typing import Literal
 
 from tieline.common.known_fields import suggestion
-from tieline.generate.grid_model import area_file
+from tieline.generate.grid_model import area_file, outages
 from tieline.generate.grid_model.areas import Area, cut, operators
-from tieline.generate.grid_model.borders import OUTSIDE, Border, joined, outside_area
+from tieline.generate.grid_model.borders import OUTSIDE, Border, joined, open_ties, outside_area
 from tieline.generate.grid_model.model import Document, GridModel, Remarks
 from tieline.generate.grid_model.powsybl import read_model
 from tieline.generate.grid_model.refresh import differences, merged, merged_grid
-from tieline.generate.grid_model.units import UnitRow, read_units, template
+from tieline.generate.grid_model.units import (
+    UnitRow,
+    check_unfilled,
+    prefilled,
+    read_units,
+    template,
+)
 from tieline.study import InputError
 from tieline.study.area_file import parse_area_sources
 from tieline.study.documents import Source, parse, validated, write_in_study
@@ -30,6 +36,7 @@ from tieline.study.times import time_text
 
 LAST = ".imported"  # has each file as the last import made it, before the operator's data
 REMARKS = "import-remarks.json"
+_TEMPLATES = f"{LAST}/templates.json"  # the numbers that a template gave each unit
 _CONSENT = "share_market_flows"
 _KEPT = "Your changes that were kept, although the model has changed there too"
 # They may be no edits, but older files that `tieline files` has put back.
@@ -67,6 +74,8 @@ def import_network(file: Path, out: Path, choices: Choices) -> Imported:
     model = read_model(file, remarks, with_flows=choices.only is not None)
     areas = cut(model, _operators(model, file, choices), remarks)
     _check_names(rows, model, folder)
+    for unit in (unit for area in areas for unit in area.generators if unit.name in rows):
+        check_unfilled(rows[unit.name], unit, folder.read(_TEMPLATES).get(unit.name, {}))
 
     paths = sorted(out.glob("borders/[!.]*.json"))
     borders = {str(path): parse(Border.from_document, Source.read(path)) for path in paths}
@@ -211,9 +220,13 @@ def _add_areas(
         made[path] = area_file.from_model(area, units, remarks)
         if any(half.reactance is not None for half in area.halves):
             made[path][_CONSENT] = True
-        file = area_file.refreshed(folder.last(path), folder.read(path), made[path], kept)
+        last, edited = folder.last(path), folder.read(path)
+        file = area_file.refreshed(last, outages.lifted(last, edited), made[path], kept)
+        out = outages.of_lines(made[path])
+        made[path] |= outages.impose(out, file, last, remarks, f"{area.name}: ")
+        kept = _but(kept, out)
         horizon = {"time_periods": frame.periods} | _start(frame)
-        files[path] = file if folder.read(path) else horizon | file
+        files[path] = file if edited else horizon | file
         remarks[_KEPT] += [f"{area.name}: {field}" for field in kept]
         others = differences(file["network"], made[path]["network"], "network.")
         remarks[_DIFFERENT] += [f"{area.name}: {field}" for field in others if field not in kept]
@@ -246,14 +259,20 @@ def _check_operators(folder: _Folder, areas: list[Area], borders: dict[str, Bord
 def _add_grid(
     folder: _Folder, borders: dict[str, Border], frame: Frame, remarks: Remarks
 ) -> Document:
-    edited = folder.read("grid.json")
-    borders = _without_ties_to_others(borders, folder.last("grid.json"), edited, remarks)
+    last, kept = folder.last("grid.json"), list[str]()
+    edited, out = (
+        outages.lifted(last, folder.read("grid.json")),
+        outages.of_ties(open_ties(borders)),
+    )
+    borders = _without_ties_to_others(borders, last, edited, remarks)
     made = joined(borders, remarks)
     if edited.get("base_mva", made["base_mva"]) != made["base_mva"]:
         reason = f"must be {made['base_mva']}, on which imported reactances are per unit"
         raise InputError(str(folder.path / "grid.json"), "base_mva", reason)
     fresh = {"periods": frame.periods, "period_minutes": frame.period_minutes} | _start(frame)
-    grid = merged_grid(folder.last("grid.json"), edited or fresh, made, remarks[_KEPT])
+    grid = merged_grid(last, edited or fresh, made, kept)
+    made |= outages.impose(out, grid, last, remarks)
+    remarks[_KEPT] += _but(kept, out)
     others = differences(grid["ties"], made["ties"], "ties.")
     remarks[_DIFFERENT] += [field for field in others if field not in remarks[_KEPT]]
     folder.put("grid.json", grid, made)
@@ -263,6 +282,11 @@ def _add_grid(
         # Without a start it serves for every day, and needs no forecasts.
         folder.put(path, file | {"time_periods": frame.periods}, outside)
     return grid
+
+
+def _but(fields: list[str], paths: list[tuple[str, ...]]) -> list[str]:
+    left_out = {".".join(path) for path in paths}
+    return [field for field in fields if field not in left_out]
 
 
 def _without_ties_to_others(
@@ -296,4 +320,5 @@ def _add_template(folder: _Folder, areas: list[Area], listed: set[str]) -> Path 
     names = ("units.csv" if n == 1 else f"units-{n}.csv" for n in count(1))
     name = next(name for name in names if not (folder.path / name).exists())
     folder.contents[name] = template(units)
+    folder.put(_TEMPLATES, folder.read(_TEMPLATES) | {u.name: prefilled(u) for _, u in units})
     return folder.path / name

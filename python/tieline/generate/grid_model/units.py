@@ -41,6 +41,7 @@ _COLUMNS = {
 }
 _DATA = [*dict.fromkeys(c for needed, more in _COLUMNS.values() for c in needed + more)]
 _HEADER = "unit", "kind", *_FROM_THE_FILE, *_DATA
+STORE_FIELDS = "charge_mw", *_COLUMNS["store"][1]  # that an empty cell takes from a store's entry
 _FLAGS = {"true": "1", "yes": "1", "false": "0", "no": "0"}
 _FORMULA = "=", "+", "-", "@", "'"  # A spreadsheet takes text that begins so for something else.
 
@@ -82,6 +83,20 @@ def _stated(unit: Generator) -> dict[str, float | None]:
     low = unit.min_mw
     values = low and max(low, 0), unit.max_mw, -low if low and low < 0 else None
     return dict(zip(_FROM_THE_FILE, values, strict=True))
+
+
+def prefilled(unit: Generator) -> dict[str, float]:
+    """The numbers in its row of a template."""
+    return {column: float(_text(mw)) for column, mw in _stated(unit).items() if mw is not None}
+
+
+def check_unfilled(row: UnitRow, unit: Generator, earlier: dict[str, float]) -> None:
+    """A row is skipped only if it says no more than the model, or an `earlier` template, does."""
+    for column, number in () if row.is_filled else row.numbers.items():
+        if number not in (prefilled(unit).get(column), earlier.get(column)):
+            needed = " and ".join(_COLUMNS[row.kind][0])
+            reason = f"differs from the model's, so the row of {unit.name!r} needs {needed} too"
+            raise row.fault(column, reason)
 
 
 def read_units(paths: Iterable[Path], decimal: Decimal | None) -> dict[str, UnitRow]:
