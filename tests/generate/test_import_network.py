@@ -6,23 +6,23 @@ import re
 import shutil
 import sys
 import zipfile
+from collections import defaultdict
 from datetime import UTC, datetime
-from pathlib import Path
 
+import numpy as np
 import pytest
 from tieline.client.stored_files import StoredFiles
 from tieline.generate.grid_model import Choices, import_network
-from tieline.generate.grid_model.raw_ratings import emergency_factors
+from tieline.generate.grid_model.raw import read_raw
 from tieline.study import InputError, load_study
 from tieline.study.grid_document import grid_document
 
+from tests.generate.imports import BE, BOTH, FR, RAW, changed, contents, edit, imported, named, read
 from tests.known_issues import expect, known_issue
 
 powsybl = pytest.importorskip("pypowsybl")
 pytestmark = pytest.mark.filterwarnings("ignore:Column .* is deprecated")
 
-MODELS = Path(__file__).with_name("models")
-RAW, BE, FR, BOTH = (MODELS / name for name in ("two-areas.raw", "be.uct", "fr.uct", "both.uct"))
 UNITS = """unit,kind,cost_per_mwh,no_load_cost_per_hour,startup_cost,ramp_mw_per_hour,min_up_hours
 B1-G1,thermal,20,400,3000,120,1.6
 B3-G2,thermal,90.5,,,,
@@ -34,46 +34,11 @@ def study(tmp_path):
     return tmp_path / "study"
 
 
-def imported(file, study, units=None, **choices):
-    if units is not None:
-        (path := study.with_name("table.csv")).write_text(units)
-        choices["units"] = [path]
-    found = import_network(file, study, Choices(**choices))
-    load_study(study)
-    return found
-
-
 def test_what_is_imported_of_an_area_is_private(study):
     imported(RAW, study)
     files = [path for path in study.rglob("*") if path.is_file() and path != study / "grid.json"]
     assert study / ".imported/areas/NORTH.json" in files
     assert not [path for path in files if path.stat().st_mode & 0o077]
-
-
-def named(found, words):
-    return [name for heading, names in found.remarks.items() if words in heading for name in names]
-
-
-def read(study, name):
-    return json.loads((study / f"{name}.json").read_text())
-
-
-def edit(study, name, change):
-    change(document := read(study, name))
-    (study / f"{name}.json").write_text(json.dumps(document))
-
-
-def changed(file, study, *replacements):
-    text = file.read_text()
-    for old, new in replacements:
-        text, count = re.subn(old, new, text, flags=re.M)
-        assert count, old
-    (path := study.with_name(f"changed{file.suffix}")).write_text(text)
-    return path
-
-
-def contents(study):
-    return {path: path.read_bytes() for path in study.rglob("*") if path.is_file()}
 
 
 def test_raw_keeps_its_areas_ratings_and_shifter(study):
@@ -96,6 +61,8 @@ title
 GENERAL, THRSHZ=0.0001
 0 / system
 1,'A/B, C',400.0
+2
+3
 0 / buses
 0
 0
@@ -113,7 +80,7 @@ GENERAL, THRSHZ=0.0001
 0
 Q"""
     expected = {("L-1-2-A", ""): 1.5, ("T-1-2-3-1", "1"): 1.1, ("T-1-2-3-1", "3"): 2}
-    assert emergency_factors(text) == expected
+    assert read_raw("a.raw", text.encode(), defaultdict(list)).emergency_factors == expected
 
 
 def test_the_emergency_rating_is_the_one_that_lasts_longest(study):
@@ -138,13 +105,15 @@ def test_of_several_sets_of_limits_the_tightest_counts_unless_one_is_chosen(stud
     assert {*named(found, "without a rating")} == lines.keys() - {"L1-2-1", "L1-5-1"}
 
 
-def test_a_links_capacity_is_not_the_librarys_guess(study):
+@pytest.mark.parametrize(("origin", "limit_mw"), [("CGMES", 80), ("test", 96)])
+def test_a_links_capacity_is_the_stated_one_and_not_the_librarys_guess(study, origin, limit_mw):
     network = powsybl.network.create_four_substations_node_breaker_network()
-    network.update_hvdc_lines(id="HVDC2", max_p=96)
-    network.save(file := study.with_name("model.xiidm"))
-    assert named(imported(file, study), "stated capacity") == ["HVDC2"]
-    ties = read(study, "grid")["ties"]
-    assert [(t["limit_mw"], t["loss_factor"]) for t in ties.values()] == [(300, 0.022), (80, 0.022)]
+    network.update_hvdc_lines(id="HVDC2", max_p=96)  # 1.2 times its set point
+    text = re.sub('sourceFormat="[^"]*"', f'sourceFormat="{origin}"', network.save_to_string())
+    (file := study.with_name("model.xiidm")).write_text(text)
+    assert named(imported(file, study), "stated capacity") == ["HVDC2"] * (origin == "CGMES")
+    found = [(tie["limit_mw"], tie["loss_factor"]) for tie in read(study, "grid")["ties"].values()]
+    assert found == [(300, 0.022), (limit_mw, 0.022)]
 
 
 def test_cgmes_may_be_a_folder_or_an_archive_of_archives(study, tmp_path):
@@ -323,7 +292,7 @@ def test_no_edit_outlasts_a_ties_outage_and_numbers_return_after_it(study, edits
     for _ in range(2):
         assert not named(imported(changed(RAW, study, TIE_OPEN), study), "were kept")
         tie = load_study(study).grid.ties["L-1-3-1"]
-        assert [*tie.limit_mw, *tie.reverse_limit_mw, *tie.emergency_limit_mw] == [0] * 6
+        assert not any(mw.any() for _, mw in tie if isinstance(mw, np.ndarray))
     imported(RAW, study)
     tie = read(study, "grid")["ties"]["L-1-3-1"]
     limits = {field: mw for field, mw in tie.items() if field.endswith("limit_mw")}

@@ -84,6 +84,8 @@ def import_network(
     lines += [f"{heading}: {_some(names)}." for heading, names in found.remarks.items()]
     if any(len(names) > _NAMED for names in found.remarks.values()):
         lines.append(f"{out / grid_model.REMARKS} names them all.")
+    if found.warnings:
+        lines.append(f"{out / grid_model.LOG} has what pypowsybl said of the file.")
     if found.consents:
         lines.append(
             f"The files of {_some(found.consents)} consent to share_market_flows, which ties with "

@@ -1,15 +1,16 @@
 """A grid model, cut into its operators' areas."""
 
-import re
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from scipy.cluster.hierarchy import DisjointSet
 
-from tieline.generate.grid_model.borders import OUTSIDE, Half
+from tieline.generate.grid_model.borders import Half
 from tieline.generate.grid_model.model import (
     NO_BUS,
+    NO_LIMIT_MW,
+    UNNAMED,
     BoundaryLine,
     Branch,
     Converter,
@@ -21,10 +22,11 @@ from tieline.generate.grid_model.model import (
     Remarks,
     electrical,
     limits,
+    safe_name,
 )
 from tieline.study import InputError
 
-UNNAMED = "main"  # the area of a file that names none
+LEFT_OUT = "left out"  # in the heading of all that no area has
 
 
 @dataclass
@@ -35,6 +37,7 @@ class Area:
     operator: str
     buses: list[str]
     lines: dict[str, Document] = field(default_factory=dict)
+    flows_mw: dict[str, float] = field(default_factory=dict)  # on its lines, in the model
     halves: list[Half] = field(default_factory=list)
     tie_bus: dict[str, str] = field(default_factory=dict)
     generators: list[Generator] = field(default_factory=list)
@@ -53,7 +56,7 @@ def operators(model: GridModel, by: str | None, file: str) -> dict[str, str]:
         raise InputError(file, "", f"gives no bus its {by}, so --by {by} cannot be used")
     # The finer division, and of equals the countries, whose names every neighbour knows.
     by = by or max(("country", "area"), key=lambda by: len({*model.labels[by].values()}))
-    labels = {bus: _safe(label) for bus, label in model.labels[by].items()}
+    labels = {bus: safe_name(label) for bus, label in model.labels[by].items()}
     neighbours = defaultdict[str, list[str]](list)
     for branch in (branch for branch in model.branches if branch.start and branch.end):
         neighbours[branch.start].append(branch.end)
@@ -65,16 +68,10 @@ def operators(model: GridModel, by: str | None, file: str) -> dict[str, str]:
     return dict.fromkeys(model.buses, UNNAMED) | labels
 
 
-def _safe(name: str) -> str:
-    """As a file's name."""
-    name = re.sub(r"[^\w-]+", "-", name).strip("-")[:45] or UNNAMED
-    return f"{name}-area" if name == OUTSIDE else name
-
-
 def cut(model: GridModel, operator: dict[str, str], remarks: Remarks) -> list[Area]:
     """The areas of the buses in `operator`. Nothing is said of the other buses."""
+    branches, boundary_lines, operator = _with_junctions(model, operator)
     pieces = DisjointSet(operator)
-    branches, boundary_lines = _joined_halves(model, operator)
     for branch in branches:
         if branch.in_service and operator.get(branch.start, 0) == operator.get(branch.end, 1):
             pieces.merge(branch.start, branch.end)
@@ -88,7 +85,7 @@ def cut(model: GridModel, operator: dict[str, str], remarks: Remarks) -> list[Ar
 
     def leave_out(what: str, name: str, *buses: str) -> None:
         if any(bus in operator for bus in buses) or {*buses} == {NO_BUS}:
-            remarks[f"{what}, left out"].append(name)
+            remarks[f"{what}, {LEFT_OUT}"].append(name)
 
     def is_reached(bus: str) -> bool:
         """In an area, or another operator's."""
@@ -100,6 +97,7 @@ def cut(model: GridModel, operator: dict[str, str], remarks: Remarks) -> list[Ar
             leave_out("Branches with both ends at one bus", branch.name, branch.start)
         elif start and start is end:
             start.lines[branch.name] = _line(branch, remarks)
+            start.flows_mw[branch.name] = branch.flow_mw
         elif (start or end) and all(map(is_reached, (branch.start, branch.end))):
             _add_tie(branch, start, end)
         else:
@@ -115,6 +113,7 @@ def cut(model: GridModel, operator: dict[str, str], remarks: Remarks) -> list[Ar
                 kv=line.kv,
                 in_service=line.in_service,
                 export_mw=line.export_mw,
+                is_junction=line.is_junction,
             )
         else:
             leave_out("Disconnected branches", line.name, line.bus)
@@ -134,23 +133,31 @@ def cut(model: GridModel, operator: dict[str, str], remarks: Remarks) -> list[Ar
     return areas
 
 
-def _joined_halves(
+def _with_junctions(
     model: GridModel, operator: dict[str, str]
-) -> tuple[list[Branch], list[BoundaryLine]]:
-    """Two lines from one operator to a boundary node are one of its branches."""
+) -> tuple[list[Branch], list[BoundaryLine], dict[str, str]]:
+    """A boundary node with several closed lines of one operator is that operator's bus, and its
+    half of the tie begins there."""
     at_node = defaultdict[tuple[str, str], list[BoundaryLine]](list)
     for line in model.boundary_lines:
         at_node[line.node, operator.get(line.bus, line.name)].append(line)
-    branches, left = list(model.branches), []
-    for (node, _), lines in at_node.items():
-        if len(closed := [line for line in lines if line.in_service]) == 2:
-            one, other = closed
-            reactance = one.reactance * one.kv / other.kv + other.reactance * other.kv / one.kv
-            rating = Rating(*map(min, one.rating, other.rating))
-            branches.append(Branch(node, one.bus, other.bus, reactance, 0, rating, True, 0))
-        else:
+    branches, left, operator = list(model.branches), [], dict(operator)
+    for (node, owner), lines in at_node.items():
+        if len(closed := [line for line in lines if line.in_service]) < 2:
             left += lines
-    return branches, left
+            continue
+        operator[bus := f"{node}/{owner}"] = owner
+        low, *_, high = sorted(line.kv for line in closed)
+        for line in lines:
+            reactance = line.reactance * line.kv**2 / (low * high)
+            state = line.rating, line.in_service, line.export_mw
+            branches.append(Branch(line.name, line.bus, bus, reactance, 0, *state))
+        rating = Rating(
+            *(min(sum(mw), NO_LIMIT_MW) for mw in zip(*(c.rating for c in closed), strict=True))
+        )
+        export_mw = sum(line.export_mw for line in closed)
+        left.append(BoundaryLine(bus, bus, node, 0, high, rating, True, export_mw, True))
+    return branches, left, operator
 
 
 def _areas(
@@ -164,7 +171,7 @@ def _areas(
             remarks["Buses on islands, left out"] += buses
             continue
         if label in areas:
-            name = f"{label}-{_safe(buses[0])}"
+            name = f"{label}-{safe_name(buses[0])}"
             name += f"-{len(areas)}" * (name in areas)
             heading = "Areas that only ties join to the rest of their operator's network"
             remarks[heading].append(name)
@@ -175,16 +182,24 @@ def _areas(
 def _line(branch: Branch, remarks: Remarks) -> Document:
     line = {"from": branch.start, "to": branch.end}
     line |= electrical(branch.name, branch.reactance, branch.shift_degrees, remarks)
-    line |= limits(branch.name, branch.rating, remarks)
+    rating = branch.rating
+    if branch.reverse_limit_mw is not None:
+        remarks["Links inside an area, whose smaller limit holds both ways"].append(branch.name)
+        rating = Rating(*[min(rating.limit_mw, branch.reverse_limit_mw)] * 2)
+    line |= limits(branch.name, rating, remarks)
     return line if branch.in_service else line | {"in_service": 0}
 
 
 def _add_tie(branch: Branch, start: Area | None, end: Area | None) -> None:
     for area, bus, sign in ((start, branch.start, 1), (end, branch.end, -1)):
+        rating, reverse_mw = branch.rating, branch.reverse_limit_mw
+        if sign < 0 and reverse_mw is not None:
+            rating, reverse_mw = rating._replace(limit_mw=reverse_mw), rating.limit_mw
         if area:
             area.add_half(
                 bus,
-                branch.rating,
+                rating,
+                reverse_limit_mw=reverse_mw,
                 tie=branch.name,
                 identifier=branch.name,
                 reactance=branch.reactance / 2,

@@ -11,6 +11,7 @@ from typing import Literal, Self
 from tieline.generate.grid_model.model import (
     BASE_MVA,
     NO_LIMIT_MW,
+    OUTSIDE,
     Document,
     Rating,
     Remarks,
@@ -19,8 +20,6 @@ from tieline.generate.grid_model.model import (
 )
 from tieline.study import InputError
 from tieline.study.fields import Amount, FileName, Flag, Model, Name, Number, Positive
-
-OUTSIDE = "outside"
 
 
 class Half(Model):
@@ -38,6 +37,8 @@ class Half(Model):
     kv: Positive | None = None  # at which the reactance is per unit
     shift_degrees: Number = 0
     loss_factor: Amount = 0
+    reverse_limit_mw: Amount | None = None  # of an AC half, if it differs from `limit_mw`
+    is_junction: Flag = False  # Several of the area's lines meet at the middle.
 
     def without_reactance(self) -> Self:
         return self.model_copy(update={"reactance": None, "kv": None, "shift_degrees": 0})
@@ -77,6 +78,8 @@ def joined(borders: Mapping[str, Border], remarks: Remarks) -> Document:
             raise InputError(" and ".join(files), name, reason)
         ends = sorted(ends[:2], key=lambda half: half.area)
         is_paired = ends[0].area != ends[-1].area
+        if not is_paired and ends[0].is_junction and abs(ends[0].export_mw) < 1e-3:
+            continue  # Power only passes through the node.
         ties[name] = _tie(ends[0], ends[1], remarks) if is_paired else _fixed(ends[0])
         ties[name]["x-identifiers"] = [*dict.fromkeys(half.identifier for half in ends)]
     fixed = [name for name, tie in ties.items() if tie["to"] == OUTSIDE]
@@ -92,8 +95,10 @@ def _tie(start: Half, end: Half, remarks: Remarks) -> Document:
         tie |= {"limit_mw": start.limit_mw, "reverse_limit_mw": end.limit_mw}
         tie["loss_factor"] = round(start.loss_factor + end.loss_factor, 6)
     else:
-        rating = Rating(min(h.limit_mw for h in both), min(h.emergency_limit_mw for h in both))
-        tie |= limits(start.tie, rating, remarks)
+        back = [h.limit_mw if h.reverse_limit_mw is None else h.reverse_limit_mw for h in both]
+        limit_mw, reverse_mw = min(start.limit_mw, back[1]), min(back[0], end.limit_mw)
+        tie |= limits(start.tie, Rating(limit_mw, min(h.emergency_limit_mw for h in both)), remarks)
+        tie |= {"reverse_limit_mw": round(reverse_mw, 3)} if reverse_mw != limit_mw else {}
     if start.reactance is not None and end.reactance is not None:
         # Neighbours may call one voltage 380 kV and 400 kV.
         ratio = start.kv / end.kv if start.kv and end.kv else 1
@@ -119,7 +124,7 @@ def outside_area(borders: Mapping[str, Border], ties: Document) -> Document:
 
     def sizes_mw() -> Iterator[float]:
         for half in (half for border in borders.values() for half in border.halves):
-            if ties[half.tie]["to"] == OUTSIDE:
+            if half.tie in ties and ties[half.tie]["to"] == OUTSIDE:
                 yield max(abs(half.export_mw), half.limit_mw * (half.limit_mw < NO_LIMIT_MW))
 
     range_mw = round(sum(sizes_mw()) + 1)

@@ -1,5 +1,6 @@
 """A grid model as a DC power flow sees it, under the file's own identifiers."""
 
+import re
 from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Any, Literal, NamedTuple
@@ -11,6 +12,9 @@ Remarks = defaultdict[str, list[str]]
 BASE_MVA = 100
 NO_LIMIT_MW = 99_999  # for a branch without a rating, since a study needs a number
 ZERO_REACTANCE = 1e-5  # stands in for 0, which a power flow cannot divide by
+TOLERANCE_MW = 1  # within which a study has its model's flows
+OUTSIDE = "outside"  # the area of all that is not scheduled
+UNNAMED = "main"  # the area of a file that names none
 NO_BUS = ""  # of equipment that is connected to nothing, and whose place the file does not show
 
 
@@ -29,7 +33,8 @@ class Branch(NamedTuple):
     shift_degrees: float
     rating: Rating
     in_service: bool
-    flow_mw: float  # if a load flow was run
+    flow_mw: float  # in the model's DC load flow
+    reverse_limit_mw: float | None = None  # if it differs from the rating
 
 
 class BoundaryLine(NamedTuple):
@@ -43,6 +48,7 @@ class BoundaryLine(NamedTuple):
     rating: Rating
     in_service: bool
     export_mw: float
+    is_junction: bool = False  # It stands for the node itself, which has become a bus.
 
 
 class Converter(NamedTuple):
@@ -82,6 +88,26 @@ class GridModel:
     links: list[tuple[Converter, Converter]] = field(default_factory=list)
     generators: list[Generator] = field(default_factory=list)
     loads: list[Load] = field(default_factory=list)
+    # What the DC load flow adds to each bus's injection, to balance its system.
+    balancing_mw: dict[str, float] = field(default_factory=dict)
+    unsolved: set[str] = field(default_factory=set)  # the buses for which it has no result
+    unbalanced: set[str] = field(default_factory=set)  # those, and where units could not balance
+    set_flows: set[str] = field(default_factory=set)  # the branches that it holds to no law
+
+
+def safe_name(name: str) -> str:
+    """As a file's name."""
+    name = re.sub(r"[^\w-]+", "-", name).strip("-")[:45] or UNNAMED
+    return f"{name}-area" if name == OUTSIDE else name
+
+
+def area_names(names: dict[str, str]) -> dict[str, str]:
+    """By identifier: the areas' names if they tell all apart as files, or else the identifiers."""
+    is_legible = all(
+        name.strip() and "\N{REPLACEMENT CHARACTER}" not in name for name in names.values()
+    )
+    is_distinct = len({safe_name(name).casefold() for name in names.values()}) == len(names)
+    return names if is_legible and is_distinct else {area: area for area in names}
 
 
 def electrical(name: str, reactance: float, shift_degrees: float, remarks: Remarks) -> Document:

@@ -1,21 +1,19 @@
 """Reading a grid model through pypowsybl, with the conventions of its DC load flow."""
 
-import logging
 import math
-import os
-import warnings
-import zipfile
 from collections import defaultdict
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Collection, Iterator
 from pathlib import Path
-from tempfile import TemporaryDirectory
 from typing import Any
 
+from tieline.generate.grid_model import library
+from tieline.generate.grid_model.inventory import FORMATS, Inventory, key
+from tieline.generate.grid_model.library import Row
 from tieline.generate.grid_model.model import (
     BASE_MVA,
     NO_BUS,
     NO_LIMIT_MW,
+    TOLERANCE_MW,
     BoundaryLine,
     Branch,
     Converter,
@@ -24,118 +22,48 @@ from tieline.generate.grid_model.model import (
     Load,
     Rating,
     Remarks,
+    area_names,
 )
-from tieline.generate.grid_model.raw_ratings import emergency_factors
-from tieline.study import InputError
-
-Row = Any  # of one of pypowsybl's tables, with its identifier as `Index`
+from tieline.generate.grid_model.source import read_source
+from tieline.study.errors import FieldError
 
 _SIDES = {"ONE": "1", "TWO": "2", "THREE": "3"}
 _UNSTATED_MW = 9999  # what these formats give as a generator's limit if they know none
 _GUESSED_CAPACITY = 1.2  # times its set point, is what pypowsybl gives a link without one
-_FORMATS = (
-    "it must be CGMES (a .zip or a folder, with the boundary set), UCTE-DEF (.uct) "
-    "or PSS/E RAW of version 32, 33 or 35 (.raw)"
-)
+_MOST_LOSS = 0.1  # of a converter: half of what a tie may have
 
 
-def read_model(file: Path, remarks: Remarks, *, with_flows: bool) -> GridModel:
-    """`with_flows` runs a load flow, for the exchanges with the parts that are not imported."""
-    logging.getLogger("powsybl").setLevel(logging.CRITICAL)
-    try:
-        import pypowsybl
-    except ModuleNotFoundError:
-        reason = "import-network needs pypowsybl: run pip install 'tieline[powsybl]'"
-        raise InputError("", "", reason) from None
+def read_model(file: Path, remarks: Remarks, ties: Collection[str]) -> GridModel:
+    """`ties` are those that the study has between its operators, which keep their names."""
     if not file.exists():
-        raise InputError(str(file), "", "does not exist")
-    try:
-        with _as_one_file(file) as path:
-            network = pypowsybl.network.load(path)
-        if len(network.get_dc_nodes()):
-            reason = "has a detailed DC model, for which there is no DC load flow"
-            raise InputError(str(file), "", reason)
-        if with_flows:
-            with _without_standard_error():  # Java warns there that it loads a library.
-                main, *_ = pypowsybl.loadflow.run_dc(network)
-            if main.status.name != "CONVERGED":
-                reason = f"has no DC load flow, which --only needs: {main.status_text}"
-                raise InputError(str(file), "", reason)
-    except pypowsybl.PyPowsyblError as error:
-        raise InputError(str(file), "", f"cannot be read ({error}): {_FORMATS}") from None
-    reader = _Reader(network, remarks, with_flows=with_flows)
-    if not reader.model.buses:
-        raise InputError(str(file), "", f"has no connected bus: {_FORMATS}")
-    if network.source_format.startswith("PSS/E"):
-        reader.add_emergency_ratings(file)
-    return reader.read()
-
-
-@contextmanager
-def _as_one_file(file: Path) -> Iterator[Path]:
-    """CGMES is often exchanged as a folder or an archive with one archive for each profile."""
-    if not (file.is_dir() or zipfile.is_zipfile(file)):
-        yield file
-        return
-    with TemporaryDirectory() as folder:
-        with zipfile.ZipFile(path := Path(folder, f"{file.resolve().stem}.zip"), "w") as flat:
-            try:
-                for name, content in dict(_members(file)).items():
-                    flat.writestr(name, content)
-            except (zipfile.BadZipFile, RuntimeError) as error:
-                raise InputError(str(file), "", f"cannot be unpacked: {error}") from None
-        yield path
-
-
-def _members(file: Path) -> Iterator[tuple[str, bytes]]:
-    def unpacked(archive: Any, depth: int) -> Iterator[tuple[str, bytes]]:
-        with zipfile.ZipFile(archive) as opened:
-            for path in (Path(name) for name in opened.namelist() if not name.endswith("/")):
-                if path.suffix.lower() == ".zip" and depth:
-                    yield from unpacked(opened.open(str(path)), depth - 1)
-                elif not path.name.startswith("."):
-                    yield path.name, opened.read(str(path))
-
-    for path in sorted(file.glob("[!.]*")) if file.is_dir() else [file]:
-        if path.suffix.lower() == ".xml":
-            yield path.name, path.read_bytes()
-        elif zipfile.is_zipfile(path):
-            yield from unpacked(path, 1)
-
-
-@contextmanager
-def _without_standard_error() -> Iterator[None]:
-    saved = os.dup(2)
-    try:
-        with Path(os.devnull).open("w") as nothing:
-            os.dup2(nothing.fileno(), 2)
-        yield
-    finally:
-        os.dup2(saved, 2)
-        os.close(saved)
+        raise FieldError("does not exist")
+    inventory = read_source(file, remarks)
+    return _Reader(library.load(inventory, remarks), inventory, remarks, ties).read()
 
 
 class _Reader:
-    def __init__(self, network: Any, remarks: Remarks, *, with_flows: bool) -> None:
-        self._network, self._remarks, self._with_flows = network, remarks, with_flows
+    def __init__(
+        self, network: Any, inventory: Inventory, remarks: Remarks, ties: Collection[str]
+    ) -> None:
+        self._network, self._inventory, self._remarks, self._ties = (
+            network,
+            inventory,
+            remarks,
+            ties,
+        )
         self._kv: dict[str, float] = network.get_voltage_levels().nominal_v.to_dict()
-        self._factors: dict[tuple[str, str], float] = {}
         self.model = GridModel()
-        self._read_buses()
         limits = network.get_loading_limits(all_attributes=True, show_inactive_sets=True)
         self._limits: defaultdict[str, list[Row]] = defaultdict(list)
         for row in limits.reset_index().itertuples():
             self._limits[row.element_id.strip()].append(row)
 
-    def add_emergency_ratings(self, file: Path) -> None:
-        try:
-            self._factors = emergency_factors(file.read_text("latin-1"))
-        except (ValueError, IndexError, OSError):
-            heading = "Emergency ratings left out, since they are read only from a plain .raw file"
-            self._remarks[heading].append(file.name)
-
     def read(self) -> GridModel:
         model = self.model
+        self._read_buses()
+        if not model.buses:
+            raise FieldError(f"has no connected bus: {FORMATS}")
+        self._run_load_flow()
         for row in self._rows("lines"):
             ohms = self._kv[row.voltage_level1_id] * self._kv[row.voltage_level2_id] / BASE_MVA
             model.branches.append(self._branch(row, row.x / ohms, 0))
@@ -145,17 +73,22 @@ class _Reader:
                 self._branch(row, row.x_at_current_tap / row.rho / ohms, row.alpha)
             )
         for row in self._rows("3_windings_transformers"):
-            model.buses.append(row.Index.strip())  # its star point
-            model.branches += [self._winding(row, leg) for leg in "123"]
+            windings = [self._winding(row, leg) for leg in "123"]
+            if any(winding.start for winding in windings):
+                model.buses.append(star := windings[0].end)
+                for buses in (model.unsolved, model.unbalanced):
+                    if any(winding.start in buses and winding.in_service for winding in windings):
+                        buses.add(star)
+            else:
+                windings = [winding._replace(end=NO_BUS) for winding in windings]
+            model.branches += windings
         self._read_boundary_lines()
         self._read_links()
         self._read_injections()
         return model
 
     def _rows(self, table: str) -> Iterator[Row]:
-        with warnings.catch_warnings(action="ignore"):  # of columns that we do not use
-            frame = getattr(self._network, f"get_{table}")(all_attributes=True)
-        yield from frame.sort_index().itertuples()
+        return library.rows(self._network, table)
 
     def _read_buses(self) -> None:
         """Nodes that closed switches join are one bus, which takes the first of their names."""
@@ -182,10 +115,36 @@ class _Reader:
         areas, members = network.get_areas(), network.get_areas_voltage_levels().voltage_level_id
         kinds = areas.area_type[members.index.unique()].mode()  # Bidding zones may overlay them.
         members = members[members.index.isin(areas.index[areas.area_type.isin(kinds[:1])])]
-        is_named = areas.name.is_unique and all(map(str.strip, areas.name))
-        area = {v: areas.name[a].strip() if is_named else a for a, v in members.items()}
+        named = area_names({each: name.strip() for each, name in areas.name.items()})
+        area = {level: named[a] for a, level in members.items()}
         for by, labels in (("area", area), ("country", country.dropna().to_dict())):
             self.model.labels[by] = {bus: labels[v] for bus, v in level.items() if labels.get(v)}
+        # pypowsybl's substations, and with them its countries and areas, may span a border.
+        for by, labels in self._inventory.labels.items():
+            self.model.labels[by] = {
+                bus: label
+                for node, row in zip(nodes.index, nodes.itertuples(), strict=True)
+                if (bus := self._names[row.bus_id])
+                if (label := labels.get(node) or labels.get(_first_raw_bus(row.voltage_level_id)))
+            }
+
+    def _run_load_flow(self) -> None:
+        network, model = self._network, self.model
+        country = model.labels["country"]
+        countries = {r.Index: country.get(self._bus(r), "") for r in self._rows("boundary_lines")}
+        library.settle_boundary_nodes(network, countries)
+        model.balancing_mw, left_mw = defaultdict(float), {}
+        for result in library.run_load_flow(network):
+            system = result.connected_component_num, result.synchronous_component_num
+            left_mw[system] = sum(bus.active_power_mismatch for bus in result.slack_bus_results)
+            for bus in result.slack_bus_results:
+                model.balancing_mw[self._names.get(bus.id, bus.id)] += bus.active_power_mismatch
+        for row in self._rows("buses"):
+            mw = left_mw.get((row.connected_component, row.synchronous_component))
+            if mw is None:
+                model.unsolved.add(self._names[row.Index])
+            if mw is None or abs(mw) > TOLERANCE_MW:
+                model.unbalanced.add(self._names[row.Index])
 
     def _bus(self, row: Row, side: str = "") -> str:
         """Where a terminal is connected, or else where it would be if the file shows that."""
@@ -207,20 +166,17 @@ class _Reader:
                 mw = row.value * (per_unit if row.type == "CURRENT" else 1)
                 if 0 < mw < NO_LIMIT_MW:
                     found[side, row.type, row.group_name][row.acceptable_duration] = mw
-        factor = self._factors.get((name.replace(" ", ""), leg), 1)
+        factor = self._inventory.emergency_factors.get((key(name), leg), 1)
         ratings = [Rating()]
         for by_duration in found.values():
             permanent = by_duration.get(-1, min(by_duration.values()))
             ratings.append(Rating(permanent, factor * by_duration[max(by_duration)]))
         return Rating(*map(min, zip(*ratings, strict=True)))
 
-    def _flow_mw(self, mw: float) -> float:
-        return mw if self._with_flows and math.isfinite(mw) else 0
-
     def _branch(self, row: Row, reactance: float, alpha: float) -> Branch:
         rating = self._rating(row.Index, {"1": row.voltage_level1_id, "2": row.voltage_level2_id})
         ends, closed = (self._bus(row, "1"), self._bus(row, "2")), bool(row.bus1_id and row.bus2_id)
-        name, mw = row.Index.strip(), self._flow_mw(row.p1)
+        name, mw = row.Index.strip(), _flow_mw(row.p1)
         return Branch(name, *ends, reactance, -alpha, rating, closed, mw)
 
     def _winding(self, row: Row, leg: str) -> Branch:
@@ -238,19 +194,25 @@ class _Reader:
         reactance = ohms / rho * BASE_MVA / (self._kv[level] * row.rated_u0)
         star, rating = row.Index.strip(), self._rating(row.Index, {leg: level}, leg)
         name, ends = f"{star}/{leg}", (self._bus(row, leg), star)
-        return Branch(name, *ends, reactance, -alpha, rating, bool(bus), self._flow_mw(mw))
+        return Branch(name, *ends, reactance, -alpha, rating, bool(bus), _flow_mw(mw))
 
     def _read_boundary_lines(self) -> None:
         generation = self._network.get_boundary_lines_generation().target_p.fillna(0).to_dict()
         first_halves = {row.boundary_line1_id for row in self._rows("tie_lines")}
+        properties = self._network.get_elements_properties()
+        points = properties.value[properties.key == "CGMES.TopologicalNode_Boundary"].to_dict()
         for row in self._rows("boundary_lines"):
             level, side = row.voltage_level_id, "1" if row.Index in first_halves else "2"
             rating = self._rating(row.Index, {"": level})
             export_mw = row.p0 - generation.get(row.Index, 0)
             if row.paired:
                 rating = min(rating, self._rating(row.tie_line_id, {side: level}))
-                export_mw = self._flow_mw(row.p)
+                export_mw = _flow_mw(row.p)
+            else:
+                self.model.set_flows.add(row.Index)
             node, kv = (row.pairing_key or row.tie_line_id or row.Index).strip(), self._kv[level]
+            if node not in self._ties:  # A point has another name in a node-breaker model.
+                node = self._inventory.point_names.get(points.get(row.Index, ""), node)
             reactance, closed = row.x * BASE_MVA / kv**2, bool(row.bus_id)
             self.model.boundary_lines.append(
                 BoundaryLine(
@@ -272,8 +234,13 @@ class _Reader:
                 # It carries p0 + droop times the angle in degrees, as a phase shifter does.
                 droop, p0 = droops.loc[row.Index, ["droop", "p0"]]
                 law = BASE_MVA / math.degrees(droop), -p0 / droop
-                rating, mw = Rating(min(most_mw), min(most_mw)), self._flow_mw(ends[0].p)
-                self.model.branches.append(Branch(name, buses[0], buses[1], *law, rating, True, mw))
+                rating, mw = Rating(most_mw[0], min(most_mw)), _flow_mw(ends[0].p)
+                back_mw = most_mw[1] if most_mw[1] != most_mw[0] else None
+                line = Branch(name, buses[0], buses[1], *law, rating, True, mw, back_mw)
+                self.model.branches.append(line)
+                # The load flow has its losses, and holds it at a limit.
+                self.model.balancing_mw[buses[1]] -= mw + _flow_mw(ends[1].p)
+                self.model.set_flows.add(name)
                 self._remarks["HVDC links that emulate an AC line, imported as one"].append(name)
                 continue
             losses = [end.loss_factor / 100 for end in ends]
@@ -281,6 +248,13 @@ class _Reader:
             dc_mw = row.target_p * (1 - losses[::way][0])
             arriving_mw = (dc_mw - row.r * (dc_mw / row.nominal_v) ** 2) * (1 - losses[::way][1])
             exports_mw = [row.target_p, -arriving_mw][::way]
+            exports_mw = [e.p if math.isfinite(e.p) else exports_mw[k] for k, e in enumerate(ends)]
+            if stated := self._inventory.links.get(key(name)):
+                losses = [*stated.loss_factors]
+            if max(losses) > _MOST_LOSS:
+                heading = f"HVDC links whose converters' losses were cut to {_MOST_LOSS:.0%}"
+                self._remarks[heading].append(name)
+                losses = [min(loss, _MOST_LOSS) for loss in losses]
             first, second = (
                 Converter(name, k + 1, buses[k], most_mw[k], losses[k], closed, exports_mw[k])
                 for k in (0, 1)
@@ -290,7 +264,10 @@ class _Reader:
     def _range_mw(self, link: Row) -> list[float]:
         """The most that it can send from each end."""
         most_mw = min(link.max_p, NO_LIMIT_MW)
-        if math.isclose(most_mw, _GUESSED_CAPACITY * link.target_p, rel_tol=1e-3):
+        may_guess = self._network.source_format.startswith(("CGMES", "PSS/E"))
+        if (own := self._inventory.links.get(key(link.Index))) and own.capacity_mw:
+            most_mw = own.capacity_mw
+        elif may_guess and math.isclose(most_mw, _GUESSED_CAPACITY * link.target_p, rel_tol=1e-3):
             heading = "HVDC links without a stated capacity, whose limit is their set point"
             self._remarks[heading].append(link.Index.strip())
             most_mw = link.target_p
@@ -303,6 +280,8 @@ class _Reader:
             bus = self._names[row.bus_id]
             self.model.loads.append(Load(row.Index.strip(), bus, row.p0))
         for row in (*self._rows("generators"), *self._rows("batteries")):
+            if row.bus_id and math.isfinite(row.p):
+                self.model.balancing_mw[self._bus(row)] -= row.p + row.target_p
             source = getattr(row, "energy_source", None)
             low, high = (
                 mw + 0.0 if abs(mw) < _UNSTATED_MW else None for mw in (row.min_p, row.max_p)
@@ -322,3 +301,13 @@ class _Reader:
                     row.target_p + 0.0 if row.bus_id else 0.0,
                 )
             )
+
+
+def _flow_mw(mw: float) -> float:
+    """Of what is disconnected or in `unsolved`, it is NaN."""
+    return mw if math.isfinite(mw) else 0
+
+
+def _first_raw_bus(level: str) -> str:
+    """A RAW file's substation has nodes of its own, in levels such as VL7-8 for its buses."""
+    return "B" + level.removeprefix("VL").partition("-")[0]

@@ -6,8 +6,7 @@ This is a three-way merge of the file as it is, with what the last import and th
 from collections.abc import Iterator
 from typing import Any
 
-from tieline.generate.grid_model.borders import OUTSIDE
-from tieline.generate.grid_model.model import Document
+from tieline.generate.grid_model.model import OUTSIDE, Document
 from tieline.study.grid_document import is_implied
 
 _ABSENT: Any = object()

@@ -11,10 +11,11 @@ from pathlib import Path
 from typing import Literal
 
 from tieline.common.known_fields import suggestion
-from tieline.generate.grid_model import area_file, outages
+from tieline.generate.grid_model import accounts, area_file, outages
 from tieline.generate.grid_model.areas import Area, cut, operators
-from tieline.generate.grid_model.borders import OUTSIDE, Border, joined, open_ties, outside_area
-from tieline.generate.grid_model.model import Document, GridModel, Remarks
+from tieline.generate.grid_model.borders import Border, joined, open_ties, outside_area
+from tieline.generate.grid_model.library import WARNINGS
+from tieline.generate.grid_model.model import OUTSIDE, Document, GridModel, Remarks
 from tieline.generate.grid_model.powsybl import read_model
 from tieline.generate.grid_model.refresh import differences, merged, merged_grid
 from tieline.generate.grid_model.units import (
@@ -36,6 +37,7 @@ from tieline.study.times import time_text
 
 LAST = ".imported"  # has each file as the last import made it, before the operator's data
 REMARKS = "import-remarks.json"
+LOG = "import.log"
 _TEMPLATES = f"{LAST}/templates.json"  # the numbers that a template gave each unit
 _CONSENT = "share_market_flows"
 _KEPT = "Your changes that were kept, although the model has changed there too"
@@ -62,6 +64,7 @@ class Imported:
     ties: int  # in the study
     periods: int
     remarks: dict[str, list[str]]
+    warnings: int  # pypowsybl's, which are in LOG
     template: Path | None  # if one was written
     consents: list[str]  # the areas that were given `share_market_flows`
 
@@ -71,8 +74,13 @@ def import_network(file: Path, out: Path, choices: Choices) -> Imported:
     remarks: Remarks = defaultdict(list)
     folder, rows = _Folder(out), read_units(choices.units, choices.decimal)
     frame = _frame(folder, choices)
-    model = read_model(file, remarks, with_flows=choices.only is not None)
-    areas = cut(model, _operators(model, file, choices), remarks)
+    ties = folder.read("grid.json").get("ties", {})
+    try:
+        model = read_model(file, remarks, {n for n, t in ties.items() if t.get("to") != OUTSIDE})
+        areas = cut(model, owners := _operators(model, file, choices), remarks)
+        accounts.check(model, owners, areas, remarks)
+    except FieldError as error:
+        raise InputError(str(file), "".join(map(str, error.path)), str(error)) from None
     _check_names(rows, model, folder)
     for unit in (unit for area in areas for unit in area.generators if unit.name in rows):
         check_unfilled(rows[unit.name], unit, folder.read(_TEMPLATES).get(unit.name, {}))
@@ -95,12 +103,14 @@ def import_network(file: Path, out: Path, choices: Choices) -> Imported:
 
     folder.check()
     table = _add_template(folder, areas, given | rows.keys())
+    warnings = remarks.pop(WARNINGS, [])
+    folder.contents[LOG] = "\n".join(warnings).encode()
     found = {heading: names for heading, names in remarks.items() if names}
     folder.put(REMARKS, found)
     folder.write()
     consents = [area.name for area in areas if folder.gains(f"areas/{area.name}.json", _CONSENT)]
     buses = {area.name: len(area.buses) for area in areas}
-    return Imported(buses, len(grid["ties"]), frame.periods, found, table, consents)
+    return Imported(buses, len(grid["ties"]), frame.periods, found, len(warnings), table, consents)
 
 
 class _Folder:
