@@ -329,3 +329,15 @@ def test_a_link_with_a_smoothing_reactor_is_read(study, tmp_path):
     imported(files, study)
     assert len(ties(study)) == 2
     assert ties(study) == ties(tmp_path / "plain")
+
+
+@pytest.mark.parametrize("nodes", [False, True])
+def test_cgmes_equipment_that_is_not_in_service_is_out(study, tmp_path, nodes):
+    spare = {"BE-12%232": ("BE1", "BE2", 20, 2000), "BE-21": ("BE2", "BE1", 20, 2000)}
+    model = cgmes.belgium(more_lines=spare, nodes=nodes)
+    state = "<cim:Equipment.inService>false</cim:Equipment.inService>"
+    out = f'<cim:Equipment rdf:about="#_BE-21">{state}</cim:Equipment></rdf:RDF>'
+    model["SSH"] = model["SSH"].replace("</rdf:RDF>", out)
+    imported(cgmes.write(tmp_path / "be", BE=model, BD=cgmes.boundary_set("XBF")), study)
+    lines = read(study, "areas/BE")["network"]["lines"]
+    assert [name for name in lines if lines[name].get("in_service", 1)] == ["BE-12", "BE-12#2"]

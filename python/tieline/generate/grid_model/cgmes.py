@@ -4,6 +4,7 @@ import io
 import re
 from collections import defaultdict
 from collections.abc import Iterator
+from urllib.parse import unquote_plus
 from xml.etree import ElementTree
 
 from tieline.generate.grid_model.inventory import Inventory, Record
@@ -61,7 +62,9 @@ def read_cgmes(files: dict[str, bytes]) -> Inventory:
                 if "ACDCTerminal.connected" in fields and stated_in.setdefault(name, file) != file:
                     reason = f"is a second state of the equipment in {stated_in[name]}"
                     raise FieldError(f"{reason}: import one hour, in one version", file)
-                objects[name] = fields | {"kind": kind, "file": file} | objects[name]
+                objects[name] |= fields
+                if kind != "Equipment":  # as which a steady state may give any class
+                    objects[name] = {"kind": kind, "file": file} | objects[name]
     if len(hours) > 1:
         first, second, *_ = hours.values()
         raise FieldError(f"is for another hour than {first}: import one hour", second)
@@ -90,15 +93,15 @@ def _objects(file: str, content: bytes) -> Iterator[tuple[str, str, Fields]]:
 
 
 def _identifier(reference: str) -> str:
-    return reference.rpartition("#")[2].removeprefix("urn:uuid:").removeprefix("_")
+    return unquote_plus(reference.rpartition("#")[2].removeprefix("urn:uuid:").removeprefix("_"))
 
 
 def _records(objects: dict[str, Fields]) -> Iterator[Record]:
     terminals = defaultdict[str, list[Fields]](list)
-    for fields in (fields for fields in objects.values() if fields["kind"] == "Terminal"):
+    for fields in (fields for fields in objects.values() if fields.get("kind") == "Terminal"):
         terminals[fields.get("Terminal.ConductingEquipment", "")].append(fields)
     for name, fields in objects.items():
-        if not (ends := terminals.get(name)) or (kind := fields["kind"]) not in _EQUIPMENT:
+        if not (ends := terminals.get(name)) or (kind := fields.get("kind", "")) not in _EQUIPMENT:
             continue
         closed = [end for end in ends if end.get("ACDCTerminal.connected") != "false"]
         is_on = fields.get("Equipment.inService") != "false" and len(closed) >= min(2, len(ends))
@@ -108,8 +111,8 @@ def _records(objects: dict[str, Fields]) -> Iterator[Record]:
                 mw = float(fields.get(_INJECTIONS[kind], 0))
             except ValueError:
                 raise FieldError(f"{name} has no number as {_INJECTIONS[kind]}", "SSH") from None
-            if mw:
+            if mw or not is_on:
                 yield Record(name, is_on, mw, where=fields["file"])
         # Nothing flows from a node to itself.
-        elif (len(nodes) > 1 or kind in _CONVERTERS) and (is_on or kind not in _SWITCHES):
+        elif len(nodes) > 1 or kind in _CONVERTERS:
             yield Record(name, is_on, where=fields["file"])

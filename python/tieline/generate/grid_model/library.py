@@ -115,6 +115,7 @@ def _check_records(network: Any, inventory: Inventory, remarks: Remarks) -> None
     if not inventory.records:
         return
     found, properties = _equipment(network), network.get_elements_properties()
+    switches = {*network.get_switches(attributes=[]).index}
     # An injection at a boundary point is a part of the line there.
     parts = {*map(key, properties.value[properties.key == "CGMES.EquivalentInjection"])}
     for name, stated in inventory.records.items():
@@ -124,13 +125,23 @@ def _check_records(network: Any, inventory: Inventory, remarks: Remarks) -> None
             if name not in parts:
                 remarks["Records out of service that cannot be read, left out"].append(stated.name)
             continue
-        if own.in_service and not stated.in_service and not network.disconnect(own.name):
-            reason = f"{stated.name} is out of service, but has no switch that disconnects it"
-            raise FieldError(reason, stated.where)
+        if own.in_service and not stated.in_service:
+            _switch_off(network, own.name, remarks, is_switch=own.name in switches)
         for mw, read_mw in (stated.mw, own.mw), (stated.max_mw, own.max_mw):
             if stated.in_service and mw is not None and not abs(mw - (read_mw or 0)) < 0.01:
                 reason = f"{stated.name} has {mw:g} MW, which is read as {read_mw}"
                 raise FieldError(reason, stated.where)
+
+
+def _switch_off(network: Any, name: str, remarks: Remarks, *, is_switch: bool) -> None:
+    """pypowsybl overlooks CGMES's `inService`, and a RAW record's status inside a substation."""
+    if is_switch:
+        network.open_switch(name)
+    elif not network.disconnect(name):
+        network.remove_elements(name)
+        remarks["Equipment out of service that no switch disconnects, left out"].append(
+            name.strip()
+        )
 
 
 def settle_boundary_nodes(network: Any, country: dict[str, str]) -> None:
