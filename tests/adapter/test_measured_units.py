@@ -352,6 +352,19 @@ def test_a_pypsa_store_has_not_had_what_a_link_that_was_out_was_to_carry(
     assert plan.flows_mw["t"][first:].sum() == pytest.approx(right_mwh, abs=1e-3)
 
 
+@pytest.mark.parametrize(("first", "hour"), [(4, 0), (0, 4)])
+@pytest.mark.parametrize(("begins", "right_mwh"), [(0, 80), (3, 20), (6, 0)])
+def test_a_cyclic_store_is_replayed_from_where_its_plan_began(first, hour, begins, right_mwh):
+    """It began full, and was to give 20 MWh in each of four hours."""
+    pump = {"bus": "x", "p_nom": 20, "max_hours": 4, "cyclic_state_of_charge": True}
+    file = pypsa({}, {}) | {"generators": {}, "storage_units": {"pump": pump}}
+    base = by_own_model(inputs(file, hour=0, limit_mw=500), np.repeat([50, 1], 4))
+    file["recorded_outages"] = {"pump": out(begins, 7)["coal"]}
+    given = inputs(file, base, first, hour, 500)
+    level_mwh = given.own_solver()._history.latest["storage_units/pump/state_of_charge"]
+    assert level_mwh == pytest.approx(right_mwh, abs=1e-3)
+
+
 @pytest.mark.parametrize("rolls", [False, True])
 def test_a_plan_keeps_no_earlier_opening_that_was_close_to_the_plan(rolls):
     plan, measured = at_full_output(pglib_uc), []

@@ -4,6 +4,7 @@ import json
 
 import pytest
 from tieline.area.model.plan import Plan
+from tieline.study import InputError
 
 from tests.adapter.price_taker import PERIODS, by_built_in_solver, inputs
 from tests.adapter.test_measured_units import at_full_output, coal_mw, pglib_uc, pypsa, time, unit
@@ -82,3 +83,30 @@ def test_a_stores_counted_outage_stands_too(write):
     idled = {period: {"change_mwh": 5, "counted_from": 3} for period in "12"}
     plan = version(write, {}, with_notes(plan, "x-accounts", name, {"idled": idled}), 3)
     assert plan.initial.accounts[name].openings_mwh == account.openings_mwh != {}
+
+
+ROLLED = {"earlier_changes_mwh": [-15] * 4}
+
+
+def test_an_outage_from_before_a_roll_has_its_counted_inflow_and_can_be_taken_back():
+    out = {"lake": {"from": time(1), "x-actual_from": time(1), "until": time(2)}}
+    notes = ROLLED | {
+        "earlier_levels_mwh": [4985, 4970, 4955, 4940],
+        "idled": {"-3": {"change_mwh": 9, "counted_from": 0}},
+        "planned": {"period": -4, "level_mwh": 5000},
+    }
+    plan = version(pglib_uc, {}, at_full_output(pglib_uc), 0, 4, out)
+    plan = version(pglib_uc, {}, with_notes(plan, "x-accounts", "lake", notes), 0, 4, out)
+    assert plan.initial.storage["lake"] == pytest.approx(4940 + 15 + 9)
+    assert version(pglib_uc, {}, plan, 0, 4).initial.storage["lake"] == pytest.approx(4940)
+
+
+def test_a_level_that_the_first_accounts_did_not_keep_must_be_measured():
+    level = {"measured": {"at": time(2), "level_mwh": 1000}}
+    events = {"stores": {"lake": [level]}}
+    plan = version(pglib_uc, events, at_full_output(pglib_uc), 0, 4)
+    notes = ROLLED | {"readings": [{"period": -2, "level_mwh": 1000, "counted_from": 0}]}
+    plan = version(pglib_uc, events, with_notes(plan, "x-accounts", "lake", notes), 0, 4)
+    assert plan.initial.storage["lake"] == pytest.approx(1000 - 30)
+    with pytest.raises(InputError, match=r"storage\.lake\.measured: must give a recent level"):
+        version(pglib_uc, {"stores": {"lake": [level | {"withdrawn": True}]}}, plan, 0, 4)

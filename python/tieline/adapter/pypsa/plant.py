@@ -12,7 +12,7 @@ from tieline.adapter.pypsa.history import History, stated_level, stated_state
 from tieline.area.model.plant import Part
 from tieline.area.model.replay import Step, StoreRules, UnitRules
 from tieline.area.model.track import Leg, State, Track
-from tieline.common.pypsa_plans import power_series
+from tieline.common.pypsa_plans import PLANNED, counter_name, power_series
 
 
 def own_unit(file: NetworkFile, area: Area, history: History, name: str, first: int) -> Part[State]:
@@ -76,6 +76,15 @@ def own_store(
         return float(kept.inflow_mwh(hours, *efficiencies) - lost_mwh)
 
     levels_mwh = history.levels_mwh(f"{item}/{level}", store).tolist()
+    is_free = store.is_cyclic and f"{item}/{level}" not in history.latest
+    planned, cycle = (area.past.get(n, np.zeros(0)) for n in (PLANNED, counter_name("cycle", item)))
+    if (
+        store.is_cyclic
+        and len(cycle) >= len(levels_mwh)
+        and len(planned)
+        and planned[-1] == len(levels_mwh)
+    ):
+        levels_mwh.insert(0, float(cycle[-len(levels_mwh)]))  # Its first plan began where it ended.
     begins, powers_mw = first + 1 - len(levels_mwh), np.zeros(len(levels_mwh))
     for series, sign in power_series(item).items():
         mw = area.past.get(series, np.zeros(0))[::-1][: len(powers_mw)]
@@ -84,7 +93,7 @@ def own_store(
     known = Track(begins, begins, levels_mwh[0], levels_mwh[0]).followed_by(legs)
     stated = None if store.is_cyclic else stated_level(store)
     rules = StoreRules(lambda _: capacity_mwh, idle_mwh)
-    return Part(rules, levels_mwh[-1], stated, known, _links(file, store))
+    return Part(rules, levels_mwh[-1], stated, known, _links(file, store), is_free)
 
 
 def _links(file: NetworkFile, store: StorageUnit | Store) -> dict[str, float]:

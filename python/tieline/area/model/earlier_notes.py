@@ -4,6 +4,7 @@ Its planned states and levels from before the horizon become tracks. Its counted
 outages become inherited statements, since that release's gateway may have dropped them.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import Annotated, Any
@@ -134,7 +135,9 @@ def _of_unit(unit: _Unit) -> Inherited[State]:
 
 def _of_store(store: _Store) -> Inherited[float]:
     real = [Reading(r.period, r.period, r.level_mwh) for r in store.readings if not r.of_scenario]
-    return Inherited(real, sorted(period for period in store.idled if period >= 0))
+    return Inherited(
+        real, sorted(store.idled), {t: each.change_mwh for t, each in store.idled.items()}
+    )
 
 
 def _unit_track(name: str, unit: _Unit, notes: _Notes, periods: int) -> Track[State] | None:
@@ -185,11 +188,11 @@ def _store_track(name: str, store: _Store, notes: _Notes) -> Track[float] | None
         ends.insert(0, ends[0] - changes[-len(ends)])
     legs, last_mwh = [], ends[0] - changes[0]
     real_mwh, origin_mwh = planned.level_mwh if planned else last_mwh, last_mwh
+    counted = (r for r in store.readings if r.counted_from is not None and r.counted_from <= 0)
+    if not planned and any(reading.period >= begins for reading in counted):
+        real_mwh = math.nan  # The first release with accounts kept only the level after that step.
     for t, (end, change) in enumerate(zip(ends, changes, strict=True), begins):
-        if t in store.idled:  # The file may no longer have the inflow with which it was counted.
-            before, mw = end - store.idled[t].change_mwh, 0.0
-        else:
-            before, mw = end - change, _power_mw(name, store, notes, t)
+        before, mw = end - change, _power_mw(name, store, notes, t)
         legs.append(Leg(1, end, mw, before if abs(before - last_mwh) > 1e-6 else None))
         last_mwh = end
     return Track(begins, begins, real_mwh, origin_mwh).followed_by(legs)
@@ -199,7 +202,7 @@ def _power_mw(name: str, store: _Store, notes: _Notes, period: int) -> float:
     """Of a built-in store, the notes say only that it was busy. It is given a power that leaves no
     inflow to infer from its change of level."""
     if name in notes.storage:
-        return -LARGEST_NUMBER * (period in store.earlier_busy)
+        return -LARGEST_NUMBER * (period in store.earlier_busy or period in store.idled)
     rows = (
         (sign, notes.series.get(n, [])) for n, sign in power_series(name.rpartition("/")[0]).items()
     )

@@ -4,6 +4,7 @@ This gives replay.py each unit's and store's track and statements. It records th
 run's opening, wherever that is not what the plans lead to.
 """
 
+import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cache
@@ -25,7 +26,7 @@ from tieline.area.model.replay import (
 from tieline.area.model.store_levels import has_scheduled_past
 from tieline.area.model.track import Inherited, Leg, Past, Reading, S, State, Track, Tracks
 from tieline.common.pypsa_plans import units_with_a_state
-from tieline.study import AreaFile, OwnFile
+from tieline.study import AreaFile, InputError, OwnFile
 from tieline.study.events import Events, Gauge, Placed
 from tieline.study.measurements import LevelMeasurement
 from tieline.study.outages import Span
@@ -122,7 +123,7 @@ def replayed(
 class _Replayed(NamedTuple, Generic[S]):
     """What a run's plan is to record of one unit or store."""
 
-    track: Track[S]
+    track: Track[S] | None
     inherited: Inherited[S]
     opening: S | None = None
     measured_at: int | None = None
@@ -208,8 +209,7 @@ class _Kind(Generic[S]):
         if (bound := run.before.bound) is not None and bound > track.period:
             own, _ = self._facts(name, track, inherited, in_scenario=False)
             track = folded(track, replace(own, missed=missed), self.part(name).rules, bound)
-            readings = [each for each in inherited.readings if each.period >= bound]
-            inherited = Inherited(readings, [period for period in inherited.out if period >= bound])
+            inherited = inherited.since(bound)
         # The model's own opening may come from elsewhere than these plans.
         gap_begins = next((begins for begins, stop in run.record.gaps if stop == first), first)
         is_restarted = max(track.period, 0) >= gap_begins and not any(
@@ -220,6 +220,11 @@ class _Kind(Generic[S]):
             return _Replayed(track, inherited)
         part, whole = self.part(name), self.continued(track, key, run.record, run.base, first)
         real, planned, measured_at = replay(whole, replace(facts, missed=missed), part.rules, first)
+        if isinstance(real, float) and math.isnan(real):
+            reason = (
+                "must give a recent level, since an earlier release kept only the withdrawn one"
+            )
+            raise InputError("", f"storage.{name}.measured", reason)
         is_as_modelled = part.rules.is_same(real, part.opening)
         if measured_at is None and is_restarted and not is_as_modelled:
             measured_at = track.period
@@ -232,7 +237,8 @@ class _Kind(Generic[S]):
             real = _with_reserve(real, part.opening)
         moot = moot_openings(whole, part.rules)
         track = track.without_openings(moot) if moot else track
-        return _Replayed(track, inherited, real if is_news else None, measured_at, moot)
+        kept = None if part.is_free else track
+        return _Replayed(kept, inherited, real if is_news else None, measured_at, moot)
 
     def when_out(self, name: str, tracks: Tracks[S]) -> tuple[Track[S], Sequence[Span]] | None:
         """Its whole track and its outages, if it has had any."""
@@ -266,12 +272,15 @@ class _Kind(Generic[S]):
         if old:
             real = run.events.placed(gauge, run.brief, day, in_scenario=False)
             real = [each for each in real if each.withdrawn or each.period >= track.heard_from]
-            old = Inherited(
-                [r for r in old.readings if not any(each.may_be_at(r.period) for each in real)],
-                [t for t in old.out if not any(each.touches(t) for each in spans)],
+            old = replace(
+                old,
+                readings=[r for r in old.readings if not any(m.may_be_at(r.period) for m in real)],
+                out=[t for t in old.out if not any(each.touches(t) for each in spans)],
             )
         readings = [*old.readings, *(_reading(each) for each in placed if not each.withdrawn)]
-        return Facts(readings, [*spans, *(Span(t, t + 1) for t in old.out)]), old
+        return Facts(
+            readings, [*spans, *(Span(t, t + 1) for t in old.out)], idle_mwh=old.idle_mwh
+        ), old
 
 
 def _earlier(state: Any, periods: int) -> Any:
@@ -283,7 +292,7 @@ def _reading(placed: Placed) -> Reading[Any]:
     measured = placed.measured
     if isinstance(measured, LevelMeasurement):
         return Reading(placed.at, placed.period, measured.level_mwh)
-    mw = float("nan") if measured.mw is None else measured.mw
+    mw = math.nan if measured.mw is None else measured.mw
     state = State(measured.on, placed.held_periods, mw if measured.on else 0.0)
     return Reading(placed.at, placed.period, state)
 
@@ -309,7 +318,10 @@ def _tracks(before: Tracks[S], replayed: Mapping[str, _Replayed[S]]) -> Tracks[S
     """A part that the file lacks waits, since its limits are not known."""
     by_name = {**before.by_name, **{name: each.track for name, each in replayed.items()}}
     inherited = {**before.inherited, **{name: each.inherited for name, each in replayed.items()}}
-    return Tracks(by_name, {name: each for name, each in inherited.items() if each})
+    return Tracks(
+        {name: each for name, each in by_name.items() if each},
+        {name: each for name, each in inherited.items() if each},
+    )
 
 
 def _unit_accounts(

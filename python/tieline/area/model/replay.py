@@ -8,8 +8,8 @@ every format, and journal/one-replay.md has the reasons.
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Generic, NamedTuple, Protocol
 
@@ -36,6 +36,7 @@ class Trouble(NamedTuple):
 
     out_in: float | None = None  # An outage touches all of it, and begins so much after it does.
     missed_mwh: float = 0.0
+    idle_mwh: float | None = None
 
 
 @dataclass(frozen=True)
@@ -45,6 +46,8 @@ class Facts(Generic[S]):
     readings: Sequence[Reading[S]] = ()  # in the order of statement
     outages: Sequence[Span] = ()
     missed: Sequence[Missed] = ()
+    # By period, how a store's level changed while it was out, where that is known already.
+    idle_mwh: Mapping[int, float] = field(default_factory=dict)
 
     def __bool__(self) -> bool:
         return bool(self.readings or self.outages)
@@ -98,6 +101,7 @@ def replay(
         has_tripped = any(first < begins for first, _ in spans)
         state = rules.as_measured(latest.state, planned, has_tripped=has_tripped)
     edges = {edge for a, b in spans for edge in (math.floor(a), math.ceil(a), math.ceil(b))}
+    edges |= {period + end for period in facts.idle_mwh for end in (0, 1)}
     missed_mwh = defaultdict[int, float](float)
     for each in (each for each in facts.missed if each.ends > known_at):
         missed_mwh[each.period] += each.mwh
@@ -106,7 +110,11 @@ def replay(
         touching = (first - period for first, end in spans if first < period + 1 and end > period)
         before = _before(planned, leg)
         state = rules.after(
-            state, before, leg, period, Trouble(min(touching, default=None), missed_mwh[period])
+            state,
+            before,
+            leg,
+            period,
+            Trouble(min(touching, default=None), missed_mwh[period], facts.idle_mwh.get(period)),
         )
         if period >= track.period:
             planned = rules.as_planned(before, leg)
@@ -281,13 +289,14 @@ class StoreRules:
         self, state: float, before: float, leg: Leg[float], period: int, trouble: Trouble
     ) -> float:
         """It stops at empty and at full. A level that was published or measured does fit."""
-        if (end := leg.end) is None:
+        if (end := leg.end) is None or math.isnan(state):
             return state
         is_idled = trouble.out_in is not None and abs(leg.mw) > IDLE_MW
         for t in range(period, period + (leg.periods if is_idled else 1)):
             change_mwh = end - before - trouble.missed_mwh
             if is_idled:
-                change_mwh = self.idle_mwh(Step(t, before, end, leg.mw))
+                known_mwh, step = trouble.idle_mwh, Step(t, before, end, leg.mw)
+                change_mwh = self.idle_mwh(step) if known_mwh is None else known_mwh
             empty_mwh, full_mwh = min(0, state, end), max(self.capacity_mwh(t), state, end)
             state, before = min(max(state + change_mwh, empty_mwh), full_mwh), end
         return end if self.is_same(state, end) else state

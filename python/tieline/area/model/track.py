@@ -5,6 +5,7 @@ have stated: their gateway keeps that, and replay.py puts the two together. Peri
 plan's period 0.
 """
 
+import math
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cached_property
@@ -69,7 +70,7 @@ class Track(Generic[S]):
 
     period: int  # of the checkpoint
     heard_from: int  # Measurements for earlier periods are in the checkpoint, or overruled by it.
-    state: S  # the real one then
+    state: S  # the real one then. A level is NaN if an earlier release has not kept it.
     planned: S  # and where the plans had it
     legs: Sequence[Leg[S]] = ()
 
@@ -110,13 +111,22 @@ class Inherited(Generic[S]):
 
     readings: Sequence[Reading[S]] = ()
     out: Sequence[int] = ()  # the periods of outages
+    idle_mwh: Mapping[int, float] = field(default_factory=dict)  # a store's change in each of those
 
     def __bool__(self) -> bool:
-        return bool(self.readings or self.out)
+        return bool(self.readings or self.out or self.idle_mwh)
 
     def seen_later(self, shift: int) -> "Inherited[S]":
         readings = [Reading(r.at - shift, r.period - shift, r.state) for r in self.readings]
-        return Inherited(readings, [period - shift for period in self.out])
+        idle_mwh = {period - shift: mwh for period, mwh in self.idle_mwh.items()}
+        return Inherited(readings, [period - shift for period in self.out], idle_mwh)
+
+    def since(self, bound: int) -> "Inherited[S]":
+        return Inherited(
+            [each for each in self.readings if each.period >= bound],
+            [period for period in self.out if period >= bound],
+            {period: mwh for period, mwh in self.idle_mwh.items() if period >= bound},
+        )
 
 
 @dataclass(frozen=True)
@@ -168,7 +178,11 @@ def _written(tracks: Tracks[S]) -> dict[str, Any]:
         } | ({} if each.planned == each.state else {"planned": _state_text(each.planned)})
     for name, old in tracks.inherited.items():
         readings = [[each.period, _state_text(each.state)] for each in old.readings]
-        document.setdefault(name, {})["inherited"] = {"readings": readings, "out": [*old.out]}
+        document.setdefault(name, {})["inherited"] = {
+            "readings": readings,
+            "out": [*old.out],
+            "idle_mwh": [*old.idle_mwh.items()],
+        }
     return document
 
 
@@ -181,7 +195,9 @@ def _leg_text(leg: Leg[S]) -> list[object]:
 
 
 def _state_text(state: State | float) -> object:
-    return [state.periods, state.output_mw] if isinstance(state, State) else state
+    if isinstance(state, State):
+        return [state.periods, state.output_mw]
+    return None if math.isnan(state) else state
 
 
 def _read(document: dict[str, Any]) -> Tracks[Any]:
@@ -193,7 +209,8 @@ def _read(document: dict[str, Any]) -> Tracks[Any]:
             by_name[name] = Track(int(period), int(heard_from), *states, [*map(_leg, each["legs"])])
         if old := each.get("inherited"):
             readings = [Reading(int(at), int(at), _state(state)) for at, state in old["readings"]]
-            inherited[name] = Inherited(readings, [*map(int, old["out"])])
+            idle_mwh = {int(period): float(mwh) for period, mwh in old.get("idle_mwh", ())}
+            inherited[name] = Inherited(readings, [*map(int, old["out"])], idle_mwh)
     return Tracks(by_name, inherited)
 
 
@@ -207,4 +224,4 @@ def _state(text: Any) -> Any:
     if isinstance(text, list):
         periods, mw = text
         return State(mw is not None, int(periods), float(mw or 0))
-    return float(text)
+    return math.nan if text is None else float(text)
