@@ -6,7 +6,7 @@ from datetime import datetime, timedelta
 import pytest
 from cryptography import x509
 from tieline.client.renewals import take_up
-from tieline.operations.party import authority, expiry
+from tieline.operations.party import authority, enrolment, expiry
 from tieline.operations.party.party import Party
 
 from tests.deploy.parties import new_host, tieline
@@ -58,3 +58,17 @@ def test_a_person_is_warned_of_their_own_certificate(party, tmp_path):
     party.enrol(tmp_path / "keys", "operator", "desk", 10)
     (warning,) = tieline("party", "status", tmp_path / "keys", status=None)["warnings"]
     assert "the certificate of desk expires" in warning
+
+
+def test_expired_certificates_do_not_count_towards_a_replicas_limit(party, tmp_path, monkeypatch):
+    monkeypatch.setattr("tieline.operations.party.party._MOST_GENERATIONS", 6)
+    name = party.trust.own.replicas[0].name
+    with issuing_in(-100):
+        party.enrol(node := tmp_path / "node", "gateway", name, 1)
+        for _ in range(5):
+            party.sign(enrolment.request(node), "gateway", name, 1)
+    for _ in range(3):
+        party.renew([name])
+    assert party.trust.own.replicas[0].generation <= min(
+        issued.generation for issued in party.in_force() if issued.name == name
+    )

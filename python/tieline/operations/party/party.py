@@ -204,7 +204,9 @@ class Party:
     ) -> Grant:
         """Issues a certificate. Only the key is taken from the request."""
         self._check_holder(self.trust.own, role, name, self.register.of(name))
-        issued, chain = self._certify(self._unrevoked(request), role, name, days)
+        holder = self._unrevoked(request)
+        self._pass_expired([name])
+        issued, chain = self._certify(holder, role, name, days)
         self.register.add(issued, unused=unused)
         token = enrolment.new_node_token(self.folder) if role in enrolment.NODE_ROLES else ""
         return Grant(name, role, chain, self.trust.document.decode(), token)
@@ -235,7 +237,9 @@ class Party:
         `marks` has the machines of holders whose certificates name none. Those in `also` are
         renewed without their names' newest keys.
         """
-        trust, newest = self.trust, [self._issued_to(name)[-1] for name in names]
+        newest = [self._issued_to(name)[-1] for name in names]
+        self._pass_expired(names)
+        trust = self.trust
         for issued in (issued for issued in newest if issued.serial in trust.own.revoked):
             raise BadRequestError(f"{issued.name} has been revoked, so it must be enrolled again")
         older = {i.name: i for i in self.behind_grants(in_use) if i.name in names}
@@ -246,6 +250,24 @@ class Party:
             # The register comes second. A certificate that was only there would never arrive.
             self._sign_trust("renew", trust.own, trust.partners, *renewals)
             self.learn(())
+
+    def _pass_expired(self, names: Sequence[str]) -> None:
+        """Has clients ask for no generation of these replicas whose certificate has expired.
+
+        That is done when half of them are used up, so that the new card has time to get round.
+        """
+        own = self.trust.own
+
+        def passed(replica: Replica) -> Replica:
+            held = self.register.of(replica.name) if replica.name in names else []
+            newest = max((issued.generation for issued in held), default=0)
+            if newest - replica.generation < _MOST_GENERATIONS // 2:
+                return replica
+            oldest = min((i.generation for i in held if _is_in_force(i, own)), default=newest)
+            return replace(replica, generation=max(replica.generation, oldest))
+
+        if (replicas := tuple(map(passed, own.replicas))) != own.replicas:
+            self._sign_trust("revoke", replace(own, replicas=replicas), self.trust.partners)
 
     def _again(self, old: Issued, after: int = 0, mark: str | None = None) -> tuple[Issued, str]:
         days, granted = term(old.certificate).days, self.register.granted(old)
@@ -275,7 +297,8 @@ class Party:
                 if generation - replica.generation >= _MOST_GENERATIONS:
                     raise BadRequestError(
                         f"{self.register.folder}: {name} has {_MOST_GENERATIONS} certificates that "
-                        "are not revoked: run `tieline party revoke --superseded` first"
+                        "are in force: run `tieline party revoke --superseded` first, or if they "
+                        "have one key, revoke it and enrol it again"
                     )
                 hosts = [replica.api.rpartition(":")[0].strip("[]")]
                 hosts += (server_name(index, g + 1) for g in range(generation)[-_MOST_GENERATIONS:])
