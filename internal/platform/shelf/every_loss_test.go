@@ -260,6 +260,9 @@ func TestAMarkGivesUpNoFileWhoseHolderIsDown(t *testing.T) {
 	if g.status() == nil {
 		t.Error("two empty disks count as complete")
 	}
+	if err := Pack(t.Context(), ForBackup(t.Context(), g.store, g.keepers[1].node, g.keepers[1].group), io.Discard); err == nil {
+		t.Error("their backup passes for whole")
+	}
 	g.down[0] = false
 	err := g.status()
 	if has, _ := g.ownFolder(2).keys(); err != nil || !slices.Equal(has, g.archived) {

@@ -59,15 +59,19 @@ func (a *anyMember) get(key string, members *asker) (archive.File, error) {
 	}
 	ctx, cancel := context.WithCancel(a.ctx)
 	defer cancel()
-	denials := 0
+	denials, allLack := 0, true
 	for reply := range members.ask(ctx, key, 0) {
 		if a.lost = max(a.lost, reply.LostThrough); reply.File != nil {
 			return *reply.File, nil
 		}
+		allLack = allLack && reply.Lacks
 		// It most likely does not exist, and the last member may be paused. If it must exist, the backup fails.
 		if denials++; denials == len(a.members.Others())/2+1 {
 			defer time.AfterFunc(readPatience, cancel).Stop()
 		}
+	}
+	if allLack && denials > 0 && denials < len(a.members.Others()) { // Not even a mark may then give it up.
+		return archive.File{}, fmt.Errorf("%w %s, and one that may have it does not answer", archive.ErrNoCopy, key)
 	}
 	return archive.File{}, cmp.Or(a.ctx.Err(), fmt.Errorf("no replica has given %s: %w", key, fs.ErrNotExist))
 }

@@ -48,6 +48,8 @@ type Reply struct {
 	// Whole says that it has every file up to the version that was named, so that the one asked for does not exist.
 	Whole       bool
 	LostThrough uint64
+	// Lacks says that it knows of files which it has yet to fetch or to ask for.
+	Lacks bool
 }
 
 // Copies is one replica's part in that. It is the Shelf of that replica's Archive, and must be kept in memory alone.
@@ -135,7 +137,7 @@ func (c *Copies) Answer(key string, through uint64) (Reply, error) {
 	whole := c.isWhole(through) // before the read, or the file might come between the two
 	file, err := c.Get(key)
 	if errors.Is(err, fs.ErrNotExist) {
-		return Reply{Whole: whole && c.Found() >= through, LostThrough: c.LostThrough()}, nil // The read may have met damage.
+		return Reply{Whole: whole && c.Found() >= through, LostThrough: c.LostThrough(), Lacks: c.Lacks() != nil}, nil // The read may have met damage.
 	}
 	return Reply{File: &file}, err
 }
