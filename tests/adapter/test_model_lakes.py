@@ -60,7 +60,7 @@ class Run(NamedTuple):
 def story(rng):
     """A day may be skipped, and may begin with a lapse. Each run has a new forecast."""
     for day in 0, 1, rng.choice([2, 3]):
-        first = rng.choice([0, 0, 1, 3]) if day in (1, 2) else 0
+        first = rng.choice([0, 0, 1, 3]) if day else 0
         for period in first, first + 1, rng.randint(first + 1, PERIODS - 1):
             prices = [rng.uniform(20, 90) for _ in range(period, PERIODS)]
             if rng.random() < 0.5:  # An empty lake then stays empty.

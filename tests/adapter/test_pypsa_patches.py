@@ -8,6 +8,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from tieline.area.validator import validate
+from tieline.study import InputError
 from tieline.study.documents import merge_patch
 
 from tests.adapter.price_taker import PERIODS, by_built_in_solver, inputs
@@ -46,6 +47,8 @@ def random_patch(rng):
         {"lines": {"l": {"s_nom": rng.uniform(100, 600), "x": rng.uniform(60, 140)}}},
         {"transformers": {"t": {"x": rng.uniform(0.1, 0.3)}}},
         {"generators": {"market": {"p_nom": rng.uniform(50, 100)}}},
+        {"generators": {"oil": {"committable": True, "p_min_pu": 0.2, "min_up_time": 8}}},
+        {"storage_units": {"lake": {"cyclic_state_of_charge": True}}},
     ]
     return reduce(merge_patch, rng.sample(changes, 4))
 
@@ -88,3 +91,38 @@ def test_the_cost_is_pypsas_own(solve, seed, tmp_path):
     for _ in range(2):  # The second run has the first one's counters.
         plan = solve(given := inputs(merge_patch(file, patch), plan, KEPT, hour=ROLL))
         assert validate(given, plan).paid_cost == pytest.approx(right, rel=2e-4), patch
+
+
+def test_a_budget_is_rejected_by_a_file_that_was_written_without_its_carriers(tmp_path):
+    file = written(network(Random(0)), tmp_path)
+    dropped = {name: {"carrier": None} for name in ("coal", "gas")}
+    file = merge_patch(file, {"generators": dropped, "carriers": None})
+    file["storage_units"]["lake"].pop("carrier", None)
+    with pytest.raises(InputError, match=r"global_constraints\.co2: counts nothing"):
+        inputs(file | {"global_constraints": {"co2": {"sense": "<=", "constant": 9}}}, hour=0)
+
+
+@pytest.mark.parametrize(("price", "status"), [(300, [0] * 5), (10, [1, 1, 1, 0, 0])])
+def test_a_plant_that_is_made_committable_has_run_if_it_gave_power(tmp_path, price, status):
+    file = written(network(Random(0)), tmp_path)
+    plan = by_built_in_solver(inputs(merge_patch(file, oil(marginal_cost=price)), hour=0))
+    file = merge_patch(file, oil(committable=True, p_min_pu=0.2, min_up_time=6))
+    for first in 3, 3, 4:
+        plan = by_built_in_solver(inputs(file, plan, first, hour=0))
+        assert plan.series["generators/oil/status"][3:].tolist() == status
+
+
+def test_a_store_that_is_made_cyclic_keeps_its_closing_level(tmp_path):
+    file = written(network(Random(0)), tmp_path)
+    file["generators"]["market"]["marginal_cost"] = [100] * 3 + [200] * 2 + [100] * 11
+    plan = by_built_in_solver(inputs(file, hour=0))
+    began_mwh = plan.series[LEVEL][1]
+    file["storage_units"]["lake"]["cyclic_state_of_charge"] = True
+    for hour, first in (0, 2), (0, 2), (0, 5), (0, 5), (PERIODS, 0):
+        plan = by_built_in_solver(inputs(file, plan, first, hour))
+        assert plan.series[LEVEL][-1] == pytest.approx(began_mwh)
+        assert np.ptp(plan.series[LEVEL]) > 10
+
+
+def oil(**attributes):
+    return {"generators": {"oil": attributes}}

@@ -25,6 +25,7 @@ from tieline.adapter.pypsa.gap import limits_of, unavailable
 from tieline.adapter.pypsa.outage_periods import outages_before
 from tieline.area.model.assemble import DECIMALS
 from tieline.area.model.gap_rules import SKIPPED_DAY, Standing, across_gap, periods_in_service
+from tieline.area.model.plan import IDLE_MW
 from tieline.area.model.track import State
 from tieline.common.arrays import Bools, Floats
 from tieline.common.pypsa_plans import PLANNED, REAL_STATE, counter_name
@@ -88,9 +89,21 @@ class History:
     def is_miscounted(self, plan: Mapping[str, ArrayLike]) -> bool:
         return self._has_recounted and not np.any(plan.get(RECOUNTED, 0))
 
+    def _counts(self, name: str) -> Floats:
+        """While a committable generator was none, it was on whenever it gave power."""
+        item, generator = f"generators/{name}", self._file.generators[name]
+        counts = self._past(counter_name("periods_on", item))
+        had_no_status = (counts > 0) & (self._past(f"{item}/status") == 0)
+        if not (generator.committable and had_no_status.any()):
+            return counts
+        on = np.where(had_no_status, np.abs(self._past(f"{item}/p")) > IDLE_MW, counts > 0)
+        is_whole = self._last(PLANNED) <= self._length
+        before = _stated_periods_on(generator) if is_whole else int(counts[0] - 1) * on[0]
+        return np.where(had_no_status, _counted_on(before, on), counts)
+
     def _count_on(self, name: str) -> int:
         """Earlier releases counted a trip from the period before, in which the unit still ran."""
-        counts = self._past(counter_name("periods_on", f"generators/{name}"))
+        counts = self._counts(name)
         counted = int(counts[-1]) if self._length else 0
         recounts = self._recounts and name not in self._real
         if recounts and counted < 0 and (ran := np.flatnonzero(counts > 0)).size:
@@ -161,7 +174,9 @@ class History:
             return None
         if not np.isnan(stated_mwh := getattr(store, f"{_LEVELS[kind]}_set")[-1]):
             return float(stated_mwh)
-        began_mwh = self._last(counter) if counter in self._area.past else self.latest[level]
+        # A later plan's counter is 0 in the kept periods, although no cycle had begun in them.
+        has_begun = counter in self._area.past and not self._last(counter_name("acyclic", item))
+        began_mwh = self._last(counter) if has_begun else self.latest[level]
         return float(np.clip(began_mwh, *store.range_mwh)[-1])
 
     def periods_on(self, name: str, generator: Generator) -> int:
@@ -191,7 +206,7 @@ class History:
     def states(self, name: str, generator: Generator) -> list[State]:
         """As planned, at the ends of the last periods before the open ones."""
         item, held = f"generators/{name}", self.periods_on(name, generator)
-        counts, mw = self._past(counter_name("periods_on", item)), self._past(f"{item}/p")
+        counts, mw = self._counts(name), self._past(f"{item}/p")
         begins = self._length - int(np.logical_and.accumulate(counts[::-1] != 0).sum())
         states = [*map(_state, counts[begins:].tolist(), mw[begins:].tolist())]
         stated = stated_state(generator)
@@ -223,6 +238,7 @@ class History:
                 counters |= {
                     counter_name("exists", item): ones,
                     counter_name("level", item): levels,
+                    counter_name("acyclic", item): ones * (not store.is_cyclic),
                 }
                 if store.is_cyclic:  # A cycle that could not close keeps its aim for later runs.
                     closing_mwh = self._closing_mwh(kind, name)
@@ -253,7 +269,7 @@ class History:
             kind, last = series.rpartition("/")[0], self._last(series)
             if kind == "history/periods_on" and last:
                 yield series, _counted_on(int(last), zeros)
-            elif kind in ("history/exists", "history/level", "history/cycle"):
+            elif kind in ("history/exists", "history/level", "history/cycle", "history/acyclic"):
                 yield series, zeros + last
             elif kind.startswith("history/") and self._past(series).any():
                 yield series, zeros  # A series that a plan lacks loses its past.

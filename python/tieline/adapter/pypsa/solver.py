@@ -107,6 +107,15 @@ class PypsaSolver(Solver):
                 taken_mw = np.maximum(-item.p_nom * item.p_min_pu, 0)
                 yield f"{kind}/{name}", taken_mw, np.maximum(item.p_nom * item.p_max_pu, 0)
 
+    def check_plannable(self) -> None:
+        """Earlier releases wrote no carriers for a network without a budget."""
+        file = self._read
+        has_carriers = any(generator.carrier for generator in file.generators.values())
+        for name, budget in () if has_carriers else file.global_constraints.items():
+            if not any(file.counted(budget)):
+                reason = "counts nothing, since no generator has a carrier: write the network again"
+                raise FieldError(reason, "global_constraints", name)
+
     def check_follows_past(self) -> None:
         self._history.check_budgets_stated()
 
