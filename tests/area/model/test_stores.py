@@ -80,6 +80,17 @@ def test_a_full_reservoir_spills_rather_than_sell_at_a_loss(solver):
 
 
 @SOLVERS
+@pytest.mark.parametrize(
+    ("capacity_mwh", "right"),
+    [(900, [60, 70, 80, 90, 100, 110]), ([900, 900, 900, 55, 900, 900], [60, 70, 75, 55, 65, 75])],
+)
+def test_a_reservoir_spills_only_what_it_cannot_hold(solver, capacity_mwh, right):
+    """Its turbine is full, so the rest of the inflow is worth nothing within the horizon."""
+    lake = {"charge_mw": 0, "inflow_mw": 30, "capacity_mwh": capacity_mwh, "final_mwh": 0}
+    assert levels(inputs(lake), solver) == pytest.approx(right)
+
+
+@SOLVERS
 def test_reserve_keeps_its_energy_in_the_store(solver):
     given = inputs({"holds_reserve": True, "initial_mwh": 20}, reserves=10)
     assert min(levels(given, solver)) == 10

@@ -17,6 +17,7 @@ CHARGE, DISCHARGE, RESERVE, LEVEL = StorePlan._fields
 # What the final level lacks. A solver's LEVEL includes it, so that it needs no rule of its own.
 MISSED = "missed_mwh"
 _POWER = "power_mw"
+_ROUNDING_MWH = 1e-4
 
 
 def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
@@ -103,4 +104,21 @@ def join_stores(
         for key, row in plans[name]._asdict().items():
             row[start:] = ahead[name].get(key, 0)
         plans[name].level_mwh[start:] -= ahead[name].get(MISSED, 0)
+        if inputs.file.storage[name].inflow_mw.any() and not inputs.program:
+            plans[name].level_mwh[start:] += _spilled_needlessly_mwh(inputs, name, plans[name])
     return plans
+
+
+def _spilled_needlessly_mwh(inputs: AreaInputs, name: str, plan: StorePlan) -> Floats:
+    """By open period, in all. A solver may spill whatever is worth nothing within the horizon."""
+    store, h, start = inputs.file.storage[name], hours(inputs.brief), inputs.brief.from_period
+    net_mw = (
+        store.charge_efficiency * plan.charge_mw - plan.discharge_mw / store.discharge_efficiency
+    )
+    moved_mwh = h * net_mw[start:].cumsum()
+    # Only inflow can be spilled, so a level must leave room for what is charged later.
+    room_mwh = np.minimum.accumulate((store.capacity_mwh[start:] - moved_mwh)[::-1])[::-1]
+    inflow_mwh = h * store.inflow_mw[start:].cumsum()
+    kept_mwh = inflow_mwh + np.minimum.accumulate(room_mwh - inflow_mwh).clip(max=store.initial_mwh)
+    more_mwh = moved_mwh + kept_mwh - plan.level_mwh[start:]
+    return np.where(more_mwh > _ROUNDING_MWH, more_mwh, 0)
