@@ -114,9 +114,9 @@ def test_a_plant_that_is_made_committable_has_run_if_it_gave_power(tmp_path, pri
 
 def test_a_store_that_is_made_cyclic_keeps_its_closing_level(tmp_path):
     file = written(network(Random(0)), tmp_path)
-    file["generators"]["market"]["marginal_cost"] = [100] * 3 + [200] * 2 + [100] * 11
+    file["loads"]["town"]["p_set"] = [50, 50, 50, 700, 700, 50, 50, 50] * 2
     plan = by_built_in_solver(inputs(file, hour=0))
-    began_mwh = plan.series[LEVEL][1]
+    assert (began_mwh := plan.series[LEVEL][1]) > 10
     file["storage_units"]["lake"]["cyclic_state_of_charge"] = True
     for hour, first in (0, 2), (0, 2), (0, 5), (0, 5), (PERIODS, 0):
         plan = by_built_in_solver(inputs(file, plan, first, hour))
