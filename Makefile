@@ -17,7 +17,7 @@ export GOTOOLCHAIN := local
 # Without cached bytecode, each of the tests' thousands of processes compiles the sources again.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: install wheel demo docs test quick simulate fuzz chains differential faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-storage faults-slow \
+.PHONY: install wheel demo docs test quick simulate fuzz long chains differential faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-storage faults-slow \
 	faults-hold faults-absent faults-absent-day faults-loops faults-bids faults-chains faults-disks faults-archive faults-held-bids faults-copies faults-flips faults-restores faults-hostile planted ablations lint format bench bench-failover proto references requirements page-libraries clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
@@ -53,6 +53,9 @@ fuzz: install ## Fuzz the border's messages and the study files, for FUZZ_SECOND
 			-fuzztime $(FUZZ_SECONDS)s -fuzzminimizetime 20x; \
 	done
 	FUZZ_EXAMPLES=$$((200 * $(FUZZ_SECONDS))) pytest --numprocesses $(JOBS) tests/study/test_fuzz.py
+
+long: install ## Run the tests that take minutes or gigabytes, most of which show open bugs
+	OPENBLAS_NUM_THREADS=1 pytest -m long --numprocesses $$(($(JOBS) / 2 + 1)) $(ARGS)
 
 chains: install ## Judge 200 random chains of rolls, outages and restores; pass options in ARGS
 	rm -rf build/chains
@@ -154,7 +157,10 @@ faults-hostile: install ## The first kind, with replicas that lie and areas that
 	go run ./tests/faults run build/faults-hostile --storm 1 --faults 25 --versions 30 \
 		--stories lying-replica,revoked-replica,revoked-workers,forged-name $(ARGS)
 
-faults-chains: install ## Random chains of rolls, trips, holds and restores, with leaders that fail in every run
+faults-long: install ## Run the tests that take minutes or gigabytes, most of which show open bugs
+	OPENBLAS_NUM_THREADS=1 pytest -m long --numprocesses $$(($(JOBS) / 2 + 1)) $(ARGS)
+
+chains: install ## Random chains of rolls, trips, holds and restores, with leaders that fail in every run
 	rm -rf build/faults-chains
 	OPENBLAS_NUM_THREADS=1 python -m tests.chains build/faults-chains --faults --seeds 1000:1024 --jobs 2 $(ARGS)
 

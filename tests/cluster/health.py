@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from tieline.operations.cluster import Cluster, processes
+from tieline.operations.cluster import Cluster, lifecycle, processes
 from tieline.operations.health import review
 
 from tests.waiting import eventually
@@ -12,8 +12,10 @@ def await_health(folder: Path) -> None:
     """A node that wakes from a pause reports lost workers and links for a moment, and each view
     learns of that by a clock of its own. A test would take that for the effect of its own fault."""
     cluster = Cluster.open(folder)
-    if not processes.find(cluster.nodes):
+    if not (running := processes.find(cluster.nodes)):
         return  # The tests begin with it stopped.
+    if len(running) < len(cluster.nodes):
+        lifecycle.up(folder, cluster.settings)
     faults = list[object]()
 
     def is_healthy() -> bool:

@@ -47,6 +47,7 @@ def _listed(series: Floats | None) -> list[float]:
 
 # A version with more could not be stored in one write.
 MOST_TIE_PERIODS = 160_000
+MOST_AREAS = MOST_TIES = 1000  # as the coordinator has them
 # These bound what a run holds and works through.
 MOST_LIMITS, MOST_WEIGHTS, MOST_LIMIT_TIE_PERIODS = 2000, 50_000, 20_000_000
 
@@ -169,6 +170,8 @@ class GridFile(Frame):
 
     @model_validator(mode="after")
     def _check(self) -> Self:
+        if len(self.areas) > MOST_AREAS:
+            raise FieldError(f"must be at most {MOST_AREAS}, not {len(self.areas)}", "areas")
         for index, area in enumerate(self.areas):
             if area in self.areas[:index]:
                 raise FieldError(f"{area!r} appears twice", "areas", index)
@@ -178,6 +181,8 @@ class GridFile(Frame):
             for end, area in (("from", tie.from_area), ("to", tie.to_area)):
                 if area not in self.areas:
                     raise FieldError(f"{area!r} is not one of the grid's areas", "ties", name, end)
+        if len(self.ties) > MOST_TIES:
+            raise FieldError(f"must be at most {MOST_TIES}, not {len(self.ties)}", "ties")
         if (count := len(self.ties) * self.periods) > MOST_TIE_PERIODS:
             reason = f"their number times the periods must be at most {MOST_TIE_PERIODS}"
             raise FieldError(f"{reason}, not {count}", "ties")
