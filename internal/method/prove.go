@@ -190,7 +190,7 @@ func (s *proving) work(b *branch, n *branchprice.Node) {
 		p.giveUp(n)
 		return
 	}
-	if r.SlowCalls.Anchored && p.Tree.Made == 1 && mixture.PremiumMW == 0 {
+	if !pricesHaveConverged(b) && p.Tree.Made == 1 && mixture.PremiumMW == 0 {
 		r.Equilibrium.revalue(mixture.FlowsMW, n.Center)
 	}
 	// No more columns can close a node whose mixture is clearly cheaper than the agreement, so that need not be exact. Nor need one
