@@ -143,3 +143,14 @@ def test_the_timetable_starts_runs_and_lists_them(tmp_path: Path) -> None:
     opens = [datetime.fromisoformat(slot["opens"]).timestamp() for slot in stopped["slots"]]
     assert stopped["next"] is None
     assert opens == [opens[0] - n for n in range(len(opens))]
+
+
+def test_a_study_of_the_past_rolls_by_less_than_its_horizon(tmp_path: Path) -> None:
+    """Its new periods began long ago, but no gate closes on them."""
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    for file in (rig.study / "grid.json", *rig.study.glob("areas/*.json")):
+        document = json.loads(file.read_bytes()) | {"start": "2020-01-01T00:00:00Z"}
+        write_json(file, document if file.name == "grid.json" else extended(document))
+    with rig.running():
+        rig.commit()
+        assert rig.run("--start", "2020-01-01T04:00:00Z").json()["from_period"] == PERIODS - 4

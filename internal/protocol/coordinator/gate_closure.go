@@ -30,7 +30,11 @@ type lateness struct {
 func (l *Leader) closes(r *run) time.Time {
 	h, from := r.horizon(), int(r.Request.FromPeriod)
 	closes := h.Start.Add(time.Duration(from)*h.Period - h.GateClosure)
-	if !obeysGateClosure(r.Run) || gridrules.ClosedPeriods(h, l.pastOf(r), closes.Add(h.Period)) <= from {
+	later := closes.Add(h.Period)
+	if now := l.timeOfDay(); now.After(later) { // In a study of the past, no gate closes on a period that no version has.
+		later = now
+	}
+	if !obeysGateClosure(r.Run) || gridrules.ClosedPeriods(h, l.pastOf(r), later) <= from {
 		return time.Time{}
 	}
 	return closes
