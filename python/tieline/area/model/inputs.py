@@ -43,7 +43,7 @@ from tieline.study.network import Network
 from tieline.study.own_file import ChecksPast
 from tieline.study.own_network import own_network
 from tieline.study.placing import place
-from tieline.study.times import DAY_MS, hours
+from tieline.study.times import DAY_MS
 from tieline.v1 import border_pb2, worker_pb2
 
 # Every run that follows a version reads the same two plans, of a hundred thousand numbers each.
@@ -63,7 +63,6 @@ class AreaInputs:
     keeps_own_ramps: bool = True  # see `as_published`
     insists_on_levels: bool = False  # even if the run continues a version
     # For the steps of tasks/shedding_steps.py
-    shedding_premium: float = 0  # for a MWh. See `with_dearer_shedding`.
     ignores_levels: bool = False
     caps: Caps | None = None
     stored: bool = False  # They only serve to read a plan that has been published.
@@ -244,13 +243,6 @@ class AreaInputs:
         if self.caps and isinstance(engine, PutsSheddingFirst):
             engine.cap_series(self.caps.series)
         return engine
-
-    def with_dearer_shedding(self, per_mwh: float) -> Self:
-        content = self.content
-        if isinstance(content, AreaFile) and content.shedding_price is not None:
-            price = content.shedding_price + per_mwh * hours(self.brief)
-            content = content.model_copy(update={"shedding_price": price})
-        return replace(self, content=content, shedding_premium=per_mwh)
 
     @cached_property
     def level_prices(self) -> dict[str, float]:

@@ -8,7 +8,7 @@ import math
 from collections.abc import Collection
 from copy import deepcopy
 
-from tieline.area.model.level_price import level_price
+from tieline.area.model.level_price import level_price, unit_costs
 from tieline.area.model.level_reach import SLACK_MWH, Powers, within_reach
 from tieline.area.model.openings import Ledger
 from tieline.area.model.plan import Initial, Plan
@@ -128,11 +128,7 @@ def final_level_prices(
     file: AreaFile, brief: Brief, typical_per_mwh: float | None
 ) -> dict[str, float]:
     """By store, for a MWh of its level."""
-    costs, h = [], hours(brief)
-    for unit in file.thermal_generators.values():
-        full = max(unit.piecewise_production, key=lambda point: point.mw)
-        factor = 1.0 if unit.cost_factor is None else float(unit.cost_factor.max())
-        costs.append(factor * full.cost / (h * full.mw) if full.mw > 0 else 0)
+    costs, h = unit_costs(file, brief).values(), hours(brief)
     shedding = math.inf if file.shedding_price is None else file.shedding_price / h
     if (price := level_price(costs, typical_per_mwh, shedding)) is None:
         return {}
