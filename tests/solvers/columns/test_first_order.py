@@ -247,3 +247,14 @@ def test_units_that_cost_next_to_nothing_do_not_set_the_scale_of_money() -> None
     units = random_area(np.random.default_rng(LARGE_SEED)).units
     nearly_free = [replace(unit, curve_cost=unit.curve_cost * 1e-6) for unit in units * 2]
     assert typical_price([*units, *nearly_free]) == typical_price(units)
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_a_unit_that_is_fixed_off_keeps_no_power_or_reserve(seed: int) -> None:
+    problem, terms = congested_area(seed)
+    solver, fixings = FirstOrderRelaxation(problem), nothing_fixed(problem)
+    is_idle = ~solver.solve(terms, fixings).on.any(axis=1)
+    fixings[is_idle] = 0
+    found = solver.solve(terms, fixings)
+    assert is_idle.any()
+    assert not (found.output_mw[is_idle].any() or found.reserve_mw[is_idle].any())

@@ -72,9 +72,9 @@ class FirstOrderMaster:
             self._iterate(coupling, iterations)
             done += iterations
             self._read_mixture()
+            error = self._let_rest(self._rests | self._are_still(before), coupling, masks)
             supply_mw = self._supply_mw(np.ones_like(self._rests))
-            error = self._assess(coupling, supply_mw)
-            error += self._let_rest(self._rests | self._are_still(before), coupling, masks)
+            error += self._assess(coupling, supply_mw)
             error += self._price * coupling.watch_at_limits(supply_mw, _LINES_AT_ONCE)
 
     def _set_masks(self, masks: Masks, coupling: DenseCoupling) -> None:
@@ -137,7 +137,17 @@ class FirstOrderMaster:
         forgone = float(np.mean(gains, axis=0) @ self._rests)
         is_small = np.max(gains, axis=0) < _GAIN_SHARE * self._price * self._sizes_mw
         self._rests = candidates & is_small
+        self._switch_off_at_rest()
         return forgone
+
+    def _switch_off_at_rest(self) -> None:
+        """The iterations leave slivers of power on idle units, and none follow to take them off.
+        On many large units they would add up to much of the reserve."""
+        model = self._model
+        is_off = (self._rests[:, None] & (self.mixture.on == 0)).ravel()[model.cell]
+        if (slivers := is_off & (model.feed_mw != 0) & (self._values != 0)).any():
+            self._values = np.where(slivers, np.float32(0), self._values)
+            self._read_mixture()
 
     def _supply_mw(self, units: Bools) -> Floats:
         output_mw, reserve_mw = self.mixture.output_mw, self.mixture.reserve_mw
