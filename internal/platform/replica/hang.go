@@ -38,7 +38,7 @@ func (r *Replica) probeDisk() {
 }
 
 // outpaced returns an error while the disk keeps this replica waiting, and another member that is fit to lead has a prompt one.
-// So it does once the replica has retired.
+// So it does while it also reaches no majority, and once it has retired.
 func (r *Replica) outpaced() error {
 	what, waited := r.delays.waiting()
 	if r.retired.Load() {
@@ -47,7 +47,11 @@ func (r *Replica) outpaced() error {
 	if waited < placement.DiskPatience {
 		return nil
 	}
-	for _, peer := range r.reachedPeers() {
+	reached := r.reachedPeers()
+	if members := len(r.Others()) + 1; 2*(len(reached)+1) <= members { // Raft would have it step down, were that not stuck too.
+		return errHung(what)
+	}
+	for _, peer := range reached {
 		if peer.Outpaces(waited) {
 			return errHung(what)
 		}

@@ -65,6 +65,22 @@ func TestALeaderWhoseDiskHangsGivesWay(t *testing.T) {
 	}
 }
 
+func TestALeaderWhoseLogHangsGivesWayThoughItReachesNobody(t *testing.T) {
+	g := startGroup(t, 3)
+	old, term, rest := g.roles()
+	defer old.HangLog()()
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	_, _ = term.Write(ctx, store.Change{Put: []store.Entry{{Key: "stuck"}}}) // Raft's loop now waits for the disk.
+	g.crash(rest...)
+	eventually(t, func() error {
+		if old.term.Load() != nil || old.LeaderName() == old.Name {
+			return errors.New("it still takes itself to lead, and keeps its workers")
+		}
+		return nil
+	})
+}
+
 func TestACallEndsOnTimeThoughTheDiskHangs(t *testing.T) {
 	only := startGroup(t, 1).members[0]
 	defer only.HangDatabase()()
