@@ -25,7 +25,7 @@ before any other version can hide it. Ties correct no state, so their outages st
 ## A dropped outage
 
 Whoever drops an outage from the file ends it at the present: a command, a patch, a new day's file or a program. The
-gateway keeps the elapsed part among the recorded outages, marked `x-ended`, for two horizons. Keeping it in the record
+gateway keeps the elapsed part among the recorded outages, marked `x-ended`. Keeping it in the record
 of events was considered. In the file, workers, `check` and the plans' notes read it with no new code, and a client can
 see it and take it back. Only a study without times needs the record, since its file's periods recur every day.
 
@@ -37,9 +37,13 @@ Listings leave ended outages out, so a program that ends one still sees it gone.
 
 ## Measurements
 
-One is dropped only when a later one, which nobody can withdraw, hides it at its own period or behind the bound. That
-alone would keep 150,000 entries for 800 units that are measured every quarter-hour, in each load and each run's copy.
-Nearly all of them could count only in a run that reopens periods, so an area keeps the newest 2,000 of those.
+A record of all that may count would have 150,000 entries for 800 units that are measured every quarter-hour, in each
+load and each run's copy. Nearly all of them are superseded by the present, so an area keeps the newest 2,000 of those.
+
+The first design dropped by age, and what a later measurement hid at its own period. An independent test broke both
+within the hour. After a gap or a mistaken roll, the horizon in force says nothing of where a run will replay from
+(L2905, L2906). And a measurement that is stated again can be withdrawn, which uncovers the one behind it (L2902). So
+counts bound the record, and age only decides what may go.
 
 A repeated measurement used to move to the end of the list, so that a withdrawal took both. It is now a new statement,
 unless it repeats the last that stands. That exception is the way to withdraw two mistakes in turn.

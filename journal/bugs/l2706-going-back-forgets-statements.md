@@ -12,6 +12,3 @@
 **Fix.** The gateway keeps them, and each run replays them. See [the present](../the-present.md).
 
 **Test.** `TestADroppedOutageKeepsTheTimeThatItHasLasted`, and `TestPruningChangesNoMeasurementThatARunCounts`.
-
-**Cost.** In a study of other days than the clock's, a load after a mistaken roll of over one horizon drops measurements
-that later ones have superseded. A live study keeps them.

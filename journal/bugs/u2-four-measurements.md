@@ -15,4 +15,4 @@ place. A new one that is too old for any run is rejected. See [the present](../t
 **Test.** `TestPruningChangesNoMeasurementThatARunCounts` compares the record with a list of all that was stated.
 `TestANewMeasurementThatNoRunCouldCountIsRejected` has the bound.
 
-**Cost.** A file with a new measurement from more than one horizon before period 0 is now bad input.
+**Cost.** A file with a new measurement that is too old to count is now bad input.

@@ -445,3 +445,27 @@ def test_an_outage_needs_no_version_that_the_gateway_lacks():
     change_unit(gateway, "g", Change(3, 5), None)
     stored = json.loads(gateway.load_area.call_args.args[0])
     assert without_marks(in_force(stored)) == {"g": [{"from": 3, "until": 5}]}
+
+
+def test_taking_back_an_ended_outage_spares_a_trip_of_the_same_horizon():
+    since, until = map((periods := _live(8)).moment, (0, 1))
+    ended = {"from": since, "until": until, ACTUAL_FROM: since, ENDED: True}
+    file: dict[str, Any] = {"recorded_outages": {"g": [ended]}}
+    for change in Change(), Change(0, 0, over=True):
+        change_in_file(file, "g", change, periods)
+    trip = {"from": since, ACTUAL_FROM: time_text(periods.clock())}
+    assert file == {"recorded_outages": {"g": [trip, {"from": since, "until": since}]}}
+
+
+def test_an_ended_outage_is_taken_back_in_a_study_without_times():
+    file: dict[str, Any] = {"time_periods": 24, "demand": 0, "reserves": 0}
+    file["thermal_generators"] = {"g": unit_document(20, 100, 10)}
+    ended = [Present.Ended(unit=unit, from_period=3, until_period=5) for unit in "gh"]
+    held = GetAreaResponse(
+        json=json.dumps(file).encode(), present=Present(period_minutes=60, ended=ended)
+    )
+    change_unit(
+        gateway := mock.Mock(**{"area.return_value": held}), "g", Change(3, 3, over=True), None
+    )
+    stored = json.loads(gateway.load_area.call_args.args[0])
+    assert stored["recorded_outages"] == {"g": [{"from": 3, "until": 3}]}

@@ -154,11 +154,17 @@ def begins(outage: Outage) -> int | str:
     return since
 
 
+def named(outages: list[Outage], since: int | str | None) -> list[Outage]:
+    """Those that really began then, or else the trips that close the periods from then on."""
+    began = [outage for outage in outages if begins(outage) == since]
+    return began or [outage for outage in outages if outage["from"] == since]
+
+
 def _to_end(
     name: str, outages: list[Outage], since: int | str | None, periods: Periods
 ) -> list[Outage]:
     """A repair ends what is wrong now. Booked maintenance is cancelled only if it is named."""
-    chosen = [outage for outage in outages if since in (outage["from"], begins(outage))]
+    chosen = named(outages, since)
     # All the trips of one horizon begin with it.
     chosen = [o for o in chosen if not unit_outages.is_over(o, min(periods.presents()))] or chosen
     if not chosen and since == periods.moment(0):

@@ -13,7 +13,7 @@ from tieline.client.errors import BadRequestError, UnavailableError
 from tieline.client.gateway import Gateway
 from tieline.client.outage_change import Change, Periods
 from tieline.client.outages_in_file import change_in_file
-from tieline.client.unit_outages import BOOKED, Document, Outage, unmarked
+from tieline.client.unit_outages import ACTUAL_FROM, BOOKED, ENDED, Document, Outage, unmarked
 from tieline.common.known_fields import suggestion
 from tieline.study.documents import Source
 from tieline.study.times import read_time, time_text
@@ -41,7 +41,7 @@ class UnitOutages:
             Periods.of(held.present),
         )
         outages = unit_outages.without_marks(unit_outages.in_force(file))
-        ended = unit_outages.ended(file)
+        ended = unit_outages.ended(file) | _ended_apart(held.present)
         names = [*unit_outages.equipment(file), *outages, *ended]
         return cls(held.revision, names, periods.without_past(outages), ended)
 
@@ -78,11 +78,23 @@ def change_unit(gateway: Gateway, unit: str, change: Change, coordinator: Endpoi
             raise BadRequestError("--from, --until: must be periods: the study has no start time")
         is_open = not change.over and change.until is None
         is_ahead = isinstance(change.since, datetime) and change.since > datetime.now(UTC)
+        apart = _ended_apart(present)
+        unit_outages.add_recorded(file, apart)
         change_in_file(file, unit, change, best_known() if is_open and is_ahead else periods)
+        unit_outages.remove_recorded(file, apart)
         if unit in unit_outages.lines(file) and not (change.over and change.until is None):
             revising.check_lines(unit_outages.without_withdrawals(file), best_known(), [unit])
 
     revising.change_file(gateway, "the outage", edit)
+
+
+def _ended_apart(present: Present) -> dict[str, list[Outage]]:
+    """In a study without times the gateway keeps them outside the file."""
+    by_unit: dict[str, list[Outage]] = {}
+    for each in present.ended:
+        outage = {"from": each.from_period, "until": each.until_period, ENDED: True}
+        by_unit.setdefault(each.unit, []).append(outage | {ACTUAL_FROM: each.from_period})
+    return by_unit
 
 
 def _check_name(file: Document, unit: str, change: Change) -> None:

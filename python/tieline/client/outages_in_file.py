@@ -5,7 +5,7 @@ from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
 from tieline.client import unit_outages
-from tieline.client.outage_change import Change, Periods, begins
+from tieline.client.outage_change import Change, Periods, begins, named
 from tieline.client.unit_outages import (
     ACTUAL_FROM,
     BOOKED,
@@ -71,9 +71,10 @@ def _end(
 ) -> tuple[list[_Held], list[Outage]]:
     """One that has been ended can still be named, in order to give it another end."""
     since, until = change.moments(periods)
-    named = [each for each in held if since in (each.by_time["from"], begins(each.by_time))]
-    if until is not None and named and all(ENDED in each.as_written for each in named):
-        held = named
+    meant = named([each.by_time for each in held], since)
+    chosen = [each for each in held if each.by_time in meant]
+    if until is not None and chosen and all(ENDED in each.as_written for each in chosen):
+        held = chosen
     else:
         held = [each for each in held if ENDED not in each.as_written]
     added, gone = [*change.applied(unit, [each.by_time for each in held], periods)], []

@@ -59,6 +59,16 @@ def store(file: Document, key: str, by_unit: dict[str, list[Outage]]) -> None:
         del file[key]
 
 
+def add_recorded(file: Document, more: dict[str, list[Outage]]) -> None:
+    own = listed(file, RECORDED)
+    store(file, RECORDED, {unit: own.get(unit, []) + more.get(unit, []) for unit in own | more})
+
+
+def remove_recorded(file: Document, gone: dict[str, list[Outage]]) -> None:
+    own = listed(file, RECORDED)
+    store(file, RECORDED, {u: [o for o in own[u] if o not in gone.get(u, [])] for u in own})
+
+
 def in_force(file: Document) -> dict[str, list[Outage]]:
     stated, recorded = listed(file, STATED), listed(file, RECORDED)
     by_unit = {

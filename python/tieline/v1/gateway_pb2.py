@@ -31,7 +31,7 @@ from tieline.v1 import ticket_pb2 as tieline_dot_v1_dot_ticket__pb2
 from tieline.v1 import worker_pb2 as tieline_dot_v1_dot_worker__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18tieline/v1/gateway.proto\x12\ntieline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btieline/v1/acceptance.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\x1a\x17tieline/v1/worker.proto\"\xa8\x01\n\x0fLoadAreaRequest\x12\x10\n\x08scenario\x18\x01 \x01(\t\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12\x10\n\x08replaces\x18\x03 \x01(\x04\x12\x16\n\x0eoutage_changes\x18\n \x01(\t\x12\x0f\n\x07revised\x18= \x01(\x08\x12\x16\n\x0estates_nothing\x18\x0b \x01(\x08\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"$\n\x10LoadAreaResponse\x12\x10\n\x08revision\x18\x01 \x01(\x04\"4\n\x0eGetAreaRequest\x12\x10\n\x08scenario\x18\x01 \x01(\t\x12\x10\n\x08revision\x18\x02 \x01(\x04\"\x8d\x01\n\x0fGetAreaResponse\x12\x10\n\x08revision\x18\x01 \x01(\x04\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12\x11\n\thas_moved\x18\x03 \x01(\x08\x12\x13\n\x0b\x66or_program\x18\x04 \x01(\x08\x12$\n\x07present\x18\x05 \x01(\x0b\x32\x13.tieline.v1.Present\x12\x0c\n\x04mark\x18< \x01(\t\"\xc4\x01\n\x07Present\x12)\n\x05start\x18\x01 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x16\n\x0eperiod_minutes\x18\x02 \x01(\x01\x12\x0f\n\x07periods\x18\x03 \x01(\r\x12\x0c\n\x04live\x18\x04 \x01(\x08\x12&\n\x02\x61t\x18\x05 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12/\n\x0b\x66irst_start\x18\x06 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\"\x86\x01\n\x0eGetPlanRequest\x12\x11\n\x07version\x18\x01 \x01(\x04H\x00\x12\x15\n\x0bwhat_if_run\x18\x02 \x01(\tH\x00\x12\x13\n\x0bwith_inputs\x18\x03 \x01(\x08\x12\x1d\n\x15without_earlier_plans\x18\x04 \x01(\x08\x12\x10\n\x08in_force\x18( \x01(\x08\x42\x04\n\x02of\"t\n\x0fGetPlanResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12-\n\x06inputs\x18\x03 \x01(\x0b\x32\x1d.tieline.v1.GetInputsResponse\x12\x13\n\x0brolled_json\x18( \x01(\x0c\"`\n\x10\x41\x64optPlanRequest\x12\x18\n\x0b\x66rom_period\x18\x01 \x01(\rH\x00\x88\x01\x01\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.TicketB\x0e\n\x0c_from_period\"\x9f\x01\n\x11\x41\x64optPlanResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x13\n\x0b\x66rom_period\x18\x02 \x01(\r\x12(\n\x04\x66rom\x18\x03 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12)\n\x05until\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x0f\n\x07\x63hanged\x18\x05 \x01(\x08\" \n\x11GetFailureRequest\x12\x0b\n\x03run\x18\x01 \x01(\t\"\"\n\x12GetFailureResponse\x12\x0c\n\x04text\x18\x01 \x01(\t\"%\n\x12GetBulletinRequest\x12\x0f\n\x07version\x18\x01 \x01(\x04\"x\n\x13GetBulletinResponse\x12&\n\x08\x62ulletin\x18\x01 \x01(\x0b\x32\x14.tieline.v1.Bulletin\x12\x11\n\tobjection\x18\x02 \x01(\t\x12&\n\x08\x66indings\x18\xa2\x0c \x03(\x0b\x32\x13.tieline.v1.Finding\"*\n\x17GetReachedLimitsRequest\x12\x0f\n\x07version\x18\x01 \x01(\x04\"E\n\x18GetReachedLimitsResponse\x12)\n\x06limits\x18\x01 \x01(\x0b\x32\x19.tieline.v1.ReachedLimits\"G\n\x12\x46orgetEpochRequest\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"\x15\n\x13\x46orgetEpochResponse\"2\n\x0cLeaveRequest\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"\x0f\n\rLeaveResponse2\x83\x0b\n\x0eGatewayService\x12\x45\n\x08LoadArea\x12\x1b.tieline.v1.LoadAreaRequest\x1a\x1c.tieline.v1.LoadAreaResponse\x12\x42\n\x07GetArea\x12\x1a.tieline.v1.GetAreaRequest\x1a\x1b.tieline.v1.GetAreaResponse\x12T\n\rListScenarios\x12 .tieline.v1.ListScenariosRequest\x1a!.tieline.v1.ListScenariosResponse\x12Q\n\x0c\x43onfirmFiles\x12\x1f.tieline.v1.ConfirmFilesRequest\x1a .tieline.v1.ConfirmFilesResponse\x12N\n\x0bGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12\x42\n\x07GetPlan\x12\x1a.tieline.v1.GetPlanRequest\x1a\x1b.tieline.v1.GetPlanResponse\x12H\n\tAdoptPlan\x12\x1c.tieline.v1.AdoptPlanRequest\x1a\x1d.tieline.v1.AdoptPlanResponse\x12K\n\nGetFailure\x12\x1d.tieline.v1.GetFailureRequest\x1a\x1e.tieline.v1.GetFailureResponse\x12N\n\x0bGetBulletin\x12\x1e.tieline.v1.GetBulletinRequest\x1a\x1f.tieline.v1.GetBulletinResponse\x12]\n\x10GetReachedLimits\x12#.tieline.v1.GetReachedLimitsRequest\x1a$.tieline.v1.GetReachedLimitsResponse\x12K\n\nAcceptTies\x12\x1d.tieline.v1.AcceptTiesRequest\x1a\x1e.tieline.v1.AcceptTiesResponse\x12K\n\nCapWhatIfs\x12\x1d.tieline.v1.CapWhatIfsRequest\x1a\x1e.tieline.v1.CapWhatIfsResponse\x12T\n\rGetAcceptance\x12 .tieline.v1.GetAcceptanceRequest\x1a!.tieline.v1.GetAcceptanceResponse\x12Q\n\x0cListAnswered\x12\x1f.tieline.v1.ListAnsweredRequest\x1a .tieline.v1.ListAnsweredResponse\x12<\n\x05Leave\x12\x18.tieline.v1.LeaveRequest\x1a\x19.tieline.v1.LeaveResponse\x12N\n\x0b\x46orgetEpoch\x12\x1e.tieline.v1.ForgetEpochRequest\x1a\x1f.tieline.v1.ForgetEpochResponse\x12H\n\tListAudit\x12\x1c.tieline.v1.ListAuditRequest\x1a\x1d.tieline.v1.ListAuditResponse\x12H\n\tGetStatus\x12\x1c.tieline.v1.GetStatusRequest\x1a\x1d.tieline.v1.GetStatusResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18tieline/v1/gateway.proto\x12\ntieline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btieline/v1/acceptance.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\x1a\x17tieline/v1/worker.proto\"\xa8\x01\n\x0fLoadAreaRequest\x12\x10\n\x08scenario\x18\x01 \x01(\t\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12\x10\n\x08replaces\x18\x03 \x01(\x04\x12\x16\n\x0eoutage_changes\x18\n \x01(\t\x12\x0f\n\x07revised\x18= \x01(\x08\x12\x16\n\x0estates_nothing\x18\x0b \x01(\x08\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"$\n\x10LoadAreaResponse\x12\x10\n\x08revision\x18\x01 \x01(\x04\"4\n\x0eGetAreaRequest\x12\x10\n\x08scenario\x18\x01 \x01(\t\x12\x10\n\x08revision\x18\x02 \x01(\x04\"\x8d\x01\n\x0fGetAreaResponse\x12\x10\n\x08revision\x18\x01 \x01(\x04\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12\x11\n\thas_moved\x18\x03 \x01(\x08\x12\x13\n\x0b\x66or_program\x18\x04 \x01(\x08\x12$\n\x07present\x18\x05 \x01(\x0b\x32\x13.tieline.v1.Present\x12\x0c\n\x04mark\x18< \x01(\t\"\xb0\x02\n\x07Present\x12)\n\x05start\x18\x01 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x16\n\x0eperiod_minutes\x18\x02 \x01(\x01\x12\x0f\n\x07periods\x18\x03 \x01(\r\x12\x0c\n\x04live\x18\x04 \x01(\x08\x12&\n\x02\x61t\x18\x05 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12/\n\x0b\x66irst_start\x18\x06 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12(\n\x05\x65nded\x18\x07 \x03(\x0b\x32\x19.tieline.v1.Present.Ended\x1a@\n\x05\x45nded\x12\x0c\n\x04unit\x18\x01 \x01(\t\x12\x13\n\x0b\x66rom_period\x18\x02 \x01(\r\x12\x14\n\x0cuntil_period\x18\x03 \x01(\r\"\x86\x01\n\x0eGetPlanRequest\x12\x11\n\x07version\x18\x01 \x01(\x04H\x00\x12\x15\n\x0bwhat_if_run\x18\x02 \x01(\tH\x00\x12\x13\n\x0bwith_inputs\x18\x03 \x01(\x08\x12\x1d\n\x15without_earlier_plans\x18\x04 \x01(\x08\x12\x10\n\x08in_force\x18( \x01(\x08\x42\x04\n\x02of\"t\n\x0fGetPlanResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12-\n\x06inputs\x18\x03 \x01(\x0b\x32\x1d.tieline.v1.GetInputsResponse\x12\x13\n\x0brolled_json\x18( \x01(\x0c\"`\n\x10\x41\x64optPlanRequest\x12\x18\n\x0b\x66rom_period\x18\x01 \x01(\rH\x00\x88\x01\x01\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.TicketB\x0e\n\x0c_from_period\"\x9f\x01\n\x11\x41\x64optPlanResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x13\n\x0b\x66rom_period\x18\x02 \x01(\r\x12(\n\x04\x66rom\x18\x03 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12)\n\x05until\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x0f\n\x07\x63hanged\x18\x05 \x01(\x08\" \n\x11GetFailureRequest\x12\x0b\n\x03run\x18\x01 \x01(\t\"\"\n\x12GetFailureResponse\x12\x0c\n\x04text\x18\x01 \x01(\t\"%\n\x12GetBulletinRequest\x12\x0f\n\x07version\x18\x01 \x01(\x04\"x\n\x13GetBulletinResponse\x12&\n\x08\x62ulletin\x18\x01 \x01(\x0b\x32\x14.tieline.v1.Bulletin\x12\x11\n\tobjection\x18\x02 \x01(\t\x12&\n\x08\x66indings\x18\xa2\x0c \x03(\x0b\x32\x13.tieline.v1.Finding\"*\n\x17GetReachedLimitsRequest\x12\x0f\n\x07version\x18\x01 \x01(\x04\"E\n\x18GetReachedLimitsResponse\x12)\n\x06limits\x18\x01 \x01(\x0b\x32\x19.tieline.v1.ReachedLimits\"G\n\x12\x46orgetEpochRequest\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"\x15\n\x13\x46orgetEpochResponse\"2\n\x0cLeaveRequest\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"\x0f\n\rLeaveResponse2\x83\x0b\n\x0eGatewayService\x12\x45\n\x08LoadArea\x12\x1b.tieline.v1.LoadAreaRequest\x1a\x1c.tieline.v1.LoadAreaResponse\x12\x42\n\x07GetArea\x12\x1a.tieline.v1.GetAreaRequest\x1a\x1b.tieline.v1.GetAreaResponse\x12T\n\rListScenarios\x12 .tieline.v1.ListScenariosRequest\x1a!.tieline.v1.ListScenariosResponse\x12Q\n\x0c\x43onfirmFiles\x12\x1f.tieline.v1.ConfirmFilesRequest\x1a .tieline.v1.ConfirmFilesResponse\x12N\n\x0bGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12\x42\n\x07GetPlan\x12\x1a.tieline.v1.GetPlanRequest\x1a\x1b.tieline.v1.GetPlanResponse\x12H\n\tAdoptPlan\x12\x1c.tieline.v1.AdoptPlanRequest\x1a\x1d.tieline.v1.AdoptPlanResponse\x12K\n\nGetFailure\x12\x1d.tieline.v1.GetFailureRequest\x1a\x1e.tieline.v1.GetFailureResponse\x12N\n\x0bGetBulletin\x12\x1e.tieline.v1.GetBulletinRequest\x1a\x1f.tieline.v1.GetBulletinResponse\x12]\n\x10GetReachedLimits\x12#.tieline.v1.GetReachedLimitsRequest\x1a$.tieline.v1.GetReachedLimitsResponse\x12K\n\nAcceptTies\x12\x1d.tieline.v1.AcceptTiesRequest\x1a\x1e.tieline.v1.AcceptTiesResponse\x12K\n\nCapWhatIfs\x12\x1d.tieline.v1.CapWhatIfsRequest\x1a\x1e.tieline.v1.CapWhatIfsResponse\x12T\n\rGetAcceptance\x12 .tieline.v1.GetAcceptanceRequest\x1a!.tieline.v1.GetAcceptanceResponse\x12Q\n\x0cListAnswered\x12\x1f.tieline.v1.ListAnsweredRequest\x1a .tieline.v1.ListAnsweredResponse\x12<\n\x05Leave\x12\x18.tieline.v1.LeaveRequest\x1a\x19.tieline.v1.LeaveResponse\x12N\n\x0b\x46orgetEpoch\x12\x1e.tieline.v1.ForgetEpochRequest\x1a\x1f.tieline.v1.ForgetEpochResponse\x12H\n\tListAudit\x12\x1c.tieline.v1.ListAuditRequest\x1a\x1d.tieline.v1.ListAuditResponse\x12H\n\tGetStatus\x12\x1c.tieline.v1.GetStatusRequest\x1a\x1d.tieline.v1.GetStatusResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -47,35 +47,37 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_GETAREARESPONSE']._serialized_start=495
   _globals['_GETAREARESPONSE']._serialized_end=636
   _globals['_PRESENT']._serialized_start=639
-  _globals['_PRESENT']._serialized_end=835
-  _globals['_GETPLANREQUEST']._serialized_start=838
-  _globals['_GETPLANREQUEST']._serialized_end=972
-  _globals['_GETPLANRESPONSE']._serialized_start=974
-  _globals['_GETPLANRESPONSE']._serialized_end=1090
-  _globals['_ADOPTPLANREQUEST']._serialized_start=1092
-  _globals['_ADOPTPLANREQUEST']._serialized_end=1188
-  _globals['_ADOPTPLANRESPONSE']._serialized_start=1191
-  _globals['_ADOPTPLANRESPONSE']._serialized_end=1350
-  _globals['_GETFAILUREREQUEST']._serialized_start=1352
-  _globals['_GETFAILUREREQUEST']._serialized_end=1384
-  _globals['_GETFAILURERESPONSE']._serialized_start=1386
-  _globals['_GETFAILURERESPONSE']._serialized_end=1420
-  _globals['_GETBULLETINREQUEST']._serialized_start=1422
-  _globals['_GETBULLETINREQUEST']._serialized_end=1459
-  _globals['_GETBULLETINRESPONSE']._serialized_start=1461
-  _globals['_GETBULLETINRESPONSE']._serialized_end=1581
-  _globals['_GETREACHEDLIMITSREQUEST']._serialized_start=1583
-  _globals['_GETREACHEDLIMITSREQUEST']._serialized_end=1625
-  _globals['_GETREACHEDLIMITSRESPONSE']._serialized_start=1627
-  _globals['_GETREACHEDLIMITSRESPONSE']._serialized_end=1696
-  _globals['_FORGETEPOCHREQUEST']._serialized_start=1698
-  _globals['_FORGETEPOCHREQUEST']._serialized_end=1769
-  _globals['_FORGETEPOCHRESPONSE']._serialized_start=1771
-  _globals['_FORGETEPOCHRESPONSE']._serialized_end=1792
-  _globals['_LEAVEREQUEST']._serialized_start=1794
-  _globals['_LEAVEREQUEST']._serialized_end=1844
-  _globals['_LEAVERESPONSE']._serialized_start=1846
-  _globals['_LEAVERESPONSE']._serialized_end=1861
-  _globals['_GATEWAYSERVICE']._serialized_start=1864
-  _globals['_GATEWAYSERVICE']._serialized_end=3275
+  _globals['_PRESENT']._serialized_end=943
+  _globals['_PRESENT_ENDED']._serialized_start=879
+  _globals['_PRESENT_ENDED']._serialized_end=943
+  _globals['_GETPLANREQUEST']._serialized_start=946
+  _globals['_GETPLANREQUEST']._serialized_end=1080
+  _globals['_GETPLANRESPONSE']._serialized_start=1082
+  _globals['_GETPLANRESPONSE']._serialized_end=1198
+  _globals['_ADOPTPLANREQUEST']._serialized_start=1200
+  _globals['_ADOPTPLANREQUEST']._serialized_end=1296
+  _globals['_ADOPTPLANRESPONSE']._serialized_start=1299
+  _globals['_ADOPTPLANRESPONSE']._serialized_end=1458
+  _globals['_GETFAILUREREQUEST']._serialized_start=1460
+  _globals['_GETFAILUREREQUEST']._serialized_end=1492
+  _globals['_GETFAILURERESPONSE']._serialized_start=1494
+  _globals['_GETFAILURERESPONSE']._serialized_end=1528
+  _globals['_GETBULLETINREQUEST']._serialized_start=1530
+  _globals['_GETBULLETINREQUEST']._serialized_end=1567
+  _globals['_GETBULLETINRESPONSE']._serialized_start=1569
+  _globals['_GETBULLETINRESPONSE']._serialized_end=1689
+  _globals['_GETREACHEDLIMITSREQUEST']._serialized_start=1691
+  _globals['_GETREACHEDLIMITSREQUEST']._serialized_end=1733
+  _globals['_GETREACHEDLIMITSRESPONSE']._serialized_start=1735
+  _globals['_GETREACHEDLIMITSRESPONSE']._serialized_end=1804
+  _globals['_FORGETEPOCHREQUEST']._serialized_start=1806
+  _globals['_FORGETEPOCHREQUEST']._serialized_end=1877
+  _globals['_FORGETEPOCHRESPONSE']._serialized_start=1879
+  _globals['_FORGETEPOCHRESPONSE']._serialized_end=1900
+  _globals['_LEAVEREQUEST']._serialized_start=1902
+  _globals['_LEAVEREQUEST']._serialized_end=1952
+  _globals['_LEAVERESPONSE']._serialized_start=1954
+  _globals['_LEAVERESPONSE']._serialized_end=1969
+  _globals['_GATEWAYSERVICE']._serialized_start=1972
+  _globals['_GATEWAYSERVICE']._serialized_end=3383
 # @@protoc_insertion_point(module_scope)

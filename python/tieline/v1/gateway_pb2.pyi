@@ -162,12 +162,38 @@ class Present(_message.Message):
 
     DESCRIPTOR: _descriptor.Descriptor
 
+    @_typing.final
+    class Ended(_message.Message):
+        """Ended is the time that an outage had lasted when it was ended."""
+
+        DESCRIPTOR: _descriptor.Descriptor
+
+        UNIT_FIELD_NUMBER: _builtins.int
+        FROM_PERIOD_FIELD_NUMBER: _builtins.int
+        UNTIL_PERIOD_FIELD_NUMBER: _builtins.int
+        unit: _builtins.str
+        from_period: _builtins.int
+        until_period: _builtins.int
+        def __init__(
+            self,
+            *,
+            unit: _builtins.str = ...,
+            from_period: _builtins.int = ...,
+            until_period: _builtins.int = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["from_period", b"from_period", "unit", b"unit", "until_period", b"until_period"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
     START_FIELD_NUMBER: _builtins.int
     PERIOD_MINUTES_FIELD_NUMBER: _builtins.int
     PERIODS_FIELD_NUMBER: _builtins.int
     LIVE_FIELD_NUMBER: _builtins.int
     AT_FIELD_NUMBER: _builtins.int
     FIRST_START_FIELD_NUMBER: _builtins.int
+    ENDED_FIELD_NUMBER: _builtins.int
     period_minutes: _builtins.float
     periods: _builtins.int
     live: _builtins.bool
@@ -184,6 +210,10 @@ class Present(_message.Message):
     def first_start(self) -> _timestamp_pb2.Timestamp:
         """The start of the study's first horizon with times, if anything was loaded without a date before that."""
 
+    @_builtins.property
+    def ended(self) -> _containers.RepeatedCompositeFieldContainer[Global___Present.Ended]:
+        """Only in a study without times, where the file cannot have them."""
+
     def __init__(
         self,
         *,
@@ -193,10 +223,11 @@ class Present(_message.Message):
         live: _builtins.bool = ...,
         at: _timestamp_pb2.Timestamp | None = ...,
         first_start: _timestamp_pb2.Timestamp | None = ...,
+        ended: _abc.Iterable[Global___Present.Ended] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["at", b"at", "first_start", b"first_start", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["at", b"at", "first_start", b"first_start", "live", b"live", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["at", b"at", "ended", b"ended", "first_start", b"first_start", "live", b"live", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

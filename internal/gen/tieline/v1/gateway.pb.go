@@ -324,7 +324,9 @@ type Present struct {
 	// The gateway's clock if it does, and otherwise when that version's first open period begins. Unset without times.
 	At *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=at,proto3" json:"at,omitempty"`
 	// The start of the study's first horizon with times, if anything was loaded without a date before that.
-	FirstStart    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=first_start,json=firstStart,proto3" json:"first_start,omitempty"`
+	FirstStart *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=first_start,json=firstStart,proto3" json:"first_start,omitempty"`
+	// Only in a study without times, where the file cannot have them.
+	Ended         []*Present_Ended `protobuf:"bytes,7,rep,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +399,13 @@ func (x *Present) GetAt() *timestamppb.Timestamp {
 func (x *Present) GetFirstStart() *timestamppb.Timestamp {
 	if x != nil {
 		return x.FirstStart
+	}
+	return nil
+}
+
+func (x *Present) GetEnded() []*Present_Ended {
+	if x != nil {
+		return x.Ended
 	}
 	return nil
 }
@@ -1169,6 +1178,67 @@ func (*LeaveResponse) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
+// Ended is the time that an outage had lasted when it was ended.
+type Present_Ended struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Unit          string                 `protobuf:"bytes,1,opt,name=unit,proto3" json:"unit,omitempty"`
+	FromPeriod    uint32                 `protobuf:"varint,2,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
+	UntilPeriod   uint32                 `protobuf:"varint,3,opt,name=until_period,json=untilPeriod,proto3" json:"until_period,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Present_Ended) Reset() {
+	*x = Present_Ended{}
+	mi := &file_tieline_v1_gateway_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Present_Ended) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Present_Ended) ProtoMessage() {}
+
+func (x *Present_Ended) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_gateway_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Present_Ended.ProtoReflect.Descriptor instead.
+func (*Present_Ended) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *Present_Ended) GetUnit() string {
+	if x != nil {
+		return x.Unit
+	}
+	return ""
+}
+
+func (x *Present_Ended) GetFromPeriod() uint32 {
+	if x != nil {
+		return x.FromPeriod
+	}
+	return 0
+}
+
+func (x *Present_Ended) GetUntilPeriod() uint32 {
+	if x != nil {
+		return x.UntilPeriod
+	}
+	return 0
+}
+
 var File_tieline_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_tieline_v1_gateway_proto_rawDesc = "" +
@@ -1196,7 +1266,7 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\vfor_program\x18\x04 \x01(\bR\n" +
 	"forProgram\x12-\n" +
 	"\apresent\x18\x05 \x01(\v2\x13.tieline.v1.PresentR\apresent\x12\x12\n" +
-	"\x04mark\x18< \x01(\tR\x04mark\"\xf9\x01\n" +
+	"\x04mark\x18< \x01(\tR\x04mark\"\x8b\x03\n" +
 	"\aPresent\x120\n" +
 	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x18\n" +
@@ -1204,7 +1274,13 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\x04live\x18\x04 \x01(\bR\x04live\x12*\n" +
 	"\x02at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12;\n" +
 	"\vfirst_start\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"firstStart\"\xc4\x01\n" +
+	"firstStart\x12/\n" +
+	"\x05ended\x18\a \x03(\v2\x19.tieline.v1.Present.EndedR\x05ended\x1a_\n" +
+	"\x05Ended\x12\x12\n" +
+	"\x04unit\x18\x01 \x01(\tR\x04unit\x12\x1f\n" +
+	"\vfrom_period\x18\x02 \x01(\rR\n" +
+	"fromPeriod\x12!\n" +
+	"\funtil_period\x18\x03 \x01(\rR\vuntilPeriod\"\xc4\x01\n" +
 	"\x0eGetPlanRequest\x12\x1a\n" +
 	"\aversion\x18\x01 \x01(\x04H\x00R\aversion\x12 \n" +
 	"\vwhat_if_run\x18\x02 \x01(\tH\x00R\twhatIfRun\x12\x1f\n" +
@@ -1290,7 +1366,7 @@ func file_tieline_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_gateway_proto_rawDescData
 }
 
-var file_tieline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tieline_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tieline_v1_gateway_proto_goTypes = []any{
 	(*LoadAreaRequest)(nil),          // 0: tieline.v1.LoadAreaRequest
 	(*LoadAreaResponse)(nil),         // 1: tieline.v1.LoadAreaResponse
@@ -1311,87 +1387,89 @@ var file_tieline_v1_gateway_proto_goTypes = []any{
 	(*ForgetEpochResponse)(nil),      // 16: tieline.v1.ForgetEpochResponse
 	(*LeaveRequest)(nil),             // 17: tieline.v1.LeaveRequest
 	(*LeaveResponse)(nil),            // 18: tieline.v1.LeaveResponse
-	(*Ticket)(nil),                   // 19: tieline.v1.Ticket
-	(*timestamppb.Timestamp)(nil),    // 20: google.protobuf.Timestamp
-	(*GetInputsResponse)(nil),        // 21: tieline.v1.GetInputsResponse
-	(*Bulletin)(nil),                 // 22: tieline.v1.Bulletin
-	(*Finding)(nil),                  // 23: tieline.v1.Finding
-	(*ReachedLimits)(nil),            // 24: tieline.v1.ReachedLimits
-	(*ListScenariosRequest)(nil),     // 25: tieline.v1.ListScenariosRequest
-	(*ConfirmFilesRequest)(nil),      // 26: tieline.v1.ConfirmFilesRequest
-	(*GetScheduleRequest)(nil),       // 27: tieline.v1.GetScheduleRequest
-	(*AcceptTiesRequest)(nil),        // 28: tieline.v1.AcceptTiesRequest
-	(*CapWhatIfsRequest)(nil),        // 29: tieline.v1.CapWhatIfsRequest
-	(*GetAcceptanceRequest)(nil),     // 30: tieline.v1.GetAcceptanceRequest
-	(*ListAnsweredRequest)(nil),      // 31: tieline.v1.ListAnsweredRequest
-	(*ListAuditRequest)(nil),         // 32: tieline.v1.ListAuditRequest
-	(*GetStatusRequest)(nil),         // 33: tieline.v1.GetStatusRequest
-	(*ListScenariosResponse)(nil),    // 34: tieline.v1.ListScenariosResponse
-	(*ConfirmFilesResponse)(nil),     // 35: tieline.v1.ConfirmFilesResponse
-	(*GetScheduleResponse)(nil),      // 36: tieline.v1.GetScheduleResponse
-	(*AcceptTiesResponse)(nil),       // 37: tieline.v1.AcceptTiesResponse
-	(*CapWhatIfsResponse)(nil),       // 38: tieline.v1.CapWhatIfsResponse
-	(*GetAcceptanceResponse)(nil),    // 39: tieline.v1.GetAcceptanceResponse
-	(*ListAnsweredResponse)(nil),     // 40: tieline.v1.ListAnsweredResponse
-	(*ListAuditResponse)(nil),        // 41: tieline.v1.ListAuditResponse
-	(*GetStatusResponse)(nil),        // 42: tieline.v1.GetStatusResponse
+	(*Present_Ended)(nil),            // 19: tieline.v1.Present.Ended
+	(*Ticket)(nil),                   // 20: tieline.v1.Ticket
+	(*timestamppb.Timestamp)(nil),    // 21: google.protobuf.Timestamp
+	(*GetInputsResponse)(nil),        // 22: tieline.v1.GetInputsResponse
+	(*Bulletin)(nil),                 // 23: tieline.v1.Bulletin
+	(*Finding)(nil),                  // 24: tieline.v1.Finding
+	(*ReachedLimits)(nil),            // 25: tieline.v1.ReachedLimits
+	(*ListScenariosRequest)(nil),     // 26: tieline.v1.ListScenariosRequest
+	(*ConfirmFilesRequest)(nil),      // 27: tieline.v1.ConfirmFilesRequest
+	(*GetScheduleRequest)(nil),       // 28: tieline.v1.GetScheduleRequest
+	(*AcceptTiesRequest)(nil),        // 29: tieline.v1.AcceptTiesRequest
+	(*CapWhatIfsRequest)(nil),        // 30: tieline.v1.CapWhatIfsRequest
+	(*GetAcceptanceRequest)(nil),     // 31: tieline.v1.GetAcceptanceRequest
+	(*ListAnsweredRequest)(nil),      // 32: tieline.v1.ListAnsweredRequest
+	(*ListAuditRequest)(nil),         // 33: tieline.v1.ListAuditRequest
+	(*GetStatusRequest)(nil),         // 34: tieline.v1.GetStatusRequest
+	(*ListScenariosResponse)(nil),    // 35: tieline.v1.ListScenariosResponse
+	(*ConfirmFilesResponse)(nil),     // 36: tieline.v1.ConfirmFilesResponse
+	(*GetScheduleResponse)(nil),      // 37: tieline.v1.GetScheduleResponse
+	(*AcceptTiesResponse)(nil),       // 38: tieline.v1.AcceptTiesResponse
+	(*CapWhatIfsResponse)(nil),       // 39: tieline.v1.CapWhatIfsResponse
+	(*GetAcceptanceResponse)(nil),    // 40: tieline.v1.GetAcceptanceResponse
+	(*ListAnsweredResponse)(nil),     // 41: tieline.v1.ListAnsweredResponse
+	(*ListAuditResponse)(nil),        // 42: tieline.v1.ListAuditResponse
+	(*GetStatusResponse)(nil),        // 43: tieline.v1.GetStatusResponse
 }
 var file_tieline_v1_gateway_proto_depIdxs = []int32{
-	19, // 0: tieline.v1.LoadAreaRequest.ticket:type_name -> tieline.v1.Ticket
+	20, // 0: tieline.v1.LoadAreaRequest.ticket:type_name -> tieline.v1.Ticket
 	4,  // 1: tieline.v1.GetAreaResponse.present:type_name -> tieline.v1.Present
-	20, // 2: tieline.v1.Present.start:type_name -> google.protobuf.Timestamp
-	20, // 3: tieline.v1.Present.at:type_name -> google.protobuf.Timestamp
-	20, // 4: tieline.v1.Present.first_start:type_name -> google.protobuf.Timestamp
-	21, // 5: tieline.v1.GetPlanResponse.inputs:type_name -> tieline.v1.GetInputsResponse
-	19, // 6: tieline.v1.AdoptPlanRequest.ticket:type_name -> tieline.v1.Ticket
-	20, // 7: tieline.v1.AdoptPlanResponse.from:type_name -> google.protobuf.Timestamp
-	20, // 8: tieline.v1.AdoptPlanResponse.until:type_name -> google.protobuf.Timestamp
-	22, // 9: tieline.v1.GetBulletinResponse.bulletin:type_name -> tieline.v1.Bulletin
-	23, // 10: tieline.v1.GetBulletinResponse.findings:type_name -> tieline.v1.Finding
-	24, // 11: tieline.v1.GetReachedLimitsResponse.limits:type_name -> tieline.v1.ReachedLimits
-	19, // 12: tieline.v1.ForgetEpochRequest.ticket:type_name -> tieline.v1.Ticket
-	19, // 13: tieline.v1.LeaveRequest.ticket:type_name -> tieline.v1.Ticket
-	0,  // 14: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
-	2,  // 15: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
-	25, // 16: tieline.v1.GatewayService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	26, // 17: tieline.v1.GatewayService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	27, // 18: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	5,  // 19: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
-	7,  // 20: tieline.v1.GatewayService.AdoptPlan:input_type -> tieline.v1.AdoptPlanRequest
-	9,  // 21: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
-	11, // 22: tieline.v1.GatewayService.GetBulletin:input_type -> tieline.v1.GetBulletinRequest
-	13, // 23: tieline.v1.GatewayService.GetReachedLimits:input_type -> tieline.v1.GetReachedLimitsRequest
-	28, // 24: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
-	29, // 25: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
-	30, // 26: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
-	31, // 27: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
-	17, // 28: tieline.v1.GatewayService.Leave:input_type -> tieline.v1.LeaveRequest
-	15, // 29: tieline.v1.GatewayService.ForgetEpoch:input_type -> tieline.v1.ForgetEpochRequest
-	32, // 30: tieline.v1.GatewayService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	33, // 31: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	1,  // 32: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
-	3,  // 33: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
-	34, // 34: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	35, // 35: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	36, // 36: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	6,  // 37: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
-	8,  // 38: tieline.v1.GatewayService.AdoptPlan:output_type -> tieline.v1.AdoptPlanResponse
-	10, // 39: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
-	12, // 40: tieline.v1.GatewayService.GetBulletin:output_type -> tieline.v1.GetBulletinResponse
-	14, // 41: tieline.v1.GatewayService.GetReachedLimits:output_type -> tieline.v1.GetReachedLimitsResponse
-	37, // 42: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
-	38, // 43: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
-	39, // 44: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
-	40, // 45: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
-	18, // 46: tieline.v1.GatewayService.Leave:output_type -> tieline.v1.LeaveResponse
-	16, // 47: tieline.v1.GatewayService.ForgetEpoch:output_type -> tieline.v1.ForgetEpochResponse
-	41, // 48: tieline.v1.GatewayService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	42, // 49: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	32, // [32:50] is the sub-list for method output_type
-	14, // [14:32] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	21, // 2: tieline.v1.Present.start:type_name -> google.protobuf.Timestamp
+	21, // 3: tieline.v1.Present.at:type_name -> google.protobuf.Timestamp
+	21, // 4: tieline.v1.Present.first_start:type_name -> google.protobuf.Timestamp
+	19, // 5: tieline.v1.Present.ended:type_name -> tieline.v1.Present.Ended
+	22, // 6: tieline.v1.GetPlanResponse.inputs:type_name -> tieline.v1.GetInputsResponse
+	20, // 7: tieline.v1.AdoptPlanRequest.ticket:type_name -> tieline.v1.Ticket
+	21, // 8: tieline.v1.AdoptPlanResponse.from:type_name -> google.protobuf.Timestamp
+	21, // 9: tieline.v1.AdoptPlanResponse.until:type_name -> google.protobuf.Timestamp
+	23, // 10: tieline.v1.GetBulletinResponse.bulletin:type_name -> tieline.v1.Bulletin
+	24, // 11: tieline.v1.GetBulletinResponse.findings:type_name -> tieline.v1.Finding
+	25, // 12: tieline.v1.GetReachedLimitsResponse.limits:type_name -> tieline.v1.ReachedLimits
+	20, // 13: tieline.v1.ForgetEpochRequest.ticket:type_name -> tieline.v1.Ticket
+	20, // 14: tieline.v1.LeaveRequest.ticket:type_name -> tieline.v1.Ticket
+	0,  // 15: tieline.v1.GatewayService.LoadArea:input_type -> tieline.v1.LoadAreaRequest
+	2,  // 16: tieline.v1.GatewayService.GetArea:input_type -> tieline.v1.GetAreaRequest
+	26, // 17: tieline.v1.GatewayService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	27, // 18: tieline.v1.GatewayService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	28, // 19: tieline.v1.GatewayService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	5,  // 20: tieline.v1.GatewayService.GetPlan:input_type -> tieline.v1.GetPlanRequest
+	7,  // 21: tieline.v1.GatewayService.AdoptPlan:input_type -> tieline.v1.AdoptPlanRequest
+	9,  // 22: tieline.v1.GatewayService.GetFailure:input_type -> tieline.v1.GetFailureRequest
+	11, // 23: tieline.v1.GatewayService.GetBulletin:input_type -> tieline.v1.GetBulletinRequest
+	13, // 24: tieline.v1.GatewayService.GetReachedLimits:input_type -> tieline.v1.GetReachedLimitsRequest
+	29, // 25: tieline.v1.GatewayService.AcceptTies:input_type -> tieline.v1.AcceptTiesRequest
+	30, // 26: tieline.v1.GatewayService.CapWhatIfs:input_type -> tieline.v1.CapWhatIfsRequest
+	31, // 27: tieline.v1.GatewayService.GetAcceptance:input_type -> tieline.v1.GetAcceptanceRequest
+	32, // 28: tieline.v1.GatewayService.ListAnswered:input_type -> tieline.v1.ListAnsweredRequest
+	17, // 29: tieline.v1.GatewayService.Leave:input_type -> tieline.v1.LeaveRequest
+	15, // 30: tieline.v1.GatewayService.ForgetEpoch:input_type -> tieline.v1.ForgetEpochRequest
+	33, // 31: tieline.v1.GatewayService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	34, // 32: tieline.v1.GatewayService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	1,  // 33: tieline.v1.GatewayService.LoadArea:output_type -> tieline.v1.LoadAreaResponse
+	3,  // 34: tieline.v1.GatewayService.GetArea:output_type -> tieline.v1.GetAreaResponse
+	35, // 35: tieline.v1.GatewayService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	36, // 36: tieline.v1.GatewayService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	37, // 37: tieline.v1.GatewayService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	6,  // 38: tieline.v1.GatewayService.GetPlan:output_type -> tieline.v1.GetPlanResponse
+	8,  // 39: tieline.v1.GatewayService.AdoptPlan:output_type -> tieline.v1.AdoptPlanResponse
+	10, // 40: tieline.v1.GatewayService.GetFailure:output_type -> tieline.v1.GetFailureResponse
+	12, // 41: tieline.v1.GatewayService.GetBulletin:output_type -> tieline.v1.GetBulletinResponse
+	14, // 42: tieline.v1.GatewayService.GetReachedLimits:output_type -> tieline.v1.GetReachedLimitsResponse
+	38, // 43: tieline.v1.GatewayService.AcceptTies:output_type -> tieline.v1.AcceptTiesResponse
+	39, // 44: tieline.v1.GatewayService.CapWhatIfs:output_type -> tieline.v1.CapWhatIfsResponse
+	40, // 45: tieline.v1.GatewayService.GetAcceptance:output_type -> tieline.v1.GetAcceptanceResponse
+	41, // 46: tieline.v1.GatewayService.ListAnswered:output_type -> tieline.v1.ListAnsweredResponse
+	18, // 47: tieline.v1.GatewayService.Leave:output_type -> tieline.v1.LeaveResponse
+	16, // 48: tieline.v1.GatewayService.ForgetEpoch:output_type -> tieline.v1.ForgetEpochResponse
+	42, // 49: tieline.v1.GatewayService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	43, // 50: tieline.v1.GatewayService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	33, // [33:51] is the sub-list for method output_type
+	15, // [15:33] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_gateway_proto_init() }
@@ -1416,7 +1494,7 @@ func file_tieline_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_gateway_proto_rawDesc), len(file_tieline_v1_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

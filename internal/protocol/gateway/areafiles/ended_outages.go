@@ -2,12 +2,16 @@ package areafiles
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
 )
 
 // A unit that has been out has been so for good. Whoever drops its outage from the file ends it at the present, and the
@@ -21,8 +25,9 @@ const (
 	stamped = "x-stamped"
 
 	never = time.Duration(math.MaxInt64)
-	// endedKept is for each unit, in a study without times.
-	endedKept = 100
+	// So many of an area's stay whatever their age, since after a gap or a mistaken roll a run may replay from long before.
+	// Without times, they are each unit's.
+	endedKept = 200
 )
 
 // A stretch is a time out of service, counted from the beginning of the horizon in force.
@@ -42,9 +47,6 @@ type endedPeriods struct {
 	AfterVersion uint64 `json:"after_version"`
 	Stamped      bool   `json:"stamped,omitempty"`
 }
-
-// outagesNeededFrom leaves a run room to replay from the bound of the plan before the last roll.
-func (p present) outagesNeededFrom() time.Time { return p.startOf(p.bound() - p.Periods) }
 
 // A unitsFile has what dates one unit's outages: its file's start, and the first midnight of its daily ones.
 type unitsFile struct{ start, dailyFrom string }
@@ -77,7 +79,7 @@ func (o outage) stretches(key string, in unitsFile, now present) (all []stretch)
 		return []stretch{counted(origin.Sub(now.Start))}
 	}
 	own := counted(0)
-	origin := now.outagesNeededFrom().Add(-min(own.until, mostLead)).Truncate(day)
+	origin := now.startOf(now.bound()).Add(-min(own.until, mostLead)).Truncate(day)
 	if timeOf(in.dailyFrom).After(origin) {
 		origin = timeOf(in.dailyFrom)
 	}
@@ -96,10 +98,10 @@ func (o outage) withdraws() bool {
 	return !timeOf(o["until"]).IsZero() && !timeOf(o["until"]).After(timeOf(o["from"]))
 }
 
-// endDropped returns what has elapsed of the outages that the next file lacks. `kept` has that file's, by kind.
-func endDropped(old, next document, kept map[string]outagesByUnit, dailyFrom, nextDailyFrom map[string]string, now present) (all []endedOutage) {
+// endDropped finds what has elapsed of the outages that the next file lacks, and those that it adds. `kept` has its own, by kind.
+func (made *withOutages) endDropped(old, next document, kept map[string]outagesByUnit, dailyFrom map[string]string, now present) {
 	if now.Period == 0 || !next.takesOutages() {
-		return nil
+		return
 	}
 	earlier := map[string]outagesByUnit{}
 	for key := range kept {
@@ -110,29 +112,38 @@ func endDropped(old, next document, kept map[string]outagesByUnit, dailyFrom, ne
 	if nextStart != "" && now.Timed() {
 		knownFrom = timeOf(nextStart).Sub(now.Start)
 	}
+	before := func(unit string) []stretch { return stretchesOf(earlier, unit, unitsFile{start, dailyFrom[unit]}, now) }
+	after := func(unit string) []stretch {
+		return stretchesOf(kept, unit, unitsFile{nextStart, made.dailyFrom[unit]}, now)
+	}
+	made.added = map[string][]stretch{}
+	for _, own := range kept {
+		for unit := range own {
+			known := before(unit)
+			made.added[unit] = slices.DeleteFunc(after(unit), func(s stretch) bool { return slices.Contains(known, s) })
+		}
+	}
 	lines := old.lines()
 	for _, key := range []string{stated, recorded} {
 		for _, unit := range slices.Sorted(maps.Keys(earlier[key])) {
 			if unit == forgotten || lines[unit] != nil { // A line has no state to correct.
 				continue
 			}
-			was := unitsFile{start, dailyFrom[unit]}
-			before, after := stretchesOf(earlier, unit, was, now), stretchesOf(kept, unit, unitsFile{nextStart, nextDailyFrom[unit]}, now)
-			added := slices.DeleteFunc(slices.Clone(after), func(s stretch) bool { return slices.Contains(before, s) })
+			staying := after(unit)
 			for _, o := range earlier[key][unit] {
-				for _, s := range o.stretches(key, was, now) {
+				for _, s := range o.stretches(key, unitsFile{start, dailyFrom[unit]}, now) {
 					left := endedOutage{unit, s, o[stamped] == true}
 					if o[ended] != true && s.until > now.elapsed() {
 						left.until, left.isStamped = now.elapsed(), true
 					}
-					if left = left.correctedBy(added, knownFrom); left.from < left.until && !slices.Contains(after, s) && !slices.Contains(all, left) {
-						all = append(all, left)
+					left = left.correctedBy(made.added[unit], knownFrom)
+					if left.from < left.until && !slices.Contains(staying, s) && !slices.Contains(made.ended, left) {
+						made.ended = append(made.ended, left)
 					}
 				}
 			}
 		}
 	}
-	return all
 }
 
 func stretchesOf(byKind map[string]outagesByUnit, unit string, in unitsFile, now present) (all []stretch) {
@@ -169,8 +180,18 @@ func (all outagesByUnit) recordEnded(dropped []endedOutage, now present) {
 			all[e.unit] = append(all[e.unit], o)
 		}
 	}
+	var ends []time.Time
+	for _, own := range all {
+		for _, o := range own {
+			if o[ended] == true {
+				ends = append(ends, timeOf(o["until"]))
+			}
+		}
+	}
+	slices.SortFunc(ends, time.Time.Compare)
 	isSpent := func(o outage) bool {
-		return o.withdraws() || o[ended] == true && now.Timed() && !timeOf(o["until"]).After(now.outagesNeededFrom())
+		until := timeOf(o["until"])
+		return o.withdraws() || o[ended] == true && until.Before(ends[max(len(ends)-endedKept, 0)]) && until.Before(now.startOf(now.bound()))
 	}
 	for unit, own := range all {
 		if all[unit] = slices.DeleteFunc(own, isSpent); len(all[unit]) == 0 && len(own) > 0 {
@@ -179,37 +200,48 @@ func (all outagesByUnit) recordEnded(dropped []endedOutage, now present) {
 	}
 }
 
-// noteEnded is recordEnded for a study without times.
-func (all *events) noteEnded(dropped []endedOutage, now present) {
+// noteEnded is recordEnded for a study without times. It says which the next file has restated or withdrawn.
+func (all *events) noteEnded(made withOutages, now present) (changes []string) {
 	if now.Timed() {
 		all.Ended = nil
-		return
+		return nil
 	}
-	for _, e := range dropped {
+	for _, unit := range slices.Sorted(maps.Keys(all.Ended)) {
+		all.Ended[unit] = slices.DeleteFunc(all.Ended[unit], func(e endedPeriods) bool {
+			isRestated := slices.ContainsFunc(made.added[unit], func(s stretch) bool { return s.from == time.Duration(e.From)*now.Period })
+			if isRestated {
+				changes = append(changes, fmt.Sprintf("took back that %s was out from period %d until period %d", unit, e.From, e.Until))
+			}
+			return isRestated
+		})
+	}
+	for _, e := range made.ended {
+
 		if all.Ended == nil {
 			all.Ended = map[string][]endedPeriods{}
 		}
 		own := append(all.Ended[e.unit], endedPeriods{int(e.from / now.Period), int(e.until / now.Period), now.version, e.isStamped})
 		all.Ended[e.unit] = own[max(len(own)-endedKept, 0):]
 	}
+	return changes
 }
 
 // describeEnded says which times out of service have been kept, and which taken back.
 func describeEnded(old, next document, now present) (lines []string) {
-	describe := func(format string, of, without document) {
+	describe := func(format string, of, without document, since time.Time) {
 		own, _ := of.outages(recorded)
 		others, _ := without.outages(recorded)
 		for _, unit := range slices.Sorted(maps.Keys(own)) {
 			for _, o := range own[unit] {
-				if o[ended] == true && !others.has(unit, o) && now.Timed() && timeOf(o["until"]).After(now.outagesNeededFrom()) {
+				if o[ended] == true && !others.has(unit, o) && !timeOf(o["until"]).Before(since) {
 					lines = append(lines, fmt.Sprintf(format, unit, o))
 				}
 			}
 		}
 	}
 	if old.takesOutages() && next.takesOutages() {
-		describe("took back that %s was out %s", old, next)
-		describe("kept that %s was out %s", next, old)
+		describe("took back that %s was out %s", old, next, now.startOf(now.bound())) // An older one may only have expired.
+		describe("kept that %s was out %s", next, old, time.Time{})
 	}
 	return lines
 }
@@ -218,4 +250,22 @@ func (d document) lines() (lines document) {
 	var network struct{ Lines document }
 	_ = json.Unmarshal(d["network"], &network) // There may be none.
 	return network.Lines
+}
+
+// endedToday lists those of a study without times. The gateway does not know where a day began, but none of this day's can
+// end after the present.
+func endedToday(ctx context.Context, s store.Store, now present) (listed []*pb.Present_Ended, err error) {
+	var record []byte
+	if err := store.Read(ctx, s, store.Bytes(EventsKey, &record)); err != nil {
+		return nil, err
+	}
+	all, err := ReadEvents(record)
+	for _, unit := range slices.Sorted(maps.Keys(all.Ended)) {
+		for _, e := range all.Ended[unit] {
+			if e.Until <= now.firstOpen {
+				listed = append(listed, &pb.Present_Ended{Unit: unit, FromPeriod: uint32(e.From), UntilPeriod: uint32(e.Until)})
+			}
+		}
+	}
+	return listed, err
 }

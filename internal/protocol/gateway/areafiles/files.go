@@ -73,6 +73,7 @@ type nextFile struct {
 	entries []store.Entry
 	expired []store.Span
 	note    audit.Note
+	isNew   bool
 }
 
 // next returns the revision that a request makes, with the outages that stay.
@@ -109,16 +110,16 @@ func (h heldFile) next(ctx context.Context, s store.Store, path string, request 
 	if err != nil {
 		return nextFile{}, err
 	}
-	all.noteEnded(made.ended, now)
+	takenBack := all.noteEnded(made, now)
 	all.DailyFrom = made.dailyFrom
 	if events := all.record(); !bytes.Equal(events, h.events) {
 		marks = append(marks, store.Entry{Key: EventsKey, Value: events})
 	}
-	note.Text = strings.Join(append([]string{note.Text}, measured...), "; ")
+	note.Text = strings.Join(slices.Concat([]string{note.Text}, takenBack, measured), "; ")
 	compressed, err := pack(path, file)
 	entries := []store.Entry{{Key: AreaKey, Value: compressed}, store.Counter(RevisionKey, h.revision+1), {Key: setAsideKey, Value: made.aside}}
 	kept, expired := h.replaced()
-	return nextFile{file, slices.Concat(entries, marks, kept), expired, note}, err
+	return nextFile{file, slices.Concat(entries, marks, kept), expired, note, !bytes.Equal(file, h.file) || len(takenBack) > 0}, err
 }
 
 // revise makes a file the area's next revision. Loading what it has already changes nothing, so a
@@ -130,7 +131,7 @@ func revise(ctx context.Context, s store.Store, file string, request *pb.LoadAre
 			return 0, err
 		}
 		next, err := held.next(ctx, s, file, request)
-		if err != nil || bytes.Equal(held.file, next.file) {
+		if err != nil || !next.isNew {
 			once.Answer(ctx, held.revision)
 			return held.revision, err
 		}

@@ -93,7 +93,7 @@ func (f *folderChange) considerFile(ctx context.Context, s store.Store, compress
 	}
 	f.nextFile, f.results[f.file] = next.file, digestOf(next.file, recorded)
 	contents[string(f.results[f.file])] = next.file
-	if !bytes.Equal(next.file, held.file) {
+	if next.isNew {
 		f.change.Put, f.change.Delete = append(f.change.Put, next.entries...), append(f.change.Delete, next.expired...)
 		f.notes, f.subject = append(f.notes, next.note.Text), next.note.Subject
 	}

@@ -123,14 +123,14 @@ func (all gauges) withdraw(name string, now present) (times []string) {
 // checkRecent rejects a measurement that no run could count. An old file may still repeat one that stands, or have one
 // that has long been superseded.
 func (all gauges) checkRecent(said statement, m measurement, now present) error {
-	first := -now.Periods
+	first := now.bound()
 	isKnown := func(other measurement) bool {
 		return !other.Withdrawn && (m.repeats(other) || m.place(now) < other.place(now) && other.boundary(now) <= first)
 	}
 	if !now.Timed() || m.boundary(now) >= first || slices.ContainsFunc(all[said.name], isKnown) {
 		return nil
 	}
-	return fmt.Errorf("%s: is %s, which is too old to count. Runs go back one horizon, to %s, so measure %s again",
+	return fmt.Errorf("%s: is %s, which is too old to count. Runs go back only to %s, so measure %s again",
 		said.timeField, m, timeText(now.startOf(first)), said.name)
 }
 

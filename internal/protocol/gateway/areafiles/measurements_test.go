@@ -91,7 +91,7 @@ func TestAMeasurementStaysOnRecordUntilItIsWithdrawn(t *testing.T) {
 		"a corrected level":           {[]string{at(9, 9), at(9, 90), plain}, "9=9 9=90"},
 		"a withdrawn correction":      {[]string{at(9, 9), at(9, 90), null, plain, null}, "9=9"},
 		"one that is spelt twice":     {[]string{at(8, 8), file(today, `,"measured":{"at":"2030-01-01T09:00Z","level_mwh":9}`), file(today, `,"measured":{"at":"2030-01-01T10:00+01:00","level_mwh":9.0}`), null}, "8=8"},
-		"many corrections":            {[]string{at(8, 8), at(9, 1), at(9, 2), at(9, 3), at(9, 4), at(9, 5)}, "8=8 9=4 9=5"},
+		"many corrections":            {[]string{at(8, 8), at(9, 1), at(9, 2), at(9, 3), at(9, 4), at(9, 5)}, "8=8 9=1 9=2 9=3 9=4 9=5"},
 		"one ahead of the clock":      {[]string{at(29, 9), plain}, "29=9"},
 		"a faulty one":                {[]string{at(9, 9), file(today, `,"measured":{"at":"noon"}`), plain}, "9=9"},
 		"the store's absence":         {[]string{at(9, 9), `{}`, plain}, "9=9"},
@@ -100,6 +100,7 @@ func TestAMeasurementStaysOnRecordUntilItIsWithdrawn(t *testing.T) {
 		"null again":                  {[]string{at(8, 8), at(9, 9), null, null + " ", plain, null}, "8=8"},
 		"null after two mistakes":     {[]string{at(8, 8), at(29, 9), at(30, 9), null}, "8=8"},
 		"two mistakes in turn":        {[]string{at(7, 7), at(8, 8), at(9, 9), null, at(8, 8), null}, "7=7"},
+		"two wrong corrections":       {[]string{at(9, 9), at(9, 1), at(9, 2), null, at(9, 1), null}, "9=9"},
 		"stated again after null":     {[]string{at(9, 9), null, at(9, 9)}, "9=9"},
 		"many":                        {[]string{at(3, 3), at(4, 4), at(5, 5), at(6, 6), at(7, 7)}, "3=3 4=4 5=5 6=6 7=7"},
 	} {

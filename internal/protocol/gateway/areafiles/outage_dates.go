@@ -118,7 +118,7 @@ func dailyFromAfter(dailyFrom map[string]string, old, next document, own outages
 		switch texts := dailyOnes(outages, next); {
 		case len(texts) == 0 || !now.Timed():
 		case !slices.Equal(texts, dailyOnes(earlier[unit], old)):
-			after[unit] = midnight(now.startOf(now.bound() + now.Periods))
+			after[unit] = midnight(now.Start.Add(min(now.elapsed(), 0)))
 		case dailyFrom[unit] != "":
 			after[unit] = dailyFrom[unit]
 		}

@@ -88,6 +88,7 @@ const setAsideKey = "outages-set-aside"
 type withOutages struct {
 	file, aside []byte
 	ended       []endedOutage
+	added       map[string][]stretch // by unit
 	dailyFrom   map[string]string
 	changes     string // how its outages differ from those in force
 }
@@ -119,7 +120,7 @@ func keepOutages(current, aside []byte, dailyFrom map[string]string, request *pb
 	}
 	carryOver(from, next, kept, asked, now)
 	made.dailyFrom = dailyFromAfter(dailyFrom, from, next, kept[stated], now)
-	made.ended = endDropped(from, next, kept, dailyFrom, made.dailyFrom, now)
+	made.endDropped(from, next, kept, dailyFrom, now)
 	kept[recorded].recordEnded(made.ended, now)
 	isEdited := next[eventsField] != nil && next.takesOutages() // That is a copy of the gateway's.
 	delete(next, eventsField)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -18,6 +19,8 @@ import (
 const (
 	// liveKey exists once a version has shown that the study runs by the clock. No lapse or mistaken roll ends that.
 	liveKey = "live"
+	// rolledKey has the starts of the horizons before and after the last roll in which the area took part.
+	rolledKey = "rolled"
 	// A horizon that is planned more than this ahead is one of a study of other days.
 	mostLead = 7 * day
 	day      = 24 * time.Hour
@@ -30,13 +33,14 @@ type present struct {
 	firstOpen  int
 	live       bool
 	firstStart time.Time
+	rolledFrom time.Time // the start before this one, if that is known
 	clock      time.Time
 }
 
 // readPresent asks nothing of the coordinator, since an outage must not wait for it.
 func readPresent(ctx context.Context, s store.Store) (now present, err error) {
-	var first []byte
-	err = store.Read(ctx, s, store.Bytes(firstStartKey, &first), store.Has(liveKey, &now.live), store.Count(publish.InstalledKey, &now.version))
+	var first, rolled []byte
+	err = store.Read(ctx, s, store.Bytes(firstStartKey, &first), store.Bytes(rolledKey, &rolled), store.Has(liveKey, &now.live), store.Count(publish.InstalledKey, &now.version))
 	now.firstStart, now.clock = timeOf(string(first)), audit.CallerOf(ctx).At
 	if err != nil || now.version == 0 {
 		return now, err
@@ -67,6 +71,9 @@ func readPresent(ctx context.Context, s store.Store) (now present, err error) {
 	if start := publish.StartOf(version.Key); start != nil {
 		now.Start = start.AsTime()
 	}
+	if from, to, _ := strings.Cut(string(rolled), " "); timeOf(to).Equal(now.Start) {
+		now.rolledFrom = timeOf(from)
+	}
 	now.live = now.Timed() && (now.live || decided.Before(now.startOf(now.Periods)) && !decided.Before(now.Start.Add(-mostLead)))
 	return now, nil
 }
@@ -84,7 +91,10 @@ func Present(ctx context.Context, s store.Store) (*pb.Present, error) {
 	if !now.firstStart.IsZero() {
 		told.FirstStart = timestamppb.New(now.firstStart)
 	}
-	return told, nil
+	if !now.Timed() {
+		told.Ended, err = endedToday(ctx, s, now)
+	}
+	return told, err
 }
 
 func (p present) startOf(period int) time.Time { return p.Start.Add(time.Duration(period) * p.Period) }
@@ -97,9 +107,14 @@ func (p present) elapsed() time.Duration {
 	return time.Duration(p.firstOpen) * p.Period
 }
 
-// bound is the first period whose events a run can still need. It is one horizon before period 0, or before the present
-// if that is earlier, since a roll may be a mistake.
-func (p present) bound() int { return int(min(p.elapsed(), 0)/p.Period) - p.Periods }
+// bound is the first period from which a run is sure to count a measurement: one horizon before period 0. A run moves its
+// checkpoints no further than that for the horizon before the last roll, which may have been a mistake.
+func (p present) bound() int {
+	if p.rolledFrom.IsZero() {
+		return -p.Periods
+	}
+	return p.PeriodAt(p.rolledFrom) - p.Periods
+}
 
 // midnight is where the periods of a file without a start count from.
 func midnight(t time.Time) string { return timeText(t.UTC().Truncate(day)) }
@@ -107,7 +122,7 @@ func midnight(t time.Time) string { return timeText(t.UTC().Truncate(day)) }
 func timeText(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
 
 // NoteHorizon comes before a run copies the area's files, and keeps what a later version would no longer show: that the
-// study is live, and its first start. Until a version has times, each publishing run that has them may become the first.
+// study is live, the start before a roll, and the first start. Until a version has times, each publishing run that has them may become the first.
 func NoteHorizon(ctx context.Context, s store.Store, brief *pb.Brief) error {
 	if brief.GetStartUnixMs() == 0 || brief.GetWhatIf() {
 		return nil
@@ -125,6 +140,9 @@ func NoteHorizon(ctx context.Context, s store.Store, brief *pb.Brief) error {
 	var change store.Change
 	if now.live && !isNotedLive {
 		change.Put = append(change.Put, store.Entry{Key: liveKey})
+	}
+	if next := time.UnixMilli(brief.StartUnixMs); now.Timed() && next.After(now.Start) {
+		change.Put = append(change.Put, store.Entry{Key: rolledKey, Value: []byte(timeText(now.Start) + " " + timeText(next))})
 	}
 	if !now.Timed() || now.firstStart.IsZero() {
 		all, err := ReadEvents(record)

@@ -7,16 +7,20 @@ import (
 	"slices"
 )
 
-// sparesKept bounds an area's measurements that only a run which reopens periods could need. Each load reads the whole
-// record, and each run gets a copy.
-const sparesKept = 2000
+// A spare measurement can count only in a run that reopens periods or goes back, or once later ones have been withdrawn.
+const (
+	// sparesKept is for an area. Each load reads the whole record, and each run gets a copy.
+	sparesKept = 2000
+	// A spare one that lies behind the bound stays while it is among so many last of its unit, since a roll may be a mistake.
+	lastKept = 100
+)
 
 // A use says which runs can still count a measurement.
 type use int
 
 const (
 	byAny use = iota
-	byReopening
+	asSpare
 	byNone
 )
 
@@ -36,9 +40,9 @@ func (all *events) prune(now present) {
 		for _, name := range slices.Sorted(maps.Keys(table)) {
 			uses[k][name] = usesOf(table[name], now)
 			for i, m := range table[name] {
-				if uses[k][name][i] == byReopening && now.Timed() {
+				if uses[k][name][i] == asSpare && now.Timed() {
 					spares = append(spares, spare{&uses[k][name][i], -m.place(now)})
-				} else if uses[k][name][i] == byReopening {
+				} else if uses[k][name][i] == asSpare {
 					spares = append(spares, spare{&uses[k][name][i], -float64(m.AfterVersion)})
 				}
 			}
@@ -64,25 +68,25 @@ func (all *events) prune(now present) {
 // withdrawal takes no other.
 func usesOf(own []measurement, now present) []use {
 	uses, hidden := make([]use, len(own)), hiddenFrom(own, now)
-	opens := min(now.firstOpen, int(now.elapsed()/now.Period))
+	opens := int(math.Floor(float64(now.elapsed()) / float64(now.Period)))
 	for i, m := range own[:max(len(own)-1, 0)] {
 		switch {
 		case m.Stated:
 		case !now.Timed(): // The gateway does not know which days have ended.
 			isFollowed := func(later measurement) bool { return !later.Withdrawn && later.AfterVersion > m.AfterVersion }
 			if m.Withdrawn || slices.ContainsFunc(own[i:len(own)-1], isFollowed) {
-				uses[i] = byReopening
+				uses[i] = asSpare
 			}
-		case m.Withdrawn && m.boundary(now) < now.bound(), !m.Withdrawn && hidden[i] <= max(m.boundary(now), now.bound()):
+		case i < len(own)-lastKept && (m.Withdrawn && m.boundary(now) < now.bound() || hidden[i] <= now.bound()):
 			uses[i] = byNone
-		case m.Withdrawn, hidden[i] <= opens:
-			uses[i] = byReopening
+		case m.Withdrawn, hidden[i] <= max(m.boundary(now), opens):
+			uses[i] = asSpare
 		}
 	}
 	return uses
 }
 
-// hiddenFrom returns for each measurement the period from which a later one, that nobody can withdraw, takes its place.
+// hiddenFrom returns for each measurement the period from which a later one takes its place, even after the next withdrawal.
 func hiddenFrom(own []measurement, now present) []int {
 	places, ranking := make([]float64, len(own)), make([]int, len(own))
 	for i, m := range own {

@@ -109,6 +109,7 @@ func TestANewMeasurementThatNoRunCouldCountIsRejected(t *testing.T) {
 	}
 	d.clock = 72
 	d.run(72, 0)
+	d.run(73, 0)
 	for file, isTaken := range map[string]bool{
 		lakeAt(1, 100): true, lakeAt(3, 100): true, lakeAt(47.75, 5): true, lakeAt(3, 5): false, lakeAt(47.5, 5): false,
 	} {
@@ -140,7 +141,7 @@ func TestPruningChangesNoMeasurementThatARunCounts(t *testing.T) {
 		d, start, now := newDesk(t, yearsBefore), 0, 0.0
 		var log []said
 		d.load(`{}`)
-		for step := 1; step <= 200; step++ {
+		for step := 1; step <= 240; step++ {
 			if now += float64(random.IntN(4)) / 4; isLive {
 				d.clock = now
 			}
@@ -171,7 +172,7 @@ func TestPruningChangesNoMeasurementThatARunCounts(t *testing.T) {
 				}
 			}
 		}
-		if kept := len(d.lake()); kept > 70 {
+		if kept := len(d.lake()); kept > lastKept+10 {
 			t.Errorf("seed %d: keeps %d of %d measurements", seed, kept, len(log))
 		}
 	}
@@ -247,6 +248,30 @@ func TestWithoutTimesADroppedOutageIsKeptApartFromTheFile(t *testing.T) {
 	d.load(`{"recorded_outages":{"g":{"from":8,"x-actual_from":8}}}`)
 	d.load(`{"recorded_outages":{}}`)
 	if given, all := givenToRun(t, d.store); !slices.Equal(all.Ended["g"], []endedPeriods{{8, 9, 1, true}}) || len(outagesIn(given, recorded)) > 0 {
+		t.Errorf("the run is given %s", given)
+	}
+	if told, err := Present(t.Context(), d.store); err != nil || len(told.Ended) != 1 {
+		t.Errorf("a client is told %v: %v", told, err)
+	}
+	d.load(`{"recorded_outages":{"g":{"from":8,"until":8}}}`)
+	if given, all := givenToRun(t, d.store); len(all.Ended["g"]) > 0 {
+		t.Errorf("once it has been taken back, the run is given %s", given)
+	}
+}
+
+func TestNoLoadAfterAGapOrAMistakenRollDropsWhatARunMayReplay(t *testing.T) {
+	d := newDesk(t, yearsBefore)
+	d.run(0, 9)
+	d.load(`{"recorded_outages":{"lake":{"from":"2030-01-01T00:00Z","x-actual_from":"2030-01-01T00:00Z"}}}`)
+	d.load(`{"recorded_outages":{}}`)
+	for _, hour := range []float64{1, 2, 3} {
+		d.load(lakeAt(hour, 100))
+	}
+	d.run(24*30, 0)
+	d.load(lakeAt(9, 100)) // The manual asks for this before a run goes back.
+	d.run(24*60, 0)
+	d.load(`{}`)
+	if given, all := givenToRun(t, d.store); len(outagesIn(given, recorded)["lake"]) != 1 || len(all.Stores["lake"]) != 4 {
 		t.Errorf("the run is given %s", given)
 	}
 }
