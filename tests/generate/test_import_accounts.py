@@ -341,3 +341,9 @@ def test_cgmes_equipment_that_is_not_in_service_is_out(study, tmp_path, nodes):
     imported(cgmes.write(tmp_path / "be", BE=model, BD=cgmes.boundary_set("XBF")), study)
     lines = read(study, "areas/BE")["network"]["lines"]
     assert [name for name in lines if lines[name].get("in_service", 1)] == ["BE-12", "BE-12#2"]
+
+
+def test_a_cgmes_file_may_have_a_blank_in_its_name(study, tmp_path):
+    parts = {"BE north": cgmes.belgium(), "FR": cgmes.france(), "BD": cgmes.boundary_set("XBF")}
+    imported(cgmes.write(tmp_path / "files", **parts), study)
+    assert_one_tie_between_belgium_and_france(study)

@@ -59,7 +59,7 @@ def _check_equipment(
         known |= {*area.lines, *(half.identifier for half in area.halves)}
         known |= {unit.name for unit in area.generators} | {load.name for load in area.loads}
     for equipment in branches, injections:
-        own = Counter(name for name, buses in equipment if buses & operator.keys())
+        own = Counter(name for name, buses in equipment if any(b in operator for b in buses))
         for name, count in own.items():
             if count > 1:
                 raise FieldError("is the name of two pieces of equipment: rename one", name)
@@ -75,7 +75,7 @@ def _check_exchanges(model: GridModel, operator: dict[str, str]) -> None:
         if line.in_service and line.name not in model.set_flows:
             at_node.setdefault(line.node, set()).add(line.bus)
     for name, buses in (*ends, *at_node.items()):
-        if buses & operator.keys() and buses - operator.keys() and buses & model.unbalanced:
+        if len({bus in operator for bus in buses}) > 1 and buses & model.unbalanced:
             reason = "has no flow, which --only needs: no DC load flow balances its system"
             raise FieldError(reason, name)
 

@@ -4,6 +4,9 @@ import io
 import re
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import cache
+from pathlib import PurePosixPath
+from typing import NamedTuple
 from urllib.parse import unquote_plus
 from xml.etree import ElementTree
 
@@ -26,7 +29,7 @@ _INJECTIONS = {
     "PowerElectronicsConnection": "PowerElectronicsConnection.p",
 }
 _EQUIPMENT = {*_BRANCHES, *_SWITCHES, *_CONVERTERS, *_INJECTIONS}
-_KINDS = {*_EQUIPMENT, "FullModel", "Equipment", "Terminal", "TopologicalNode"}
+_KINDS = {*_EQUIPMENT, "Equipment", "Terminal", "TopologicalNode"}
 _NODES = "Terminal.ConnectivityNode", "Terminal.TopologicalNode"
 _STATES = "ACDCTerminal.connected", "Equipment.inService"
 _FIELDS = {
@@ -40,31 +43,40 @@ _UNREAD = "Diagram", "Geographical", "Dynamics", "StateVariables"  # profiles
 Fields = dict[str, str]
 
 
+class _Object(NamedTuple):
+    kind: str
+    name: str
+    fields: Fields
+
+
 def read_cgmes(files: dict[str, bytes]) -> Inventory:
     """Its `files` are none if these are no CGMES."""
     found, objects, hours = Inventory({}), defaultdict[str, Fields](dict), dict[str, str]()
     stated_in: dict[str, str] = {}
     for file, content in files.items():
-        is_boundary = False
-        for kind, name, fields in _objects(file, content):
-            if file not in found.files:
-                found.files[file] = _SERIES_DEVICE.sub(b":DCSwitch", content)
-            if kind == "FullModel":
-                if any(word in fields.get("Model.profile", "") for word in _UNREAD):
-                    break
-                is_boundary = "Boundary" in fields.get("Model.profile", "")
-                if "SteadyState" in fields.get("Model.profile", ""):
-                    hours.setdefault(fields.get("Model.scenarioTime", "")[:13], file)
-            elif kind == "TopologicalNode":
-                if is_boundary and "IdentifiedObject.name" in fields:
+        if not (read := [*_objects(file, content)]):
+            continue
+        header, *body = read
+        profile = header.fields.get("Model.profile", "")
+        if "SteadyState" in profile:
+            hours.setdefault(header.fields.get("Model.scenarioTime", "")[:13], file)
+        for kind, name, fields in body:
+            if kind == "TopologicalNode":
+                if "Boundary" in profile and "IdentifiedObject.name" in fields:
                     found.point_names[name] = fields["IdentifiedObject.name"]
-            else:
-                if "ACDCTerminal.connected" in fields and stated_in.setdefault(name, file) != file:
-                    reason = f"is a second state of the equipment in {stated_in[name]}"
-                    raise FieldError(f"{reason}: import one hour, in one version", file)
-                objects[name] |= fields
-                if kind != "Equipment":  # as which a steady state may give any class
-                    objects[name] = {"kind": kind, "file": file} | objects[name]
+                continue
+            if "ACDCTerminal.connected" in fields and stated_in.setdefault(name, file) != file:
+                reason = f"is a second state of the equipment in {stated_in[name]}"
+                raise FieldError(f"{reason}: import one hour, in one version", file)
+            objects[name] |= fields
+            if kind != "Equipment":  # as which a steady state may give any class
+                objects[name] = {"kind": kind, "file": file} | objects[name]
+        # CGMES 3 has a file for each border, and one for what all share, in the plain profile.
+        is_shared = "CoreEquipment" in profile and all(each.kind != "Terminal" for each in body)
+        if is_shared:
+            content = content.replace(b"/CoreEquipment-EU/", b"/EquipmentBoundary-EU/")
+        name = _library_name(file, len(found.files), is_shared=is_shared)
+        found.files[name] = _SERIES_DEVICE.sub(b":DCSwitch", content)
     if len(hours) > 1:
         first, second, *_ = hours.values()
         raise FieldError(f"is for another hour than {first}: import one hour", second)
@@ -73,23 +85,46 @@ def read_cgmes(files: dict[str, bytes]) -> Inventory:
     return found
 
 
-def _objects(file: str, content: bytes) -> Iterator[tuple[str, str, Fields]]:
-    """The class, identifier and fields of each object that an inventory needs."""
+def _library_name(file: str, number: int, *, is_shared: bool) -> str:
+    """pypowsybl tells a boundary file by its name, and reads nothing from one with a blank."""
+    stem = re.sub(r"[^\w-]", "-", PurePosixPath(file).stem, flags=re.ASCII)
+    return f"{number}_EQ_BD_.xml" if is_shared else f"{number}-{stem}.xml"
+
+
+def _objects(file: str, content: bytes) -> Iterator[_Object]:
+    """Those that an inventory needs, after the header. There are none if this is no CGMES."""
     try:
-        for _, element in ElementTree.iterparse(io.BytesIO(content)):
-            if (name := element.get(f"{_RDF}ID") or element.get(f"{_RDF}about")) is None:
-                continue
-            if (kind := element.tag.rpartition("}")[2]) in _KINDS:
-                fields = {
-                    field: _identifier(link) if link else (child.text or "").strip()
-                    for child in element
-                    if (field := child.tag.rpartition("}")[2]) in _FIELDS
-                    for link in [child.get(f"{_RDF}resource")]
-                }
-                yield kind, _identifier(name), fields
-            element.clear()
+        events = ElementTree.iterparse(io.BytesIO(content), ("start", "end"))
+        if next(events)[1].tag != f"{_RDF}RDF":
+            return
+        header = next((each for event, each in events if event == "end" and _is_header(each)), None)
+        yield (first := _Object("FullModel", "", {}) if header is None else _object(header))
+        if not any(word in first.fields.get("Model.profile", "") for word in _UNREAD):
+            body = ElementTree.fromstring(content)
+            yield from (_object(each) for each in body if _local(each.tag) in _KINDS)
     except (ElementTree.ParseError, ValueError, LookupError) as error:
         raise FieldError(f"is no valid XML: {error}", file) from None
+
+
+def _is_header(element: ElementTree.Element) -> bool:
+    return _local(element.tag) == "FullModel"
+
+
+def _object(element: ElementTree.Element) -> _Object:
+    fields = {
+        field: _identifier(link)
+        if (link := child.get(f"{_RDF}resource"))
+        else (child.text or "").strip()
+        for child in element
+        if (field := _local(child.tag)) in _FIELDS
+    }
+    name = element.get(f"{_RDF}ID") or element.get(f"{_RDF}about", "")
+    return _Object(_local(element.tag), _identifier(name), fields)
+
+
+@cache
+def _local(tag: str) -> str:
+    return tag.rpartition("}")[2]
 
 
 def _identifier(reference: str) -> str:

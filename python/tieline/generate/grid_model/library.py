@@ -53,14 +53,15 @@ def load(inventory: Inventory, remarks: Remarks) -> Any:
 @contextmanager
 def _as_one_file(files: dict[str, bytes]) -> Iterator[Path]:
     with TemporaryDirectory() as folder:
-        names = [PurePosixPath(name).name for name in files]
         if len(files) == 1:
-            path = Path(folder, "model").with_suffix(Path(*names).suffix.lower())
-            path.write_bytes(*files.values())
+            ((name, content),) = files.items()
+            (path := Path(folder, f"model{PurePosixPath(name).suffix.lower()}")).write_bytes(
+                content
+            )
         else:
-            with zipfile.ZipFile(path := Path(folder, "model.xml.zip"), "w") as flat:
-                for k, (name, content) in enumerate(zip(names, files.values(), strict=True)):
-                    flat.writestr(f"{k}-" * (name in names[:k]) + name[:-4] + ".xml", content)
+            with zipfile.ZipFile(path := Path(folder, "model.xml.zip"), "w") as archive:
+                for name, content in files.items():
+                    archive.writestr(name, content)
         yield path
 
 

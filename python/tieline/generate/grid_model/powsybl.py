@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from tieline.generate.grid_model import library
-from tieline.generate.grid_model.inventory import FORMATS, Inventory, key
+from tieline.generate.grid_model.inventory import Inventory, key
 from tieline.generate.grid_model.library import Row
 from tieline.generate.grid_model.model import (
     BASE_MVA,
@@ -62,7 +62,7 @@ class _Reader:
         model = self.model
         self._read_buses()
         if not model.buses:
-            raise FieldError(f"has no connected bus: {FORMATS}")
+            raise FieldError("has no branch in service, or lacks one of its files")
         self._run_load_flow()
         for row in self._rows("lines"):
             ohms = self._kv[row.voltage_level1_id] * self._kv[row.voltage_level2_id] / BASE_MVA
