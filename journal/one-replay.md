@@ -17,7 +17,7 @@ measurement that is due or else from the checkpoint. [The manual](../docs/real-s
 |---|---|
 | `track.py` | The record, `initial.x-past` |
 | `replay.py` | The rules, which are pure, and the same for both formats |
-| `real_state.py` | Feeds them in a run, and records the opening |
+| `starting_state.py`, `real_state.py` | Feed them in a run, and record the openings |
 | `openings.py`, `as_recorded.py` | Read plans. `check`, reports and tails never replay. |
 | `earlier_notes.py` | Converts a plan of an earlier release as it is read |
 

@@ -227,10 +227,9 @@ def test_a_pypsa_generator_that_was_left_out_rests_from_its_last_stop(
         plan = by_built_in_solver(inputs(file, plan, 6, 0, 500), 50)
     for first, hour in runs:
         plan = by_built_in_solver(inputs(file | {"generators": {}}, plan, first, hour, 500), 50)
-    back = runs[-1][1] + 8
-    stops = (
-        stops or until - 1
-    )  # The replay has today's long rest, whether or not a run came between.
+    left, back = sum(runs[0]), runs[-1][1] + 8
+    # The replay has today's long rest. So only a plan that began with the unit off restarts it.
+    stops = left if was_counted and left == 8 and stops else until - 1
     slow = PYPSA_COAL | {"min_down_time": back + 2 - stops}
     for _ in range(2):  # A second run from the same period finds the same.
         given = inputs(file | {"generators": {"coal": slow}}, plan, 0, back, 500)
@@ -363,6 +362,23 @@ def test_a_cyclic_store_is_replayed_from_where_its_plan_began(first, hour, begin
     given = inputs(file, base, first, hour, 500)
     level_mwh = given.own_solver()._history.latest["storage_units/pump/state_of_charge"]
     assert level_mwh == pytest.approx(right_mwh, abs=1e-3)
+
+
+@pytest.mark.parametrize("runs", [[(2, 0), (3, 0)], [(0, 2), (0, 10), (0, 18), (1, 20)]])
+def test_a_budget_has_not_been_used_by_a_generator_that_was_out(runs):
+    """Version 1 spends 300 of its 400 t in the two hours in which the plant was really out."""
+    coal = {"bus": "x", "p_nom": 400, "carrier": "coal"}
+    file = pypsa({}, {}) | {"generators": {"coal": coal}, "storage_units": {}}
+    file["carriers"] = {"coal": {"co2_emissions": 1}}
+    file["global_constraints"] = {"co2": {"sense": "<=", "constant": 400}}
+    plan = by_own_model(inputs(file, hour=0, limit_mw=150), np.array([9, 9, *[-1] * 6]))
+    tripped = file | {"recorded_outages": out(0, 2)}
+    for first, hour in runs[:-1]:
+        plan = by_own_model(inputs(tripped, plan, first, hour, 500), -1)
+    first, hour = runs[-1]
+    assert sum(coal_mw(by_own_model(inputs(tripped, plan, first, hour, 500), 9))[first:]) == 400
+    if not hour:  # It can still be taken back.
+        assert sum(coal_mw(by_own_model(inputs(file, plan, first, hour, 500), 9))[first:]) == 100
 
 
 @pytest.mark.parametrize("rolls", [False, True])

@@ -25,7 +25,12 @@ def own_unit(file: NetworkFile, area: Area, history: History, name: str, first: 
     if not generator.committable:  # It returns from an outage by its ramp.
         limits = limits._replace(start_mw=max(limits.up_mw, low_mw))
     states, rules = history.states(name, generator), UnitRules(limits, generator.committable)
-    return Part(rules, states[-1], stated_state(generator), _track(states, first))
+    budgets = {
+        key: file.snapshot_hours * float(np.min(each.per_mwh(weight, generator.efficiency)))
+        for key, each in file.global_constraints.items()
+        if (weight := file.weight(each, generator))
+    }
+    return Part(rules, states[-1], stated_state(generator), _track(states, first), budgets=budgets)
 
 
 def _own_link(file: NetworkFile, area: Area, name: str, first: int) -> Part[State]:
@@ -93,7 +98,7 @@ def own_store(
     known = Track(begins, begins, levels_mwh[0], levels_mwh[0]).followed_by(legs)
     stated = None if store.is_cyclic else stated_level(store)
     rules = StoreRules(lambda _: capacity_mwh, idle_mwh)
-    return Part(rules, levels_mwh[-1], stated, known, _links(file, store), is_free)
+    return Part(rules, levels_mwh[-1], stated, known, _links(file, store), is_free=is_free)
 
 
 def _links(file: NetworkFile, store: StorageUnit | Store) -> dict[str, float]:

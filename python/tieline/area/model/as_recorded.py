@@ -70,6 +70,12 @@ def _told_real_state(file: OwnFile, record: Initial, first: int) -> OwnFile:
         for series, account in record.accounts.items()
         if first in account.openings_mwh
     }
+    if record.unspent:
+        budgets = {
+            name: each | {"constant": each.get("constant", 0) + record.unspent.get(name, 0)}
+            for name, each in file.document.get("global_constraints", {}).items()
+        }
+        file = replace(file, document=file.document | {"global_constraints": budgets})
     told = {REAL_STATE: {"units": units, "levels": levels}}
     return replace(file, document=file.document | told) if units or levels else file
 
@@ -84,7 +90,12 @@ def as_it_began(
         # The base plan's own opening of period 0 may have been withdrawn since.
         units = {n: each for n, each in began.thermal.items() if 0 in record.unit_openings(n)}
         levels = {n: mwh for n, mwh in began.storage.items() if 0 in record.store_openings(n)}
-        entries = {"units": began.units, "accounts": accounts, "past": began.past}
+        entries = {
+            "units": began.units,
+            "accounts": accounts,
+            "past": began.past,
+            "unspent": began.unspent,
+        }
         states = {"thermal": record.thermal | units, "storage": record.storage | levels}
         record = with_first_openings(record.model_copy(update=entries | states), brief.from_period)
     if stored and isinstance(file, AreaFile) and not (made.initial and made.initial.accounts):

@@ -23,6 +23,7 @@ from tieline.area.model.rolling import (
     roll,
     series_before,
 )
+from tieline.area.model.starting_state import Before
 from tieline.area.model.store_levels import (
     carry_stores,
     check_levels_known,
@@ -108,7 +109,7 @@ class AreaInputs:
         planned = lapse.planned_periods(base, brief)
         followed, base = base, roll(base, brief) if base else None
         has_plan = base is not None
-        before = real_state.Before.of(published, followed, brief, leads_here=bool(base or earlier))
+        before = Before.of(published, followed, brief, leads_here=bool(base or earlier))
         initial = base.initial if base else None
         if earlier:
             initial = after_a_gap(earlier, file, brief)

@@ -120,6 +120,7 @@ _NOTES = {
         "accounts",
         "units",
         "past",
+        "unspent",
         "day_began_after",
         "gaps",
         "reach_mw",
@@ -142,6 +143,8 @@ class Initial(Model):
     storage: dict[str, Number] = Field(default_factory=dict)  # levels, in MWh
     accounts: dict[str, StoreAccount] = Field(default_factory=dict)  # by store
     units: dict[str, UnitAccount] = Field(default_factory=dict)
+    # By PyPSA budget, how much less than planned the kept periods have used. See budgets.py.
+    unspent: dict[str, Number] = Field(default_factory=dict)
     # What replay.py needs. Only a run reads it: others take the openings as they are recorded.
     past: Annotated[Past, PlainValidator(Past.read)] | None = None
     # Without times, the version before the last run from period 0, if anything has been measured.

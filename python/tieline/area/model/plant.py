@@ -18,6 +18,8 @@ class Part(Generic[S]):
     known: Track[S]  # as far as the format's own record goes, in case the plan has no track
     # The links by which a store is charged or drawn on: the MWh that it gains by a MW of each.
     links: Mapping[str, float] = field(default_factory=dict)
+    # What a MW of a unit's output uses of each budget, in a period.
+    budgets: Mapping[str, float] = field(default_factory=dict)
     # Its model chooses where it begins, as for a cyclic store. Only the plan will tell.
     is_free: bool = False
 

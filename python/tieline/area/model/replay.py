@@ -23,12 +23,11 @@ _SAME_MWH = 1e-6
 
 
 class Missed(NamedTuple):
-    """What a store was to get in a period by a link that was out. It is negative if the link was to
-    draw on it."""
+    """What a unit or link that was out was to add in a period, to a store or a budget's use."""
 
     period: int
     ends: float  # that outage
-    mwh: float
+    amount: float
 
 
 class Trouble(NamedTuple):
@@ -104,7 +103,7 @@ def replay(
     edges |= {period + end for period in facts.idle_mwh for end in (0, 1)}
     missed_mwh = defaultdict[int, float](float)
     for each in (each for each in facts.missed if each.ends > known_at):
-        missed_mwh[each.period] += each.mwh
+        missed_mwh[each.period] += each.amount
         edges |= {each.period, each.period + 1}
     for period, leg in _pieces(track, begins, until, sorted(edges)):
         touching = (first - period for first, end in spans if first < period + 1 and end > period)
@@ -141,14 +140,13 @@ def moot_openings(track: Track[S], rules: Rules[S]) -> set[int]:
     return found
 
 
-def missed_by(link: Track[State], outages: Sequence[Span], mwh_per_mw: float) -> list[Missed]:
-    """For a store at one of its ends."""
+def missed_by(unit: Track[State], outages: Sequence[Span], per_mw: float) -> list[Missed]:
     found: dict[int, Missed] = {}
     for begins, ends, _ in sorted(outages, key=lambda each: each.ends):
-        out = math.floor(begins), math.ceil(min(ends, link.end))
-        for first, leg in _pieces(link, *out):
+        out = math.floor(begins), math.ceil(min(ends, unit.end))
+        for first, leg in _pieces(unit, *out):
             for period in range(first, first + leg.periods) if leg.end else ():
-                found[period] = Missed(period, ends, mwh_per_mw * (leg.end or 0))
+                found[period] = Missed(period, ends, per_mw * (leg.end or 0))
     return [*found.values()]
 
 
