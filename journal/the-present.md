@@ -47,3 +47,10 @@ counts bound the record, and age only decides what may go.
 
 A repeated measurement used to move to the end of the list, so that a withdrawal took both. It is now a new statement,
 unless it repeats the last that stands. That exception is the way to withdraw two mistakes in turn.
+
+## Cost
+
+An area of 800 units and 24 hourly periods had all its units measured 41 times, a quarter of an hour apart. A run's copy
+of its file grew from 513 kB to 767 kB, and then stayed so. `LoadArea` took 0.16 to 0.18 s throughout. `revise` took 1.2
+and 1.7 s at first, and 1.7 to 1.8 s at the end. A run took 0.50 and 0.85 s at first, and 0.74 to 1.01 s at the end. The
+four cores were shared, so these figures cannot tell a difference of a tenth.

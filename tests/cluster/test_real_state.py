@@ -12,7 +12,6 @@ import pytest
 
 from tests.catalogue.handmade import unit_document
 from tests.cluster.rig import BASIN, NORTH, Rig, tieline, write_json
-from tests.known_issues import expect, known_issue
 
 SWITCHING = {"ramp_startup_limit": 100, "ramp_shutdown_limit": 100}
 LIMITS = {
@@ -248,16 +247,12 @@ def test_a_scenarios_measurement_is_for_its_own_runs(tmp_path, form):
         assert north.coal_mw(None, 0, "--scenario", "cold", "--what-if")[:4] == [0, 0, 100, 200]
 
 
-@known_issue(
-    "known issue H1004: If a folder's own file has `measured`, a load of it after `revise` "
-    "has measured anything is a conflict. Leave `measured` out of the folder, and use `revise`.",
-)
 def test_a_folder_with_a_measurement_loads_after_later_ones(tmp_path):
     with North(tmp_path).running(coal=measured(0, 1, 0, mw=300)) as north:
         north.coal_mw()
         north.patch_coal(measured(2, 0, 1)).json()
-        expect(north.rig("load", "--json").json()["kept"] == [], "the same file is a conflict")
+        assert north.rig("load", "--json").json()["kept"] == []
         edited = north.file(measured(0, 1, 0, mw=300), demand=341)
         write_json(north.rig.study / f"areas/{NORTH}.json", edited)
-        expect(north.rig("load", "--json").json()["kept"] == [], "the edited file was not loaded")
+        assert north.rig("load", "--json").json()["kept"] == []
         assert north.coal_mw(first=2)[2:] == [0, 0, 100, 200, 300, 301]

@@ -89,6 +89,9 @@ func (l *Load) Consider(part Part) (bool, error) {
 			part.InForce = part.Unmeasured
 		}
 	}
+	if own := l.own(part); l.HasStated(part) && bytes.Equal(part.WithoutMeasured(part.InForce), own.Unmeasured) {
+		part.InForce = own.Result
+	}
 	l.parts[part.Path] = part
 	verdict := l.verdict(part)
 	if verdict == conflict && len(l.request.Parts) > 0 {
@@ -182,6 +185,9 @@ func (l *Load) after(part Part, result Digest) (*records.FolderLoads_Load, *reco
 	own = &records.FolderLoads_Load{Source: part.Source, Result: result}
 	if part.Outages != nil {
 		own.Outages = part.Outages(result)
+	}
+	if part.Measured != nil {
+		own.Measured, own.Unmeasured = part.Measured, part.WithoutMeasured(result)
 	}
 	return own, latest
 }

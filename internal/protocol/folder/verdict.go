@@ -59,6 +59,10 @@ type Part struct {
 	// Unmeasured stands for what is in force without its measurements, if it has any. No load can undo those, so a folder
 	// that knows the rest knows enough.
 	Unmeasured Digest
+	// Measured stands for the source's measurements, if it has any and all have a date. WithoutMeasured then stands for the
+	// content with a digest, as in Outages, without any.
+	Measured        Digest
+	WithoutMeasured func(content Digest) Digest
 	// Origin stands for the files that Source is worked out from, if it is no file itself. New ones can give an old Source.
 	Origin Digest
 	// Alike says that the two differ at most in how they are written, so that to load the source undoes
@@ -123,6 +127,11 @@ func (l *Load) keepsUnseen(part Part) bool {
 func (l *Load) replacesUnseen(part Part, result Digest) bool {
 	return part.Outages != nil && covers(l.request.Replace, part.Path) && !l.descends(part) &&
 		!bytes.Equal(part.Source, result) && !bytes.Equal(l.own(part).GetOutages(), part.Outages(part.InForce))
+}
+
+// HasStated reports whether an earlier load of the folder had the part's measurements, so that they are no news.
+func (l *Load) HasStated(part Part) bool {
+	return part.Measured != nil && bytes.Equal(part.Measured, l.own(part).GetMeasured()) && !covers(l.request.Replace, part.Path)
 }
 
 // descends reports whether the folder is known to descend from what is in force.

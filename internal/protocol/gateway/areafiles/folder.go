@@ -79,15 +79,32 @@ func (f *folderChange) considerFile(ctx context.Context, s store.Store, compress
 	}
 	part.Unmeasured = digestOf(withoutMeasurements(held.file), recorded)
 	contents := map[string][]byte{string(part.InForce): held.file, string(part.Unmeasured): held.file}
+	contentOf := func(digest folder.Digest) []byte { // The load may know the file in force by its digest before it was measured.
+		if content, found := contents[string(digest)]; found {
+			return content
+		}
+		return held.file
+	}
+	part.Measured = measuredDigest(source)
+	part.WithoutMeasured = func(content folder.Digest) folder.Digest {
+		if rest := withoutMeasurements(contentOf(content)); rest != nil {
+			return digestOf(rest, recorded)
+		}
+		return digestOf(contentOf(content), recorded)
+	}
 	part.Outages = func(content folder.Digest) folder.Digest {
-		outages, _ := json.Marshal(outagesIn(contents[string(content)], stated)) // They were JSON a moment ago.
+		outages, _ := json.Marshal(outagesIn(contentOf(content), stated)) // They were JSON a moment ago.
 		return folder.Sum(outages)
 	}
 	due, err := f.load.Consider(part)
 	if err != nil || !due {
 		return err
 	}
-	next, err := held.next(ctx, s, f.file, &pb.LoadAreaRequest{Json: source})
+	file := source
+	if f.load.HasStated(part) && !bytes.Equal(part.Measured, measuredDigest(held.file)) { // They may have been corrected or withdrawn.
+		file = withoutMeasurements(source)
+	}
+	next, err := held.next(ctx, s, f.file, &pb.LoadAreaRequest{Json: file})
 	if err != nil {
 		return err
 	}

@@ -499,3 +499,27 @@ func TestAReplacingLoadLetsAFolderEndOnlyTheOutagesThatItHasHad(t *testing.T) {
 		})
 	}
 }
+
+func TestAFoldersOwnMeasurementNeitherConflictsWithLaterOnesNorUndoesThem(t *testing.T) {
+	file := func(demand int, measured string) string {
+		return fmt.Sprintf(`{"demand":%d,"storage":{"lake":{"capacity_mwh":9,"measured":%s}}}`, demand, measured)
+	}
+	const own, corrected = `{"at":"2030-01-01T08:00Z","level_mwh":1}`, `{"at":"2030-01-01T08:00Z","level_mwh":2}`
+	for later, want := range map[string]string{corrected: "8=1 8=2", "null": ""} {
+		s, f := storetest.Memory{}, &study{name: "work", loader: "ann", files: map[string]string{"": file(1, own)}}
+		err := f.load(s)
+		loadAlone(t, s, "", file(1, later))
+		for _, demand := range []int{1, 2, 2, 3} {
+			f.files[""] = file(demand, own)
+			err = errors.Join(err, f.load(s))
+			given, all := givenToRun(t, s)
+			if got := notWithdrawn(all.Stores["lake"]); err != nil || got != want || !strings.Contains(string(given), fmt.Sprint(`"demand":`, demand)) {
+				t.Fatalf("after %s, the run is given %s: %v", later, given, err)
+			}
+		}
+		loadAlone(t, s, "", file(4, later))
+		if f.files[""] = file(5, own); f.load(s) == nil {
+			t.Errorf("after %s, a load has undone a forecast", later)
+		}
+	}
+}

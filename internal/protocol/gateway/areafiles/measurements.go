@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"tieline/internal/host/machine"
+	"tieline/internal/protocol/folder"
 )
 
 // A meter may be wrong by this share of a unit's maximum, and a gauge by that share of a store's capacity.
@@ -165,6 +166,26 @@ func withoutMeasurements(file []byte) []byte {
 	}
 	file, _ = json.Marshal(fields)
 	return file
+}
+
+// measuredDigest returns nil unless a file has measurements, and all of them have a date.
+func measuredDigest(file []byte) folder.Digest {
+	var fields document
+	if !bytes.Contains(file, []byte(`"measured"`)) || json.Unmarshal(file, &fields) != nil {
+		return nil
+	}
+	delete(fields, initialStateField)
+	var text []byte
+	for _, said := range statementsOf(fields) {
+		if said.measured != nil && !(measurement{Measured: said.measured, CountedFrom: said.start}).isDated() {
+			return nil
+		}
+		text = fmt.Appendln(text, said.field, said.start, said.measured)
+	}
+	if text == nil {
+		return nil
+	}
+	return folder.Sum(text)
 }
 
 // statementsOf lists a file's, with those that its `initial_state` makes. What cannot be read is left for a run to refuse.

@@ -174,7 +174,10 @@ type FolderLoads_Load struct {
 	// Of what the group then held, which may have outages that the folder has not.
 	Result []byte `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	// Of the stated outages that were in force when the folder last descended from what the group held.
-	Outages       []byte `protobuf:"bytes,3,opt,name=outages,proto3" json:"outages,omitempty"`
+	Outages []byte `protobuf:"bytes,3,opt,name=outages,proto3" json:"outages,omitempty"`
+	// Of the part's measurements, if it had any and all had a date. And then of `result` without any.
+	Measured      []byte `protobuf:"bytes,4,opt,name=measured,proto3" json:"measured,omitempty"`
+	Unmeasured    []byte `protobuf:"bytes,5,opt,name=unmeasured,proto3" json:"unmeasured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +229,20 @@ func (x *FolderLoads_Load) GetResult() []byte {
 func (x *FolderLoads_Load) GetOutages() []byte {
 	if x != nil {
 		return x.Outages
+	}
+	return nil
+}
+
+func (x *FolderLoads_Load) GetMeasured() []byte {
+	if x != nil {
+		return x.Measured
+	}
+	return nil
+}
+
+func (x *FolderLoads_Load) GetUnmeasured() []byte {
+	if x != nil {
+		return x.Unmeasured
 	}
 	return nil
 }
@@ -348,7 +365,7 @@ var File_tieline_records_v1_loads_proto protoreflect.FileDescriptor
 
 const file_tieline_records_v1_loads_proto_rawDesc = "" +
 	"\n" +
-	"\x1etieline/records/v1/loads.proto\x12\x12tieline.records.v1\"\xa1\x03\n" +
+	"\x1etieline/records/v1/loads.proto\x12\x12tieline.records.v1\"\xde\x03\n" +
 	"\vFolderLoads\x12@\n" +
 	"\x05parts\x18\x01 \x03(\v2*.tieline.records.v1.FolderLoads.PartsEntryR\x05parts\x12\x19\n" +
 	"\bfirst_id\x18\x02 \x01(\tR\afirstId\x12\x17\n" +
@@ -356,11 +373,15 @@ const file_tieline_records_v1_loads_proto_rawDesc = "" +
 	"\bis_ahead\x18\x04 \x01(\bR\aisAhead\x12\x16\n" +
 	"\x06serial\x18\x05 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06folder\x18\x06 \x01(\tR\x06folder\x12\x19\n" +
-	"\bnoted_ns\x18\b \x01(\x03R\anotedNs\x1aP\n" +
+	"\bnoted_ns\x18\b \x01(\x03R\anotedNs\x1a\x8c\x01\n" +
 	"\x04Load\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\fR\x06source\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x18\n" +
-	"\aoutages\x18\x03 \x01(\fR\aoutages\x1a^\n" +
+	"\aoutages\x18\x03 \x01(\fR\aoutages\x12\x1a\n" +
+	"\bmeasured\x18\x04 \x01(\fR\bmeasured\x12\x1e\n" +
+	"\n" +
+	"unmeasured\x18\x05 \x01(\fR\n" +
+	"unmeasured\x1a^\n" +
 	"\n" +
 	"PartsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12:\n" +
