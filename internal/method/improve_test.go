@@ -24,14 +24,12 @@ func TestAUsersSettingsEndTheSearchForACheaperAgreement(t *testing.T) {
 	}
 }
 
-// East finds the commitment that it needs only late in the pump.
-
 func TestSixtyAreasSearchOnlyIfTheirGapIsVeryWide(t *testing.T) {
 	m := newTrial(t, 1)
 	m.play()
 	r := m.run
 	r.Names, r.Best.Areas = make([]string, 60), nil
-	for multiple, wanted := range map[float64]bool{10: false, 20: true} {
+	for multiple, wanted := range map[float64]bool{2: false, 10: true} {
 		if r.Best.GapBound = multiple * r.goodEnoughGap(); worthAnotherAttempt(&branch{run: r, Market: r.Equilibrium.Market}) != wanted {
 			t.Errorf("at %g times the good-enough gap, another attempt: %t", multiple, !wanted)
 		}

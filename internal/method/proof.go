@@ -42,11 +42,24 @@ func (m *market) canProve(r *Run) bool {
 func (m *market) givesColumns(r *Run, mostRows int) bool {
 	rows := 0
 	for _, a := range m.Areas {
-		if rows += len(a.Ends) * m.coupling.Periods; a.Alternatives == pb.Answer_ALTERNATIVES_UNSPECIFIED && !r.isHeld(a.Index) {
+		if rows += m.links(a) * m.coupling.Periods; a.Alternatives == pb.Answer_ALTERNATIVES_UNSPECIFIED && !r.isHeld(a.Index) {
 			return false
 		}
 	}
 	return 0 < rows && rows <= mostRows
+}
+
+// links counts parallel circuits once where only the area's draw matters to it.
+func (m *market) links(a *area) int {
+	if a.Alternatives != pb.Answer_ALTERNATIVES_BY_DRAW {
+		return len(a.Ends)
+	}
+	neighbours := map[*area]bool{}
+	for i := range a.Ties {
+		other, _ := m.neighbour(a, i)
+		neighbours[other] = true
+	}
+	return len(neighbours) + len(a.Ends) - a.Ties
 }
 
 // worthAProof holds once in the life of an equilibrium, in place of the first attempts to improve.
@@ -103,10 +116,11 @@ func (r *Run) awaitsProof() bool {
 	return r.openProof() != nil || e.Proof == nil && e.Market.canProve(r) || r.worthASweep()
 }
 
-// searchedEverySchedule reports whether a proof has ended with an agreement, and has left nothing to try.
+// searchedEverySchedule reports whether a proof has ended with an agreement, and has left nothing to try. An engine that proves no
+// bound may have missed the optimum, so beside one that holds only if nothing suggests that the agreement is far too dear.
 func (r *Run) searchedEverySchedule() bool {
 	p := r.Equilibrium.Proof
-	return p != nil && r.Best != nil && len(p.Tree.Nodes) == 0 && !p.Incomplete
+	return p != nil && r.Best != nil && len(p.Tree.Nodes) == 0 && !p.Incomplete && (r.hasBound() || !r.doubtful())
 }
 
 func provenGoodEnough(b *branch) bool { return pricesHaveConverged(b) && goodEnough(b) }

@@ -144,19 +144,21 @@ func (r *Run) patience() float64 {
 	}
 	// A move changes every area at once. Among very many, one area's luck is lost in the others' bad luck.
 	crowd := max(float64(len(r.Names))/float64(r.Settings.Offers.MostAreas), 1)
-	return min(s.Patience*(math.Pow(width, s.PatiencePower)/(crowd*crowd*crowd)-1), s.MostRounds/(crowd*crowd*crowd))
+	return min(s.Patience*(math.Pow(width, s.PatiencePower)/(crowd*crowd)-1), s.MostRounds/(crowd*crowd*crowd))
 }
 
 // exhausted begins no attempt for the last few rounds beside a slow area, since one takes dozens.
-// It also counts the attempts. Few areas have few schedules to try, and trading finds the good ones sooner than moves do.
+// It also counts the attempts, since few areas have few schedules to try, and trading finds the good ones sooner than moves do.
+// But that measures effort and not quality, so a gross gap gets all its rounds.
 func (r *Run) exhausted() bool {
 	areas := len(r.Names)
 	most := areas * r.Settings.Offers.FailuresAnArea
 	if len(r.traders()) < areas {
 		most *= areas
 	}
-	return r.searchedEverySchedule() || r.sweptThoroughly() || r.Search.VainRounds+r.slowRounds()/2 >= r.patience() || r.nobodyMoves() && !(r.canScout() && r.affordsSlowCalls()) ||
-		r.Attempts-r.Search.LastGainAt >= min(most, r.Settings.Improve.MostFailures)
+	failures := r.Attempts - r.Search.LastGainAt
+	return r.searchedEverySchedule() || r.Search.VainRounds+r.slowRounds()/2 >= r.patience() || r.nobodyMoves() && !(r.canScout() && r.affordsSlowCalls()) ||
+		failures >= r.Settings.Improve.MostFailures || !r.gapIsGross() && (r.sweptThoroughly() || failures >= most)
 }
 
 // affordsSlowCalls reports whether the patience that is left covers a call to the slow solvers, and as much work again to follow them.

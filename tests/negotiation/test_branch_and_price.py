@@ -71,3 +71,17 @@ def test_an_intraday_run_is_proven_and_moves_no_flow_for_nothing(tmp_path, negot
     draw.write(tmp_path)
     later = replace(quick(negotiator), base=base, from_period=1)
     assert_proven(study := load_study(tmp_path), rehearse(study, later), 1, base.result)
+
+
+def test_parallel_circuits_do_not_keep_a_tiny_study_from_its_proof(tmp_path, negotiator):
+    draw = LumpyDraw(2004, periods=6)
+    draw.grid["limits"] = {}
+    draw.grid["ties"] = {
+        f"{name}-{n}": {"from": tie["from"], "to": tie["to"], "limit_mw": 5}
+        for name, tie in draw.grid["ties"].items()
+        for n in range(20)
+    }
+    draw.write(tmp_path)
+    setting = Setting(negotiator, floor=lambda *_: 0.1, floors_only=True, improve_for_s=15)
+    run = rehearse(load_study(tmp_path), setting)
+    assert any(line.task == "alternative" for line in run.history)

@@ -4,12 +4,15 @@ import json
 from dataclasses import replace
 from pathlib import Path
 
+import pytest
+from tieline.area.engines.solver_choice import BIDS_ONLY, BIDS_ONLY_MILP
 from tieline.study import load_study
 from tieline.study.documents import write_json
 
 from bench.rehearsal import Setting, rehearse
 from tests.cluster.rig import Rig
 from tests.differential.costs import linear_trial
+from tests.known_issues import expect, known_issue
 from tests.negotiation.test_when_to_stop import study_of, tie, unit
 
 
@@ -30,14 +33,35 @@ def large_units_behind_a_ramp(tmp_path):
     return load_study(tmp_path)
 
 
-def test_two_engines_agree_within_a_hundred_calls(tmp_path, negotiator):
+# An exact engine passes, and a heuristic one shows U8.
+ENGINES = pytest.mark.parametrize(
+    "engine",
+    [
+        BIDS_ONLY_MILP,
+        pytest.param(
+            BIDS_ONLY,
+            marks=[
+                pytest.mark.long,
+                known_issue(
+                    "known issue U8 (W): Beside an engine that proves no bound and often misses its"
+                    " best plan, a tiny study of large units can be far too dear, with `wide_gap`"
+                    " set, or be refused. Have the engine solve such a model exactly."
+                ),
+            ],
+        ),
+    ],
+)
+
+
+@ENGINES
+def test_two_engines_agree_within_a_hundred_calls(tmp_path, negotiator, engine):
     study = large_units_behind_a_ramp(tmp_path)
     setting = Setting(negotiator, floor=lambda *_: 0.5, floors_only=True, bids_only=("a", "b"))
-    assert rehearse(study, replace(setting, deadline_s=50, improve_for_s=0)).result
+    expect(rehearse(study, replace(setting, engine=engine, deadline_s=50, improve_for_s=0)).result)
 
 
 def test_two_engines_agree_on_a_cluster(tmp_path):
-    rig = Rig(tmp_path, 1, "--replicas", 1, "--bids-only", "all", "--solve-floor", 0.5)
+    rig = Rig(tmp_path, 1, "--replicas", 1, "--solver", BIDS_ONLY_MILP, "--solve-floor", 0.5)
     large_units_behind_a_ramp(study := tmp_path / "engines")
     rig.study = study
     with rig.running():

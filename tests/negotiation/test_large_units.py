@@ -6,7 +6,9 @@ from tieline.study import load_study
 
 from bench.rehearsal import Setting, rehearse
 from tests.differential.lumpy import LumpyDraw
+from tests.known_issues import expect
 from tests.negotiation.test_awkward_studies import excess_cost
+from tests.negotiation.test_engines_with_large_units import ENGINES
 from tests.negotiation.test_when_to_stop import cost_and_shed_mw, study_of, tie, unit
 
 
@@ -40,7 +42,8 @@ def test_a_slow_engine_that_creeps_is_priced_in_time(tmp_path, negotiator):
     assert rehearse(load_study(tmp_path), setting).result
 
 
-def test_an_engine_beside_a_twin_sheds_little_more_than_it_must(tmp_path, negotiator):
+@ENGINES
+def test_an_engine_beside_a_twin_sheds_little_more_than_it_must(tmp_path, negotiator, engine):
     """A central solve costs 649,239, and sheds 166 MWh."""
     dear = unit(400, 50, 360, on=0, lasts=3, start=2000)
     study = study_of(
@@ -51,5 +54,5 @@ def test_an_engine_beside_a_twin_sheds_little_more_than_it_must(tmp_path, negoti
         b=([193, 315, 385, 457, 479, 458], dear, unit(200, 40, 180, start=2000)),
     )
     setting = Setting(negotiator, floor=lambda *_: 1, floors_only=True, improve_for_s=220)
-    run = rehearse(study, replace(setting, bids_only=("a", "b"), twins=("b",)))
-    assert cost_and_shed_mw(study, run)[0] < 1.05 * 649_239
+    run = rehearse(study, replace(setting, bids_only=("a", "b"), twins=("b",), engine=engine))
+    expect(cost_and_shed_mw(study, run)[0] < 1.05 * 649_239)

@@ -16,7 +16,7 @@ from tieline.area.engines.terms import TermsReader
 from tieline.area.model.assemble import assemble_plan
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
-from tieline.common.arrays import Bools, Floats
+from tieline.common.arrays import Bools
 from tieline.solvers.backed import BackedRelaxation
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import TieEnd
@@ -24,7 +24,6 @@ from tieline.solvers.relaxation import FREE, Fixings, Solver, Terms, prices_only
 from tieline.v1.border_pb2 import ConfirmTask, Task
 
 _MARGIN_PERIODS = 2  # around those in which a dive did badly, and that are searched again
-_DETERRENT_PRICES = 100  # of the area's own
 _MOST_UNIT_PERIODS_BY_COLUMNS = 40_000  # Beyond this, a dive by column generation takes minutes.
 
 
@@ -82,25 +81,7 @@ class DivingPlanner:
         if node.has_shortfall and not root.has_shortfall and diver.left_s:
             on = recommit_exactly(diver, node.solution, released, seed=0)
             node = diver.solve(on.astype(np.int8))
-        if self._problem.size <= self._settings.tiny_size and self._is_deterred(diver, root, node):
-            on = recommit_exactly(diver, node.solution, np.ones(self._problem.periods, bool), 0)
-            node = diver.solve(on.astype(np.int8))
         return root, node
-
-    def _is_deterred(self, diver: Diver, root: Node, node: Node) -> bool:
-        """Whether the dive ends on a step whose price is meant to keep it away, as a shortfall's
-        is, although its relaxation does not."""
-        edges_mw, slopes = diver.terms.step_edges_mw, diver.terms.step_slopes
-        assert edges_mw is not None and slopes is not None
-        deters = np.abs(slopes) > _DETERRENT_PRICES * (self.terms.own_price or np.inf)
-
-        def within(exports_mw: Floats) -> Floats:
-            return exports_mw[..., None].clip(edges_mw[..., :-1], edges_mw[..., 1:])
-
-        further_mw = np.sign(slopes) * (
-            within(node.solution.exports_mw) - within(root.solution.exports_mw)
-        )
-        return bool((deters & (further_mw > 1)).any())
 
     def _commitment(self, found: WholePlan) -> Fixings:
         units, periods = self._problem.units, self._problem.periods

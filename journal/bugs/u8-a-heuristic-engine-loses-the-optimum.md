@@ -1,0 +1,13 @@
+# U8: an engine that misses its best plan makes the search leave out the optimum
+
+**Found by** a reader of the tests' changes, and shown by an independent test of engines. **State:** open.
+
+**How it showed.** A tiny study beside an honest heuristic engine was published after 8 s at 32,578, where 13,554 is the optimum. The `--bids-only` stand-in had been made exact in such cases, so no test showed it.
+
+**Cause.** Branch and price closes a node on the engine's answers, which prove nothing, and the run then took the tree for exhaustive.
+
+**Fix.** The stand-in is a heuristic again. Beside an engine without a bound, the ordinary attempts now follow the tree if the agreement is in doubt. **That did not mend the case:** twelve attempts and 1,500 counted rounds gained nothing. A longer search was started, and stopped unfinished after 150 s on a busy machine.
+
+**Test.** `test_two_engines_agree_within_a_hundred_calls` and `test_an_engine_beside_a_twin_sheds_little_more_than_it_must` fail with the heuristic stand-in, and are expected to. Both pass with the exact one, which the test on a cluster now uses.
+
+**Cost.** That case takes 13 simulated seconds for 7, and four times the processor time.
