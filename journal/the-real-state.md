@@ -60,7 +60,7 @@ An independent test on three replicas then found five faults, which the chains c
 | W1001: `--over` and a second run from the same period forgot a trip. | An outage that a run has counted stays counted. |
 | W1002: a plan remembered a scenario's measurement for runs without it. | It holds only for the periods that are kept of its run. |
 | W1003: a scenario's initial conditions were ignored beside `"initial_state": "measured"`. | They are that scenario's measurement. |
-| H1004: a folder that had a measurement of its own still met a conflict. | Open. To record a load's result without measurements let the folder's old `null` withdraw a later one, so that was undone. The gateway would have to know what the folder's last load stated. |
+| H1004: a folder that had a measurement of its own still met a conflict. | [Fixed later](bugs/h1004-a-folders-own-measurement.md). To record a load's result without measurements let the folder's old `null` withdraw a later one, so that was undone. The gateway would have to know what the folder's last load stated. |
 
 Chain 101099 found W1072. A run began from a measurement in period 3, and the next, from period 1, left the unit out. The accounts of
 units that a run lacks were copied as they were, so the replaced run's opening survived: the unit seemed to have run until period 3,

@@ -12,7 +12,6 @@ from tieline.operations.cluster import Cluster
 
 from tests.cluster.rig import NORTH, tieline, write_json
 from tests.cluster.test_real_state import FORMATS, STOPPED, North, hour, measured
-from tests.known_issues import expect, known_issue
 from tests.waiting import eventually
 
 AFTER_A_TRIP_AT_2 = [300, 300, 0, 0, 0, 100, 200, 300]
@@ -126,16 +125,12 @@ def test_no_area_is_held_at_a_new_plan_that_ignores_a_measurement(tmp_path):
         assert "cannot be held" in refused["reason"]
 
 
-@known_issue(
-    "known issue H1012: A measurement for a later time than the first open period can "
-    "revoke a standing vote, until the next run. Load it once a run can start from it.",
-)
 def test_a_measurement_that_lies_ahead_revokes_no_vote(tmp_path):
     with North(tmp_path).running(standing_vote=True) as north:
         north.coal_mw()
         north.patch_coal(measured(7, 0, 7)).json()
         adopted = north.rig("adopt", "--area", NORTH, "--json").json()
-        expect(adopted["until"] == hour(16), "the plan has no tail")
+        assert adopted["until"] == hour(16)  # It has a tail.
 
 
 def test_a_repair_keeps_the_time_out_until_that_is_taken_back(tmp_path):

@@ -189,6 +189,10 @@ class FrozenJob:
             yield from _if_checkable(judged, inputs.past)
         for plan in self._plans(inputs, guided=hint is not None):
             yield judged, plan
+        events = self._file.events
+        if events.units or events.stores:  # The roll counts one that lay ahead of that plan.
+            for plan in self._plans(self._inputs(self._brief.from_period, base), guided=False):
+                yield judged, plan
 
     def _replans(self) -> Iterator[_Candidate]:
         """The old plan, or else as much of it as comes before the change, or else a new one."""
