@@ -59,7 +59,7 @@ def test_the_pilots_page_leads_to_a_schedule(tmp_path, monkeypatch):
         assert after.grid.message() == before.grid.message()
         old, new = (json.loads(study.area_json["BE"]) for study in (before, after))
         assert new.pop("network")["lines"] != old.pop("network")["lines"]
-        assert new == old
+        assert new == old | {"x-import": new["x-import"]}
 
 
 def test_the_whole_page_leads_to_a_weeks_benefit(tmp_path):

@@ -8,6 +8,7 @@ import sys
 import zipfile
 from collections import defaultdict
 from datetime import UTC, datetime
+from unittest.mock import ANY
 
 import numpy as np
 import pytest
@@ -16,9 +17,9 @@ from tieline.generate.grid_model import Choices, import_network
 from tieline.generate.grid_model.raw import read_raw
 from tieline.study import InputError, load_study
 from tieline.study.grid_document import grid_document
+from tieline.study.usual_values import NOTE, notes_on
 
 from tests.generate.imports import BE, BOTH, FR, RAW, changed, contents, edit, imported, named, read
-from tests.known_issues import expect, known_issue
 
 powsybl = pytest.importorskip("pypowsybl")
 pytestmark = pytest.mark.filterwarnings("ignore:Column .* is deprecated")
@@ -258,7 +259,7 @@ def test_a_refresh_follows_the_model_and_keeps_what_the_operator_gave(study):
     ]
     found = imported(changed(RAW, study, *changes, ("^3,'2'.*\n", "")), study)
     expected["network"]["lines"]["L-1-2-1"]["reactance"] = 0.03
-    assert read(study, "areas/NORTH") == expected
+    assert read(study, "areas/NORTH") == expected | {"x-import": ANY}
     assert named(found, "were kept") == ["NORTH: network.lines.L-1-2-1.limit_mw"]
     tie, south = read(study, "grid")["ties"]["T-4-2-1"], read(study, "areas/SOUTH")
     assert (tie["shift_degrees"], tie["ramp_mw"], south["demand"]) == (-5, 70, 420)
@@ -331,9 +332,7 @@ def test_fetching_the_grid_keeps_its_notes_and_makes_no_differences(study):
     imported(RAW, study)
     edit(study, "grid", lambda grid: grid.update({"x-agreement": "annex 2"}))
     before = read(study, "grid")
-    files = {name: (study / name).read_bytes() for name in ("areas/NORTH.json", "areas/SOUTH.json")}
-    files["grid.json"] = json.dumps(grid_document(load_study(study).grid.message())).encode()
-    StoredFiles(files, []).write(study, overwrite=True)
+    fetch(study).write(study, overwrite=True)
     assert not named(imported(RAW, study), "differ from the model")
     assert read(study, "grid") == before
 
@@ -383,31 +382,53 @@ def test_operators_cannot_be_confused(study):
     assert contents(study) == before
 
 
-def test_an_older_network_that_is_put_back_is_named_by_the_next_import(study):
-    """As when `tieline files` overwrites an import that was never loaded."""
+def fetch(study):
+    """What `tieline files` would write, if the study were loaded as it is now."""
+    files = {f"areas/{path.name}": path.read_bytes() for path in study.glob("areas/*.json")}
+    files["grid.json"] = json.dumps(grid_document(load_study(study).grid.message())).encode()
+    return StoredFiles(files, [])
+
+
+LINE_DERATED = "^(1,2,.*)0.0,600.0", r"\g<1>0.0,450.0"
+SHIFTED = ",3.0,250.0", ",5.0,250.0"
+
+
+@pytest.mark.parametrize("changes", [[LINE_DERATED], [SHIFTED], [LINE_DERATED, SHIFTED, SPARE]])
+def test_an_older_network_that_is_put_back_follows_the_model_again(study, changes):
     imported(RAW, study, UNITS)
-    older = {path: path.read_bytes() for path in (study / "areas/NORTH.json", study / "grid.json")}
-    changes = ("^(1,2,.*)0.02,0.0,600.0", r"\g<1>0.02,0.0,450.0"), (",3.0,250.0", ",5.0,250.0")
-    found = imported(model := changed(RAW, study, *changes), study)
-    assert not any("differ from the model" in heading for heading in found.remarks)
-    for path, content in older.items():
-        path.write_bytes(content)
+    edit(study, "grid", lambda grid: grid["ties"]["L-1-3-1"].update(limit_mw=120))
+    older = fetch(study)
+    imported(changed(RAW, study, *changes, ("^(2,'1 ',1,1,1,)200", r"\g<1>210")), study)
+    imported(model := changed(RAW, study, *changes), study)
+    expected = [read(study, name) for name in ("grid", "areas/NORTH", "areas/SOUTH")]
+    older.write(study, overwrite=True)
+    assert named(imported(model, study), "differ from the model") == ["ties.L-1-3-1.limit_mw"]
+    assert [read(study, name) for name in ("grid", "areas/NORTH", "areas/SOUTH")] == expected
+
+
+def test_an_edit_back_to_an_older_imports_value_stays_and_is_named(study):
+    imported(RAW, study)
+    imported(model := changed(RAW, study, LINE_DERATED, SHIFTED), study)
+    edit(
+        study, "areas/NORTH", lambda area: area["network"]["lines"]["L-1-2-1"].update(limit_mw=600)
+    )
+    edit(study, "grid", lambda grid: grid["ties"]["T-4-2-1"].update(shift_degrees=-3))
+    fetch(study).write(study, overwrite=True)
     assert named(imported(model, study), "differ from the model") == [
         "NORTH: network.lines.L-1-2-1.limit_mw",
         "ties.T-4-2-1.shift_degrees",
     ]
 
 
-@known_issue(
-    "known issue B1610: If `files --overwrite` replaces an import that was never loaded, "
-    "importing again keeps the older network, and only names the differences. Fetch the files "
-    "before you import, or delete `.imported`.",
-)
-def test_an_older_network_that_is_put_back_follows_the_model_again(study):
-    imported(RAW, study, UNITS)
-    parts = "grid", "areas/NORTH", "areas/SOUTH"
-    older = StoredFiles({f"{n}.json": (study / f"{n}.json").read_bytes() for n in parts}, [])
-    imported(model := changed(RAW, study, ("^(1,2,.*)0.0,600.0", r"\g<1>0.0,450.0")), study)
-    older.write(study, overwrite=True)
-    imported(model, study)
-    expect(read(study, "areas/NORTH")["network"]["lines"]["L-1-2-1"]["limit_mw"] == 450)
+def test_a_new_rating_holds_in_the_periods_that_no_table_has_set(study):
+    def narrow(grid):
+        grid["ties"]["L-1-3-1"]["limit_mw"] = [150, 100]
+        grid[NOTE] = notes_on(grid, {("ties", "L-1-3-1", "limit_mw"): 150})
+
+    imported(RAW, study, periods=2, start=datetime(2030, 1, 31, tzinfo=UTC))
+    edit(study, "grid", narrow)
+    imported(changed(RAW, study, ("0.0,150.0", "0.0,120.0")), study)
+    grid = load_study(study).grid
+    for day, limits_mw in (31, [120, 100]), (30, [120, 120]):
+        tie = grid.at(datetime(2030, 1, day, tzinfo=UTC)).ties["L-1-3-1"]
+        assert [*tie.limit_mw] == [*tie.reverse_limit_mw] == limits_mw

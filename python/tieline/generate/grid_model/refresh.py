@@ -8,12 +8,13 @@ from typing import Any
 
 from tieline.generate.grid_model.model import OUTSIDE, Document
 from tieline.study.grid_document import is_implied
+from tieline.study.usual_values import NOTE, at, has, notes_on, put, usual_values
 
 _ABSENT: Any = object()
 
 
 def merged(
-    last: Document, edited: Document, new: Document, kept: list[str], at: str = ""
+    last: Document, edited: Document, new: Document, kept: list[str], within: str = ""
 ) -> Document:
     """`kept` gains the fields where an edit has won over a change in the model."""
     result = {}
@@ -22,25 +23,48 @@ def merged(
         if own == before:
             own = now
         elif isinstance(own, dict) and isinstance(now, dict):
-            own = merged({} if before is _ABSENT else before, own, now, kept, f"{at}{key}.")
+            own = merged({} if before is _ABSENT else before, own, now, kept, f"{within}{key}.")
         elif isinstance(before, dict) and now is _ABSENT:  # a line or a tie that is no more
             own = now
         elif now not in (before, own):
-            kept.append(at + key)
+            kept.append(within + key)
         if own is not _ABSENT:
             result[key] = own
     return result
 
 
-def differences(own: Document, model: Document, at: str) -> Iterator[str]:
+def likelier_origin(last: Document, older: Document, edited: Document) -> Document:
+    """Of two imports that a file may descend from, each field as in the one that it agrees with."""
+    origin = {}
+    for key in {**last, **older}:
+        new, old, own = (each.get(key, _ABSENT) for each in (last, older, edited))
+        if all(isinstance(each, dict) for each in (new, old, own)):
+            new = likelier_origin(new, old, own)
+        elif own == old or (new is _ABSENT and isinstance(own, dict)):
+            new = old
+        if new is not _ABSENT:
+            origin[key] = new
+    return origin
+
+
+def follow_usual_values(last: Document, file: Document, new: Document) -> None:
+    """A table that set some periods of a number has not edited the others."""
+    for path, usual in usual_values(file).items():
+        if has(last, path) and has(new, path) and at(last, path) == usual != at(new, path):
+            now = at(new, path)
+            put(file, path, [now if value == usual else value for value in at(file, path)])
+            file[NOTE] = file[NOTE] | notes_on(file, {path: now})
+
+
+def differences(own: Document, model: Document, within: str) -> Iterator[str]:
     """The model's fields that a file has otherwise, unless as a series, and its further lines."""
     for key in {**model, **own}:
         mine, made = own.get(key, _ABSENT), model.get(key, _ABSENT)
-        is_the_models = made is not _ABSENT or at.endswith(".lines.")
+        is_the_models = made is not _ABSENT or within.endswith(".lines.")
         if isinstance(mine, dict) and isinstance(made, dict):
-            yield from differences(mine, made, f"{at}{key}.")
+            yield from differences(mine, made, f"{within}{key}.")
         elif mine != made and is_the_models and not isinstance(mine, list):
-            yield at + key
+            yield within + key
 
 
 def merged_grid(last: Document, edited: Document, new: Document, kept: list[str]) -> Document:

@@ -1,6 +1,5 @@
 """Bringing a grid model into a study's folder, which may have other operators and earlier data."""
 
-import json
 from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
@@ -14,10 +13,16 @@ from tieline.common.known_fields import suggestion
 from tieline.generate.grid_model import accounts, area_file, outages
 from tieline.generate.grid_model.areas import Area, cut, operators
 from tieline.generate.grid_model.borders import Border, joined, open_ties, outside_area
+from tieline.generate.grid_model.folder import LAST, STAMP, Folder, stamp
 from tieline.generate.grid_model.library import WARNINGS
 from tieline.generate.grid_model.model import OUTSIDE, Document, GridModel, Remarks
 from tieline.generate.grid_model.powsybl import read_model
-from tieline.generate.grid_model.refresh import differences, merged, merged_grid
+from tieline.generate.grid_model.refresh import (
+    differences,
+    follow_usual_values,
+    merged,
+    merged_grid,
+)
 from tieline.generate.grid_model.units import (
     UnitRow,
     check_unfilled,
@@ -26,22 +31,18 @@ from tieline.generate.grid_model.units import (
     template,
 )
 from tieline.study import InputError
-from tieline.study.area_file import parse_area_sources
-from tieline.study.documents import Source, parse, validated, write_in_study
+from tieline.study.documents import Source, parse, validated
 from tieline.study.errors import FieldError
 from tieline.study.fields import check_file_name
-from tieline.study.folder import brief_of
 from tieline.study.forecast.numbers import Decimal
-from tieline.study.grid_file import Frame, parse_grid
+from tieline.study.grid_file import Frame
 from tieline.study.times import time_text
 
-LAST = ".imported"  # has each file as the last import made it, before the operator's data
 REMARKS = "import-remarks.json"
 LOG = "import.log"
 _TEMPLATES = f"{LAST}/templates.json"  # the numbers that a template gave each unit
 _CONSENT = "share_market_flows"
 _KEPT = "Your changes that were kept, although the model has changed there too"
-# They may be no edits, but older files that `tieline files` has put back.
 _DIFFERENT = f"Other data that differ from the model, and stay unless you delete {LAST}"
 
 
@@ -72,7 +73,7 @@ class Imported:
 def import_network(file: Path, out: Path, choices: Choices) -> Imported:
     """Write or refresh the file's areas in the study, or raise InputError and change nothing."""
     remarks: Remarks = defaultdict(list)
-    folder, rows = _Folder(out), read_units(choices.units, choices.decimal)
+    folder, rows = Folder(out), read_units(choices.units, choices.decimal)
     frame = _frame(folder, choices)
     ties = folder.read("grid.json").get("ties", {})
     try:
@@ -113,51 +114,7 @@ def import_network(file: Path, out: Path, choices: Choices) -> Imported:
     return Imported(buses, len(grid["ties"]), frame.periods, found, len(warnings), table, consents)
 
 
-class _Folder:
-    """A study's files, and those that will replace them once all are known to be valid."""
-
-    def __init__(self, path: Path) -> None:
-        self.path, self.new = path, dict[str, Document]()
-        self.contents: dict[str, bytes] = {}
-        self._read: dict[str, Document] = {}
-
-    def read(self, name: str) -> Document:
-        if name not in self._read:
-            path = self.path / name
-            self._read[name] = Source.read(path).decode() if path.exists() else {}
-        return self._read[name]
-
-    def last(self, name: str) -> Document:
-        return self.read(f"{LAST}/{name}") if self.read(name) else {}
-
-    def put(self, name: str, document: Document, made: Document | None = None) -> None:
-        self.new[name] = document
-        self.contents[name] = json.dumps(document, indent=1, ensure_ascii=False).encode()
-        if made is not None:
-            self.contents[f"{LAST}/{name}"] = json.dumps(made).encode()
-
-    def gains(self, name: str, field: str) -> bool:
-        return field in self.new[name] and field not in self.read(name)
-
-    def check(self) -> None:
-        def source(name: str) -> Source:
-            return Source(f"{self.path / name}, as it would be", self.contents[name])
-
-        grid = parse_grid(source("grid.json"), None)
-        for area in (area for area in grid.areas if f"areas/{area}.json" in self.new):
-            parse_area_sources(brief_of(grid, area), source(f"areas/{area}.json"), None)
-
-    def write(self) -> None:
-        """The records come last. Without them, a second try takes the new files for edits that
-        agree with the model, whereas the other order would take the old files for edits."""
-        try:
-            for name in sorted(self.contents, key=lambda name: name.startswith(LAST)):
-                write_in_study(self.path, name, self.contents[name].removesuffix(b"\n") + b"\n")
-        except OSError as error:
-            raise InputError(str(self.path), "", f"cannot be written: {error.strerror}") from None
-
-
-def _frame(folder: _Folder, choices: Choices) -> Frame:
+def _frame(folder: Folder, choices: Choices) -> Frame:
     """The units' data is per period, so the periods of a study that exists cannot change."""
     start, grid = choices.start and time_text(choices.start), folder.read("grid.json")
     given = {"periods": choices.periods, "period_minutes": choices.period_minutes, "start": start}
@@ -192,7 +149,7 @@ def _operators(model: GridModel, file: Path, choices: Choices) -> dict[str, str]
         raise InputError("", "--area", str(error)) from None
 
 
-def _check_names(rows: dict[str, UnitRow], model: GridModel, folder: _Folder) -> None:
+def _check_names(rows: dict[str, UnitRow], model: GridModel, folder: Folder) -> None:
     """One table may serve several operators, and outlast a unit."""
     known = {unit.name for unit in model.generators}
     for path in folder.path.glob("areas/[!.]*.json") if rows.keys() - known else ():
@@ -209,7 +166,7 @@ def _start(frame: Frame) -> Document:
 
 
 def _add_areas(
-    folder: _Folder,
+    folder: Folder,
     areas: list[Area],
     earlier: list[str],
     rows: dict[str, UnitRow],
@@ -234,6 +191,9 @@ def _add_areas(
         file = area_file.refreshed(last, outages.lifted(last, edited), made[path], kept)
         out = outages.of_lines(made[path])
         made[path] |= outages.impose(out, file, last, remarks, f"{area.name}: ")
+        follow_usual_values(last, file, made[path])
+        halves = [half.model_dump(exclude={"export_mw"}) for half in area.halves]
+        file[STAMP] = made[path][STAMP] = stamp(made[path], halves)
         kept = _but(kept, out)
         horizon = {"time_periods": frame.periods} | _start(frame)
         files[path] = file if edited else horizon | file
@@ -246,7 +206,7 @@ def _add_areas(
     return {*units}
 
 
-def _check_operators(folder: _Folder, areas: list[Area], borders: dict[str, Border]) -> None:
+def _check_operators(folder: Folder, areas: list[Area], borders: dict[str, Border]) -> None:
     """Two operators of one country must not replace each other, nor one appear under two names."""
     buses = {bus for area in areas for bus in area.buses}
     own = {str(folder.path / f"borders/{area.operator}.json") for area in areas}
@@ -267,7 +227,7 @@ def _check_operators(folder: _Folder, areas: list[Area], borders: dict[str, Bord
 
 
 def _add_grid(
-    folder: _Folder, borders: dict[str, Border], frame: Frame, remarks: Remarks
+    folder: Folder, borders: dict[str, Border], frame: Frame, remarks: Remarks
 ) -> Document:
     last, kept = folder.last("grid.json"), list[str]()
     edited, out = (
@@ -282,6 +242,7 @@ def _add_grid(
     fresh = {"periods": frame.periods, "period_minutes": frame.period_minutes} | _start(frame)
     grid = merged_grid(last, edited or fresh, made, kept)
     made |= outages.impose(out, grid, last, remarks)
+    follow_usual_values(last, grid, made)
     remarks[_KEPT] += _but(kept, out)
     others = differences(grid["ties"], made["ties"], "ties.")
     remarks[_DIFFERENT] += [field for field in others if field not in remarks[_KEPT]]
@@ -318,7 +279,7 @@ def _without_ties_to_others(
     return left
 
 
-def _add_template(folder: _Folder, areas: list[Area], listed: set[str]) -> Path | None:
+def _add_template(folder: Folder, areas: list[Area], listed: set[str]) -> Path | None:
     """For the units that are in no table yet. A table may have been filled in, so it stays."""
     for path in folder.path.glob("units*.csv"):
         for decimal in ("point", "comma"):
