@@ -157,10 +157,7 @@ faults-hostile: install ## The first kind, with replicas that lie and areas that
 	go run ./tests/faults run build/faults-hostile --storm 1 --faults 25 --versions 30 \
 		--stories lying-replica,revoked-replica,revoked-workers,forged-name $(ARGS)
 
-faults-long: install ## Run the tests that take minutes or gigabytes, most of which show open bugs
-	OPENBLAS_NUM_THREADS=1 pytest -m long --numprocesses $$(($(JOBS) / 2 + 1)) $(ARGS)
-
-chains: install ## Random chains of rolls, trips, holds and restores, with leaders that fail in every run
+faults-chains: install ## Random chains of rolls, trips, holds and restores, with leaders that fail in every run
 	rm -rf build/faults-chains
 	OPENBLAS_NUM_THREADS=1 python -m tests.chains build/faults-chains --faults --seeds 1000:1024 --jobs 2 $(ARGS)
 
