@@ -1,6 +1,6 @@
 # W2252: after an upgrade from 01ec76e4, a withdrawal changed nothing
 
-**State:** fixed.
+**State:** the wrong answer is gone, but the run is refused where it could know better. That is H2760, which is open.
 
 **Found by** an independent test of upgrades.
 
@@ -14,3 +14,6 @@ While the measurement stands, nothing needs it. If it is withdrawn, the run is r
 says so. The operator who withdraws a level knows a better one.
 
 **Test.** `test_a_level_that_the_first_accounts_did_not_keep_must_be_measured`.
+
+The first script expects the run to commit at the planned level, and so cannot tell. That would need the plan from before
+the roll, which a gateway gives to its workers only for plans of a still older format.

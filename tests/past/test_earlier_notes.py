@@ -3,11 +3,15 @@
 import json
 
 import pytest
+from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
-from tieline.study import InputError
+from tieline.area.validator import validate
+from tieline.study import InputError, parse_area
+from tieline.study.times import unix_ms
 
-from tests.adapter.price_taker import PERIODS, by_built_in_solver, inputs
+from tests.adapter.price_taker import HOUR_MS, PERIODS, brief_of, by_built_in_solver, inputs
 from tests.adapter.test_measured_units import at_full_output, coal_mw, pglib_uc, pypsa, time, unit
+from tests.known_issues import known_issue
 
 STOPPED = {"on": False, "periods": 0, "mw": 0, "reserve_mw": 0}
 
@@ -101,12 +105,45 @@ def test_an_outage_from_before_a_roll_has_its_counted_inflow_and_can_be_taken_ba
     assert version(pglib_uc, {}, plan, 0, 4).initial.storage["lake"] == pytest.approx(4940)
 
 
-def test_a_level_that_the_first_accounts_did_not_keep_must_be_measured():
+def withdrawn_after_the_first_accounts():
     level = {"measured": {"at": time(2), "level_mwh": 1000}}
     events = {"stores": {"lake": [level]}}
     plan = version(pglib_uc, events, at_full_output(pglib_uc), 0, 4)
     notes = ROLLED | {"readings": [{"period": -2, "level_mwh": 1000, "counted_from": 0}]}
     plan = version(pglib_uc, events, with_notes(plan, "x-accounts", "lake", notes), 0, 4)
     assert plan.initial.storage["lake"] == pytest.approx(1000 - 30)
+    return pglib_uc({"stores": {"lake": [level | {"withdrawn": True}]}}, {}), plan
+
+
+def test_a_level_that_the_first_accounts_did_not_keep_must_be_measured():
+    file, plan = withdrawn_after_the_first_accounts()
     with pytest.raises(InputError, match=r"storage\.lake\.measured: must give a recent level"):
-        version(pglib_uc, {"stores": {"lake": [level | {"withdrawn": True}]}}, plan, 0, 4)
+        inputs(file, plan, 0, 4)
+
+
+@known_issue(
+    "known issue H2760: If a store's measurement that release 01ec76e4 counted in a roll is "
+    "withdrawn after the upgrade, runs are refused until the store is measured again."
+)
+def test_a_level_that_the_first_accounts_did_not_keep_is_the_planned_one():
+    file, plan = withdrawn_after_the_first_accounts()
+    try:
+        level_mwh = inputs(file, plan, 0, 4).file.storage["lake"].initial_mwh
+    except InputError as error:
+        pytest.fail(str(error))
+    assert level_mwh == pytest.approx(5000 - 60)
+
+
+@pytest.mark.parametrize(("passed", "is_valid"), [(2, True), (0, False)])
+def test_a_lapse_that_an_earlier_release_planned_is_checked_by_its_rules(passed, is_valid):
+    """The lake was found to have lost 1,000 MWh, which flowed in again to serve those hours."""
+    plan = at_full_output(pglib_uc)
+    document = json.loads(plan.to_json())
+    document["initial"]["x-accounts"]["lake"]["openings_mwh"] = {"0": 4000}
+    until_ms = unix_ms(plan.start) + passed * HOUR_MS
+    document["initial"]["x-unplanned_until_unix_ms"] = until_ms
+    made = Plan.from_json("a", PERIODS, json.dumps(document).encode())
+    brief = brief_of(0, 0, 500)
+    file = parse_area("a", brief, json.dumps(pglib_uc({}, {})).encode())
+    assert validate(AreaInputs.over_horizon("a", file, brief, made=made), made).valid == is_valid
+    assert not inputs(pglib_uc({}, {}), made, 0, 0, 500).initial.unplanned_until_unix_ms

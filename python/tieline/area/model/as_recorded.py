@@ -95,6 +95,7 @@ def as_it_began(
             "accounts": accounts,
             "past": began.past,
             "unspent": began.unspent,
+            "unplanned_until_unix_ms": began.unplanned_until_unix_ms,
         }
         states = {"thermal": record.thermal | units, "storage": record.storage | levels}
         record = with_first_openings(record.model_copy(update=entries | states), brief.from_period)

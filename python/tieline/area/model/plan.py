@@ -121,6 +121,7 @@ _NOTES = {
         "units",
         "past",
         "unspent",
+        "unplanned_until_unix_ms",
         "day_began_after",
         "gaps",
         "reach_mw",
@@ -154,6 +155,8 @@ class Initial(Model):
     # The horizon begins after midnight, and files without a start did not begin with it. A stored
     # plan of such a horizon may lack this, and is checked as it was made.
     aligned_to_day: bool = False
+    # Only in a stored plan of a release whose runs planned a lapse's periods too: when those ended.
+    unplanned_until_unix_ms: int = Field(default=0, ge=0, lt=2**63)
     # The first period, and the one after the last, of each stretch in which the area had no plan.
     # The first may lie before the horizon. See lapse.py.
     gaps: list[Annotated[list[int], Field(min_length=2, max_length=2)]] = Field(

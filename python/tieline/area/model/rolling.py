@@ -133,6 +133,7 @@ def initial_of(file: AreaFile | OwnFile, brief: border_pb2.Brief, base: Initial 
         for flow in brief.starting_flows:
             flows[flow.tie] = _own_mw(base.flows.get(flow.tie), flow.mw[0])
     record = {"thermal": units, "flows": flows, "aligned_to_day": bool(since_midnight_ms(brief))}
+    record["unplanned_until_unix_ms"] = 0
     first = brief.from_period
     record["gaps"] = [[begins, min(stop, first)] for begins, stop in base.gaps if begins < first]
     record["accounts"] = dict.fromkeys(levels, StoreAccount()) | base.accounts

@@ -6,7 +6,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.level_price import Miss
 from tieline.area.model.plan import Plan, StorePlan
 from tieline.area.validator.findings import Findings
-from tieline.common.arrays import Floats
+from tieline.common.arrays import Bools, Floats
 from tieline.study.store import Store
 from tieline.study.times import hours
 
@@ -16,7 +16,7 @@ def check_stores(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
         done, item = plan.storage[name], [f"storage/{name}"]
         for rule, excess_mw, message in _powers(store, done):
             findings.limit(rule, item, excess_mw, message)
-        for rule, excess_mwh, message in _levels(inputs, store, done):
+        for rule, excess_mwh, message in _levels(inputs, name, done):
             if rule != "storage_final" or name not in inputs.level_prices:
                 findings.limit(rule, item, excess_mwh, message, "MWh")
 
@@ -61,17 +61,33 @@ def _kept_inflow_mwh(inputs: AreaInputs, store: Store, plan: StorePlan) -> Float
     return np.asarray(level - before - added)
 
 
-def _levels(inputs: AreaInputs, store: Store, plan: StorePlan) -> list[tuple[str, Floats, str]]:
+def _passed(inputs: AreaInputs) -> Bools:
+    """The periods of a lapse that an earlier release's run has planned. In them a store could write
+    off what it charged, and get back at once what a measurement had found it to have lost."""
+    brief, until_ms = inputs.brief, inputs.initial.unplanned_until_unix_ms if inputs.initial else 0
+    return np.arange(brief.periods) < (until_ms - brief.start_unix_ms) // max(brief.period_ms, 1)
+
+
+def _levels(inputs: AreaInputs, name: str, plan: StorePlan) -> list[tuple[str, Floats, str]]:
+    store = inputs.file.storage[name]
     h, reserve, level = hours(inputs.brief), plan.reserve_mw, plan.level_mwh
     kept_inflow = _kept_inflow_mwh(inputs, store, plan)
     lacking = np.zeros_like(level)
     lacking[-1] = store.least_final_mwh - level[-1]
-    usable_mwh = (level - store.minimum_mwh).clip(min=0)
+    passed = _passed(inputs)
+    minimum_mwh, written_off = (
+        store.minimum_mwh * ~passed,
+        passed * h * store.charge_efficiency * store.charge_mw,
+    )
+    excess_mwh = kept_inflow - h * store.inflow_mw
+    if inputs.initial and inputs.brief.from_period in inputs.initial.store_openings(name):
+        excess_mwh[inputs.brief.from_period] *= ~passed[inputs.brief.from_period]
+    usable_mwh = (level - minimum_mwh).clip(min=0)
     unbacked = h * reserve / store.discharge_efficiency - usable_mwh
     return [
-        ("storage_balance", kept_inflow - h * store.inflow_mw, "its level exceeds what came in"),
-        ("storage_spill", -kept_inflow, "its spill exceeds its inflow"),
-        ("storage_level", store.minimum_mwh - level, "its level is under its minimum"),
+        ("storage_balance", excess_mwh, "its level exceeds what came in"),
+        ("storage_spill", -kept_inflow - written_off, "its spill exceeds its inflow"),
+        ("storage_level", minimum_mwh - level, "its level is under its minimum"),
         ("storage_level", level - store.capacity_mwh, "its level exceeds its capacity"),
         ("storage_final", lacking, "misses its final level"),
         ("storage_reserve", unbacked, "its reserve exceeds what is stored"),
