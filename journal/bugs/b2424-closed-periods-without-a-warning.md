@@ -9,6 +9,7 @@ warned of nothing.
 
 **Cause.** The warning counted only the periods that had ended.
 
-**Fix.** It counts by `ClosedPeriods`, as the default first period does.
+**Fix.** It counts by `ClosedPeriods`, as the default first period does, and again as the run is decided.
 
-**Test.** `TestARunThatIsToldToChangeAClosedPeriodWarnsOfIt`.
+**Test.** `TestARunThatIsToldToChangeAClosedPeriodWarnsOfIt`, and
+`TestARunThatWasToldItsFirstPeriodWarnsIfThatClosesMeanwhile`.

@@ -1,4 +1,4 @@
-# H2901: no measurement was accepted after a mistaken roll
+# H2901 and H2913: no measurement was accepted after a mistaken roll
 
 **State:** fixed.
 
@@ -10,7 +10,9 @@ manual's undo failed.
 **Cause.** The bound was one horizon before the mistaken start.
 
 **Fix.** It is one horizon before the start before the last roll, as the worker's is.
+Two mistaken rolls then did the same (H2913), so a live study's bound is never later than one horizon before the clock.
 
-**Test.** `TestNoLoadAfterAGapOrAMistakenRollDropsWhatARunMayReplay`.
+**Test.** `TestNoLoadAfterAGapOrAMistakenRollDropsWhatARunMayReplay`, and
+`TestALiveStudyTakesAMeasurementOfThisHourHoweverFarItHasRolled`.
 
-**Cost.** After two mistaken rolls in a row, measure once the run has gone back.
+**Cost.** After two mistaken rolls in a study of other days, measure once the run has gone back.

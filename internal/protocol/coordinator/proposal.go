@@ -104,6 +104,9 @@ func (r *run) count(area string, report *pb.Report) {
 func (l *Leader) publish(r *run) {
 	record, proposal, closes := proto.CloneOf(r.Run), r.proposal, l.closes(r)
 	r.warnOfLateness(record)
+	if !obeysGateClosure(record) {
+		gridrules.WarnOfClosedPeriods(record, r.horizon(), l.pastOfProposal(r), l.timeOfDay())
+	}
 	gridrules.WarnOfDroppedScenario(record, l.latest) // Another run may have committed since this one was accepted.
 	if absent := were(proposal.Key.Absent, "absent"); absent != nil && record.Request.Scenario != "" {
 		gridrules.Warn(record, "%s, so the run has used standing plans, which need not take scenario %q into account", absent[0], record.Request.Scenario)

@@ -329,3 +329,11 @@ func TestARunGoesBackOverVersionsThatHaveNoClosedPeriod(t *testing.T) {
 	back.BackToVersion = 1
 	s.wantKept(s.submit(back), 4, 2)
 }
+
+func TestARunThatWasToldItsFirstPeriodWarnsIfThatClosesMeanwhile(t *testing.T) {
+	s := newQuarterHours(t, 0)
+	s.runTo(15*time.Minute - 10*time.Second)
+	told := s.slowPlain(20*time.Second, time.Hour)
+	told.FromPeriod = 1
+	s.wantWarning(s.wantKept(s.submit(told), 2, 1), "periods 1 to 1 anew")
+}

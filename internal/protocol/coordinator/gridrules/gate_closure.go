@@ -2,6 +2,8 @@ package gridrules
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -38,10 +40,8 @@ func KeepClosedPeriods(run *pb.Run, grid *pb.Grid, past publish.Base, now time.T
 	if !h.Timed() || request.WhatIf && h.PeriodAt(now.Add(ledger.SkewAllowance+h.GateClosure)) >= h.Periods {
 		return CheckLapsed(run, h, past, now) // A what-if with no future can only be a study of the past.
 	}
-	if from := int(request.FromPeriod); from > 0 || request.RewritePast {
-		if closed := ClosedPeriods(h, past, now); from < closed && !request.WhatIf {
-			Warn(run, "the run plans periods %d to %d anew, although they have passed or their gates have closed", from, closed-1)
-		}
+	if request.FromPeriod > 0 || request.RewritePast {
+		WarnOfClosedPeriods(run, h, past, now)
 		return CheckLapsed(run, h, past, now)
 	}
 	from := FirstOpenPeriod(run, h, past, now)
@@ -56,6 +56,15 @@ func KeepClosedPeriods(run *pb.Run, grid *pb.Grid, past publish.Base, now time.T
 		WarnOfWaitingAreas(run, grid, kept)
 	}
 	return err
+}
+
+// WarnOfClosedPeriods is for a run that was told which periods to keep. More may have closed by its decision.
+func WarnOfClosedPeriods(run *pb.Run, h publish.Horizon, past publish.Base, now time.Time) {
+	const begins = "the run plans periods "
+	if from, closed := int(run.Request.FromPeriod), ClosedPeriods(h, past, now); from < closed && !run.Request.WhatIf {
+		run.Warnings = slices.DeleteFunc(run.Warnings, func(earlier string) bool { return strings.HasPrefix(earlier, begins) })
+		Warn(run, begins+"%d to %d anew, although they have passed or their gates have closed", from, closed-1)
+	}
 }
 
 func WarnOfWaitingAreas(run *pb.Run, submitted, kept *pb.Grid) {

@@ -136,9 +136,15 @@ func (made *withOutages) endDropped(old, next document, kept map[string]outagesB
 					if o[ended] != true && s.until > now.elapsed() {
 						left.until, left.isStamped = now.elapsed(), true
 					}
-					left = left.correctedBy(made.added[unit], knownFrom)
-					if left.from < left.until && !slices.Contains(staying, s) && !slices.Contains(made.ended, left) {
-						made.ended = append(made.ended, left)
+					if slices.Contains(staying, s) {
+						continue
+					}
+					rest := left.correctedBy(made.added[unit], knownFrom)
+					if rest.from < rest.until && !slices.Contains(made.ended, rest) {
+						made.ended = append(made.ended, rest)
+					}
+					if rest != left && left.from < left.until {
+						made.corrected = append(made.corrected, left)
 					}
 				}
 			}
@@ -197,6 +203,26 @@ func (all outagesByUnit) recordEnded(dropped []endedOutage, now present) {
 		if all[unit] = slices.DeleteFunc(own, isSpent); len(all[unit]) == 0 && len(own) > 0 {
 			delete(all, unit)
 		}
+	}
+}
+
+// takenBack is a time out of service that has been withdrawn or restated.
+type takenBack struct {
+	From  string `json:"from"`
+	Until string `json:"until"`
+}
+
+// noteTakenBack is for a plan of format 8, which has its own record of the periods in which a unit was out.
+func (all *events) noteTakenBack(corrected []endedOutage, now present) {
+	const kept = 8
+	if !now.Timed() || len(corrected) == 0 {
+		return
+	} else if all.TakenBack == nil {
+		all.TakenBack = map[string][]takenBack{}
+	}
+	for _, e := range corrected {
+		own := append(all.TakenBack[e.unit], takenBack{timeText(now.Start.Add(e.from)), timeText(now.Start.Add(e.until))})
+		all.TakenBack[e.unit] = own[max(len(own)-kept, 0):]
 	}
 }
 

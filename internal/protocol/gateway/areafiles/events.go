@@ -28,7 +28,8 @@ type events struct {
 	Units  gauges `json:"units,omitempty"`
 	Stores gauges `json:"stores,omitempty"`
 	// Ended has the outages that have been ended in a study without times.
-	Ended map[string][]endedPeriods `json:"ended,omitempty"`
+	Ended     map[string][]endedPeriods `json:"ended,omitempty"`
+	TakenBack map[string][]takenBack    `json:"taken_back,omitempty"`
 	// DailyFrom has the first midnight of each unit's daily outages, if they came after a version with times.
 	DailyFrom map[string]string `json:"daily_from,omitempty"`
 	// Undated says that an outage in the file in force, or a measurement, counts from the first start.

@@ -110,16 +110,17 @@ func (h heldFile) next(ctx context.Context, s store.Store, path string, request 
 	if err != nil {
 		return nextFile{}, err
 	}
-	takenBack := all.noteEnded(made, now)
+	all.noteTakenBack(made.corrected, now)
+	restated := all.noteEnded(made, now)
 	all.DailyFrom = made.dailyFrom
 	if events := all.record(); !bytes.Equal(events, h.events) {
 		marks = append(marks, store.Entry{Key: EventsKey, Value: events})
 	}
-	note.Text = strings.Join(slices.Concat([]string{note.Text}, takenBack, measured), "; ")
+	note.Text = strings.Join(slices.Concat([]string{note.Text}, restated, measured), "; ")
 	compressed, err := pack(path, file)
 	entries := []store.Entry{{Key: AreaKey, Value: compressed}, store.Counter(RevisionKey, h.revision+1), {Key: setAsideKey, Value: made.aside}}
 	kept, expired := h.replaced()
-	return nextFile{file, slices.Concat(entries, marks, kept), expired, note, !bytes.Equal(file, h.file) || len(takenBack) > 0}, err
+	return nextFile{file, slices.Concat(entries, marks, kept), expired, note, !bytes.Equal(file, h.file) || len(restated) > 0}, err
 }
 
 // revise makes a file the area's next revision. Loading what it has already changes nothing, so a

@@ -282,7 +282,7 @@ func (all *events) measure(now present, path string, old, next document) (change
 		}
 		switch {
 		case slices.ContainsFunc(known[said.name], func(was statement) bool {
-			return was.start == said.start && was.field == said.field && reflect.DeepEqual(was.measured, said.measured)
+			return was.start == said.start && was.timeField == said.timeField && reflect.DeepEqual(was.measured, said.measured)
 		}):
 			for i, m := range own[said.name] {
 				own[said.name][i].Stated = m.Stated || reflect.DeepEqual(m.Measured, said.measured)

@@ -88,6 +88,7 @@ const setAsideKey = "outages-set-aside"
 type withOutages struct {
 	file, aside []byte
 	ended       []endedOutage
+	corrected   []endedOutage        // what had elapsed of those that are withdrawn or restated
 	added       map[string][]stretch // by unit
 	dailyFrom   map[string]string
 	changes     string // how its outages differ from those in force

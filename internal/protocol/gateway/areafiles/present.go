@@ -107,13 +107,17 @@ func (p present) elapsed() time.Duration {
 	return time.Duration(p.firstOpen) * p.Period
 }
 
-// bound is the first period from which a run is sure to count a measurement: one horizon before period 0. A run moves its
-// checkpoints no further than that for the horizon before the last roll, which may have been a mistake.
+// bound is the first period from which a measurement is taken: one horizon before period 0. A run moves its checkpoints no
+// further than that for the horizon before the last roll. Any roll beyond the clock may be a mistake, and be undone.
 func (p present) bound() int {
-	if p.rolledFrom.IsZero() {
+	start := cmp.Or(p.rolledFrom, p.Start)
+	if p.live && p.clock.Before(start) {
+		start = p.clock
+	}
+	if !p.Timed() {
 		return -p.Periods
 	}
-	return p.PeriodAt(p.rolledFrom) - p.Periods
+	return p.PeriodAt(start) - p.Periods
 }
 
 // midnight is where the periods of a file without a start count from.

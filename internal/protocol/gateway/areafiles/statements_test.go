@@ -298,3 +298,31 @@ func TestADailyOutageThatChangesKeepsItsEarlierDays(t *testing.T) {
 		t.Errorf("the run is given %s", given)
 	}
 }
+
+func TestTheTimeThatIsTakenBackOfAnOutageIsNoted(t *testing.T) {
+	d := newDesk(t, 9)
+	d.run(0, 9)
+	d.load(`{"recorded_outages":{"g":{"from":"2030-01-01T02:00Z","x-actual_from":"2030-01-01T02:00Z"}}}`)
+	d.load(`{"recorded_outages":{"g":{"from":"2030-01-01T02:00Z","until":"2030-01-01T02:00Z"}}}`)
+	if given, all := givenToRun(t, d.store); !slices.Equal(all.TakenBack["g"], []takenBack{{timeText(atHour(2)), timeText(atHour(9))}}) {
+		t.Errorf("the run is given %s", given)
+	}
+}
+
+func TestALiveStudyTakesAMeasurementOfThisHourHoweverFarItHasRolled(t *testing.T) {
+	d := newDesk(t, 9)
+	for _, start := range []int{0, 72, 96} {
+		d.run(start, 0)
+	}
+	d.load(lakeAt(9, 100))
+}
+
+func TestAnotherMaximumDoesNotStateTheInitialConditionsAgain(t *testing.T) {
+	d := newDesk(t, 9)
+	for _, most := range []string{`400`, `400,"measured":{"at":0,"on":1,"mw":50,"since":0}`, `0`, `400`} {
+		d.load(`{"start":"2030-01-01T00:00Z","initial_state":"measured","thermal_generators":{"g":{"time_down_t0":1,"power_output_maximum":` + most + `}}}`)
+	}
+	if given, all := givenToRun(t, d.store); len(all.Units["g"]) != 2 {
+		t.Errorf("the run is given %s", given)
+	}
+}
