@@ -129,7 +129,7 @@ def test_a_notice_about_the_kept_period_hides_no_later_change(pair, page, word, 
 def test_the_control_room_says_that_an_area_would_decline_the_next_run(pair, page):
     load_as_dispatcher(pair, grid(limit_mw=500))
     page.goto(pair.link())
-    expect(page.get_by_role("status")).to_have_text("The next run would be declined")
+    expect(page.get_by_role("status")).to_have_text("The next run would be declined: a")
     expect(region(page, "Health")).to_contain_text(re.compile("a .*tie one"))
     expect(alarm(page, "OUTDATED")).not_to_contain_text("takes it into account")
     assert pair("load").status == 0

@@ -91,10 +91,10 @@ def test_a_run_is_followed_to_its_refusal(room: Room, page: Page) -> None:
     expect(region(page, "Runs").locator("canvas")).to_be_visible()
     with room.paused(*(f"{BASIN}-gateway-{i}" for i in range(3))):
         running = room.start_run()
-        expect(region(page, "Runs")).to_contain_text(f"Waiting for {BASIN} (not connected)")
+        expect(region(page, "Runs")).to_contain_text(f"Waiting for {BASIN} (out of reach)")
         expect(region(page, "Runs")).to_contain_text(re.compile(r"\d min \d\d s left"))
         expect(page.locator("[aria-current=step]")).to_have_text("price")
-        expect(page.get_by_role("status")).to_have_text(f"{BASIN} not connected")
+        expect(page.get_by_role("status")).to_have_text(f"{BASIN} out of reach")
         assert room("cancel", page.locator(".live").get_attribute("data-run")).status in (0, 3)
         running.wait()
     alarm = page.get_by_role("alert").filter(has_text="REFUSED")

@@ -55,3 +55,11 @@ def test_large_text_hides_neither_a_button_nor_the_gain(pair, browser):
         page.goto(pair.link(*OWN))
         expect(region(page, "Gain")).to_contain_text("Gain from trading")
         assert region(page, "Gain").evaluate(IS_WHOLE)
+
+
+def test_the_control_room_fits_a_phone(pair, page):
+    page.set_viewport_size({"width": 375, "height": 700})
+    page.goto(pair.link())
+    expect(page.get_by_role("status")).to_contain_text("in touch")
+    expect(region(page, "Runs").locator("canvas")).to_be_visible()
+    assert page.evaluate("document.documentElement.scrollWidth") <= 375

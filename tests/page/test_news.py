@@ -84,7 +84,7 @@ def test_an_operator_is_told_that_a_neighbour_would_decline_but_not_why(row, pag
         load_grid(row, party, wider)
     assert status_of(row, "a", 4)["obstacles"] == ["c would decline a run"]
     page.goto(row.links("a")[0])
-    expect(page.get_by_role("status")).to_have_text("The next run would be declined")
+    expect(page.get_by_role("status")).to_have_text("The next run would be declined: c")
     expect(region(page, "Health")).not_to_contain_text("far")
     load_grid(row, "c", wider)
     expect(page.get_by_role("status")).to_contain_text("in touch")

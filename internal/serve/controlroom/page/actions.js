@@ -8,6 +8,7 @@ import { periodAt } from "./detail.js";
 import { choice, confirmFirst } from "./dialog.js";
 import { html } from "./lib/lit-html/lit-html.js";
 import { periodChoices, startOf, stretches } from "./periods.js";
+import { obstacles } from "./readiness.js";
 import { latestVersion, state, update } from "./state.js";
 import { beside, count, person, runKind, when, withScenario } from "./words.js";
 
@@ -80,12 +81,18 @@ const begun = (shown, withinMs = 0) =>
     ? 0
     : Math.min(shown.periods, Math.max(0, periodAt(shown, now() + withinMs) + 1));
 
+/** An area that is away may come back, or be held. The horizon's end has its own warning. */
+const isCertain = ({ level, cause }) => level === "bad" && !/^CAUSE_(AWAY|ENDED)$/.test(cause);
+
 /** What the coordinator would warn of, or reject, only once it has the request. */
 function warningsOf({ whatIf, scenario, fromPeriod }, chosenOn, minutes) {
   const { latest } = state;
   const inForce = latest?.run?.request?.scenario;
   const drops = inForce && inForce !== scenario;
+  // Readiness is known only of a run without options.
+  const obstacle = !(whatIf || scenario || fromPeriod) && obstacles().find(isCertain);
   return [
+    obstacle && `${obstacle.text}: ${obstacle.reason}.`,
     drops && `This drops the scenario ${inForce}, which version ${latestVersion()} has.`,
     latest &&
       (fromPeriod || (whatIf && hasEnded(latest)) || !latestVersion()

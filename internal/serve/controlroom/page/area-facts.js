@@ -37,7 +37,7 @@ function account({ cost, income, trades, alone, gain, least_gain }) {
   const line = (name, money) => html`<dt>${name}</dt><dd>${whole(money)}</dd>`;
   return html`<dl class="account">
       ${line("Cost of the plan", cost)} ${line("Income at the border prices", income)}
-      ${line(html`<small>with half of the congestion income</small>`, congestion / 2)}
+      ${line(html`<small>of which from congestion</small>`, congestion / 2)}
       ${line("Cost of going alone", alone.cost)} ${alone.finding === "unknown" ? line("Gain from trading, at least", Math.floor(least_gain ?? Number.NaN)) : line("Gain from trading", gain)}
     </dl>
     ${alone.finding in NO_GAIN ? html`<p>${NO_GAIN[alone.finding]}</p>` : nothing}`;

@@ -9,7 +9,7 @@ import { readHolder } from "./shell.js";
 import { latestVersion, state, update } from "./state.js";
 import { fullStores, storeWarnings } from "./stores.js";
 import { briefVoteText, stands, voteText } from "./votes.js";
-import { count, duration, enumWord, few } from "./words.js";
+import { beside, count, duration, enumWord, few } from "./words.js";
 
 const contact = Promise.withResolvers();
 /** Nothing else is read until the holder and the time are known. */
@@ -40,6 +40,12 @@ export const awayAreas = () =>
     .filter((area) => area.state && !isSound(area))
     .map((area) => area.name);
 
+/** An area that has yet to join is needed only by a run that keeps no period. */
+const isNeeded = (name) =>
+  !latestVersion() ||
+  (state.latest?.areas.includes(name) ?? true) ||
+  obstacles().some(({ area }) => area === name);
+
 /** The areas whose gateways were restored, and refuse every run that would publish. */
 export const restoredAreas = () =>
   knownAreas()
@@ -51,7 +57,7 @@ export function whyAway(names) {
   const lacksWorker = (area) => area.state === "STATE_NO_WORKER";
   const areas = knownAreas().filter((area) => names.includes(area.name));
   if (areas.every(lacksWorker)) return "without a worker";
-  return areas.some((area) => isConnected(area.state)) ? "unable to answer" : "not connected";
+  return areas.some((area) => isConnected(area.state)) ? "unable to answer" : "out of reach";
 }
 
 /** An area's operator is told of its own replicas, and of no others. */
@@ -85,12 +91,15 @@ export function healthSummary() {
   const clocks = `The clock of ${few(disputed, 2)} is disputed`;
   if (!epoch && disputed.length) return { level: "bad", text: clocks };
   if (!epoch) return { level: "bad", text: "The coordinator has no leader" };
-  if (away.length) return { level: "bad", text: `${few(away, 1)} ${whyAway(away)}` };
+  const awayText = `${few(away, 1)} ${whyAway(away)}`;
+  if (away.some(isNeeded)) return { level: "bad", text: awayText };
   const full = fullStores();
   if (full.length) return { level: "bad", text: `The store of ${few(full, 1)} is full` };
   const [obstacle] = obstacles();
-  if (obstacle?.level === "bad") return obstacle;
+  if (obstacle?.level === "bad")
+    return { ...obstacle, text: obstacle.text + beside(": ", obstacle.area) };
   if (disputed.length) return { level: "weak", text: clocks };
+  if (away.length) return { level: "weak", text: awayText };
   if (down.length) return { level: "weak", text: `${few(down, 2)} down` };
   if (silent.length) return { level: "weak", text: `${few(silent, 2)} not heard from` };
   if (relayed.length) return { level: "weak", text: `${few(relayed, 1)} reached through a relay` };
@@ -155,12 +164,12 @@ const relayView = ({ name, relayedBy }) =>
 /** The votes that runs rest on, or soon may, and then the least that all the others last. */
 function votesView(areas) {
   const version = latestVersion();
-  const isNeeded = (area) => area.absent || (area.standingVote && area.state && !isSound(area));
+  const restsOnVote = (area) => area.absent || (area.standingVote && area.state && !isSound(area));
   const needed = ({ name, absent, standingVote }) =>
     html`<p class="weak"><b>${name}</b>${absent ? ` is absent from version ${version}.` : ":"}
       ${standingVote ? `Its standing vote ${voteText(standingVote, version)}.` : nothing}</p>`;
   const others = areas
-    .filter((area) => !isNeeded(area))
+    .filter((area) => !restsOnVote(area))
     .map((area) => area.standingVote)
     .filter((vote) => stands(vote, version));
   const least = {
@@ -168,12 +177,13 @@ function votesView(areas) {
     until: others.map((vote) => vote.until).sort()[0],
   };
   const tally = html`<p class="muted">${others.length} areas have a standing vote in reserve, which at the least ${voteText(least, version)}.</p>`;
-  return [areas.filter(isNeeded).map(needed), others.length > 1 ? tally : nothing];
+  return [areas.filter(restsOnVote).map(needed), others.length > 1 ? tally : nothing];
 }
 
 function levelOf(area, known) {
   if (!known || !area.state) return "unknown";
   if (!isSound(area) || area.storeFull) return "bad";
+  if (obstacles().some((each) => each.level === "bad" && each.area === area.name)) return "bad";
   return isWeak(area) ? "weak" : "good";
 }
 

@@ -25,13 +25,14 @@ const UNKNOWN = { level: "weak", text: "Readiness for the next run is not known"
 
 function inWords({ obstacle: { cause, run: { kind, opensUnixMs } = {}, area }, reason }) {
   if (/^CAUSE_(UNCHECKED|SILENT)$/.test(cause)) return { ...UNKNOWN, reason, area };
-  if (cause === "CAUSE_ENDED") return { level: "bad", text: "The horizon has ended", reason };
+  if (cause === "CAUSE_ENDED")
+    return { level: "bad", text: "The horizon has ended", reason, cause };
   const which = kind ? `${SLOTS[kind]} run of ${when(Number(opensUnixMs))}` : "next run";
   const text = `The ${which} would be ${FATES[cause]}`;
-  return { level: kind ? "weak" : "bad", text, reason, area };
+  return { level: kind ? "weak" : "bad", text, reason, area, cause };
 }
 
-/** Each is {level, text, reason, area}. Those that stop a run now come first, and doubts last. */
+/** Each is {level, text, reason, area, cause}. Those that stop a run now come first, and doubts last. */
 export function obstacles() {
   if (!state.readiness || ageMs(state.readinessAt) > LASTS_MS) return [UNKNOWN];
   const rank = ({ level, unsure }) => (level === "bad" ? 0 : unsure ? 2 : 1);
