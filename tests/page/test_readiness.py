@@ -45,7 +45,11 @@ def test_a_file_that_begins_too_late_is_red_everywhere_and_explained_only_at_hom
     expect(health(page, pair.link(*OWN))).to_have_text("The next run would be refused")
     expect(region(page, "Health")).to_contain_text("2090-01-02")
     expect(alarm(page, "OUTDATED")).not_to_contain_text("takes it into account")
-    expect(health(page, pair.link())).to_have_text("The next run would be refused")
+    expect(health(page, pair.link())).to_have_text("The next run would be refused: a")
+    expect(region(page, "Health").locator(".areas .bad")).to_have_text("a")
+    page.get_by_role("button", name="Start a run…").click()
+    page.get_by_role("dialog").get_by_role("button").last.click()
+    expect(page.get_by_role("dialog")).to_contain_text("would be refused: the file of a")
     expect(region(page, "Health")).to_contain_text("the file of a does not cover")
     expect(region(page, "Health")).not_to_contain_text("2090-01-02")
     expect(health(page, pair.link(*OTHER))).to_have_text("The next run would be declined")
@@ -78,6 +82,39 @@ def test_a_cancelled_run_raises_no_alarm_in_an_area(pair, page):
     page.wait_for_timeout(3000)  # for the gateway's own record of the run
     expect(page.get_by_role("status")).to_contain_text("in touch")
     expect(alarm(page, "REFUSED")).to_have_count(0)
+
+
+def test_a_cap_that_has_been_reached_is_red_before_a_run_is_declined(pair, page):
+    assert pair("what-ifs", "--unpublished", "--most", 1, "--per", "1h", "--area", "a").status == 0
+    write_json(bad := pair.study / "short.json", area(oil=90) | {"demand": [900] * 4})
+    assert pair("revise", bad, "--area", "b").status == 0
+    assert pair.run().status == 3
+    for link in pair.link(), pair.link(*OWN):
+        expect(health(page, link)).to_contain_text("The next run would be declined")
+    assert pair("status").status == 4
+    assert "--unpublished" in pair.run().json(3)["reason"]
+
+
+def test_a_tie_that_cannot_ramp_into_the_next_periods_limit_is_red_and_named(tmp_path, page):
+    """The study is live, so the next run keeps the periods that have begun."""
+    if (left_s := -time.time() % DAY_S) < 120:
+        time.sleep(left_s)
+    times = {"start": midnight().isoformat(), "period_minutes": 1440}
+
+    def write(study, limit_mw=50):
+        limits = {"limit_mw": [50, *[limit_mw] * 3], "ramp_mw": 5, "flow_t0_mw": 50}
+        write_json(study / "grid.json", grid(**limits) | times)
+        for name, cost in ("a", 20), ("b", 90):
+            write_json(study / f"areas/{name}.json", area(coal=cost) | {"start": times["start"]})
+
+    with running_pair(tmp_path, write=write) as pair:
+        write(pair.study, 10)
+        assert pair("load").status == 0
+        reason = "one would have to move by 40.00 MW into period 1, and its ramp_mw is 5"
+        assert reason in pair("status", "--json").json(4)["obstacles"][0]
+        expect(health(page, pair.link())).to_have_text("The next run would be rejected")
+        expect(region(page, "Health")).to_contain_text(reason)
+        assert reason in pair.run().json(3)["reason"]
 
 
 def test_a_horizon_that_has_ended_is_not_green(tmp_path, page):

@@ -1,7 +1,6 @@
 package acceptance
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +50,29 @@ func Admit(ctx context.Context, area participant.Area, brief *pb.Brief, sharesMa
 	}
 }
 
+// Foresee returns the objection that Admit would make to a new publishing run on a grid, if it had no scenario. It
+// changes nothing. Each tie counts with the widest limits in the whole of its series.
+func Foresee(ctx context.Context, area participant.Area, grid *pb.Grid, sharesMarketFlows bool, now time.Time) (*Objection, error) {
+	asked, err := limitsIn(grid, area.Name, "")
+	if err != nil {
+		return nil, err
+	}
+	brief := &pb.Brief{Periods: asked.Periods, PeriodMs: asked.PeriodMs}
+	for _, wide := range asked.Ties {
+		tie := &pb.Tie{Name: wide.Name, FromArea: wide.FromArea, ToArea: wide.ToArea, LossFactor: wide.LossFactor}
+		tie.LimitMw, tie.ReverseLimitMw = slices.Repeat([]float64{wide.LimitMw}, int(asked.Periods)), slices.Repeat([]float64{wide.ReverseLimitMw}, int(asked.Periods))
+		if wide.HasReactance {
+			tie.Reactance = new(1.0) // Only whether it has one counts.
+		}
+		brief.Ties = append(brief.Ties, tie)
+	}
+	a := admission{area: area, brief: brief, kept: grid.KeptTies, sharesMarketFlows: sharesMarketFlows, now: now, isForeseen: true, entry: &pb.AnsweredRun{}}
+	if err := store.Read(ctx, area.Store, store.One(acceptanceKey, &a.accepted)); err != nil {
+		return nil, err
+	}
+	return a.decide(ctx)
+}
+
 // admission is one attempt by Admit. It is repeated if another run has taken the next number meanwhile,
 // which also keeps two what-ifs from taking the cap's last place.
 type admission struct {
@@ -59,6 +81,9 @@ type admission struct {
 	now   time.Time
 	// sharesMarketFlows is what the area's file says.
 	sharesMarketFlows bool
+	// isForeseen says that the run has yet to be submitted. Its brief then names no version, so its kept ties are given.
+	isForeseen bool
+	kept       []string
 
 	accepted                *pb.Acceptance
 	starts, operatorsStarts *records.WhatIfStarts
@@ -128,7 +153,7 @@ func (a *admission) checkBrief(ctx context.Context) (*Objection, error) {
 	if a.entry.Limits != nil && KeepsItsLimits(a.entry, a.now) {
 		files = append(files, a.entry.Limits)
 	}
-	objection := check(asked, files, nil)
+	objection := check(asked, files, a.kept)
 	if objection == nil || a.brief.FromPeriod == 0 || a.brief.BaseVersion == 0 || !slices.ContainsFunc(asked.Ties, closed) {
 		return objection, nil
 	}
@@ -148,15 +173,6 @@ func checkConsent(ties []*pb.Tie, sharesMarketFlows bool) *Objection {
 		return object(pb.Decline_CAUSE_NO_CONSENT, i, "tie %.200q has a reactance, and the area's file does not set share_market_flows", ties[i].Name)
 	}
 	return nil
-}
-
-// CheckGrid returns the objection that a run on a grid would meet, if it had no scenario.
-func CheckGrid(grid *pb.Grid, area string, accepted *pb.Acceptance, sharesMarketFlows bool) (*Objection, error) {
-	asked, err := limitsIn(grid, area, "")
-	if err != nil {
-		return nil, err
-	}
-	return cmp.Or(checkConsent(publish.TiesOf(area, grid), sharesMarketFlows), check(asked, accepted.Files, grid.KeptTies)), nil
 }
 
 // countWhatIf counts a what-if against each cap that applies to it, if all of them have room. One that has been

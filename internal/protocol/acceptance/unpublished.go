@@ -35,12 +35,30 @@ func (a *admission) countUnpublished(ctx context.Context) (*Objection, error) {
 			expired = append(expired, store.Key(participant.UnpublishedPrefix+run.Run))
 		}
 	}
-	if len(counted)-len(expired) >= int(limit.Most) {
+	open, err := a.openRuns(ctx, counted)
+	if err != nil {
+		return nil, err
+	}
+	if len(counted)-len(expired)-open >= int(limit.Most) {
 		return object(pb.Decline_CAUSE_UNPUBLISHED_CAP, 0, "the cap of %d runs without a version in %v has been reached", limit.Most, limit.Per.AsDuration()), nil
 	}
 	a.change.Delete = expired[:min(len(expired), mostExpiredAtOnce)]
 	a.change.Put = append(a.change.Put, store.Record(participant.UnpublishedPrefix+a.entry.Run, &pb.AnsweredRun{Run: a.entry.Run, Received: timestamppb.New(a.now)}))
 	return nil, nil
+}
+
+// openRuns counts those that a foreseen run would wait for. They may yet give a version.
+func (a *admission) openRuns(ctx context.Context, counted []*pb.AnsweredRun) (open int, err error) {
+	for _, run := range counted {
+		var joined bool
+		if a.isForeseen && err == nil && stillCounts(a.accepted.UnpublishedCap, run.Received.AsTime(), a.now) {
+			err = store.Read(ctx, a.area.Store, store.Has(numberKey(run.Run), &joined))
+		}
+		if joined {
+			open++
+		}
+	}
+	return open, err
 }
 
 // mostExpiredAtOnce keeps a write within the store's limit on operations.

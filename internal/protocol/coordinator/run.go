@@ -213,9 +213,8 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	if err == nil {
 		err = closedErr
 	}
-	if err == nil && from == 0 {
-		flows := past.StartingFlows(grid.Ties, r.horizon(), 0)
-		err = gridrules.JudgeFirstSteps(r.Run, grid, r.submittedGrid.TiesBefore, flows, past)
+	if err == nil {
+		err = gridrules.JudgeRamps(r.Run, grid, r.submittedGrid, past)
 	}
 	if l.awaitsGrid(r) && (errors.Is(err, gridrules.ErrHorizonMoved) && gridrules.LeavesItsPastOpen(r.Run) || errors.Is(err, gridrules.ErrBeyondRamp)) {
 		// It may catch up when its grid is read again, and until then this negotiation gives no order.

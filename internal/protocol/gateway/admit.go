@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -92,18 +93,14 @@ func (l *Leader) declineTask(r *run, b *branch, objection *acceptance.Objection)
 }
 
 // ObjectionOn says why the area would decline a run on the grid of the coordinator's question, or returns nil.
-func ObjectionOn(ctx context.Context, area participant.Area, question *pb.GridQuestion) (*acceptance.Objection, error) {
+func ObjectionOn(ctx context.Context, area participant.Area, question *pb.GridQuestion, now time.Time) (*acceptance.Objection, error) {
 	grid := &pb.Grid{Periods: question.Periods, PeriodMinutes: question.PeriodMinutes, Areas: []string{area.Name}, Ties: question.Ties, KeptVersion: question.KeptVersion}
 	for _, i := range question.KeptTies {
 		if int(i) < len(grid.Ties) {
 			grid.KeptTies = append(grid.KeptTies, grid.Ties[i].Name)
 		}
 	}
-	accepted, err := acceptance.Read(ctx, area.Store)
-	if err != nil {
-		return nil, err
-	}
-	objection, err := ObjectionTo(ctx, area, grid, accepted)
+	objection, err := ObjectionTo(ctx, area, grid, now)
 	if errors.As(err, &machine.InputError{}) {
 		return &acceptance.Objection{Decline: &pb.Decline{Cause: pb.Decline_CAUSE_MALFORMED}, Text: err.Error()}, nil
 	}
@@ -111,7 +108,7 @@ func ObjectionOn(ctx context.Context, area participant.Area, question *pb.GridQu
 }
 
 // ObjectionTo says why the area would decline a run on a grid without a scenario, or returns nil.
-func ObjectionTo(ctx context.Context, area participant.Area, grid *pb.Grid, accepted *pb.Acceptance) (*acceptance.Objection, error) {
+func ObjectionTo(ctx context.Context, area participant.Area, grid *pb.Grid, now time.Time) (*acceptance.Objection, error) {
 	var given consent
 	var err error
 	if slices.ContainsFunc(publish.TiesOf(area.Name, grid), hasReactance) {
@@ -119,7 +116,7 @@ func ObjectionTo(ctx context.Context, area participant.Area, grid *pb.Grid, acce
 			return nil, err
 		}
 	}
-	objection, err := acceptance.CheckGrid(grid, area.Name, accepted, given.marketFlows)
+	objection, err := acceptance.Foresee(ctx, area, grid, given.marketFlows, now)
 	if err != nil || objection != nil || grid.KeptVersion == 0 {
 		return objection, err
 	}

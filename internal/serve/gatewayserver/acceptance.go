@@ -3,6 +3,7 @@ package gatewayserver
 import (
 	"context"
 	"slices"
+	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
@@ -16,7 +17,7 @@ func (s *Service) GetAcceptance(ctx context.Context, request *pb.GetAcceptanceRe
 	response := &pb.GetAcceptanceResponse{Acceptance: accepted}
 	if err == nil && slices.Contains(request.Grid.GetAreas(), s.node.Area) {
 		var objection *acceptance.Objection
-		if objection, err = gateway.ObjectionTo(ctx, s.area, request.Grid, accepted); objection != nil {
+		if objection, err = gateway.ObjectionTo(ctx, s.area, request.Grid, time.Now()); objection != nil {
 			response.Objection = objection.Text
 		}
 	}

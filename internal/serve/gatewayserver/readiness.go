@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
@@ -21,7 +22,7 @@ type reasons struct {
 
 // verdictOn is all that the area tells the coordinator of its readiness.
 func (ls *leadership) verdictOn(ctx context.Context, area participant.Area, question *pb.GridQuestion) (*pb.GridVerdict, reasons, error) {
-	objection, err := gateway.ObjectionOn(ctx, area, question)
+	objection, err := gateway.ObjectionOn(ctx, area, question, time.Now())
 	if objection != nil {
 		return &pb.GridVerdict{Decline: objection.Decline}, reasons{objection: objection.Text}, err
 	}

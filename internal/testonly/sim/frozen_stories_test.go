@@ -104,6 +104,11 @@ func TestAVoteHasNoTailThatBreaksARampLimit(t *testing.T) {
 		t.Errorf("north's operator is shown %v", vote)
 	}
 	s.lose(s.north)
+	s.changeGrid(func(grid *pb.Grid) { // Unless the ramp is raised, no run could have any flows.
+		tie := grid.Ties[0]
+		grid.Start, tie.RampMw = timestamppb.New(evening), slices.Repeat([]float64{500}, 5)
+		tie.LimitMw, tie.ReverseLimitMw = []float64{500, 500, 500, 10, 10}, []float64{-500, -500, -500, 0, 0}
+	})
 	s.wantUncovered(s.rollTo(midnight), "does not cover this run's periods")
 }
 

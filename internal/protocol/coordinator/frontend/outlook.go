@@ -15,6 +15,7 @@ import (
 	"tieline/internal/protocol/frozen"
 	"tieline/internal/protocol/gridpatch"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/publish/ledger"
 )
 
 // AddOutlook says, in a list of outages that has its next grid, what that run would meet, and how far the public files reach in time.
@@ -55,11 +56,7 @@ func (d Frontend) tryNextRun(ctx context.Context, next *pb.Grid) (_ *pb.Run, unf
 		return nil, nil, err
 	}
 	from := int(work.Run.Request.FromPeriod)
-	grid, err := gridrules.GridAfter(work.Grid, from, latest)
-	if err == nil && from == 0 {
-		flows := latest.StartingFlows(grid.Ties, publish.HorizonOf(grid, grid.Start), 0)
-		err = gridrules.JudgeFirstSteps(work.Run, grid, work.Grid.TiesBefore, flows, latest)
-	}
+	grid, err := gridOfDraft(work, latest)
 	if err != nil {
 		return nil, nil, machine.InputErrorf("%w", err)
 	}
@@ -77,6 +74,15 @@ func (d Frontend) tryNextRun(ctx context.Context, next *pb.Grid) (_ *pb.Run, unf
 		}
 	}
 	return work.Run, unfitVotes, nil
+}
+
+// gridOfDraft fails as the leader would before the run's first round.
+func gridOfDraft(work *ledger.Work, latest publish.Base) (*pb.Grid, error) {
+	grid, err := gridrules.GridAfter(work.Grid, int(work.Run.Request.FromPeriod), latest)
+	if err == nil {
+		err = gridrules.JudgeRamps(work.Run, grid, work.Grid, latest)
+	}
+	return grid, err
 }
 
 func (d Frontend) addScenarios(ctx context.Context, listed *pb.ListTieOutagesResponse, grid *pb.Grid, names []string) error {

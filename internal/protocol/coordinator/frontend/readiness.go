@@ -45,11 +45,19 @@ func (d Frontend) Readiness(ctx context.Context) (r Readiness, err error) {
 	if rules == nil {
 		return r, nil
 	}
+	latest, err := d.Ledger.LatestBase(ctx)
+	if err != nil {
+		return r, err
+	}
 	for _, slot := range timetable.From(rules).Upcoming(read.Followed.AsTime()) {
 		upcoming := &pb.UpcomingRun{Kind: pb.UpcomingRun_Kind(slot.Kind), OpensUnixMs: slot.Opens.AsTime().UnixMilli()}
 		work, err := d.pretending().draftSlot(ctx, rules, slot, slot.Opens.AsTime())
 		if run = nil; err == nil {
 			run = work.Run
+			// Whatever else the leader checks depends on the versions that will come before the slot.
+			if _, refusal := gridOfDraft(work, latest); errors.Is(refusal, gridrules.ErrBeyondRamp) {
+				err = machine.InputErrorf("%w", refusal)
+			}
 		}
 		if err := r.addDraft(upcoming, run, err); err != nil {
 			return r, err

@@ -57,15 +57,66 @@ func checkFirstSteps(grid *pb.Grid, before []*pb.Tie, starting []*pb.Flow) error
 		}
 		tie, mw := grid.Ties[k], flows[0].Mw[0]
 		if stepMW := beyondFirstLimits(tie, mw); beyondFirstLimits(was, mw) <= coupling.RoundingMW && stepMW > tie.RampMw[0]+coupling.RoundingMW {
-			return fmt.Errorf("%w: %s would have to move by %.2f MW into period 0, and its ramp_mw is %g: "+
-				"raise that in grid.json, or record an outage if the tie has tripped", ErrBeyondRamp, tie.Name, stepMW, tie.RampMw[0])
+			return beyondRamp(tie, stepMW, 0)
 		}
 	}
 	return nil
 }
 
-// JudgeFirstSteps refuses only a step that can still be avoided.
-func JudgeFirstSteps(run *pb.Run, grid *pb.Grid, before []*pb.Tie, starting []*pb.Flow, past publish.Base) error {
+// JudgeRamps says why a run's ties have no flows within their ramps. `submitted` is its grid before GridAfter.
+// Readiness asks the same of the runs that it drafts.
+func JudgeRamps(run *pb.Run, grid, submitted *pb.Grid, past publish.Base) error {
+	from := int(run.Request.FromPeriod)
+	starting := past.StartingFlows(grid.Ties, publish.HorizonOf(grid, grid.Start), from)
+	if from == 0 {
+		if err := judgeFirstSteps(run, grid, submitted.TiesBefore, starting, past); err != nil {
+			return err
+		}
+	}
+	for _, tie := range grid.Ties {
+		before := tie.FlowT0Mw
+		if flows := publish.FlowsOn([]*pb.Tie{tie}, starting); len(flows) > 0 {
+			before = &flows[0].Mw[0]
+		} else if from > 0 {
+			before = nil
+		}
+		if err := checkReach(tie, before, from); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkReach follows the range of flows that a tie's ramps reach, with the allowances of its ends' workers.
+func checkReach(tie *pb.Tie, beforeMW *float64, from int) error {
+	if !HasRamp(tie) {
+		return nil
+	}
+	least, most := math.Inf(-1), math.Inf(1)
+	if beforeMW != nil {
+		mw := *beforeMW
+		if before := max(from-1, 0); max(mw-tie.LimitMw[before], -tie.ReverseLimitMw[before]-mw) > coupling.RoundingMW { // It has tripped.
+			mw = min(max(mw, -tie.ReverseLimitMw[from]-tie.RampMw[from]), tie.LimitMw[from]+tie.RampMw[from])
+		}
+		least, most = mw, mw
+	}
+	for t := from; t < len(tie.RampMw); t++ {
+		low, high, ramp := -tie.ReverseLimitMw[t], tie.LimitMw[t], tie.RampMw[t]
+		if stepMW := max(least-high, low-most); stepMW > ramp+coupling.RoundingMW {
+			return beyondRamp(tie, stepMW, t)
+		}
+		least, most = max(least-ramp-coupling.RoundingMW, low), min(most+ramp+coupling.RoundingMW, high)
+	}
+	return nil
+}
+
+func beyondRamp(tie *pb.Tie, stepMW float64, period int) error {
+	return fmt.Errorf("%w: %s would have to move by %.2f MW into period %d, and its ramp_mw is %g: "+
+		"raise that in grid.json, or record an outage if the tie has tripped", ErrBeyondRamp, tie.Name, stepMW, period, tie.RampMw[period])
+}
+
+// judgeFirstSteps refuses only a step that can still be avoided.
+func judgeFirstSteps(run *pb.Run, grid *pb.Grid, before []*pb.Tie, starting []*pb.Flow, past publish.Base) error {
 	err := checkFirstSteps(grid, before, starting)
 	if err == nil {
 		return nil

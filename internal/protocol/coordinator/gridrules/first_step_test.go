@@ -81,7 +81,7 @@ func TestAStepThatCanNoLongerBeAvoidedDoesNotStopTheRuns(t *testing.T) {
 		"after one with a smaller step":    {past: rolledAt(200), refused: true},
 	} {
 		run := &pb.Run{Start: grid.Start, Slot: c.slot}
-		err := JudgeFirstSteps(run, grid, before, starting, c.past)
+		err := judgeFirstSteps(run, grid, before, starting, c.past)
 		if errors.Is(err, ErrBeyondRamp) != c.refused || len(run.Warnings) > 0 != c.warning {
 			t.Errorf("%s: got %v, and the warnings %q", name, err, run.Warnings)
 		}
@@ -95,5 +95,28 @@ func TestThePeriodBeforeARollHasItsPlaceInTheDay(t *testing.T) {
 	placed, err := Place(grid, &pb.SubmitRunRequest{Start: hour(24)}, base)
 	if before := placed.GetTiesBefore(); err != nil || len(before) != 1 || before[0].LimitMw[0] != 500 {
 		t.Errorf("got %v, %v", before, err)
+	}
+}
+
+// The tie ramps by 100 MW, and the run keeps two periods.
+func TestATieMustReachItsLimitsInEveryOpenPeriod(t *testing.T) {
+	for name, c := range map[string]struct {
+		beforeMW *float64
+		limitMW  []float64
+		refused  bool
+	}{
+		"narrowed from the first":        {new(500.0), []float64{500, 500, 399, 399, 399, 399}, true},
+		"just within reach":              {new(500.004), []float64{500, 500, 400, 300, 200, 100}, false},
+		"narrowed later":                 {new(500.0), []float64{500, 500, 500, 500, 199, 199}, true},
+		"in time for that":               {new(500.0), []float64{500, 500, 500, 500, 200, 200}, false},
+		"tripped":                        {new(500.0), []float64{500, 50, 50, 50, 50, 50}, false},
+		"with no flow to begin from":     {nil, []float64{500, 500, 0, 0, 0, 0}, false},
+		"forced further than it can get": {new(0.0), []float64{500, 500, 500, -201, 500, 500}, true},
+	} {
+		tie := rampedGrid(nil).Ties[0]
+		tie.LimitMw = c.limitMW
+		if err := checkReach(tie, c.beforeMW, 2); errors.Is(err, ErrBeyondRamp) != c.refused {
+			t.Errorf("%s: got %v", name, err)
+		}
 	}
 }
