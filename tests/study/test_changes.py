@@ -40,6 +40,15 @@ def test_a_file_that_begins_later_is_compared_hour_by_hour():
     assert (added["first"], added["before"], added["after"]) == ("2030-02-02T00:00:00Z", None, 240)
 
 
+def test_periods_that_a_series_has_lost_are_named():
+    old = {"solver": "pypsa", "start": OLD["start"], "loads": {"town": {"p_set": [100] * 48}}}
+    said = compared({"loads": {"town": {"p_set": [100] * 24}}}, old).lines()
+    assert said == [
+        "loads.town.p_set, in 24 periods from 2030-02-01T00:00:00Z to 2030-02-01T23:00:00Z: "
+        "2,400 MWh before, nothing now."
+    ]
+
+
 def test_other_series_show_their_mean_and_other_fields_their_names():
     old = {"time_periods": 2, "demand": 1, "reserves": 0, "thermal_generators": {"g": {"x": 1}}}
     units = {"g": {"x": 2, "cost_factor": [1, 3]}, "h": {}}

@@ -23,7 +23,7 @@ _UNSAID = {("recorded_outages",)}  # The gateway keeps those, whatever a file sa
 
 
 class Change(NamedTuple):
-    """Of one series, over the periods in which it differs, or over those that are new."""
+    """Of one series, over the periods in which it differs, or over new or dropped ones."""
 
     series: str
     first: str  # when the period begins, or its number in a file without a start
@@ -70,7 +70,17 @@ class Comparison:
                 differs = (before != after) & ~(np.isnan(before) & np.isnan(after))
                 parts = (part for part in (differs & is_known, differs & ~is_known) if part.any())
                 found += [self._change(path, before, after, part) for part in parts]
+            if isinstance(old, list) and isinstance(new, list):
+                found += self._dropped(path, old, new)
         return found
+
+    def _dropped(self, path: Path, old: list[Any], new: list[Any]) -> list[Change]:
+        """The periods after a series' new end. Those before a later start are past."""
+        before = np.array(old, float)
+        is_dropped = np.arange(len(old)) >= len(new) + self._shift
+        if not is_dropped.any():
+            return []
+        return [self._change(path, before, np.full(len(old), np.nan), is_dropped, -self._shift)]
 
     @cached_property
     def other_fields(self) -> list[str]:
@@ -127,8 +137,10 @@ class Comparison:
         is_known = ((places >= 0) & (places < len(before))) | (not isinstance(old, list))
         return np.where(is_known, before.take(places, mode="clip"), np.nan), after, is_known
 
-    def _change(self, path: Path, before: Floats, after: Floats, part: Bools) -> Change:
-        is_power, periods = unit_of(path) == "MW", np.flatnonzero(part).tolist()
+    def _change(
+        self, path: Path, before: Floats, after: Floats, part: Bools, begins: int = 0
+    ) -> Change:
+        is_power, periods = unit_of(path) == "MW", (begins + np.flatnonzero(part)).tolist()
 
         def figure(values: Floats) -> float | None:
             if not (known := values[part & ~np.isnan(values)]).size:

@@ -11,7 +11,7 @@ from pydantic import Field, PrivateAttr, model_validator
 from tieline.common.arrays import Floats, Ints
 from tieline.common.known_fields import dotted, mistaken_removals, suggestion
 from tieline.study import shared_limit
-from tieline.study.documents import Source, check_removals, parse
+from tieline.study.documents import Source, check_removals, merge_patch, parse
 from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import (
     MOST_PERIODS,
@@ -25,12 +25,13 @@ from tieline.study.fields import (
     Series,
     Time,
     forbid,
+    read_series,
 )
 from tieline.study.network import SMALLEST_REACTANCE
 from tieline.study.shared_limit import Limit
 from tieline.study.timeline import Timeline
 from tieline.study.times import DAY_MS, unix_ms
-from tieline.study.usual_values import usual_values
+from tieline.study.usual_values import Path, at, put, usual_values
 from tieline.v1 import border_pb2, coordinator_pb2
 
 _SERIES = ("limit_mw", "reverse_limit_mw", "ramp_mw", "emergency_limit_mw", "shift_degrees")
@@ -137,6 +138,8 @@ class Tie(Model):
                 patch.fields.append(field)
             if change.get(key) is None:
                 patch.tie.ClearField(field)  # type: ignore[arg-type]
+            elif isinstance(change[key], list):  # in its own length
+                getattr(patch.tie, field)[:] = read_series(change[key], len(change[key]))
         return patch
 
 
@@ -362,13 +365,28 @@ def path_of(series: coordinator_pb2.TieSeries) -> str:
     return f"{owner}.{series.field}"
 
 
-def _dated_length(document: dict[str, Any], periods: int) -> int:
-    """The length of a dated file's first list, which all its others must have too."""
+def _list_lengths(document: dict[str, Any]) -> list[tuple[Path, int]]:
     ties = document["ties"] if isinstance(document.get("ties"), dict) else {}
-    lists: list[tuple[tuple[str, ...], int]] = [
+    lists: list[tuple[Path, int]] = [
         (("ties", name, key), len(tie[key])) for name, tie in ties.items() for key in _lists_in(tie)
     ]
-    lists += shared_limit.lists_in(document.get("limits"), "limits")
+    return [*lists, *shared_limit.lists_in(document.get("limits"), "limits")]
+
+
+def _evened(document: dict[str, Any], periods: int) -> dict[str, Any]:
+    """A scenario's lists need not end with the grid's. It can run as far as all reach."""
+    lengths = {path: count for path, count in _list_lengths(document) if count >= periods}
+    usual = usual_values(document)
+    ending = [count for path, count in lengths.items() if path not in usual]
+    length, even = min(ending, default=max(lengths.values(), default=periods)), dict[str, Any]()
+    for path in lengths:
+        put(even, path, (at(document, path) + [usual.get(path)] * length)[:length])
+    return dict(merge_patch(document, even))
+
+
+def _dated_length(document: dict[str, Any], periods: int) -> int:
+    """The length of a dated file's first list, which all its others must have too."""
+    lists = _list_lengths(document)
     if not lists or lists[0][1] < periods:
         return periods
     first, length = lists[0]
@@ -392,8 +410,9 @@ def parse_grid(source: Source, patch: Source | None = None) -> GridFile:
         for field, value in read_frame(document):
             if value != getattr(frame, field):
                 raise FieldError("cannot be changed by a scenario", field)
-        periods = _dated_length(document, frame.periods) if frame.start else frame.periods
-        grid = GridFile.model_validate(document, context={"periods": periods})
+        even = _evened(document, frame.periods) if patch and frame.start else document
+        periods = _dated_length(even, frame.periods) if frame.start else frame.periods
+        grid = GridFile.model_validate(even, context={"periods": periods})
         for path, usual in usual_values(document).items() if frame.start else ():
             if len(path) == 3 and path[0] == "ties" and isinstance(usual, int | float):
                 grid._usual[path[1], path[2]] = usual
