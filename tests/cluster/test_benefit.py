@@ -13,6 +13,7 @@ from tieline import Client
 from tieline.client import Gateway
 
 from tests.cluster.rig import Rig, tieline, write_json
+from tests.known_issues import expect, known_issue
 
 HOURS, TIE_MW, START_COST = 6, 80, 1000
 DAYS = ["2030-01-01T00:00Z", "2030-01-02T00:00Z", "2030-01-03T00:00Z", "2030-01-04T00:00Z"]
@@ -238,10 +239,10 @@ def test_versions_that_were_gone_back_from_do_not_count(rig):
 
 
 def test_the_baseline_meets_the_same_trip_and_finds_the_same_water(tmp_path):
-    """South has a lake with 60 MWh, and a gauge then finds 120 more. Its peaker trips."""
+    """South has an empty lake, in which a gauge then finds 120 MWh. Its peaker trips."""
 
     def south(demand_mw):
-        lake = {"discharge_mw": 50, "capacity_mwh": 900, "initial_mwh": 60, "final_mwh": 0}
+        lake = {"discharge_mw": 50, "capacity_mwh": 900, "initial_mwh": 0, "final_mwh": 0}
         return pglib_south(demand_mw) | {"storage": {"lake": lake | {"inflow_mw": 0}}}
 
     rig = Rig(tmp_path, 1, "--replicas", 1)
@@ -256,10 +257,81 @@ def test_the_baseline_meets_the_same_trip_and_finds_the_same_water(tmp_path):
         rig.run("--from-period", 1).json()
         rig.run("--start", DAYS[1], "--from-period", 0).json()
         found = report(rig, "south", "--shortage-value", 1000)
-    # It spends the 60 MWh on the outage, and the 120 in place of the peaker.
-    short_mwh = HOURS * 50 - 60
+    short_mwh = HOURS * 50 - 120  # It spends the water on the outage.
     assert found["baseline_shortage_mwh"] == pytest.approx(short_mwh)
     assert found["extra_stored_mwh"] == {"lake": pytest.approx(0, abs=0.1)}
-    peaker_mwh = 11 * HOURS * 50 - 120
+    peaker_mwh = 11 * HOURS * 50
     expected = 12 * HOURS * 150 * 50 + 90 * peaker_mwh + 2 * START_COST + 1000 * short_mwh
     assert found["baseline_cost"] == pytest.approx(expected)
+
+
+def test_a_fixed_flow_is_no_saving_even_while_an_area_is_held(tmp_path):
+    """The link must carry 30 MW, and may carry 80. The second run holds north, and so the link."""
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    write_study(rig.study, pglib_south)
+    grid = json.loads((rig.study / "grid.json").read_text())
+    grid["ties"]["link"]["reverse_limit_mw"] = -30
+    write_json(rig.study / "grid.json", grid)
+    with rig.running():
+        rig.run().json()
+        rig.kill("north-worker-0")
+        assert rig.run("--from-period", 2, "--allow-hold").json()["held"] == ["north"]
+        found = report(rig, "south", end=DAYS[2])
+    assert [period["version"] for period in found["periods"]] == [1, 1, *[2] * 6]
+    assert found["baseline_cost"] == pytest.approx(costs([30] * 8, [200] * 8)[1], abs=1)
+
+
+def looped(scratch, tie_mw, contingencies):
+    """North sends hydro to its load over two lines of 300 MW, with a tie at each end.
+
+    The ties carry a fifth, and a third after a line's loss.
+    """
+    rig = Rig(scratch, 1, "--replicas", 1)
+    write_study(rig.study, pglib_south)
+    line = {"from": "X", "to": "Y", "reactance": 0.1, "limit_mw": 300}
+    network = {
+        "load_share": {"X": 0, "Y": 1},
+        "lines": {"first": line, "second": line},
+        "generator_bus": {"hydro": "X", "oil": "Y"},
+        "tie_bus": {"at-x": "X", "at-y": "Y"},
+        "contingencies": contingencies,
+    }
+    units = {"hydro": unit(0, 600, 20, on=True), "oil": unit(0, 600, 100, on=True)}
+    consents = {"share_market_flows": True, "share_equivalent": True}
+    north = pglib_south(480) | {"thermal_generators": units, "network": network}
+    write_json(rig.study / "areas/north.json", north | consents)
+    write_json(rig.study / "areas/south.json", pglib_south(100) | consents)
+    tie = {"from": "north", "to": "south", "reactance": 0.1, "limit_mw": tie_mw}
+    grid = json.loads((rig.study / "grid.json").read_text())
+    write_json(rig.study / "grid.json", grid | {"ties": {"at-x": tie, "at-y": tie}})
+    return rig.running()
+
+
+def against(rig, x_mw, y_mw, start=DAYS[0]):
+    path = rig.new_result().with_suffix(".csv")
+    rows = (f"2030-01-01 {HOURS * k:02}:00Z,{x_mw[k]},{y_mw[k]}" for k in range(4))
+    path.write_text("\n".join(["time,at-x,at-y", *rows]))
+    return report(rig, "north", "--baseline", path, start=start, end=DAYS[1])
+
+
+def test_the_baselines_contingencies_take_their_detours_over_the_ties(tmp_path):
+    with looped(tmp_path, 400, ["first", "second"]) as rig:
+        rig.run().json()
+        flows = rig.schedule()["flows"]
+        assert against(rig, flows["at-x"], flows["at-y"])["gain"] == 0
+        found = against(rig, [90] * 4, [-90] * 4, start="2030-01-01T06:00Z")
+    # So 450 MW are secure.
+    assert found["baseline_cost"] == pytest.approx(3 * HOURS * (450 * 20 + 30 * 100), rel=1e-3)
+
+
+@known_issue(
+    "known issue W2890: A `--baseline` that differs from the published flows need not obey the "
+    "loop law, so a meshed area's gain can be too small."
+)
+def test_flows_near_the_published_ones_give_a_gain_near_zero_in_a_loop(tmp_path):
+    with looped(tmp_path, 50, []) as rig:
+        rig.run().json()
+        flows = rig.schedule()["flows"]
+        assert against(rig, flows["at-x"], flows["at-y"])["gain"] == 0
+        found = against(rig, *([0.99 * mw for mw in flows[tie]] for tie in ("at-x", "at-y")))
+    expect(abs(found["gain"]) < 0.02 * found["cost"], found["gain"])

@@ -81,5 +81,5 @@ def test_the_whole_page_leads_to_a_weeks_benefit(tmp_path):
     (total,) = (line.split() for line in printed.splitlines() if line.split()[:1] == ["total"])
     assert "Not counted" not in printed
     baseline, cost, _, income, gain = (int(figure.replace(",", "")) for figure in total[1:])
-    assert baseline == 55 * (167 * 600 + 450)  # Alone, France's one unit meets all its demand.
+    assert baseline == 55 * (167 * 500 + 350)  # France's one unit meets what Germany does not.
     assert gain == pytest.approx(baseline - cost + income, abs=2)

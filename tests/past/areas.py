@@ -23,6 +23,7 @@ class Worker:
     """It is given every statement, as a gateway would record it."""
 
     can_adopt = can_lapse = True
+    limit_mw = LIMIT_MW
 
     def __init__(self, form, *, has_times=True):
         self.form, self.has_times = form, has_times
@@ -89,10 +90,11 @@ class Worker:
         file = self.file | {"x-events": events, "recorded_outages": outages}
         patches = (patch_of(self.form, m.name, measured(m, self._moment)) for m in scenario)
         patch = b"".join(json.dumps(each).encode() for each in patches)
-        brief = brief_of(first, start if self.has_times else None, LIMIT_MW)
+        brief = brief_of(first, start if self.has_times else None, self.limit_mw)
         brief.unscheduled[:] = [t for t in range(first) if start + t not in self.published]
         brief.rolled = start - 1 in self.published
-        read = parse_area("a", brief, json.dumps(file).encode(), patch)
+        self.given = brief, json.dumps(file).encode(), patch
+        read = parse_area("a", *self.given)
         given = AreaInputs.over_horizon("a", read, brief, base, tail=tail)
         return by_built_in_solver(given, np.array(prices[first:]))
 

@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import asdict, dataclass
 from datetime import UTC, date, datetime, timedelta, tzinfo
 from itertools import groupby, product
@@ -14,14 +15,17 @@ from typing import TYPE_CHECKING
 from tieline.api.in_force import Span, spans_in_force
 from tieline.api.schedule import Schedule
 from tieline.area.explain.benefit import Entry, Tally
+from tieline.area.explain.other_flows import ClosedTies, StatedSchedule
 from tieline.area.explain.published import Published
 from tieline.area.explain.term import Term
+from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.client import BadRequestError, ControlRoom, Gateway
 from tieline.common.named_code import import_without_settings
 from tieline.study.documents import Source
 from tieline.study.forecast.flows import StatedFlows
 from tieline.study.forecast.sheet import Notation
 from tieline.study.times import time_text
+from tieline.v1.border_pb2 import Tie
 from tieline.v1.explanation_pb2 import OwnVersion
 
 if TYPE_CHECKING:
@@ -146,7 +150,7 @@ class Question:
         if not spans:
             raise BadRequestError(f"{NO_VERSION} from {time_text(start)} to {time_text(end)}")
         zone, value = self.notation.zone or self.start.tzinfo or UTC, self.shortage_per_mwh
-        tally = Tally(self._stated_flows(room, spans, period), value, zone)
+        tally = Tally(self._other_flows(room, gateway, spans, period), value, zone)
         edges = [start, *(edge for span in spans for edge in (span.start, span.end)), end]
         gaps = zip(edges[::2], edges[1::2], strict=True)
         apart = [Entry(begins, ends, apart=NO_VERSION) for begins, ends in gaps if begins < ends]
@@ -158,11 +162,11 @@ class Question:
             except BadRequestError as error:  # The area had no part in it, or has lost its files.
                 apart.append(Entry(span.start, span.end, span.run.version, apart=str(error)))
             else:
-                tally.add(Term.of(published, span.periods, value))
-        tally.settle()
+                tally.add(Term(published, span.periods, _rated_ties(room, published)))
         entries = sorted([*tally.entries, *apart], key=lambda entry: entry.start)
         name = self.baseline.name if self.baseline else None
-        return Benefit(self.area, start, end, zone, name, value, entries, tally.extra_stored_mwh)
+        stored_mwh = tally.baseline.extra_stored_mwh
+        return Benefit(self.area, start, end, zone, name, value, entries, stored_mwh)
 
     def _check(self, latest: Schedule, period: timedelta) -> None:
         if not latest.version:
@@ -179,12 +183,12 @@ class Question:
         if not 0 <= (value := self.shortage_per_mwh or 0) < _DEAREST_PER_MWH:
             raise BadRequestError(f"--shortage-value: must be an amount of money, not {value}")
 
-    def _stated_flows(
-        self, room: ControlRoom, spans: list[Span], period: timedelta
-    ) -> StatedFlows | None:
+    def _other_flows(
+        self, room: ControlRoom, gateway: Gateway, spans: list[Span], period: timedelta
+    ) -> ClosedTies | StatedSchedule:
         """One table may serve every area. What it lacks is found before anything is planned."""
         if not self.baseline:
-            return None
+            return ClosedTies()
         by_grid = defaultdict[object, list[Span]](list)
         for span in spans:
             run = span.run
@@ -197,7 +201,26 @@ class Question:
             for tie, span in product(grid.ties, own):
                 if self.area in (tie.from_area, tie.to_area):
                     stated.check_has(tie.name, span.start, span.end)
-        return stated
+        departures = {time for span in spans for time in _departures(gateway, span, stated)}
+        return StatedSchedule(stated, departures)
+
+
+def _departures(gateway: Gateway, span: Span, stated: StatedFlows) -> Iterator[datetime]:
+    """The periods in which a table differs from the flows in force."""
+    period = (span.end - span.start) / len(span.periods)
+    with suppress(BadRequestError):  # Such a version is listed apart.
+        for flow, t in product(gateway.schedule(span.run.version).flows, span.periods):
+            time = span.start + (t - span.periods.start) * period
+            mw = stated.at(flow.tie, time)
+            if mw is not None and abs(mw - flow.mw[t]) > TOLERANCE_MW:
+                yield time
+
+
+def _rated_ties(room: ControlRoom, published: Published) -> Sequence[Tie]:
+    if not (brief := published.brief).held:
+        return brief.ties
+    own = {tie.name for tie in brief.ties}
+    return [tie for tie in room.detail(published.version or 0).grid.ties if tie.name in own]
 
 
 def _read(gateway: Gateway, spans: Iterable[Span]) -> Iterator[tuple[Span, Future[OwnVersion]]]:

@@ -101,7 +101,8 @@ class Search:
         self.problem = problem = build_problem(inputs)
         self._start, self._solver = inputs.brief.from_period, ColumnRelaxation(problem)
         price = _SHORTFALL_IN_TYPICAL_PRICES * (typical_price(problem.units) or 1)
-        no_prices = np.zeros((len(problem.ties), problem.periods))
+        market_flows = len(problem.market_flows.by_tie) if problem.market_flows else 0
+        no_prices = np.zeros((len(problem.ties) + market_flows, problem.periods))
         self._terms = prices_only(no_prices, max(price, least_shortfall_price(problem)))
         self._diver = Diver(self._solver, problem, self._terms, seed=0)
         self.root = self._diver.solve(np.full((len(problem.units), problem.periods), FREE, np.int8))

@@ -1,148 +1,148 @@
-"""How an area would have run through several terms if its ties had carried other flows.
+"""How an area would have run if its ties had carried other flows.
 
-The baseline starts from the area's real state, and then goes its own way. To start each term from
-the real state would charge it for the same start-ups again and again. Terms on one horizon are
-planned together, on the forecasts and outages that each had. See journal/benefit-over-days.md.
+The baseline is a second planner, which knows what each real run knew and no more. It begins in the
+area's real state, and then goes its own way: to begin each term in the real state would charge it
+for the same start-ups again and again. See journal/benefit-over-days.md.
 """
 
 from collections.abc import Mapping
-from copy import deepcopy
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from tieline.area.alone import Search, ask_own_solver
 from tieline.area.engines.own.model import NoSolutionError
+from tieline.area.engines.shedding_first import with_least_shedding
+from tieline.area.explain.corrections import Corrections
 from tieline.area.explain.term import Term
 from tieline.area.model.assemble import assemble_plan
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
+from tieline.area.model.rolling import roll
 from tieline.area.validator import validate
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Floats
 from tieline.external.engine import NoProgramError
 from tieline.solvers.problem import InfeasibleAreaError
-from tieline.study import AreaFile, OwnFile
-from tieline.study.forecast.flows import StatedFlows
-from tieline.study.splicing import spliced
 from tieline.v1.border_pb2 import Brief
 
 
-@dataclass
-class Stint:
-    """Successive terms that one plan of the baseline can cover."""
-
-    first: Term
-    last: Term
-    file: AreaFile | OwnFile
-    # What measurements have added to the stores' planned levels since it began.
-    corrections_mwh: dict[str, float] = field(default_factory=dict)
-
-    def leads_to(self, term: Term) -> bool:
-        return self.last.time_of(self.last.periods.stop) == term.time_of(term.periods.start)
-
-    def extend(self, term: Term) -> bool:
-        """Takes in the next term if it can."""
-        is_alike = _layout(term.brief) == _layout(self.last.brief)
-        if not (is_alike and self.leads_to(term)):
-            return False
-        if isinstance(self.file, AreaFile) and isinstance(term.file, AreaFile):
-            if not (file := spliced(self.file, term.file, term.periods.start)):
-                return False
-            self.file = file
-        elif not term.has_the_model_of(self.last):
-            return False
-        self.note_corrections(term)
-        self.last = term
-        return True
-
-    def note_corrections(self, following: Term) -> None:
-        stores = {} if following.inputs.own else following.inputs.file.storage
-        for name, mwh in _levels_mwh(self.last.published.plan, self.last.periods.stop).items():
-            step_mwh = stores[name].initial_mwh - mwh if name in stores else 0
-            self.corrections_mwh[name] = self.corrections_mwh.get(name, 0) + step_mwh
-
-
 @dataclass(frozen=True)
-class Baseline:
-    """Its plan for one stint."""
+class Course:
+    """The baseline's plan for one term."""
 
+    term: Term
     inputs: AreaInputs
     plan: Plan
     shortfall_mw: Floats  # by period: whatever it cannot meet, and the file has no price for
 
-    def corrected(self, stint: Stint) -> Plan:
-        """Water that a gauge has found, or missed, is the baseline's too."""
-        stores, last = dict(self.plan.storage), stint.last.periods[-1]
-        for name in stores.keys() & stint.corrections_mwh.keys() & self.inputs.file.storage.keys():
-            levels_mwh, store = stores[name].level_mwh.copy(), self.inputs.file.storage[name]
-            level_mwh = levels_mwh[last] + stint.corrections_mwh[name]
-            levels_mwh[last] = np.clip(level_mwh, 0, store.capacity_mwh[last])
-            stores[name] = stores[name]._replace(level_mwh=levels_mwh)
-        return replace(self.plan, storage=stores)
+    @property
+    def is_real(self) -> bool:
+        return self.plan is self.term.published.plan
 
-    def left_mwh(self, stint: Stint) -> dict[str, float]:
-        """How much more each store really holds as the stint ends."""
-        if self.inputs.own:
-            return {}
-        stop = stint.last.periods.stop
-        real, own = _levels_mwh(stint.last.published.plan, stop), self.corrected(stint)
-        return {n: real[n] - mwh for n, mwh in _levels_mwh(own, stop).items() if n in real}
+    def left_mwh(self) -> dict[str, float]:
+        """How much more each store really holds as the term ends."""
+        last, real = self.term.periods[-1], self.term.published.plan
+        return {
+            name: float(_levels_mwh(real, key)[last] - _levels_mwh(self.plan, key)[last])
+            for name, key in self.term.stores.items()
+        }
 
 
-def baseline_flows(term: Term, stated: StatedFlows | None) -> dict[str, Floats]:
-    """Over the horizon. Beyond a stated schedule, the baseline looks ahead to the real flows."""
-    flows_mw = {border.tie.name: border.flow_mw * bool(stated) for border in term.borders}
-    for name, mw in flows_mw.items() if stated else ():
-        assert stated
-        for period in range(len(mw)):
-            if (given := stated.at(name, term.time_of(period))) is not None:
-                mw[period] = given
-    return flows_mw
+class Baseline:
+    """Takes terms in the order of time."""
+
+    def __init__(self) -> None:
+        self._last: Course | None = None
+        self._corrections: Corrections | None = None  # once it has left the real course
+        self._left_mwh: dict[str, float] = {}
+
+    def follow(self, term: Term, flows_mw: Mapping[str, Floats], brief: Brief) -> Course | None:
+        """The brief has the ties fixed at those flows. It is None if no plan is found. After that,
+        a gap or a change of format, the baseline begins in the real state again."""
+        last = self._last
+        if last and self._corrections and last.term.leads_to(term):
+            course = self._continued(last, self._corrections, term, brief)
+        else:
+            self._left_mwh = self.extra_stored_mwh
+            self._last = None
+            course = _from_real_state(term, flows_mw, brief)
+            self._corrections = Corrections(term) if course and not course.is_real else None
+        if not course:
+            self._left_mwh = self.extra_stored_mwh
+        self._last = course
+        return course
+
+    @property
+    def extra_stored_mwh(self) -> dict[str, float]:
+        """By store: how much more it has been left with than in the baseline."""
+        earlier, now = self._left_mwh, self._last.left_mwh() if self._last else {}
+        return {name: earlier.get(name, 0) + now.get(name, 0) for name in earlier | now}
+
+    @staticmethod
+    def _continued(
+        last: Course, corrections: Corrections, term: Term, brief: Brief
+    ) -> Course | None:
+        base = roll(last.plan, brief)
+        assert base and base.initial
+        record = corrections.record(last.term, last.plan, term, base.initial)
+        base = replace(base, typical_per_mwh=term.published.plan.typical_per_mwh)
+        made = replace(base, initial=record)
+        inputs = AreaInputs.over_horizon(base.area, term.file, brief, base, stored=True, made=made)
+        if _has_no_news(last, term, inputs):
+            plan = replace(last.plan, initial=inputs.initial)
+            return Course(term, inputs, plan, last.shortfall_mw)
+        return _planned(term, inputs)
 
 
-def plan_baseline(stint: Stint, stated: StatedFlows | None, past: Plan | None) -> Baseline | None:
-    """It continues its own `past`, or else the area's. None if no plan is found."""
-    first, real = stint.first, stint.last.published.plan
-    brief = _with_fixed_flows(first.brief, baseline_flows(stint.last, stated))
-    if past:
-        inputs = AreaInputs.over_horizon(real.area, stint.file, brief, past, stored=True)
-    else:
-        inputs = first.as_it_began(stint.file, brief)
-    shortfall_mw = np.zeros(brief.periods)
+def _from_real_state(term: Term, flows_mw: Mapping[str, Floats], brief: Brief) -> Course | None:
+    """At the real flows too, it has the problem that the real run had, and takes its answer.
+    Another that is just as cheap could meet tomorrow's trip better or worse, by mere chance."""
+    real_mw = {border.tie.name: border.flow_mw for border in term.borders}
+    if _are_alike(flows_mw, real_mw, term.periods.start):
+        return Course(term, term.inputs, term.published.plan, np.zeros(brief.periods))
+    return _planned(term, term.as_it_began(brief))
+
+
+def _has_no_news(last: Course, term: Term, inputs: AreaInputs) -> bool:
+    assert inputs.initial
+    now = inputs.initial.with_openings(range(term.periods.start, term.periods.start + 1))
+    return (
+        term.published.has_the_files_of(last.term.published)
+        and inputs.brief.start_unix_ms == last.inputs.brief.start_unix_ms
+        and inputs.brief.ties == last.inputs.brief.ties
+        and inputs.levels_give_way == last.inputs.levels_give_way
+        and not inputs.border  # The network beyond its ties may have changed.
+        and not any(each.openings for each in now.units.values())
+        and not any(each.openings_mwh for each in now.accounts.values())
+    )
+
+
+def _planned(term: Term, inputs: AreaInputs) -> Course | None:
+    shortfall_mw = np.zeros(inputs.brief.periods)
     try:
         if inputs.own:
             plan = ask_own_solver(inputs).plan
         else:
             search = Search(inputs)
-            best = search.best(like=real if stated else None)
+            has_flows = any(any(tie.limit_mw) for tie in inputs.brief.ties)
+            best = search.best(like=term.published.plan if has_flows else None)
             plan = assemble_plan(inputs, search.problem, best)
-            shortfall_mw[brief.from_period :] = best.shortfall_mw
+            shortfall_mw[inputs.brief.from_period :] = best.shortfall_mw
             shortfall_mw[shortfall_mw < TOLERANCE_MW] = 0  # A real plan may miss by as much.
     except (InfeasibleAreaError, NoSolutionError, NoProgramError):
         return None
     faults = (each.period for each in validate(inputs, plan).violations)
     if any(period is None or not shortfall_mw[period] for period in faults):
         return None
-    return Baseline(inputs, plan, shortfall_mw)
+    if not shortfall_mw.any():
+        plan = with_least_shedding(inputs, plan)
+    return Course(term, inputs, plan, shortfall_mw)
 
 
-def _with_fixed_flows(brief: Brief, flows_mw: Mapping[str, Floats]) -> Brief:
-    """Each tie is a given injection at its bus, whatever its limits, ramps and reactance."""
-    brief = deepcopy(brief)
-    brief.ClearField("outside")
-    brief.ClearField("starting_flows")
-    for tie in brief.ties:
-        tie.limit_mw[:], tie.reverse_limit_mw[:] = flows_mw[tie.name], 0 - flows_mw[tie.name]
-        for name in "ramp_mw", "reactance", "emergency_limit_mw", "shift_degrees":
-            tie.ClearField(name)
-    return brief
+def _are_alike(one: Mapping[str, Floats], other: Mapping[str, Floats], first: int) -> bool:
+    return all(np.abs(mw - other[name])[first:].max() <= TOLERANCE_MW for name, mw in one.items())
 
 
-def _layout(brief: Brief) -> object:
-    ties = [(tie.name, tie.from_area, tie.to_area, tie.loss_factor) for tie in brief.ties]
-    return brief.start_unix_ms, ties
-
-
-def _levels_mwh(plan: Plan, period: int) -> dict[str, float]:
-    return {name: float(store.level_mwh[period - 1]) for name, store in plan.storage.items()}
+def _levels_mwh(plan: Plan, store: str) -> Floats:
+    return plan.storage[store].level_mwh if store in plan.storage else plan.series[store]

@@ -5,20 +5,20 @@ exports. So the areas' gains and the congestion income on the changed flows add 
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
 from datetime import datetime, tzinfo
 from itertools import pairwise
 
 import numpy as np
 
-from tieline.area.explain.baseline import Baseline, Stint, baseline_flows, plan_baseline
+from tieline.area.explain.baseline import Baseline, Course
 from tieline.area.explain.congestion import congestion
+from tieline.area.explain.other_flows import ClosedTies, StatedSchedule
 from tieline.area.explain.term import Term, costs_between
-from tieline.area.model.plan import SHED, Plan
+from tieline.area.model.plan import SHED
 from tieline.common.arrays import Floats
 from tieline.study import OwnFile
-from tieline.study.forecast.flows import StatedFlows
 
 NO_END_PRICE = "a tie whose flow differs from the baseline's has no end price"
 NO_SHORTAGE_VALUE = "the baseline falls short, and no value of shortage was given"
@@ -52,38 +52,21 @@ class Tally:
     """Takes terms in the order of time, and keeps no more than two of them."""
 
     def __init__(
-        self, stated: StatedFlows | None, shortage_per_mwh: float | None, zone: tzinfo
+        self, others: ClosedTies | StatedSchedule, shortage_per_mwh: float | None, zone: tzinfo
     ) -> None:
-        self._stated, self._shortage_per_mwh, self._zone = stated, shortage_per_mwh, zone
+        self._others, self._shortage_per_mwh, self._zone = others, shortage_per_mwh, zone
         self.entries: list[Entry] = []
-        # By store: how much more it holds at the end than in the baseline. That has no price.
-        self.extra_stored_mwh: dict[str, float] = {}
-        self._stint: Stint | None = None
-        self._waiting: list[tuple[Entry, range]] = []  # for the baseline of that stint
-        self._past: Plan | None = None
+        self.baseline = Baseline()
 
     def add(self, term: Term) -> None:
-        if not (self._stint and self._stint.extend(term)):
-            self.settle(term)
-            self._stint = Stint(term, term, term.file)
-        self._waiting += self._real_entries(term)
+        flows_mw = self._others.flows_mw(term)
+        course = self.baseline.follow(term, flows_mw, self._others.brief(term, flows_mw))
+        self.entries += self._with_baseline([*self._real_entries(term, flows_mw)], course)
 
-    def settle(self, following: Term | None = None) -> None:
-        """Plans the baseline for the terms so far."""
-        if not (stint := self._stint):
-            return
-        baseline = plan_baseline(stint, self._stated, self._past)
-        self.entries += self._with_baseline(baseline)
-        self._stint, self._waiting, self._past = None, [], None
-        if baseline and following and stint.leads_to(following):
-            stint.note_corrections(following)
-            self._past = baseline.plan if baseline.inputs.own else baseline.corrected(stint)
-        elif baseline:
-            for name, mwh in baseline.left_mwh(stint).items():
-                self.extra_stored_mwh[name] = self.extra_stored_mwh.get(name, 0) + mwh
-
-    def _real_entries(self, term: Term) -> Iterable[tuple[Entry, range]]:
-        hours, others = term.published.period_hours, baseline_flows(term, self._stated)
+    def _real_entries(
+        self, term: Term, others: Mapping[str, Floats]
+    ) -> Iterable[tuple[Entry, range]]:
+        hours = term.published.period_hours
         exported, income, of_ties = np.zeros((3, term.brief.periods))
         for border in term.borders:
             mw = border.flow_mw - others[border.tie.name]
@@ -92,7 +75,7 @@ class Tally:
             income += hours * np.where(change.flow_mw, change.export_mw * change.own_per_mwh, 0)
             of_ties += congestion(change, hours).income
         cuts = self._cuts(term, np.isnan(income + of_ties))
-        costs = costs_between(term.inputs, term.published.plan, cuts)
+        costs = costs_between(term.inputs, term.published.plan, cuts, self._shortage_per_mwh)
         for cost, (first, stop) in zip(costs.tolist(), pairwise(cuts), strict=True):
             entry = Entry(term.time_of(first), term.time_of(stop), term.published.version, cost)
             mwh, earned, rent = (
@@ -115,16 +98,20 @@ class Tally:
         changes = [k for k in periods[1:] if kinds[k] != kinds[k - 1]]
         return [periods.start, *changes, periods.stop]
 
-    def _with_baseline(self, baseline: Baseline | None) -> Iterable[Entry]:
+    def _with_baseline(
+        self, real: list[tuple[Entry, range]], baseline: Course | None
+    ) -> Iterable[Entry]:
         if not baseline:
-            for entry, _ in self._waiting:
+            for entry, _ in real:
                 yield replace(entry, apart=NO_COST if math.isnan(entry.cost) else NO_BASELINE)
             return
-        cuts = [periods.start for _, periods in self._waiting] + [self._waiting[-1][1].stop]
-        costs = costs_between(baseline.inputs, baseline.plan, cuts)
-        hours, value = baseline.inputs.brief.period_ms / 3_600_000, self._shortage_per_mwh
+        hours, value = baseline.term.published.period_hours, self._shortage_per_mwh
+        costs = [entry.cost for entry, _ in real]
+        if not baseline.is_real:
+            cuts = [periods.start for _, periods in real] + [real[-1][1].stop]
+            costs = costs_between(baseline.inputs, baseline.plan, cuts, value).tolist()
         short_mw: Floats = baseline.shortfall_mw + baseline.plan.shortage(SHED)
-        for cost, (entry, periods) in zip(costs.tolist(), self._waiting, strict=True):
+        for cost, (entry, periods) in zip(costs, real, strict=True):
             if unpriced_mwh := hours * float(baseline.shortfall_mw[periods].sum()):
                 cost += unpriced_mwh * (math.nan if value is None else value)
             short_mwh = hours * float(short_mw[periods].sum())

@@ -98,6 +98,10 @@ class Published:
             held.area, held.brief, held.area_json, held.patch_json, self._only_solver, stored=True
         )
 
+    def has_the_files_of(self, other: "Published") -> bool:
+        own, theirs = (each._message.plan.inputs for each in (self, other))
+        return own.area_json == theirs.area_json and own.patch_json == theirs.patch_json
+
     @cached_property
     def periods(self) -> int:
         lengths = (len(flow.mw) for flow in self._message.schedule.flows)

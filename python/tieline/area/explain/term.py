@@ -3,25 +3,21 @@
 import math
 from collections.abc import Sequence
 from copy import deepcopy
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import datetime
 from functools import cached_property
-from typing import Self
 
 import numpy as np
 
 from tieline.area.explain.published import Border, Published
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.plan import Plan
+from tieline.area.model.plan import Initial, Plan
 from tieline.area.validator import validate
 from tieline.area.validator.cost import period_costs
 from tieline.common.arrays import Floats
 from tieline.study import AreaFile, OwnFile
-from tieline.study.events import Events
-from tieline.study.outages import Outage
-from tieline.study.placing import place
-from tieline.study.times import hours, start_of
-from tieline.v1.border_pb2 import Brief
+from tieline.study.times import hours
+from tieline.v1.border_pb2 import Brief, Tie
 
 
 @dataclass(frozen=True)
@@ -30,28 +26,28 @@ class Term:
 
     published: Published
     periods: range  # of its horizon
-    file: AreaFile | OwnFile  # on that horizon, unless only its own solver can place it
-
-    @classmethod
-    def of(cls, published: Published, periods: range, shortage_per_mwh: float | None) -> Self:
-        """A value of shortage takes the place of the file's price for shedding, if it has one."""
-        file, brief = published.file.with_events(Events()), published.brief
-        if isinstance(file, AreaFile):
-            file = place(published.area, file, brief)
-            outages = {
-                name: [Outage.model_construct(since=each.since, until=each.until) for each in own]
-                for name, own in file.outages.items()
-            }
-            changes: dict[str, object] = {"start": start_of(brief), "outages": outages}
-            if shortage_per_mwh is not None and file.shedding_price is not None:
-                changes["shedding_price"] = shortage_per_mwh * hours(brief)
-            file = file.model_copy(update=changes)
-        return cls(published, periods, file)
+    rated_ties: Sequence[Tie]  # The area's, as in the grid. A brief has a held tie at its flow.
 
     def time_of(self, period: int) -> datetime:
         start = self.published.start_of(period)
         assert start
         return start
+
+    def leads_to(self, term: "Term") -> bool:
+        """Without a gap, and in the same format."""
+        one, other = (f.solver if isinstance(f, OwnFile) else None for f in (self.file, term.file))
+        return one == other and self.time_of(self.periods.stop) == term.time_of(term.periods.start)
+
+    @cached_property
+    def file(self) -> AreaFile | OwnFile:
+        return self.published.file
+
+    @cached_property
+    def stores(self) -> dict[str, str]:
+        """The name that each has in plans."""
+        if isinstance(self.file, OwnFile):
+            return self.file.level_series()
+        return {name: name for name in self.file.storage}
 
     @cached_property
     def brief(self) -> Brief:
@@ -63,18 +59,21 @@ class Term:
 
     @cached_property
     def inputs(self) -> AreaInputs:
-        return self.as_it_began(self.file, self.brief)
+        return self.as_it_began(self.brief)
 
-    def as_it_began(self, file: AreaFile | OwnFile, brief: Brief) -> AreaInputs:
+    @property
+    def record(self) -> Initial:
+        assert self.inputs.initial
+        return self.inputs.initial
+
+    def as_it_began(self, brief: Brief) -> AreaInputs:
         """With the state in which the version's plan has the area as the term begins."""
         area, plan = self.published.area, self.published.plan
-        return AreaInputs.over_horizon(area, file, brief, plan, stored=True, made=plan)
-
-    def has_the_model_of(self, other: "Term") -> bool:
-        """For files that only their own solver can read."""
-        files = (term.file for term in (self, other))
-        models = [file.document for file in files if isinstance(file, OwnFile)]
-        return len(models) == 2 and models[0] == models[1]
+        record, first = plan.initial, brief.from_period
+        # The kept periods of a first plan are empty, and it began as its file says.
+        is_first = record and not record.carried and any(stop == first for _, stop in record.gaps)
+        base = None if is_first else plan
+        return AreaInputs.over_horizon(area, self.file, brief, base, stored=True, made=plan)
 
 
 def from_period(brief: Brief, period: int) -> Brief:
@@ -86,9 +85,17 @@ def from_period(brief: Brief, period: int) -> Brief:
     return brief
 
 
-def costs_between(inputs: AreaInputs, plan: Plan, cuts: Sequence[int]) -> Floats:
-    """From each of some open periods to the next. It is NaN if the plan cannot be priced here."""
+def costs_between(
+    inputs: AreaInputs, plan: Plan, cuts: Sequence[int], shortage_per_mwh: float | None
+) -> Floats:
+    """From each of some open periods to the next. It is NaN if the plan cannot be priced here.
+
+    A value of shortage takes the place of the file's price for shedding, if it has one.
+    """
     if not inputs.own:
+        if shortage_per_mwh is not None and inputs.file.shedding_price is not None:
+            price = {"shedding_price": shortage_per_mwh * hours(inputs.brief)}
+            inputs = replace(inputs, content=inputs.file.model_copy(update=price))
         return np.add.reduceat(period_costs(inputs, plan)[: cuts[-1]], cuts[:-1])
 
     def cost_from(period: int) -> float:
