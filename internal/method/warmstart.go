@@ -118,7 +118,7 @@ func (r *Run) settled() settled {
 	case r.Best == nil:
 	case r.Base.Unchanged && r.Best.Held && r.Attempts == 0 && r.Equilibrium.Proof == nil:
 		return r.Base.Settled
-	case r.hasBound() && r.Best.GapBound <= r.Settings.Improve.NarrowGap*r.Equilibrium.ValueTraded:
+	case r.Equilibrium.Proof == nil && r.hasBound() && r.Best.GapBound <= r.Settings.Improve.NarrowGap*r.Equilibrium.ValueTraded:
 	case r.searchedFully():
 		return settled{r.GridDigest, r.Coupling.Periods, r.Best.provenGap(), r.hasBound()}
 	}

@@ -56,6 +56,6 @@ def test_engines_trade_as_usual_after_a_scarce_day(run):
     assert run(CALM_MW, units, 300, scarce, improve_for_s=0, **engines)[1] < 3e-3
 
 
-@pytest.mark.parametrize("seed", [2004, 2029, 2031, 2036, 2038, 2109])
+@pytest.mark.parametrize("seed", [2004, 2029, 2031, 2036, 2038, 2109, 3004])
 def test_an_update_is_as_cheap_as_a_central_solve(seed, tmp_path, negotiator):
     assert list(update_trial(seed, tmp_path, negotiator)) == [("published", "")]
