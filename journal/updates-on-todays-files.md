@@ -10,8 +10,10 @@ against a central solve with the same past. A quarter of the seeds have a slow a
 |---|---|---|---|---|
 | 33868b8a | 2000 to 2119 | 118 | 7 | 3 |
 | With the rule below | 2000 to 2159 | 158 | 1 | 0 |
+| The same, on unseen seeds | 3000 to 3155 | Up to 156 | 0 | 0 |
 
 The one, seed 2157, is 1.9% dear. It searches beside an area at 40 s a call until its time is over, which is W920.
+Two unseen updates on the same files were not quick: seed 3004, which is mended, and 3093, which is B2822. That run was stopped before it had counted its studies.
 
 ## The rule
 
@@ -40,3 +42,19 @@ On W2305's study, the first ordinary run after a scarce day:
 | Take the typical price and limit the weights after the first plans | 6.0%. An engine at a limit only repeats the bid's price. |
 | The same after every round of plans | 1.4%. The calls spent on coming down widened the stopping test. |
 | **Start cold once the prices are four times off,** as quick areas do | 0.004% |
+
+## What it costs
+
+Twelve generated areas of 300 to 800 units with stores, 30 ties and 48 periods (seed 282001), from period 12. Each is one rehearsal, in rounds and simulated seconds.
+
+| Shedding price | Build | Unchanged | One area's demand +0.1% | +3% |
+|---|---|---|---|---|
+| 50,000 | 33868b8a | 4, 0.7 s | 5, 0.8 s | 5, 0.9 s |
+| 50,000 | Now | 4, 0.8 s | 5, 1.1 s | 5, 1.0 s |
+| 5,000 | 33868b8a | 4, 1.4 s | 16, 2.9 s | 16, 2.5 s |
+| 5,000 | Now | 25, 2.8 s | 25, 2.4 s | 25, 3.4 s |
+
+At 5,000 the first version sheds 7 MWh (W2821), so each update takes [the further steps](load-before-levels.md).
+
+An unchanged update beside a slow area can still take three of its calls, if the version's gap was narrow and the area's bound at the inherited prices is not (B2822).
+Asking for unchanged files there too mended that. But after any change the old plans were then not compared with a dearer new schedule, so it was undone.
