@@ -14,4 +14,4 @@ as explanations already did.
 
 **Test.** `test_a_stored_version_would_have_gone_alone_from_the_level_that_it_took_over`.
 
-**Cost.** `check` still asks for those statements in the files that `files --version` writes for such a version.
+**Cost.** `check` still asks for those statements in the files that `files --version` writes for such a version, which is known issue B2781.

@@ -182,8 +182,12 @@ func TestARunStartsFromWhatWasAcknowledged(t *testing.T) {
 		{"a store", measure(before, record.Measurement{Name: "lake", At: at(10), Value: 2}), []string{store(12)}, []string{asPlanned, store(2)}},
 		{"a full store", measure(before, record.Measurement{Name: "lake", At: at(10), Value: 45}), []string{store(50)}, []string{store(55)}},
 		{
-			"an outage", record.Call{Span: before, Op: record.BeginOutage, Outage: record.Outage{Span: span(2, 8), Name: "coal", Area: "north"}},
-			[]string{unit(0, 2)}, []string{asPlanned, unit(150, 1)},
+			"an outage", record.Call{Span: before, Op: record.BeginOutage, Outage: record.Outage{Span: span(0, 8), Name: "coal", Area: "north"}},
+			[]string{unit(0, 2)}, []string{asPlanned, unit(150, 1), unit(0, 1)},
+		},
+		{
+			"a trip within a period", record.Call{Span: before, Op: record.BeginOutage, Outage: record.Outage{Span: span(2, 8), Name: "coal", Area: "north"}},
+			[]string{unit(0, 1)}, []string{asPlanned, unit(150, 1), unit(0, 2)},
 		},
 	} {
 		for kept, all := range map[bool][]string{true: c.right, false: c.wrong} {

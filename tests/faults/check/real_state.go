@@ -13,6 +13,7 @@ import (
 type fact struct {
 	at       int64
 	measured *state
+	isLate   bool // The outage begins within the period, which then does not count towards a running unit's rest.
 	// It was first asked for, and acknowledged, at those times. An outage may have been ended since.
 	asked, acknowledged, ended time.Time
 }
@@ -42,6 +43,7 @@ func (h *history) factsOf(area string) map[string][]fact {
 		case call.Op == record.BeginOutage && out.Area == area:
 			facts[out.Name] = slices.DeleteFunc(facts[out.Name], isRepeated)
 			for f.at = out.Start.UnixNano() / int64(h.period()) * int64(h.period()); f.at < out.End.UnixNano(); f.at = h.after(f.at, 1) {
+				f.isLate = f.at < out.Start.UnixNano()
 				facts[out.Name] = append(facts[out.Name], f)
 			}
 		case call.Op == record.EndOutage && out.Area == area:
@@ -74,7 +76,7 @@ func (j judge) realStates(r *run, name string, a areasRecord, until int64, bindi
 		lastWord = slices.MaxFunc([]time.Time{lastWord, f.acknowledged}, time.Time.Compare)
 	}
 	for t := first; ; t = j.after(t, 1) {
-		mayBeOut, isOut := false, false
+		var mayBeOut, isOut, mayTrip, trips bool
 		for i, f := range facts {
 			if f.at == t && f.measured != nil {
 				if heard(f); binds(i) {
@@ -93,8 +95,11 @@ func (j judge) realStates(r *run, name string, a areasRecord, until int64, bindi
 		}
 		for i, f := range facts {
 			if f.at == t && f.measured == nil {
-				heard(f)
-				mayBeOut, isOut = true, isOut || binds(i)
+				if heard(f); f.isLate {
+					mayTrip, trips = true, trips || binds(i)
+				} else {
+					mayBeOut, isOut = true, isOut || binds(i)
+				}
 			}
 		}
 		var next []state
@@ -102,8 +107,15 @@ func (j judge) realStates(r *run, name string, a areasRecord, until int64, bindi
 			if mayBeOut {
 				next = append(next, s.then(false, 0))
 			}
-			if !isOut {
-				next = append(next, limits.next(s, planned.before[name], planned.after[name]))
+			if isOut {
+				continue
+			}
+			untouched := limits.next(s, planned.before[name], planned.after[name])
+			if mayTrip && untouched.On {
+				next = append(next, state{})
+			}
+			if !trips || !untouched.On {
+				next = append(next, untouched)
 			}
 		}
 		switch {
