@@ -13,6 +13,8 @@ that ends at a substation's node.
 **Fix.** Whatever the file has out of service is switched off in the library's network, or removed and named if no
 switch can do that.
 
+A unit that is not `inService` is always left out, since a disconnected one could start.
+
 **Test.** `test_cgmes_equipment_that_is_not_in_service_is_out` in `tests/generate/test_import_accounts.py`.
 
 **Cost.** None.

@@ -12,6 +12,9 @@ import only named the conflict.
 **Fix.** The file notes such a list's usual value. If that was the last import's, the periods that have it follow the
 model, as does the note.
 
-**Test.** `test_a_new_rating_holds_in_the_periods_that_no_table_has_set` in `tests/generate/test_import_network.py`.
+A row of `--units` was ignored in the same way for a renewable or a store with a forecast, and now sets the usual value too.
+
+**Test.** `test_a_row_holds_in_the_periods_that_no_forecast_has_set`, and
+`test_a_new_rating_holds_in_the_periods_that_no_table_has_set` in `tests/generate/test_import_network.py`.
 
 **Cost.** None.

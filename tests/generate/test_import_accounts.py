@@ -132,13 +132,31 @@ def test_version_35_has_switching_devices_and_distributed_generation(study, tmp_
         (adding("BRANCH", branch(3, 1)), "line 20: repeats L-1-3-1 of line 19"),
         (adding("LOAD", "4,'1',1,2,1,9.0"), "line 11: repeats B4-L1 of line 10"),
         (adding("LOAD", "4,'2',1,2,1,much"), "line 11: field 6 is 'much'"),
-        (adding("MULTI-TERMINAL DC", "'MT',0,0,0,1"), "MT is a multi-terminal DC line"),
+        ((r"(?s)^0 / END OF BRANCH.*", ""), "may have been cut off"),
         (adding("FACTS DEVICE", "'UPFC',1,2,1,50.0"), "UPFC is a series FACTS device"),
         ((",33,0,0.0,0.0,0.0$", ",33,7,0.0,0.0,0.0"), "line 23: impedance correction table 7"),
     ],
 )
 def test_a_raw_record_that_cannot_be_converted_stops_the_import(study, addition, message):
     assert_refused(changed(RAW, study, addition), study, message)
+
+
+@pytest.mark.parametrize(("mode", "settings"), [(1, (100, -40)), (2, (200, -80))])
+def test_a_multi_terminal_link_keeps_its_set_points(study, mode, settings):
+    """They are in MW, or in amperes at the 500 kV that the converter at bus 3 holds."""
+    records = [f"'MT',3,3,2,{mode},3,0.0,0"]
+    for at, setting in zip((2, 4, 3), (*settings, 500), strict=True):
+        records.append(
+            f"{at},2,30.0,5.0,0.0,10.0,400.0,1.0,1.0,1.5,0.5,0.00625,{setting},1.0,0.0,1"
+        )
+    records += [f"{k},{at},1,1,'D{k}',0,0.0,1" for k, at in enumerate((2, 4, 3), 1)]
+    records += ["1,2,'1',1,1.0,0.0", "2,3,'1',1,1.0,0.0"]
+    imported(changed(RAW, study, adding("MULTI-TERMINAL DC", *records)), study)
+    fixed_mw = {
+        name: tie["limit_mw"] for name, tie in ties(study).items() if tie["to"] == "outside"
+    }
+    assert fixed_mw == {"MT-2": 100, "MT-3": -60, "MT-4": -40}
+    assert demands_mw(study) == {"NORTH": 200, "SOUTH": 400}
 
 
 @pytest.mark.parametrize("given_mw", [400, 20, 1, 0, -300])
@@ -228,7 +246,9 @@ def test_a_byte_order_mark_or_compression_changes_nothing(study, tmp_path, file)
     imported(file, study)
     content = file.read_text().replace("\n", "\r\n").encode("utf-8-sig")
     (marked := tmp_path / file.name.upper()).write_bytes(content)
-    (packed := tmp_path / f"{file.name}.gz").write_bytes(gzip.compress(content))
+    (packed := tmp_path / f"{file.name}.gz").write_bytes(
+        gzip.compress(content.replace(b"\n", b"").replace(b"'", b'"'))
+    )
     for k, other in enumerate([marked, packed, archive(study, {f"a/{file.name}": content})]):
         imported(other, tmp_path / str(k))
         assert (ties(tmp_path / str(k)), demands_mw(tmp_path / str(k))) == (
@@ -336,11 +356,13 @@ def test_cgmes_equipment_that_is_not_in_service_is_out(study, tmp_path, nodes):
     spare = {"BE-12%232": ("BE1", "BE2", 20, 2000), "BE-21": ("BE2", "BE1", 20, 2000)}
     model = cgmes.belgium(more_lines=spare, nodes=nodes)
     state = "<cim:Equipment.inService>false</cim:Equipment.inService>"
-    out = f'<cim:Equipment rdf:about="#_BE-21">{state}</cim:Equipment></rdf:RDF>'
-    model["SSH"] = model["SSH"].replace("</rdf:RDF>", out)
+    for name in "BE-21", "BE1-unit":
+        out = f'<cim:Equipment rdf:about="#_{name}">{state}</cim:Equipment></rdf:RDF>'
+        model["SSH"] = model["SSH"].replace("</rdf:RDF>", out)
     imported(cgmes.write(tmp_path / "be", BE=model, BD=cgmes.boundary_set("XBF")), study)
     lines = read(study, "areas/BE")["network"]["lines"]
     assert [name for name in lines if lines[name].get("in_service", 1)] == ["BE-12", "BE-12#2"]
+    assert read(study, "areas/BE")["network"]["generator_bus"] == {}
 
 
 def test_a_cgmes_file_may_have_a_blank_in_its_name(study, tmp_path):

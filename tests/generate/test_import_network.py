@@ -17,7 +17,7 @@ from tieline.generate.grid_model import Choices, import_network
 from tieline.generate.grid_model.raw import read_raw
 from tieline.study import InputError, load_study
 from tieline.study.grid_document import grid_document
-from tieline.study.usual_values import NOTE, notes_on
+from tieline.study.usual_values import NOTE, at, notes_on, usual_values
 
 from tests.generate.imports import BE, BOTH, FR, RAW, changed, contents, edit, imported, named, read
 
@@ -432,3 +432,20 @@ def test_a_new_rating_holds_in_the_periods_that_no_table_has_set(study):
     for day, limits_mw in (31, [120, 100]), (30, [120, 120]):
         tie = grid.at(datetime(2030, 1, day, tzinfo=UTC)).ties["L-1-3-1"]
         assert [*tie.limit_mw] == [*tie.reverse_limit_mw] == limits_mw
+
+
+def test_a_row_holds_in_the_periods_that_no_forecast_has_set(study):
+    def forecast(area):
+        area[path[0]][path[1]][path[2]] = [300, 120]
+        area[NOTE] = notes_on(area, {path: 300})
+
+    path, table = (
+        ("renewable_generators", "B3-G1", "power_output_maximum"),
+        "unit,kind,available_mw\nB3-G1,renewable,",
+    )
+    imported(RAW, study, table + "300", periods=2, start=datetime(2030, 1, 31, tzinfo=UTC))
+    edit(study, "areas/SOUTH", forecast)
+    found = imported(RAW, study, table + "200")
+    assert named(found, "Forecasts that stay") == ["B3-G1: power_output_maximum"]
+    assert at(south := read(study, "areas/SOUTH"), path) == [200, 120]
+    assert usual_values(south) == {path: 200}

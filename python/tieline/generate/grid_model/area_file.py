@@ -5,14 +5,16 @@ from collections.abc import Iterable, Mapping
 
 from tieline.generate.grid_model.areas import Area
 from tieline.generate.grid_model.model import BASE_MVA, Document, Remarks
-from tieline.generate.grid_model.refresh import merged
+from tieline.generate.grid_model.refresh import merged, replace_usual_value
 from tieline.generate.grid_model.units import (
     RENEWABLE,
     STORE_FIELDS,
     TABLES,
+    THERMAL,
     UnitRow,
     unit_document,
 )
+from tieline.study.usual_values import usual_values
 
 LEFT_OUT = "x-left_out"  # keeps the data of units that the latest model lacks, until they return
 
@@ -31,21 +33,43 @@ def own_units(last: Document, edited: Document) -> Units:
     }
 
 
-def with_rows(
-    units: Units, areas: Iterable[Area], rows: Mapping[str, UnitRow], hours: float
-) -> Units:
-    """A row replaces what the table can say of its unit, and leaves its other fields."""
+def of_rows(areas: Iterable[Area], rows: Mapping[str, UnitRow], hours: float) -> Units:
+    return {
+        unit.name: (TABLES[row.kind], unit_document(row, unit, hours))
+        for area in areas
+        for unit in area.generators
+        if (row := rows.get(unit.name)) and row.is_filled
+    }
+
+
+def with_rows(units: Units, rows: Units, remarks: Remarks) -> Units:
+    """A row replaces what the table can say of its unit, and leaves its other fields.
+
+    A renewable's or a store's series is a forecast, which stays. A thermal unit's numbers
+    depend on each other, so they are replaced together.
+    """
     units = dict(units)
-    for unit in (unit for area in areas for unit in area.generators):
-        if (row := rows.get(unit.name)) and row.is_filled:
-            table, entry = units.get(unit.name, ("", {}))
-            entry = entry if table == TABLES[row.kind] else {}
-            lists = {
-                f: v for f, v in entry.items() if isinstance(v, list) and row.kind != "thermal"
-            }
-            entry = {field: v for field, v in entry.items() if field not in STORE_FIELDS}
-            units[unit.name] = TABLES[row.kind], entry | unit_document(row, unit, hours) | lists
+    for name, (table, stated) in rows.items():
+        earlier_table, entry = units.get(name, ("", {}))
+        entry = entry if earlier_table == table else {}
+        lists = {field: value for field, value in entry.items() if isinstance(value, list)}
+        series = [f"{name}: {f}" for f in lists if not isinstance(stated.get(f, []), list)]
+        if table == THERMAL:
+            remarks["Series that a row's number has replaced"] += series
+            lists = {}
+        else:
+            remarks["Forecasts that stay, in place of a row's number"] += series
+        entry = {field: value for field, value in entry.items() if field not in STORE_FIELDS}
+        units[name] = table, entry | stated | lists
     return units
+
+
+def follow_rows(file: Document, rows: Units) -> None:
+    """A row's number holds in the periods that no forecast has set."""
+    for path, usual in usual_values(file).items():
+        table, stated = rows.get(path[1], ("", {})) if len(path) == 3 else ("", {})
+        if table == path[0] and path[2] in stated:
+            replace_usual_value(file, path, usual, stated[path[2]])
 
 
 def from_model(area: Area, units: Units, remarks: Remarks) -> Document:

@@ -139,7 +139,8 @@ def _records(objects: dict[str, Fields]) -> Iterator[Record]:
         if not (ends := terminals.get(name)) or (kind := fields.get("kind", "")) not in _EQUIPMENT:
             continue
         closed = [end for end in ends if end.get("ACDCTerminal.connected") != "false"]
-        is_on = fields.get("Equipment.inService") != "false" and len(closed) >= min(2, len(ends))
+        is_available = fields.get("Equipment.inService") != "false"
+        is_on = is_available and len(closed) >= min(2, len(ends))
         nodes = {next(filter(None, map(end.get, _NODES)), "") for end in ends}
         if kind in _INJECTIONS:
             try:
@@ -147,7 +148,7 @@ def _records(objects: dict[str, Fields]) -> Iterator[Record]:
             except ValueError:
                 raise FieldError(f"{name} has no number as {_INJECTIONS[kind]}", "SSH") from None
             if mw or not is_on:
-                yield Record(name, is_on, mw, where=fields["file"])
+                yield Record(name, is_on, mw, where=fields["file"], is_available=is_available)
         # Nothing flows from a node to itself.
         elif len(nodes) > 1 or kind in _CONVERTERS:
             yield Record(name, is_on, where=fields["file"])

@@ -1,5 +1,6 @@
 """What a model's file states, read without pypowsybl, which drops and mislabels some of it."""
 
+import re
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -19,6 +20,7 @@ class Record(NamedTuple):
     mw: float | None = None  # that it takes from its bus
     max_mw: float | None = None  # of a generator
     where: str = ""
+    is_available: bool = True  # A unit that is only disconnected may start.
 
 
 class Link(NamedTuple):
@@ -38,12 +40,18 @@ class Inventory:
     emergency_factors: dict[tuple[str, str], float] = field(default_factory=dict)
     impedance_factors: dict[tuple[str, str], complex] = field(default_factory=dict)
     links: dict[str, Link] = field(default_factory=dict)
+    converters: dict[str, str] = field(default_factory=dict)  # names, by the loads that stand in
 
     def add(self, record: Record) -> None:
         """Some tools mean a second circuit by a repeated record, and others a correction."""
         first = self.records.setdefault(key(record.name), record)
         if first is not record and (first.in_service or record.in_service):
             raise repeated(record.name, first.where, record.where)
+
+
+def lines_of(content: bytes) -> list[str]:
+    """Names may be in any code page, and are only labels."""
+    return re.split(r"\r\n?|\n", content.decode("utf-8-sig", errors="replace"))
 
 
 def key(name: str) -> str:

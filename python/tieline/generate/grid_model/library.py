@@ -126,7 +126,10 @@ def _check_records(network: Any, inventory: Inventory, remarks: Remarks) -> None
             if name not in parts:
                 remarks["Records out of service that cannot be read, left out"].append(stated.name)
             continue
-        if own.in_service and not stated.in_service:
+        if not stated.is_available:
+            network.remove_elements(own.name)
+            remarks["Units and loads that are not available, left out"].append(own.name)
+        elif own.in_service and not stated.in_service:
             _switch_off(network, own.name, remarks, is_switch=own.name in switches)
         for mw, read_mw in (stated.mw, own.mw), (stated.max_mw, own.max_mw):
             if stated.in_service and mw is not None and not abs(mw - (read_mw or 0)) < 0.01:

@@ -276,9 +276,16 @@ class _Reader:
         return [min(mw, most_mw) for mw in stated]
 
     def _read_injections(self) -> None:
-        for row in (row for row in self._rows("loads") if row.p0):
+        for row in self._rows("loads"):
             bus = self._names[row.bus_id]
-            self.model.loads.append(Load(row.Index.strip(), bus, row.p0))
+            if name := self._inventory.converters.get(row.Index):
+                end = Converter(name, 1, bus, abs(row.p0), 0, bool(bus), row.p0)
+                self.model.links.append((end, end._replace(side=2, bus=NO_BUS)))
+                self._remarks["Multi-terminal links' converters, held at their set points"] += [
+                    name
+                ]
+            elif row.p0:
+                self.model.loads.append(Load(row.Index.strip(), bus, row.p0))
         for row in (*self._rows("generators"), *self._rows("batteries")):
             if row.bus_id and math.isfinite(row.p):
                 self.model.balancing_mw[self._bus(row)] -= row.p + row.target_p

@@ -15,6 +15,7 @@ from tieline.generate.grid_model.inventory import (
     Link,
     Record,
     key,
+    lines_of,
     repeated,
 )
 from tieline.generate.grid_model.model import Remarks, area_names
@@ -53,23 +54,30 @@ class _Line:
     def whole(self, place: int, default: int = 0) -> int:
         return int(self.value(place, default))
 
+    def written(self) -> str:
+        """pypowsybl reads only single quotes."""
+        return ",".join(
+            field.replace("'", " ").replace('"', "'") if field.startswith('"') else field
+            for field in self.fields
+        )
+
     def put(self, place: int, value: float) -> None:
         self.fields += [""] * (place + 1 - len(self.fields))
         self.fields[place], self.is_changed = str(value), True
 
 
 def read_raw(name: str, content: bytes, remarks: Remarks) -> Inventory:
-    lines = re.split(r"\r\n?|\n", content.decode("utf-8-sig", errors="replace"))
+    lines = lines_of(content)
     file = _File(lines, remarks)
     file.read()
     for line in (line for section in file.sections.values() for line in section):
-        if line.is_changed:
-            lines[line.number - 1] = ",".join(line.fields)
+        if line.is_changed or '"' in lines[line.number - 1]:
+            lines[line.number - 1] = line.written()
     for line in file.sections["switch"]:
         lines[line.number - 1] = ""
     for section, added in (each for each in file.added.items() if each[1]):
         end = file.ends[section] - 1
-        lines[end] = "\n".join([*(",".join(line.fields) for line in added), lines[end]])
+        lines[end] = "\n".join([*(line.written() for line in added), lines[end]])
     file.found.files[name] = "\n".join(lines).encode()
     return file.found
 
@@ -98,6 +106,8 @@ class _File:
                     self.ends[name] = line.number
                     break
                 self.sections[name].append(line)
+        if "facts" not in self.ends:  # Older tools write no Q, and none of the later sections.
+            raise FieldError("ends without a Q before its last sections: it may have been cut off")
 
     def read(self) -> None:
         self._read_buses()
@@ -113,6 +123,9 @@ class _File:
             self._remarks["Induction machines, as loads without their losses"].append(
                 f"B{line.whole(0)}-LM{line.text(1, '1')}"
             )
+        for first in (lines := iter(self.sections["multi_terminal"])):
+            counts = [max(0, first.whole(place)) for place in (1, 2, 3)]
+            self._read_multi_terminal(first, self._more(first, lines, sum(counts))[: counts[0]])
         for line in self.sections["load"] + self.added["load"]:
             self._read_load(line)
         for line in self.sections["generator"]:
@@ -158,10 +171,6 @@ class _File:
         for line in self.sections["facts"]:
             if line.whole(2) and line.whole(3, 1):
                 devices.append((line, "a series FACTS device"))
-        for first in (lines := iter(self.sections["multi_terminal"])):
-            self._more(first, lines, max(0, sum(map(first.whole, (1, 2, 3)))))
-            if first.whole(4):
-                devices.append((first, "a multi-terminal DC line"))
         for line, what in devices:
             reason = f"{line.text(0)} is {what}, which a study cannot have"
             raise FieldError(f"{reason}: replace it with branches, links or loads", line.where)
@@ -255,6 +264,24 @@ class _File:
         is_on = self._is_on(name, first, 1, *((end, 0) for end in ends))
         self.found.add(Record(name, is_on, where=first.where))
         return key(name)
+
+    def _read_multi_terminal(self, first: _Line, converters: list[_Line]) -> None:
+        """Each converter is held at its set point. The one that holds a pole's voltage takes up
+        the rest, without losses. To pypowsybl they are loads."""
+        for sign, place in ((1, 5), (-1, 7)) if first.whole(4) else ():
+            if not (pole := [each for each in converters if each.value(15, 1) * sign > 0]):
+                continue
+            if not (holder := next((c for c in pole if c.whole(0) == first.whole(place)), None)):
+                raise FieldError(
+                    f"{first.text(0)} has no converter that holds its voltage", first.where
+                )
+            per_unit = abs(holder.value(12)) / 1000 if first.whole(4) == 2 else 1  # of amperes
+            taken_mw = [0 if each is holder else each.value(12) * per_unit for each in pole]
+            for each, mw in zip(pole, taken_mw, strict=True):
+                load, mw = f"DC{each.number}", -sum(taken_mw) if each is holder else mw
+                self._add("load", each, [each.text(0), f"'{load}'", *"111", str(mw), *"0000011"])
+                name = f"{first.text(0)}-{each.whole(0)}" + "-negative" * (sign < 0)
+                self.found.converters[f"B{each.whole(0)}-L{load}"] = name
 
     def _read_vsc(self, first: _Line, ends: list[_Line]) -> None:
         """Its converters' losses are mostly constant, so their share is that at the capacity."""

@@ -8,7 +8,7 @@ from typing import Any
 
 from tieline.generate.grid_model.model import OUTSIDE, Document
 from tieline.study.grid_document import is_implied
-from tieline.study.usual_values import NOTE, at, has, notes_on, put, usual_values
+from tieline.study.usual_values import NOTE, Path, Usual, at, has, notes_on, put, usual_values
 
 _ABSENT: Any = object()
 
@@ -51,9 +51,12 @@ def follow_usual_values(last: Document, file: Document, new: Document) -> None:
     """A table that set some periods of a number has not edited the others."""
     for path, usual in usual_values(file).items():
         if has(last, path) and has(new, path) and at(last, path) == usual != at(new, path):
-            now = at(new, path)
-            put(file, path, [now if value == usual else value for value in at(file, path)])
-            file[NOTE] = file[NOTE] | notes_on(file, {path: now})
+            replace_usual_value(file, path, usual, at(new, path))
+
+
+def replace_usual_value(file: Document, path: Path, usual: Usual, now: float) -> None:
+    put(file, path, [now if value == usual else value for value in at(file, path)])
+    file[NOTE] |= notes_on(file, {path: now})
 
 
 def differences(own: Document, model: Document, within: str) -> Iterator[str]:

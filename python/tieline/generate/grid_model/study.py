@@ -180,7 +180,8 @@ def _add_areas(
     remarks["Areas that the model no longer has, whose files are now unused"] += sorted(
         {*earlier} - {*names}
     )
-    units = area_file.with_rows(units, areas, rows, frame.period_minutes / 60)
+    stated = area_file.of_rows(areas, rows, frame.period_minutes / 60)
+    units = area_file.with_rows(units, stated, remarks)
     made, files = {}, {}
     for area in areas:
         path, kept = f"areas/{area.name}.json", list[str]()
@@ -202,6 +203,7 @@ def _add_areas(
         remarks[_DIFFERENT] += [f"{area.name}: {field}" for field in others if field not in kept]
     area_file.place_units(files, units, next(iter(files)), remarks)
     for path, file in files.items():
+        area_file.follow_rows(file, stated)
         folder.put(path, file, made[path])
     return {*units}
 

@@ -1,8 +1,6 @@
 """A UCTE-DEF file's inventory."""
 
-from codecs import BOM_UTF8
-
-from tieline.generate.grid_model.inventory import Inventory, Record
+from tieline.generate.grid_model.inventory import Inventory, Record, lines_of
 from tieline.study.errors import FieldError
 
 _COUNTRIES = {  # by the first character of a node's code
@@ -16,7 +14,7 @@ _AS_LINE = {"2": "0", "7": "8"}  # a coupler's status, closed and open, and a li
 
 
 def read_ucte(name: str, content: bytes) -> Inventory:
-    lines = content.removeprefix(BOM_UTF8).decode(errors="replace").split("\n")
+    lines = lines_of(content)
     found, block, countries = Inventory({}), "", dict[str, str]()
     for number, line in enumerate(lines, 1):
         where = f"line {number}"
