@@ -28,6 +28,22 @@ We ran it on 117 public files and sets from the repository of powsybl-core, besi
   had reported that. The reactor is now handed over as a switch.
 - Our first rule for a UCTE node's country was its `##Z` header. Two public files have nodes under another country's header, so it is the code.
 - Five files that used to import now stop. They are the library's own tests of unknown buses and repeated identifiers, and one has a GNE device.
+- The library overlooks CGMES 3's `inService` ([W2871](bugs/w2871-cgmes-in-service.md)).
+- Our count first took equipment with `%23` in its identifier for lost, since the library decodes that.
+
+Of 260 small random UCTE and RAW systems, with open lines, couplers, shared X-nodes, three-winding transformers and links, the check refused none.
+One had no branch in service.
+
+## What it costs
+
+Single runs of the command on `case20758_epigrids`, old and new at the same time on two cores of a busy machine:
+
+| Input | Before | Now |
+|---|---|---|
+| RAW | 15 s, 1.5 GB | 20 s, 1.9 GB |
+| CGMES, 132 MB | 23 s, 2.9 GB | 34 s, 3.0 GB |
+
+Most of that is the second reading of the file. The first version took 38 and 61 seconds beside 23 and 32, because one set difference made it quadratic.
 
 ## What it does not see
 

@@ -15,6 +15,9 @@ switch can do that.
 
 A unit that is not `inService` is always left out, since a disconnected one could start.
 
+That first had ENTSO-E's Svedala conformity model refused, whose exporter marks every line so, while its results have
+flows on them. Where no branch is `inService`, the flag is ignored and the file is named.
+
 **Test.** `test_cgmes_equipment_that_is_not_in_service_is_out` in `tests/generate/test_import_accounts.py`.
 
 **Cost.** None.

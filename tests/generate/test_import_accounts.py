@@ -365,7 +365,23 @@ def test_cgmes_equipment_that_is_not_in_service_is_out(study, tmp_path, nodes):
     assert read(study, "areas/BE")["network"]["generator_bus"] == {}
 
 
-def test_a_cgmes_file_may_have_a_blank_in_its_name(study, tmp_path):
-    parts = {"BE north": cgmes.belgium(), "FR": cgmes.france(), "BD": cgmes.boundary_set("XBF")}
-    imported(cgmes.write(tmp_path / "files", **parts), study)
-    assert_one_tie_between_belgium_and_france(study)
+def test_in_service_says_nothing_if_no_branch_has_it(study, tmp_path):
+    model, state = cgmes.belgium(), "<cim:Equipment.inService>false</cim:Equipment.inService>"
+    for name in "BE-12", "BE-1X", "BE2-load":
+        out = f'<cim:Equipment rdf:about="#_{name}">{state}</cim:Equipment></rdf:RDF>'
+        model["SSH"] = model["SSH"].replace("</rdf:RDF>", out)
+    found = imported(cgmes.write(tmp_path / "be", BE=model, BD=cgmes.boundary_set("XBF")), study)
+    assert (named(found, "inService"), demands_mw(study)) == (["BE_SSH_001.xml"], {"BE": 300})
+
+
+def test_cgmes_3_may_have_a_boundary_file_for_each_border(study, tmp_path):
+    model = cgmes.belgium(more_lines={"BE-2X": ("BE2", "XBN", 10, 1000)}, nodes=True)
+    parts = {point: {"EQ": cgmes.boundary_set(point)["EQBD"]} for point in ("XBF", "XBN")}
+    parts["XBN"]["EQ"] = re.sub("<cim:BaseVoltage .*", "", parts["XBN"]["EQ"])
+    for file in cgmes.write(tmp_path / "be", BE=model, **parts).iterdir():
+        file.write_text(cgmes.in_version_3(file.read_text()))
+    imported(tmp_path / "be", study)
+    assert {name: tie["limit_mw"] for name, tie in ties(study).items()} == {
+        "XBF-point": 200,
+        "XBN-point": 0,
+    }

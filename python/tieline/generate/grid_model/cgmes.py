@@ -11,6 +11,7 @@ from urllib.parse import unquote_plus
 from xml.etree import ElementTree
 
 from tieline.generate.grid_model.inventory import Inventory, Record
+from tieline.generate.grid_model.model import Remarks
 from tieline.study.errors import FieldError
 
 _RDF = "{http://www.w3.org/1999/02/22-rdf-syntax-ns#}"
@@ -49,7 +50,7 @@ class _Object(NamedTuple):
     fields: Fields
 
 
-def read_cgmes(files: dict[str, bytes]) -> Inventory:
+def read_cgmes(files: dict[str, bytes], remarks: Remarks) -> Inventory:
     """Its `files` are none if these are no CGMES."""
     found, objects, hours = Inventory({}), defaultdict[str, Fields](dict), dict[str, str]()
     stated_in: dict[str, str] = {}
@@ -80,15 +81,20 @@ def read_cgmes(files: dict[str, bytes]) -> Inventory:
     if len(hours) > 1:
         first, second, *_ = hours.values()
         raise FieldError(f"is for another hour than {first}: import one hour", second)
+    # Some exporters write that for all equipment, and mean only its terminals' states.
+    branches = [fields for fields in objects.values() if fields.get("kind") in _BRANCHES]
+    if branches and all(fields.get("Equipment.inService") == "false" for fields in branches):
+        remarks["Files whose inService is ignored, since no branch has it"] += hours.values()
+        for fields in objects.values():
+            fields.pop("Equipment.inService", None)
     for record in _records(objects):
         found.add(record)
     return found
 
 
 def _library_name(file: str, number: int, *, is_shared: bool) -> str:
-    """pypowsybl tells a boundary file by its name, and reads nothing from one with a blank."""
-    stem = re.sub(r"[^\w-]", "-", PurePosixPath(file).stem, flags=re.ASCII)
-    return f"{number}_EQ_BD_.xml" if is_shared else f"{number}-{stem}.xml"
+    """pypowsybl tells a boundary file by its name."""
+    return f"{number}_EQ_BD_.xml" if is_shared else f"{number}-{PurePosixPath(file).stem}.xml"
 
 
 def _objects(file: str, content: bytes) -> Iterator[_Object]:

@@ -35,7 +35,7 @@ def read_source(file: Path, remarks: Remarks) -> Inventory:
     except OSError as error:
         raise FieldError(f"cannot be read: {error.strerror or error}") from None
     files = dict(sorted((name, content) for content, name in by_content.items()))
-    found = read_cgmes({name: c for name, c in files.items() if _suffix(name) == ".xml"})
+    found = read_cgmes({name: c for name, c in files.items() if _suffix(name) == ".xml"}, remarks)
     if found.files:
         return found
     if not (models := [name for name in files if _suffix(name) in (".raw", *_UCTE, *_IIDM)]):
