@@ -21,15 +21,28 @@ from tieline.study.forecast.flows import StatedFlows
 from tieline.study.forecast.patch import Axis
 from tieline.v1.explanation_pb2 import OwnVersion
 
+from tests.adapter.price_taker import brief_of, by_own_model, inputs
+from tests.adapter.test_openings import packed
 from tests.catalogue.handmade import unit_document
 from tests.past.areas import HOURS, Worker
-from tests.past.files import PERIODS, TABLES
+from tests.past.files import PERIODS, TABLES, time
 from tests.past.history import History
 from tests.past.model import HOUR, Measurement, Outage
 from tests.past.test_histories import FORMATS, seeds
 
 START = datetime(2090, 1, 1, tzinfo=UTC)
 OIL_PER_MWH = 100
+
+
+def version_of(plan, brief, area_json, patch_json, prices):
+    version = OwnVersion()
+    version.schedule.version, version.plan.json = 1, json.dumps(plan).encode()
+    flow = version.schedule.flows.add(tie="t", mw=plan["flows"]["t"])
+    flow.prices.from_per_mwh[:] = flow.prices.to_per_mwh[:] = prices
+    held = version.plan.inputs
+    held.area, held.area_json, held.patch_json = "a", area_json, patch_json
+    held.brief.CopyFrom(brief)
+    return version
 
 
 class Reporting(Worker):
@@ -63,14 +76,7 @@ class Reporting(Worker):
         else:
             self.file["demand"] = demand_mw
         plan = super().run(start, first, prices, scenario, back_to)
-        version = OwnVersion()
-        version.schedule.version, version.plan.json = len(self.versions), json.dumps(plan).encode()
-        flow = version.schedule.flows.add(tie="t", mw=plan["flows"]["t"])
-        flow.prices.from_per_mwh[:] = flow.prices.to_per_mwh[:] = prices
-        inputs = version.plan.inputs
-        brief, inputs.area_json, inputs.patch_json = self.given
-        inputs.area = "a"
-        inputs.brief.CopyFrom(brief)
+        version = version_of(plan, *self.given, prices)
         self.lineage = [
             *(self.lineages[back_to - 1] if back_to else self.lineage),
             (start, version),
@@ -219,3 +225,24 @@ def test_water_that_is_found_reaches_the_baseline(form):
     area.measure(Measurement("lake", 16 * HOUR, planned_mwh + 25))
     area.run(16, 0, dear)
     assert baseline_cost(area, 16) == pytest.approx(OIL_PER_MWH * (8 * 290 - 25))
+
+
+@pytest.mark.parametrize("limit_mw", [0, 30])
+def test_a_model_files_baseline_carries_its_own_lake_across_a_roll(tmp_path, limit_mw):
+    """It needs 30 MW, and imports what it may. Alone, it spends its 300 MWh before any gas."""
+    rows = [f"b{t}: g_{t} + hydro_{t} - out_{t} = 30" for t in range(16)]
+    for t in range(16):
+        rows += [f"w{t}: lake_{t} + hydro_{t} " + (f"- lake_{t - 1} = 0" if t else "= 300")]
+    costs = " + ".join(f"100 g_{t} + hydro_{t}" for t in range(16))
+    bounds = "\n".join(f"out_{t} free" for t in range(16))
+    file = packed(tmp_path, costs, rows, bounds, start=time(0), stores={"lake_{t}": {}})
+    base, terms = None, []
+    for hour, periods in (0, range(3)), (0, range(3, 8)), (8, range(8)):
+        given = inputs(file, base, periods.start, hour, limit_mw)
+        base, brief = by_own_model(given), brief_of(periods.start, hour, limit_mw)
+        held = json.loads(base.to_json()), brief, json.dumps(file).encode(), b""
+        terms.append(Term(Published(version_of(*held, FREE)), periods, brief.ties))
+    entries = tally_of(terms).entries
+    alone = 300 + 100 * (16 * 30 - 300)
+    assert sum(entry.baseline_cost for entry in entries) == pytest.approx(alone)
+    assert sum(entry.gain for entry in entries) == pytest.approx(alone * bool(limit_mw))

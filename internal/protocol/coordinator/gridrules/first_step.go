@@ -73,6 +73,8 @@ func JudgeRamps(run *pb.Run, grid, submitted *pb.Grid, past publish.Base) error 
 			return err
 		}
 	}
+	// Until a run continues a version, flow_t0_mw is no published flow from which a tie could have tripped.
+	mayTrip := from > 0 || grid.Start != nil && past.Version.GetNumber() > 0
 	for _, tie := range grid.Ties {
 		before := tie.FlowT0Mw
 		if flows := publish.FlowsOn([]*pb.Tie{tie}, starting); len(flows) > 0 {
@@ -80,7 +82,7 @@ func JudgeRamps(run *pb.Run, grid, submitted *pb.Grid, past publish.Base) error 
 		} else if from > 0 {
 			before = nil
 		}
-		if err := checkReach(tie, before, from); err != nil {
+		if err := checkReach(tie, before, from, mayTrip); err != nil {
 			return err
 		}
 	}
@@ -88,14 +90,14 @@ func JudgeRamps(run *pb.Run, grid, submitted *pb.Grid, past publish.Base) error 
 }
 
 // checkReach follows the range of flows that a tie's ramps reach, with the allowances of its ends' workers.
-func checkReach(tie *pb.Tie, beforeMW *float64, from int) error {
+func checkReach(tie *pb.Tie, beforeMW *float64, from int, mayTrip bool) error {
 	if !HasRamp(tie) {
 		return nil
 	}
 	least, most := math.Inf(-1), math.Inf(1)
 	if beforeMW != nil {
 		mw := *beforeMW
-		if before := max(from-1, 0); max(mw-tie.LimitMw[before], -tie.ReverseLimitMw[before]-mw) > coupling.RoundingMW { // It has tripped.
+		if before := max(from-1, 0); mayTrip && max(mw-tie.LimitMw[before], -tie.ReverseLimitMw[before]-mw) > coupling.RoundingMW {
 			mw = min(max(mw, -tie.ReverseLimitMw[from]-tie.RampMw[from]), tie.LimitMw[from]+tie.RampMw[from])
 		}
 		least, most = mw, mw

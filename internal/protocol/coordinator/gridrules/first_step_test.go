@@ -115,8 +115,16 @@ func TestATieMustReachItsLimitsInEveryOpenPeriod(t *testing.T) {
 	} {
 		tie := rampedGrid(nil).Ties[0]
 		tie.LimitMw = c.limitMW
-		if err := checkReach(tie, c.beforeMW, 2); errors.Is(err, ErrBeyondRamp) != c.refused {
+		if err := checkReach(tie, c.beforeMW, 2, true); errors.Is(err, ErrBeyondRamp) != c.refused {
 			t.Errorf("%s: got %v", name, err)
 		}
+	}
+}
+
+func TestAFirstRunCannotTakeItsStatedFlowForATrip(t *testing.T) {
+	grid := rampedGrid(hour(0))
+	grid.Ties[0].FlowT0Mw = new(601.0)
+	if err := JudgeRamps(&pb.Run{Request: &pb.SubmitRunRequest{}}, grid, grid, publish.Base{}); !errors.Is(err, ErrBeyondRamp) {
+		t.Errorf("got %v", err)
 	}
 }

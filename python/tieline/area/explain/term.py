@@ -70,9 +70,9 @@ class Term:
         """With the state in which the version's plan has the area as the term begins."""
         area, plan = self.published.area, self.published.plan
         record, first = plan.initial, brief.from_period
-        # The kept periods of a first plan are empty, and it began as its file says.
+        # An own solver's first plan has nothing in its kept periods, and began as its file says.
         is_first = record and not record.carried and any(stop == first for _, stop in record.gaps)
-        base = None if is_first else plan
+        base = None if is_first and isinstance(self.file, OwnFile) else plan
         return AreaInputs.over_horizon(area, self.file, brief, base, stored=True, made=plan)
 
 
