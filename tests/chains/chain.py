@@ -13,7 +13,7 @@ from typing import Any
 from tests.chains import limits
 from tests.chains.central import cheapest, wrong_prices
 from tests.chains.cluster import LocalCluster
-from tests.chains.frozen import cannot_follow, may_be_unfit
+from tests.chains.frozen import as_begun, cannot_follow, may_be_unfit
 from tests.chains.history import SCHEDULE, History, Period, read_periods, with_plan_of
 from tests.chains.problem import TOLERANCE_MW, Problem, giving_way, problem_of, without_final_levels
 from tests.chains.system import FORECAST_PERIODS, PERIOD_HOURS, SHEDDING_PRICE, Measurement, System
@@ -182,6 +182,8 @@ class Chain:
         published = read_periods(out, signs, published=True)
         kept = list(request.base.published[request.offset : problem.periods.start])
         assert published[: request.first] == kept, f"the past was {kept}, and is now {published}"
+        if request.frozen and request.shift:
+            problem = as_begun(problem, request.base, periods[request.first :])
         self._judge(request, problem, periods, best, report)
         self._judge_prices(request, problem, periods[request.first :], out)
         if not request.what_if:

@@ -398,6 +398,8 @@ class _Events:
                 for each in (
                     each for each in stated if each not in then.measurements.get(name, ())
                 ):
+                    if each.period < self._chain.latest.offset - PERIODS:
+                        continue  # A gateway rejects it as too old to count.
                     for step in dict.fromkeys([replace(each, withdrawn=False), each]):
                         self._chain.measure(party, {name: step}, as_table=False)
         if party is not COORDINATOR and version < self._chain.latest.version:

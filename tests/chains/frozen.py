@@ -16,6 +16,14 @@ def cannot_follow(
     return {*violations(_counted(problem, base, area), planned)} - {*violations(problem, planned)}
 
 
+def as_begun(problem: Problem, base: History, planned: Sequence[Period]) -> Problem:
+    """A tail starts from the plan before it. If it cannot, it starts from the real state."""
+    periods = problem.periods
+    real = problem_of(problem.system, base, periods.stop - PERIODS, PERIODS - len(periods))
+    is_real = {*violations(real, planned)} < {*violations(problem, planned)}
+    return real if is_real else problem
+
+
 def may_be_unfit(problem: Problem, base: History, area: str) -> bool:
     """Nobody can read a tail before it is published, so any departure may rule out that."""
     if planned := base.periods[problem.periods.start :]:

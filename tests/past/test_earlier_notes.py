@@ -59,6 +59,8 @@ def test_a_counted_trip_stands_although_its_release_deleted_it_on_the_repair(wri
     plan = version(write, {}, at_full_output(write), 4, outages=trip)
     plan = with_notes(plan, "x-units", "coal", {"out": {"3": 4}})
     assert coal_mw(version(write, {}, plan, 4))[4:] == [0, 0, 100, 200]
+    taken_back = {"taken_back": {"coal": [{"from": time(3), "until": time(4)}]}}
+    assert coal_mw(version(write, taken_back, plan, 4))[4:] == [400] * 4
 
 
 @pytest.mark.parametrize(("is_withdrawn", "right_mwh"), [(False, 1000 - 30), (True, 5000 - 60)])

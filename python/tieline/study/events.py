@@ -74,6 +74,7 @@ class _Record(Model):
     units: dict[str, list[_Entry]] = Field(default_factory=dict)
     stores: dict[str, list[_Entry]] = Field(default_factory=dict)
     ended: dict[str, list[Ended]] = Field(default_factory=dict)
+    taken_back: dict[str, list[Outage]] = Field(default_factory=dict)
     daily_from: dict[str, Time] = Field(default_factory=dict)
     first_start: Time | None = None
     unstated: UnstatedLevels = Field(default_factory=UnstatedLevels)
@@ -114,6 +115,8 @@ class Events:
     outages: Mapping[str, Sequence[Outage]] = field(default_factory=dict)  # none of a scenario's
     ended: Mapping[str, Sequence[Ended]] = field(default_factory=dict)
     daily_from: Mapping[str, datetime] = field(default_factory=dict)  # when those were stated
+    # The last ones that were withdrawn or restated. An older plan may have counted them.
+    taken_back: Mapping[str, Sequence[Outage]] = field(default_factory=dict)
     midnight: datetime | None = None  # before the study's first start
     unstated: UnstatedLevels = field(default_factory=UnstatedLevels)
     file_start: datetime | None = None
@@ -140,6 +143,9 @@ class Events:
         return [
             each for each in found if max(each.begins, since) < min(each.ends, brief.from_period)
         ]
+
+    def spans_taken_back(self, name: str, brief: Brief) -> list[Span]:
+        return [*spans(self.taken_back.get(name, ()), self.file_start, brief, 0)]
 
     def placed(
         self, gauge: Gauge | None, brief: Brief, day_began_after: int, *, in_scenario: bool = True
@@ -270,6 +276,7 @@ def read_events(source: Source, patch: Source | None, *, stored: bool) -> Events
         outages.actual(),
         record.ended,
         record.daily_from,
+        record.taken_back,
         midnight=_midnight(record) if record.first_start else None,
         unstated=record.unstated,
         file_start=start,

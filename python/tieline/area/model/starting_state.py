@@ -214,10 +214,11 @@ class Kind(Generic[S]):
         if old:
             real = run.events.placed(gauge, run.brief, day, in_scenario=False)
             real = [each for each in real if each.withdrawn or each.period >= track.heard_from]
+            known = [*spans, *run.events.spans_taken_back(name, run.brief)]
             old = replace(
                 old,
                 readings=[r for r in old.readings if not any(m.may_be_at(r.period) for m in real)],
-                out=[t for t in old.out if not any(each.touches(t) for each in spans)],
+                out=[t for t in old.out if not any(each.touches(t) for each in known)],
             )
         readings = [*old.readings, *(_reading(each) for each in placed if not each.withdrawn)]
         return Facts(
