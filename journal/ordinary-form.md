@@ -35,4 +35,8 @@ This release found all those plans valid, and went on from the day's plan as fro
 
 ## Cost
 
-A plan has two more series for each store. The package did not shrink: the new checks and the rule for spilled water added more lines than the branches had.
+A plan has two more series for each store. The package grew by about 150 lines, from 2,630: the new checks, the rule for spilled water and the notes
+in a plan added more than the branches had.
+
+On a model of 1,500 units and 40 lakes in 8 periods, a plan's check took 0.26 to 0.39 s against 0.21 to 0.41 at 33868b8a, and the first reading 1.1 to 1.7 s
+against 1.2 to 1.4, in three alternating runs on a busy machine. The check of `carried` at first read each unit's whole power balance, which added 0.4 s.

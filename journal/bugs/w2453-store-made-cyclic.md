@@ -10,4 +10,4 @@
 
 **Test.** `test_a_store_that_is_made_cyclic_keeps_its_closing_level`, and the random patches of `test_pypsa_patches.py`.
 
-**Limit.** The fault remains if the last kept period was planned by an earlier release.
+**Still open,** as W2843: the fault remains if the last kept period was planned by an earlier release.

@@ -1,6 +1,7 @@
 """A network is read as PyPSA means it, or refused by name."""
 
 import json
+from contextlib import suppress
 
 import numpy as np
 import pandas as pd
@@ -10,6 +11,7 @@ from tieline.area.validator import validate
 from tieline.study import InputError
 
 from tests.adapter.price_taker import PERIODS, by_built_in_solver, inputs
+from tests.known_issues import expect, known_issue
 
 pypsa = pytest.importorskip("pypsa", reason="`make test` installs it")
 
@@ -134,6 +136,18 @@ def test_one_that_was_optimised_to_nothing_is_not(tmp_path, kind):
     n.add(kind, "cheap", capital_cost=0.01, **EXTENDABLE[kind])
     optimum(n)
     write_area(saved(n, tmp_path), tmp_path / "a.json", {"t": "x"})
+
+
+@known_issue(
+    "known issue W2844: An extendable PyPSA plant that is added after the optimisation, and then "
+    "saved with the network, is written with 0 MW. Optimise the network again before you save it."
+)
+def test_a_capacity_that_was_added_before_the_network_was_saved_is_refused(tmp_path):
+    optimum(n := network())
+    n.add("Generator", "new", p_nom=300, **EXTENDABLE["Generator"])
+    with suppress(InputError):
+        write_area(saved(n, tmp_path), tmp_path / "a.json", {"t": "x"})
+    expect(not (tmp_path / "a.json").exists(), "it was written")
 
 
 def test_a_twin_is_written(tmp_path):

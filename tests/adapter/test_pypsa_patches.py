@@ -1,6 +1,7 @@
 """A patched area means what the patched network means in PyPSA, also after a roll."""
 
 import os
+from dataclasses import replace
 from functools import reduce
 from random import Random
 
@@ -14,6 +15,7 @@ from tieline.study.documents import merge_patch
 from tests.adapter.price_taker import PERIODS, by_built_in_solver, inputs
 from tests.adapter.test_pypsa_attributes import optimum, pypsa
 from tests.adapter.test_pypsa_sizes import SOLVERS, written
+from tests.known_issues import expect, known_issue
 
 SEEDS = range(*map(int, os.environ.get("PATCH_SEEDS", "1:4").split(":")))
 HOURS, ROLL, KEPT = pd.date_range("2090-01-01", periods=2 * PERIODS, freq="h"), 2, 2
@@ -116,12 +118,30 @@ def test_a_store_that_is_made_cyclic_keeps_its_closing_level(tmp_path):
     file = written(network(Random(0)), tmp_path)
     file["loads"]["town"]["p_set"] = [50, 50, 50, 700, 700, 50, 50, 50] * 2
     plan = by_built_in_solver(inputs(file, hour=0))
-    assert (began_mwh := plan.series[LEVEL][1]) > 10
+    began_mwh = plan.series[LEVEL][1]
+    assert began_mwh > 10
     file["storage_units"]["lake"]["cyclic_state_of_charge"] = True
     for hour, first in (0, 2), (0, 2), (0, 5), (0, 5), (PERIODS, 0):
         plan = by_built_in_solver(inputs(file, plan, first, hour))
         assert plan.series[LEVEL][-1] == pytest.approx(began_mwh)
         assert np.ptp(plan.series[LEVEL]) > 10
+
+
+@known_issue(
+    "known issue W2843: If a PyPSA store is made cyclic while an earlier release's plan is in "
+    "force, a second run from the same period closes its cycle at 0. State its last level instead."
+)
+def test_so_does_one_whose_kept_periods_an_earlier_release_planned(tmp_path):
+    file = written(network(Random(0)), tmp_path)
+    file["loads"]["town"]["p_set"] = [50, 50, 50, 700, 700, 50, 50, 50] * 2
+    plan = by_built_in_solver(inputs(file, hour=0))
+    plan = replace(plan, series={n: x for n, x in plan.series.items() if "/acyclic/" not in n})
+    began_mwh = plan.series[LEVEL][1]
+    assert began_mwh > 10
+    file["storage_units"]["lake"]["cyclic_state_of_charge"] = True
+    for _ in range(2):
+        plan = by_built_in_solver(inputs(file, plan, 2, hour=0))
+    expect(plan.series[LEVEL][-1] == pytest.approx(began_mwh), plan.series[LEVEL])
 
 
 def oil(**attributes):

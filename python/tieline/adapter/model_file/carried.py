@@ -108,8 +108,10 @@ class Carried:
         """The first period's variables that a like row has there, so many periods later."""
         shape, terms = self._shape, self._shape.terms(row)
         moved = {shape.moved(v, lag): x for v, x in terms.items() if v not in self.openings}
+        begins = shape.matrix.rows.indptr  # Lengths come first, since a balance has every unit.
         for other in shape.rows(next((v for v in moved if v not in terms), None)):
-            if len(later := shape.terms(other)) == len(terms) and moved.items() <= later.items():
+            is_as_long = begins[other + 1] - begins[other] == len(terms)
+            if is_as_long and moved.items() <= (later := shape.terms(other)).items():
                 same = (v for v in later if v not in moved and later[v] == terms[variable])
                 yield from (v for v in same if shape.number_of.get(v) == shape.numbers[0])
 
