@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"tieline/internal/host/machine"
 	"tieline/internal/protocol/publish/participant"
 )
 
@@ -42,8 +43,17 @@ func (u *uplink) heedRefusals(ctx context.Context, area participant.Area) {
 			if confirmMembership(ctx, area) != nil {
 				_ = area.TurnedAway(ctx) // The next refusal tries again.
 			}
-			_ = area.ReconcileAsFormer(ctx)
 			heeded[stream] = time.Now()
+		}
+	}
+}
+
+// reconcileIfFormer first gives the coordinator time to answer, with which any other restore ends.
+func reconcileIfFormer(ctx context.Context, area participant.Area) {
+	const patience = 10 * time.Second
+	for machine.Sleep(ctx, patience) {
+		if area.ReconcileAsFormer(ctx) == nil {
+			return
 		}
 	}
 }

@@ -81,6 +81,7 @@ func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
 	ls.current.Store(&session{loop, leader, uplink, term.Epoch})
 	defer ls.current.Store(nil)
 	go ls.keeper.Keep(ctx, term)
+	go reconcileIfFormer(ctx, leader.Area)
 	go completeUnread(ctx, leader.Area)
 	go uplink.heedRefusals(ctx, leader.Area)
 	receive := func(instruction *pb.Instruction) { loop.Do(func() { leader.Receive(instruction) }) }

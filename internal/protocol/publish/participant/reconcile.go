@@ -2,6 +2,7 @@ package participant
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -45,8 +46,9 @@ func (a Area) reconcile(ctx context.Context, s position) error {
 	return a.endReconciliation(ctx, decisions.LatestVersion)
 }
 
-// ReconcileAsFormer is for a restored area whose certificates the coordinator refuses. If its backup shows that it had
-// left the grid, it has nobody to compare with, and its old plans are all that it serves. Being no member, it never answers alone.
+// ReconcileAsFormer is for a restored area that the coordinator does not answer. If its backup shows that it had left
+// the grid, it has nobody to compare with, and its old plans are all that it serves. Being no member, it never answers alone.
+// It returns nil once there is nothing more for it to do.
 func (a Area) ReconcileAsFormer(ctx context.Context) error {
 	s, err := a.position(ctx)
 	if err != nil || !s.restored || s.member || s.installed == 0 {
@@ -57,8 +59,8 @@ func (a Area) ReconcileAsFormer(ctx context.Context) error {
 	}
 	asking, cancel := context.WithTimeout(ctx, doubtfulPatience)
 	defer cancel()
-	if _, refused := a.askMembership(asking, s); refused == nil { // One replica's refusal may come from its own clock.
-		return nil
+	if _, refused := a.askMembership(asking, s); refused == nil {
+		return errors.New("the coordinator answers, so the area can be compared with it")
 	}
 	return a.endReconciliation(ctx, s.installed)
 }
