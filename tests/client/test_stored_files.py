@@ -67,12 +67,13 @@ def test_no_name_leads_out_of_the_folder(tmp_path):
 
 
 @pytest.mark.parametrize("overwrite", [False, True])
-def test_operators_add_their_files_and_leave_the_whole_grid(tmp_path, overwrite):
+def test_operators_add_their_files_and_leave_the_whole_grid(tmp_path, overwrite, caplog):
     (whole := dispatchers(chain())).write(tmp_path)
     for area, file in ("west", b"{}"), ("east", b"{}"), ("west", b'{"demand": 1}'):
         operators(area, chain(), file).write(tmp_path, overwrite=overwrite)
         assert (tmp_path / f"areas/{area}.json").read_bytes() == file
     assert {name: (tmp_path / name).read_bytes() for name in whole.contents} == whole.contents
+    assert "may be outdated" in caplog.text
 
 
 def test_an_outdated_whole_grid_is_not_replaced_by_a_part_unasked(tmp_path):

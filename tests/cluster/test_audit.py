@@ -4,7 +4,8 @@ import json
 from pathlib import Path
 from typing import Any
 
-from tieline.client import Coordinator, Gateway
+import pytest
+from tieline.client import BadRequestError, Coordinator, Gateway
 from tieline.operations.cluster import Cluster
 from tieline.study import load_study
 from tieline.v1.coordinator_pb2 import TieOutage
@@ -68,8 +69,9 @@ def test_a_caller_can_neither_hide_a_change_nor_forge_a_line(tmp_path: Path) -> 
             public.change_tie_outages(added, remove=[TieOutage(tie=forged)])
             (entry,) = public.audit(1)
             assert f"added the outage of {last}" in entry.text and "ann" not in entry.text
-            own.load_area(b"{}", forged)
-            for scenario in ("cold-snap", ""):
+            with pytest.raises(BadRequestError, match="not a usable name"):
+                own.load_area(b"{}", forged)
+            for scenario in (forged, "cold-snap", ""):
                 own.accept_ties({scenario: load_study(rig.study).grid.message()})
             assert "withdrew the earlier ties in scenarios/cold-snap" in own.audit(1)[0].text
         assert len(rig("audit", "--area", NORTH, "--limit", 3).stdout.splitlines()) == 3

@@ -150,6 +150,12 @@ def what_if(*folder):
     return done.stdout + done.stderr if done.status else "evaluated"
 
 
+def why_declined(rig, *operator):
+    """Only a dispatcher is told that."""
+    assert "a declined the run" in what_if(*operator)
+    return rig("runs", "--json").json()["runs"][0]["reason"]
+
+
 def test_a_quota_that_is_set_again_counts_the_what_ifs_since_the_backup(rig):
     operator = keys(rig, "b")
     assert what_if(*operator) == "evaluated"
@@ -167,7 +173,7 @@ def test_a_cap_that_is_set_again_counts_the_what_ifs_since_the_backup(rig):
     restore(rig, "a")
     tieline("what-ifs", "--most", 3, "--json", *keys(rig, "a")).json()
     tieline("what-ifs", "--most", 1, "--of-operators", "--json", *keys(rig, "a")).json()
-    assert "a answers no more of other operators' what-ifs" in what_if(*operator)
+    assert "a answers no more of other operators' what-ifs" in why_declined(rig, *operator)
     assert what_if(*dispatcher) == "evaluated"
     assert "a answers no more what-ifs" in what_if(*dispatcher)
 
@@ -200,7 +206,7 @@ def test_a_restore_reopens_neither_a_quota_nor_what_ifs(rig):
     assert "a answers no more what-ifs" in what_if(*dispatcher)
     tieline("what-ifs", "--allow", "--json", *keys(rig, "a")).json()
     assert what_if(*dispatcher) == "evaluated"
-    assert "a answers no more of other operators' what-ifs" in what_if(*operator)
+    assert "a answers no more of other operators' what-ifs" in why_declined(rig, *operator)
     tieline("what-ifs", "--allow", "--of-operators", "--json", *keys(rig, "a")).json()
     assert what_if(*operator) == "evaluated"
 

@@ -30,6 +30,9 @@ from tieline.v1.coordinator_pb2 import Grid
 log = logging.getLogger(__name__)
 
 _DIGESTS = ".written.json"  # of what was last written to a folder, and so may be replaced
+_PATCHES_STAY = (
+    "scenarios/*/grid.json stay as they were, and may be outdated: only a dispatcher can fetch them"
+)
 _PARTS = "grid.json", "areas/*.json", "scenarios/*/grid.json", "scenarios/*/areas/*.json"
 
 
@@ -54,6 +57,8 @@ class StoredFiles:
         seen_by = json.loads(new["grid.json"]).get(SEEN_BY)
         if seen_by and (whole := _whole_grid(out / "grid.json")):
             if as_seen_by(seen_by, whole) == json.loads(new["grid.json"]):
+                if any(is_public(name) and name != "grid.json" for name in old):
+                    log.warning(_PATCHES_STAY)
                 old = {name: path for name, path in old.items() if not is_public(name)}
                 new = {name: text for name, text in new.items() if not is_public(name)}
             else:  # Even if `files` wrote them, these credentials cannot fetch them again.
