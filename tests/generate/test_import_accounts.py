@@ -226,6 +226,25 @@ def test_an_x_node_keeps_its_export_with_a_second_line(study, status):
     assert {name: tie["limit_mw"] for name, tie in ties(study).items()} == {"X1AAA 11": 200}
 
 
+def test_a_tie_whose_end_is_dead_is_out_for_the_neighbour_too(study):
+    def belgium(status):
+        nodes = {"B1": (100, 600), "B2": (300, 0), "B3": (0, 0), "X1": (200, 0)}
+        return ucte(study, nodes, ("B1", "B2", 0), ("B2", "B3", status), ("B3", "X1", status))
+
+    imported(belgium(0), study)
+    imported(ucte(study, {"F1": (300, 100), "X1": (-200, 0)}, ("F1", "X1", 0)), study)
+    imported(belgium(8), study)
+    tie = ties(study)["X1AAA 11"]
+    assert (tie["from"], tie["to"], tie["limit_mw"]) == ("BE", "FR", 0)
+
+
+def test_a_spare_line_does_not_hide_the_neighbours_open_half(study):
+    nodes = {"B1": (100, 400), "B2": (300, 0), "F1": (100, 100), "F2": (0, 0), "X1": (0, 0)}
+    inner = ("B1", "B2", 0), ("F1", "F2", 0)
+    imported(ucte(study, nodes, *inner, ("B1", "X1", 0), ("B2", "X1", 8), ("F1", "X1", 8)), study)
+    assert [(tie["to"], tie["limit_mw"]) for tie in ties(study).values()] == [("FR", 0)]
+
+
 def test_an_x_node_inside_an_operator_is_no_tie(study):
     nodes = {"B1": (100, 400), "B2": (300, 0), "X1": (0, 0)}
     imported(ucte(study, nodes, ("B2", "X1", 0), ("B1", "X1", 0)), study)
@@ -275,6 +294,16 @@ def test_node_breaker_and_bus_branch_neighbours_have_a_tie(study, tmp_path):
     for name, model in ("BE", cgmes.belgium()), ("FR", cgmes.france(nodes=True)):
         imported(cgmes.write(tmp_path / name, **{name: model}, BD=points), study)
     assert_one_tie_between_belgium_and_france(study)
+
+
+def test_a_tie_that_has_its_connectivity_nodes_name_keeps_it(study, tmp_path):
+    """As earlier releases named one between two node-breaker models."""
+    models = {"BE": cgmes.belgium(nodes=True), "FR": cgmes.france(nodes=True)}
+    imported(files := cgmes.write(tmp_path / "day", **models, BD=cgmes.boundary_set("XBF")), study)
+    for file in study.rglob("*.json"):
+        file.write_text(file.read_text().replace('"XBF"', '"XBF-point"'))
+    imported(files, study)
+    assert [*ties(study)] == ["XBF-point"]
 
 
 def test_each_operator_may_have_a_folder_with_files_of_the_same_names(study, tmp_path):

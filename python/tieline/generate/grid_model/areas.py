@@ -102,10 +102,15 @@ def cut(model: GridModel, operator: dict[str, str], remarks: Remarks) -> list[Ar
             _add_tie(branch, start, end)
         else:
             leave_out("Disconnected branches", branch.name, branch.start, branch.end)
+    # An open half without a place still says that its tie is out. Otherwise the neighbour's half
+    # would become a fixed flow to the outside.
+    owners = {operator.get(bus) for bus in model.buses}
+    home = {each.name: each for each in areas if each.name == each.operator}
     for line in boundary_lines:
-        if line.bus in area:
-            area[line.bus].add_half(
-                line.bus,
+        owner = next(iter(owners)) if len(owners) == 1 else operator.get(line.bus)
+        if own := area.get(line.bus) or home.get(owner or ""):
+            own.add_half(
+                line.bus if line.bus in area else own.buses[0],
                 line.rating,
                 tie=line.node,
                 identifier=line.name,

@@ -76,6 +76,8 @@ def joined(borders: Mapping[str, Border], remarks: Remarks) -> Document:
             files = (f for f, b in borders.items() if any(half.tie == name for half in b.halves))
             reason = "has more than two ends in service. If one file is outdated, delete it"
             raise InputError(" and ".join(files), name, reason)
+        # An area's spare line must not take the place of its neighbour's open one.
+        ends = [half for k, half in enumerate(ends) if all(h.area != half.area for h in ends[:k])]
         ends = sorted(ends[:2], key=lambda half: half.area)
         is_paired = ends[0].area != ends[-1].area
         if not is_paired and ends[0].is_junction and abs(ends[0].export_mw) < 1e-3:

@@ -102,6 +102,7 @@ class _Reader:
         level = {names[bus]: level for bus, level in buses.voltage_level_id.items()}
         alone = buses.voltage_level_id.drop_duplicates(keep=False)
         self._only_bus = {level: names[bus] for bus, level in alone.items()}
+        self._some_bus = {level[bus]: bus for bus in sorted(level)}
         self.model.buses = sorted(level)
         self.model.loads += [
             Load(names[bus], names[bus], mw) for bus, mw in buses.fictitious_p0.items() if mw
@@ -214,10 +215,9 @@ class _Reader:
             if node not in self._ties:  # A point has another name in a node-breaker model.
                 node = self._inventory.point_names.get(points.get(row.Index, ""), node)
             reactance, closed = row.x * BASE_MVA / kv**2, bool(row.bus_id)
+            bus = self._bus(row) or self._some_bus.get(level, NO_BUS)
             self.model.boundary_lines.append(
-                BoundaryLine(
-                    row.Index, self._bus(row), node, reactance, kv, rating, closed, export_mw
-                )
+                BoundaryLine(row.Index, bus, node, reactance, kv, rating, closed, export_mw)
             )
 
     def _read_links(self) -> None:
