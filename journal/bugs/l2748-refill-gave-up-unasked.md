@@ -9,9 +9,8 @@ down. Its disk was then replaced.
 
 **Cause.** A majority's denial was enough to give a marked file up, and after a restore a majority has nothing.
 
-**Fix.** A replica is incomplete until every other has denied the file, and asks again every 5 s. Reads go on as before,
-so a dead replica does not stop them.
+**Fix.** A replica is incomplete until every other has denied the file, and asks again every 5 s.
 
 **Test.** `TestAMarkGivesUpNoFileWhoseHolderIsDown`.
 
-**Cost.** Under a mark, a replica that starts while another is down counts as incomplete until that is back.
+**Cost.** None. See W2929 and H2930 for two faults of the first fix.

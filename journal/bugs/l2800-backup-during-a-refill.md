@@ -14,4 +14,4 @@ backup fails. A replica that has not joined its group does not say so, and so a 
 
 **Test.** `TestAMarkGivesUpNoFileWhoseHolderIsDown`. It was not shown on real processes.
 
-**Cost.** Under a mark, backups fail while one replica is down and all the others have restarted since.
+**Cost.** None since H2930.

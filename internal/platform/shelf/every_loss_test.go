@@ -263,10 +263,32 @@ func TestAMarkGivesUpNoFileWhoseHolderIsDown(t *testing.T) {
 	if err := Pack(t.Context(), ForBackup(t.Context(), g.store, g.keepers[1].node, g.keepers[1].group), io.Discard); err == nil {
 		t.Error("their backup passes for whole")
 	}
+	if _, err := read(t, g.keepers[1].Behind(g.store), "version/000000000002"); err == nil || errors.Is(err, archive.ErrGivenUp) {
+		t.Errorf("a version that only the silent replica has gives %v", err)
+	}
 	g.down[0] = false
 	err := g.status()
 	if has, _ := g.ownFolder(2).keys(); err != nil || !slices.Equal(has, g.archived) {
 		t.Errorf("of %v a replica has %v: %v", g.archived, has, err)
+	}
+}
+
+func TestAnOldMarkDoesNotMakeARestartNeedEveryReplica(t *testing.T) {
+	g := archivedGroup(t, "north")
+	for i := range g.keepers {
+		if err := errors.Join(os.Remove(g.ownFolder(i).path("plan/000000000002")), g.ownFolder(i).markLost(2)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := g.status(); err != nil {
+		t.Fatal(err)
+	}
+	g.down[2] = true
+	g.start(0, "")
+	g.start(1, "")
+	status := g.status()
+	if _, err := g.backUp(); errors.Join(status, err) != nil {
+		t.Error(status, err)
 	}
 }
 

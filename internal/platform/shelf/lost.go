@@ -16,10 +16,22 @@ import (
 // them. It lies in the folder itself, so a bare mount point or another copy cannot pass for the archive by it.
 func (f Folder) lostThrough() uint64 { return max(f.ownMark(), f.restoring().ownMark()) }
 
-func (f Folder) ownMark() (through uint64) {
+func (f Folder) ownMark() uint64 { return f.highest(archive.LostMark) }
+
+// askedMark begins the name of the file that has archive.Disk.AskedThrough.
+const askedMark = ".asked-through-"
+
+func (f Folder) AskedThrough() uint64 { return f.highest(askedMark) }
+
+func (f Folder) MarkAsked(through uint64) error {
+	return durable.WriteFile(filepath.Join(string(f), fmt.Sprint(askedMark, through)), nil)
+}
+
+// highest returns the highest number that follows a prefix in a file's name.
+func (f Folder) highest(prefix string) (through uint64) {
 	files, _ := patiently(string(f), func(fetch) ([]os.DirEntry, error) { return os.ReadDir(string(f)) })
 	for _, file := range files {
-		digits, named := strings.CutPrefix(file.Name(), archive.LostMark)
+		digits, named := strings.CutPrefix(file.Name(), prefix)
 		if number, err := strconv.ParseUint(digits, 10, 64); named && err == nil {
 			through = max(through, number)
 		}

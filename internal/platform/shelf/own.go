@@ -131,3 +131,18 @@ func (d *ownDisk) MarkLost(through uint64) error {
 	}
 	return folder.markLost(through)
 }
+
+func (d *ownDisk) AskedThrough() uint64 {
+	if folder, err := d.folder(); err == nil {
+		return folder.AskedThrough()
+	}
+	return 0
+}
+
+func (d *ownDisk) MarkAsked(through uint64) error {
+	folder, err := d.writable()
+	if err != nil {
+		return err
+	}
+	return folder.MarkAsked(through)
+}

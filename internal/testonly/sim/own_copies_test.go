@@ -65,8 +65,10 @@ func (d *ownDisk) Has(number uint64) bool {
 	return found && !slices.ContainsFunc(version.With, func(key string) bool { return d.files[key].Value == nil })
 }
 
-func (*ownDisk) LostThrough() uint64   { return 0 }
-func (*ownDisk) MarkLost(uint64) error { return errors.ErrUnsupported }
+func (*ownDisk) LostThrough() uint64    { return 0 }
+func (*ownDisk) MarkLost(uint64) error  { return errors.ErrUnsupported }
+func (*ownDisk) AskedThrough() uint64   { return 0 }
+func (*ownDisk) MarkAsked(uint64) error { return errors.ErrUnsupported }
 
 // The leaders of the simulation outlive a keeper's restarts, so they reach whichever life it has.
 func (k *keeper) Put(key, owner string, value []byte, with ...string) error {

@@ -39,6 +39,9 @@ type Disk interface {
 	// LostThrough and MarkLost keep a person's word: see LostMark.
 	LostThrough() uint64
 	MarkLost(through uint64) error
+	// AskedThrough and MarkAsked keep the version up to which every replica has denied the files that the disk lacks.
+	AskedThrough() uint64
+	MarkAsked(through uint64) error
 }
 
 // Reply is what a replica says when it is asked for a file.
@@ -129,7 +132,14 @@ func (c *Copies) isWhole(through uint64) bool {
 	for ; found < through && through-found <= mostLookedAhead && c.Has(found+1); found++ {
 		c.advance(found+1, losses)
 	}
-	return c.Found() >= through
+	return c.hasAll(through)
+}
+
+// hasAll reports whether no other replica can have a file, up to a version, that the disk lacks.
+func (c *Copies) hasAll(through uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.found >= through && len(c.doubted) == 0
 }
 
 // Answer is this replica's reply to another.
@@ -137,7 +147,7 @@ func (c *Copies) Answer(key string, through uint64) (Reply, error) {
 	whole := c.isWhole(through) // before the read, or the file might come between the two
 	file, err := c.Get(key)
 	if errors.Is(err, fs.ErrNotExist) {
-		return Reply{Whole: whole && c.Found() >= through, LostThrough: c.LostThrough(), Lacks: c.Lacks() != nil}, nil // The read may have met damage.
+		return Reply{Whole: whole && c.hasAll(through), LostThrough: c.LostThrough(), Lacks: c.Lacks() != nil}, nil // The read may have met damage.
 	}
 	return Reply{File: &file}, err
 }
@@ -251,6 +261,9 @@ func (c *Copies) CatchUp(ctx context.Context, s store.Store) error {
 			first, err = first+1, cmp.Or(failure, err) // The last is the one that a mark must cover.
 		}
 	}
+	if asked := min(c.LostThrough(), archived); asked > 0 && c.hasAll(archived) && asked > c.AskedThrough() {
+		_ = c.MarkAsked(asked) // Otherwise its next start needs every replica again.
+	}
 	return cmp.Or(err, ctx.Err())
 }
 
@@ -280,7 +293,7 @@ func (c *Copies) mend(ctx context.Context, number uint64) error {
 		case denials == c.Replicas && number > c.LostThrough():
 			return fmt.Errorf("%w. If it is lost for good, create an empty file %s%d in this replica's archive", err, LostMark, number)
 		case denied && number <= c.LostThrough():
-			doubted, file.With = doubted || denials < c.Replicas, mayGoWith(keys[0], number)
+			doubted, file.With = doubted || denials < c.Replicas && number > c.AskedThrough(), mayGoWith(keys[0], number)
 		case err != nil:
 			return err
 		}
