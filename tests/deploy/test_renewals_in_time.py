@@ -72,3 +72,12 @@ def test_expired_certificates_do_not_count_towards_a_replicas_limit(party, tmp_p
     assert party.trust.own.replicas[0].generation <= min(
         issued.generation for issued in party.in_force() if issued.name == name
     )
+
+
+def test_a_folder_that_a_fast_clock_has_locked_out_renews_itself(tmp_path):
+    party = Party.found(tmp_path / "party", "north", [new_host()])
+    with issuing_in(300):
+        party.renew(["operator"])
+    (own := party.folder / "operator.pem").write_text(party.trust.renewals[-1].certificate)
+    tieline("party", "renew", party.folder, status=None)
+    assert days_left(own) == 365

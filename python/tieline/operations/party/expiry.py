@@ -85,7 +85,9 @@ def due(party: Party, running: Iterable[str], behind: Iterable[Issued] = ()) -> 
         return [i for i in party.register.of(name) if i.certificate.not_valid_before_utc <= now]
 
     latest = (issued for name in party.register.names() for issued in begun(name)[-1:])
-    return sorted({issued.name for issued in (*latest, *behind) if is_due(issued)})
+    # A fast clock on this machine has the folder take up what it has just issued.
+    early = {holder_of(c)[1] for c in _own_certificates(party) if c.not_valid_before_utc > now}
+    return sorted({issued.name for issued in (*latest, *behind) if is_due(issued)} | early)
 
 
 def _expiry(holder: str, at: datetime, *, of_authority: bool) -> Expiry:
