@@ -11,3 +11,11 @@
 **Test.** `test_two_engines_agree_within_a_hundred_calls` and `test_an_engine_beside_a_twin_sheds_little_more_than_it_must` fail with the heuristic stand-in, and are expected to. Both pass with the exact one, which the test on a cluster now uses.
 
 **Cost.** That case takes 13 simulated seconds for 7, and four times the processor time.
+
+The second test's study is still searching when its 220 s end, so any change of path moves its cost. Above the optimum, it was:
+
+| Stand-in | Before the fix of W1720 | After |
+|---|---|---|
+| Exact where its dive was deterred, as it had been made | 4.8% | 5.7% |
+| Heuristic | 12.3% | Over 5% |
+| Exact, with a bound | Not run | 2.1%, under two BLAS kernels |
