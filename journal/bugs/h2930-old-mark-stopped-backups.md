@@ -13,3 +13,6 @@
 **Test.** `TestAnOldMarkDoesNotMakeARestartNeedEveryReplica`.
 
 **Cost.** One more empty file.
+
+**The script** kills the replica within a second or two of making the mark, before any round of upkeep, and still fails.
+The others then cannot know that it lacks the file too. With 7 s between the two, both backups succeed.
