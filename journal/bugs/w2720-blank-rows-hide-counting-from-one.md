@@ -6,6 +6,6 @@
 
 **Cause.** The reader dropped the blank rows before it looked at how the table counts. W2721, W2722 and H2730 have the same cause.
 
-**Fix.** Every row whose time can be read shows how the table counts and how long its rows are. If the blank rows cannot be read, as with the hour that the clocks skip, the filled ones decide as before.
+**Fix.** Every row whose time can be read shows how the table counts and how long its rows are. A blank row that cannot be read, such as the hour that the clocks skip, is [left out by itself](w2925-one-odd-blank-row-hides-the-others.md).
 
 **Test.** `test_a_row_among_blank_ones_means_what_it_does_among_full_ones` in `tests/study/test_forecast_blanks.py` holds for eight kinds of sheet, and for each of their rows.

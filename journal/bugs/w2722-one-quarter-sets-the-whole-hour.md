@@ -6,6 +6,6 @@
 
 **Cause.** As for [W2721](w2721-one-hour-limits-only-its-first-quarter.md).
 
-**Fix.** A row lasts for the table's least step, so the hour is rejected as partly filled.
+**Fix.** Where its own column shows no length, a row lasts for the table's usual step, so the hour is rejected as partly filled.
 
 **Test.** That of [W2720](w2720-blank-rows-hide-counting-from-one.md).

@@ -134,3 +134,33 @@ def test_measurements_can_count_from_one():
 def test_a_forecasts_title_does_not_make_it_a_table_of_units():
     text = table("Unit;MW", dated("demand", 60, 8).replace(",", ";"))
     assert not is_unit_table(Source("fc.csv", text.encode()))
+
+
+def test_a_day_of_half_hours_that_is_filled_until_noon_is_not_one_of_hours():
+    rows = (f"2030-01-31,{k},{8 if k <= 24 else ''}" for k in range(1, 49))
+    with pytest.raises(InputError, match="--row-minutes"):
+        patch(table("Date,Period,demand", *rows), DAY, zone=UTC)
+
+
+def test_one_blank_row_that_cannot_be_read_does_not_hide_the_others():
+    rows = (f"{k},{8 if k == 17 else ''}" for k in range(1, 25))
+    with pytest.raises(InputError, match="--count-from"):
+        patch(table("period,demand", *rows, "31.01.2030,"), DAY, horizon=MIDNIGHT)
+    with pytest.raises(InputError, match="--row-minutes"):
+        patch(table(dated("demand", 60, "", 8, ""), "31.01.2030,"), DAY, 15)
+
+
+def test_an_hourly_column_may_stand_beside_one_of_quarters():
+    found = patch(dated("demand,reserves", 15, "8,1", ",2", ",3", ",2", "9,1", *[",1"] * 3), DAY)
+    assert (found["demand"][:3], found["reserves"][:3]) == ([8, 9, 0], [2, 1, 0])
+
+
+def test_the_time_of_an_export_below_a_table_is_no_row():
+    found = patch(table(dated("demand", 60, 7, 8, 9), "2030-01-31T00:13Z,"), DAY)
+    assert found["demand"][:4] == [7, 8, 9, 0]
+
+
+@pytest.mark.parametrize("hours", [(8, 10, 12), (18, 42)])
+def test_a_sheet_of_all_hours_may_have_numbers_at_even_steps(hours):
+    found = patch(dated("demand", 60, *(8 if k in hours else "" for k in range(48))), DAY)
+    assert tuple(k for k, mw in enumerate(found["demand"]) if mw) == hours

@@ -2,6 +2,8 @@
 
 import json
 
+import pytest
+from tieline.study import InputError
 from tieline.study.documents import Source, merge_patch
 from tieline.study.forecast.scenario import scenario_patch
 from tieline.study.forecast.sheet import Notation
@@ -30,15 +32,24 @@ def test_a_second_table_keeps_the_numbers_of_the_first():
 
 
 def test_it_keeps_what_a_patch_in_json_has():
-    earlier = {"demand": [5, 5, 5, 5], "renewable_generators": {"w2": None}, "shedding_price": 9}
-    found = loaded(rows("demand", h12=1), earlier)
-    found = loaded(rows("demand", h13=2), found)
-    assert {key: found[key] for key in earlier} == earlier | {"demand": [5, 1, 2, 5]}
+    earlier = {"reserves": [5, 5, 5, 5], "renewable_generators": {"w2": None}, "shedding_price": 9}
+    found = loaded(rows("demand", h13=2), loaded(rows("demand", h12=1), earlier))
+    assert {key: found[key] for key in earlier} == earlier
+    assert found["demand"] == [10, 1, 2, 40]
 
 
-def test_a_series_that_was_edited_since_is_the_users_own():
-    edited = loaded(rows("demand", h11=1), {}) | {"demand": [7, 7, 7, 7]}
-    assert loaded(rows("demand", h12=2), edited)["demand"] == [7, 2, 7, 7]
+@pytest.mark.parametrize("source", ["edited since", "a table of 33868b8a"])
+def test_a_whole_series_is_neither_dropped_nor_kept_by_a_guess(source):
+    earlier = patch(rows("demand", h11=1))
+    if source == "edited since":
+        earlier = loaded(rows("demand", h11=1), {}) | {"demand": [7, 7, 7, 7]}
+    with pytest.raises(InputError, match=r"demand: is a whole series.*delete the scenario"):
+        loaded(rows("demand", h12=2), earlier)
+
+
+def test_a_numbered_outage_does_not_move_to_the_files_new_day():
+    earlier = {"start": "2030-01-12T11:00Z", "outages": {"coal": {"from": 1, "until": 3}}}
+    assert "outages" not in loaded(rows("demand", h12=2), earlier)
 
 
 def test_loading_again_takes_the_other_periods_from_the_newest_file():

@@ -1,10 +1,10 @@
 """Each period's number, from a column whose rows may be longer or shorter than a period."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
 from datetime import datetime, timedelta
 from itertools import pairwise, zip_longest
-from statistics import fmean
+from statistics import fmean, multimode
 
 from tieline.study.errors import FieldError
 from tieline.study.forecast.clock import Span
@@ -28,18 +28,23 @@ def same(_values: list[float], _minutes: list[float]) -> None:
     return None
 
 
-def row_length(parts: Iterable[Mapping[Cell, Span]], period: timedelta) -> timedelta:
-    """That of the rows which do not say when they end: a period, or the table's least step.
+def row_length(
+    filled: Mapping[Cell, Span], every_row: Mapping[Cell, Span], period: timedelta
+) -> timedelta:
+    """That of a column's rows which do not say when they end. It is their least step if that fits
+    into a period, and otherwise the whole table's usual step, or a period."""
+    own, all_steps = _steps(filled), _steps(every_row)
+    usual = min(multimode(filter(None, all_steps.values())), default=period)
+    _check_is_not_coarser(own, period, has_blanks=len(filled) < len(every_row))
+    _check_is_not_coarser(all_steps, period, has_blanks=False)
+    return min(
+        (step for step in own.values() if step and step <= period), default=min(usual, period)
+    )
 
-    `parts` has the rows of the table, blank ones too, and the filled ones of each column.
-    """
-    length = period
-    for rows in parts:
-        order = sorted(rows, key=lambda place: rows[place].begins)
-        steps = {a: rows[b].begins - rows[a].begins for a, b in pairwise(order) if not rows[a].ends}
-        _check_is_not_coarser(steps, period)
-        length = min([length, *filter(None, steps.values())])
-    return length
+
+def _steps(rows: Mapping[Cell, Span]) -> dict[Cell, timedelta]:
+    order = sorted(rows, key=lambda place: rows[place].begins)
+    return {a: rows[b].begins - rows[a].begins for a, b in pairwise(order) if not rows[a].ends}
 
 
 def period_numbers(
@@ -73,12 +78,17 @@ def period_numbers(
     return found
 
 
-def _check_is_not_coarser(steps: Mapping[Cell, timedelta], period: timedelta) -> None:
+def _check_is_not_coarser(
+    steps: Mapping[Cell, timedelta], period: timedelta, *, has_blanks: bool
+) -> None:
     """An hourly forecast must not change just the first quarter of each hour. A longer step is a
-    gap, unless it is repeated, or is whole hours or days, or is the only one and under an hour."""
+    gap, unless it is repeated, or is whole hours or days, or is the only one and under an hour.
+    Blank hours between the rows say that it is a gap, so then it takes three such steps."""
     gaps, unit = [*steps.values()], HOUR if period < HOUR else DAY
+    is_sparse = has_blanks and unit == DAY
     for k, (place, gap) in enumerate(steps.items()):
-        is_round, is_repeated = not gap % unit, gaps[k + 1 : k + 2] == [gap]
+        is_round = not (gap % unit or is_sparse)
+        is_repeated = gaps[k : k + 2 + is_sparse] == [gap] * (2 + is_sparse)
         if gap > period and (is_round or is_repeated or (len(gaps) == 1 and gap < HOUR)):
             longer, own = (unit if is_round else gap) / MINUTE, period / MINUTE
             advice = f"give --row-minutes {longer:g} or --row-minutes {own:g}, or each row's end"

@@ -210,8 +210,8 @@ def _changes(
         if (rows := {at: spans[k] for k in spans if (at := Cell(k, column)) in sheet.numbers})
     }
     timed = {place: span for place, span in sheet.every_row.items() if isinstance(span, Span)}
-    length = row_length([*columns.values(), timed], axis.period)
     for path, rows in columns.items():
+        length = row_length(rows, timed, axis.period)
         joining = least if path in limits else same if is_state(path) else mean
         changes[path] = period_numbers(rows, sheet.numbers, start, axis.period, length, joining)
     return changes

@@ -12,6 +12,7 @@ from copy import deepcopy
 from datetime import datetime
 
 from tieline.study.documents import Source, list_lengths, merge_patch
+from tieline.study.errors import FieldError
 from tieline.study.forecast.columns import series_of
 from tieline.study.forecast.patch import (
     Axis,
@@ -23,7 +24,7 @@ from tieline.study.forecast.patch import (
 )
 from tieline.study.forecast.sheet import Notation
 from tieline.study.measurements import MEASURED
-from tieline.study.patch_start import FORMER_START
+from tieline.study.patch_start import FORMER_START, is_dated_by_its_file
 from tieline.study.times import read_time
 from tieline.study.usual_values import NOTE, Document, Path, at, digest, has, usual_values
 from tieline.v1.border_pb2 import Brief
@@ -48,6 +49,12 @@ def scenario_patch(
         own = _for_this_start(_without(earlier, given), earlier, axis)
         series = series_of(document := merge_patch(document, own))
         changes, dated = read_forecast(table, document, series, axis, notation, horizon_start)
+        for path in (
+            path for path in changes if has(own, path) and isinstance(at(own, path), list)
+        ):
+            # Only the operator knows if its other periods were meant, or copied from an old file.
+            reason = "is a whole series in the scenario's patch: edit that, or delete the scenario"
+            raise FieldError(reason, ".".join(path))
         for path, numbers in _moved(given, earlier, axis).items():
             if numbers and path in series:
                 changes[path] = numbers | changes.get(path, {})
@@ -112,10 +119,10 @@ def _start_of(patch: Document, axis: Axis) -> datetime | None:
 def _for_this_start(own: Document, earlier: Document, axis: Axis) -> Document:
     if _start_of(earlier, axis) == axis.start:
         return own
-    if any(list_lengths(own)):
-        log.warning("the scenario's series were for another start, so its patch is replaced")
+    if is_dated_by_its_file(undated := {key: own[key] for key in own.keys() - {"start"}}):
+        log.warning("the scenario's patch was for another start, so it is replaced")
         return {}
-    return {key: own[key] for key in own.keys() - {"start"}}
+    return undated
 
 
 def _moved(given: Changes, earlier: Document, axis: Axis) -> Changes:

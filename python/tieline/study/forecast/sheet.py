@@ -82,12 +82,16 @@ def read_sheet(text: str, notation: Notation, names: Names, period: timedelta) -
     bare = {name: paths[name] for name in paths if not names.unit_of(name)}
     given = [[at for at in moments if Cell(at.line, name) in cells] for name in columns]
     timed = {at: cell for at, cell in times.items() if at in moments or _is_time(cell)}
-    try:
-        every_row, unstated = _moments(timed, given, notation, period)
-    except (
-        FieldError
-    ):  # A blank row may be for no time at all, as the hour that the clocks skip is.
-        every_row, unstated = _moments(moments, given, notation, period)
+    blank = {str(at): at for at in timed.keys() - moments.keys()}
+    while True:
+        try:
+            every_row, unstated = _moments(timed, given, notation, period)
+            break
+        except FieldError as error:
+            # A blank row may be for no time at all, as the hour that the clocks skip is.
+            if not (place := blank.get("".join(map(str, error.path)))):
+                raise
+            del timed[place]
     if not notation.ignore_titles:
         last = max(at.line for at in every_row)
         around = table.titles | {line: row for line, row in table.rows.items() if line > last}
@@ -98,7 +102,8 @@ def read_sheet(text: str, notation: Notation, names: Names, period: timedelta) -
 def _moments(
     cells: dict[Cell, str], series: list[list[Cell]], notation: Notation, period: timedelta
 ) -> tuple[Moments, titles.Unstated]:
-    if next(iter(cells)).column.lower() != _PERIOD or any(map(parts_of, cells.values())):
+    filled = (cells[at] for rows in series for at in rows)
+    if next(iter(cells)).column.lower() != _PERIOD or any(map(parts_of, filled)):
         return _spans(cells, series, notation, period)
     for place, cell in cells.items():
         if not cell.isdecimal() or len(cell) > 9:
