@@ -46,3 +46,9 @@ We ran the hardest fault, a gateway's leader that loses packets to its one worke
 
 None was kept. As it is, one trial in a hundred sends no probe that is lost for 3.1 s, and one in a hundred needs 4.2 s from that probe on. Only more probes shorten the first part, and only a hastier judgement
 the second. The one variant that met the aim needs both, and changed a leader needlessly every 100 s.
+
+## Twenty trials were too few
+
+`TestALeaderWithPoorLinksIsReplacedOrRoutedRoundWithinFiveSeconds` failed after changes that did not touch placement: three of its twenty trials took over 5 s. With 400 trials, nine in ten took
+4.09 s before those changes and 3.90 s after. Any change to the simulator deals the losses anew, and at three slow trials in a hundred, one deal in fifty fails. The test now has 100 trials under loss,
+with the same limit and the old seeds among them. It catches a true rate of 15% nine times in ten, where twenty trials caught it six times.

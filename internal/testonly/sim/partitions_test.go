@@ -86,11 +86,10 @@ func (m *mesh) untilReplaced(g *group, to []string, how impairment) (mended func
 	return func() bool { return g.site != victim }
 }
 
-// Loss is a matter of chance, so that a few of its trials take longer.
+// Loss is a matter of chance, so that three trials in a hundred take longer. Twenty could not tell that from one in ten.
 func TestALeaderWithPoorLinksIsReplacedOrRoutedRoundWithinFiveSeconds(t *testing.T) {
-	const trials = 20
 	for name, inflict := range oneSidedFaults {
-		for _, how := range []impairment{cut, lossy, slow} {
+		for how, trials := range map[impairment]uint64{cut: 20, lossy: 100, slow: 20} {
 			t.Run(fmt.Sprintf("%s %+v", name, how), func(t *testing.T) {
 				var took []time.Duration
 				for seed := range max(trials, *schedules/500) {

@@ -61,7 +61,7 @@ var plantedBugs = []struct {
 	},
 	{
 		"a gateway holds a plan from other files", "protocol/absence/hold.go",
-		"!bytes.Equal(then.AreaGzip, today.GetAreaGzip()) || ", "", heldAsItWas,
+		"!areafiles.SameFiles(then, today)", "false", heldAsItWas,
 	},
 	{
 		"a gateway installs a version on a liar's word", "protocol/publish/participant/corroborate.go",
