@@ -71,3 +71,9 @@ figure is one run's processor time on a busy machine, so differences under about
 
 The design kept every opening. A unit's is *moot* if its status and count are the plan's, and the next row can be reached
 both from it and from the row before: then every replay gives the same with it or without. The next run drops it.
+
+## What was run
+
+Over 430 fresh histories on the worker's code and 8 on a cluster found nothing. Of 87 fresh chains, 84 passed. Two showed
+faults of the judge, and one a wrong end price that 33868b8a has too (W2761). A short fault run with absences and events,
+which was cut off before its end, kept *carried*.
