@@ -36,6 +36,19 @@ def test_a_result_is_checked_under_its_recorded_outages(tmp_path):
     assert "a/flows/one" in violations
 
 
+def test_an_update_that_keeps_a_ties_trip_is_valid(tmp_path):
+    with running_pair(tmp_path, area(coal=20, peak=300)) as rig:
+        write_json(rig.study / "grid.json", grid(ramp_mw=10))
+        assert rig("load").status == 0
+        rig.run().json()
+        assert rig("outage", "one", "--from", 1).status == 0
+        rig.run("--from-period", 1).json()
+        rig.run("--from-period", 2, "--out", result := rig.new_result()).json()
+    assert abs(json.loads((result / "schedule.json").read_bytes())["flows"]["one"][0]) > 11
+    done = tieline("check", rig.study, result)
+    assert done.status == 0, done.stdout
+
+
 def test_an_idle_tie_to_a_held_area_is_not_noted_as_out():
     ties = [Tie(name=n, from_area="a", to_area=n, limit_mw=[0], reverse_limit_mw=[0]) for n in "bc"]
     assert list(note_of(b"{}", b"", Brief(ties=ties, held=["c"])).ties) == ["b"]

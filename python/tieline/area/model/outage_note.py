@@ -8,11 +8,12 @@ from pydantic_core import from_json, to_json
 from tieline.client.unit_outages import RECORDED, STATED, listed
 from tieline.study.documents import Source
 from tieline.study.events import without_events
-from tieline.study.fields import Count, Model, Number
+from tieline.study.fields import LARGEST_NUMBER, Count, Model, Number
 from tieline.study.measurements import takes_measurements
 from tieline.v1.border_pb2 import Brief
 
 NOTE = "x-outages"
+_ANY_STEP_MW = LARGEST_NUMBER / 2
 
 
 class ClosedTie(Model):
@@ -40,7 +41,10 @@ def note_of(area_json: bytes, patch_json: bytes, brief: Brief) -> OutageNote:
     for tie in *free, *brief.rated_ties:
         limits_mw = zip(tie.limit_mw, tie.reverse_limit_mw, strict=True)
         if periods := [t for t, both in enumerate(limits_mw) if not any(both)]:
-            ties[tie.name] = ClosedTie.model_construct(periods=periods, ramp_mw=[*tie.ramp_mw])
+            # A run lifts only its open periods' ramps, but the kept ones may have a trip too.
+            kept = {*periods, *(t + 1 for t in periods)} & {*range(brief.from_period)}
+            ramp_mw = [_ANY_STEP_MW if t in kept else mw for t, mw in enumerate(tie.ramp_mw)]
+            ties[tie.name] = ClosedTie.model_construct(periods=periods, ramp_mw=ramp_mw)
     return OutageNote.model_construct(recorded_outages=recorded, ties=ties)
 
 
