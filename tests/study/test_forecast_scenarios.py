@@ -5,7 +5,7 @@ import json
 import pytest
 from tieline.study import InputError
 from tieline.study.documents import Source, merge_patch
-from tieline.study.forecast.scenario import scenario_patch
+from tieline.study.forecast.scenario import scenario_patch, with_measurements
 from tieline.study.forecast.sheet import Notation
 from tieline.v1.border_pb2 import Brief
 
@@ -65,3 +65,13 @@ def test_a_table_that_adds_periods_copies_no_series_that_it_does_not_name():
     found = loaded(rows("demand", h15=50), {}, area)
     assert found["demand"] == [10, 20, 30, 40, 50]
     assert "thermal_generators" not in found
+
+
+def test_measurements_join_a_scenario_from_before_the_file_moved():
+    later = AREA | {"start": "2030-01-13T12:00Z", "demand": [21, 31, 41, 51]}
+    measured = {"thermal_generators": {"coal": {"measured": {"at": later["start"]}}}}
+    table, file = (Source("", json.dumps(each).encode()) for each in (measured, later))
+    brief, earlier = Brief(periods=4, period_ms=3600_000), loaded(rows("demand", h13=1), {})
+    found = with_measurements(table, file, earlier, brief).decode()
+    assert (found["start"], found["demand"]) == (later["start"], [21, 1, 41, 51])
+    assert found["thermal_generators"] == measured["thermal_generators"]

@@ -94,7 +94,7 @@ def load_forecast(
     earlier = json.loads(gateway.area(scenario).json or b"{}") if scenario else {}
     if is_unit_table(forecast):
         patch = unit_patch(forecast, file.decode(), notation, brief.period_ms * MS, horizon_start)
-        patch = with_measurements(earlier, patch)
+        patch = with_measurements(patch, file, earlier, brief) if scenario else patch
     elif scenario:
         patch = scenario_patch(forecast, file, earlier, brief, notation, horizon_start)
     else:

@@ -43,36 +43,52 @@ def scenario_patch(
     horizon_start: Callable[[], datetime | None],
 ) -> Source:
     """The scenario's `earlier` patch, with the table's numbers."""
+
+    def read(document: Document, axis: Axis) -> tuple[Changes, Document]:
+        return read_forecast(table, document, series_of(document), axis, notation, horizon_start)
+
+    return _added(table, file, earlier, brief, read)
+
+
+def with_measurements(measured: Source, file: Source, earlier: Document, brief: Brief) -> Source:
+    """The scenario's `earlier` patch, with what a table of units states."""
+    return _added(measured, file, earlier, brief, lambda *_: ({}, measured.decode()))
+
+
+def _added(
+    table: Source,
+    file: Source,
+    earlier: Document,
+    brief: Brief,
+    read: Callable[[Document, Axis], tuple[Changes, Document]],
+) -> Source:
     with faults_of(table):
         axis = Axis.of(document := file.decode(), brief)
         given = _from_tables(earlier)
         own = _for_this_start(_without(earlier, given), earlier, axis)
         series = series_of(document := merge_patch(document, own))
-        changes, dated = read_forecast(table, document, series, axis, notation, horizon_start)
-        for path in (
-            path for path in changes if has(own, path) and isinstance(at(own, path), list)
-        ):
+        changes, patch = read(document, axis)
+        for path in changes:
             # Only the operator knows if its other periods were meant, or copied from an old file.
-            reason = "is a whole series in the scenario's patch: edit that, or delete the scenario"
-            raise FieldError(reason, ".".join(path))
+            if has(own, path) and isinstance(at(own, path), list):
+                advice = "edit that, or delete the scenario"
+                reason = f"is a whole series in the scenario's patch: {advice}"
+                raise FieldError(reason, ".".join(path))
         for path, numbers in _moved(given, earlier, axis).items():
             if numbers and path in series:
                 changes[path] = numbers | changes.get(path, {})
-        known = known_periods(document, series, axis)
-        # A run lengthens a series with a usual value by itself, and from the newest file.
-        skipped = usual_values(document).keys() - changes.keys()
-        patch = dated | patch_of(changes, known, document, series, axis, skipped)
-        patch[_FROM_TABLES] = [
-            {"series": path, "numbers": numbers, "digest": digest(at(patch, path))}
-            for path, numbers in changes.items()
-            if not has(own, path)
-        ]
+                patch |= {"start": document["start"]} if axis.start and "start" in earlier else {}
+        if changes:
+            known = known_periods(document, series, axis)
+            # A run lengthens a series with a usual value by itself, and from the newest file.
+            skipped = usual_values(document).keys() - changes.keys()
+            patch = _overlaid(patch, patch_of(changes, known, document, series, axis, skipped))
+            patch[_FROM_TABLES] = [
+                {"series": path, "numbers": numbers, "digest": digest(at(patch, path))}
+                for path, numbers in changes.items()
+                if not has(own, path)
+            ]
     return Source(table.name, json.dumps(_overlaid(own, patch)).encode())
-
-
-def with_measurements(earlier: Document, measured: Source) -> Source:
-    """A patch, with those that a table of units states."""
-    return Source(measured.name, json.dumps(_overlaid(earlier, measured.decode())).encode())
 
 
 def _overlaid(first: Document, second: Document) -> Document:
