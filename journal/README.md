@@ -32,10 +32,12 @@ Each page has a chain of fixes that failed, and what ended it. [The single bugs]
 
 | Kind | Pages |
 |---|---|
-| Guessing what has happened | [The past is a record](the-record.md) · [An event gets its time once](an-event-gets-its-time-once.md) · [The real state](the-real-state.md) · [Gate closure](gate-closure.md) · [Checking it from the calls](carried-from-the-calls.md) |
-| Guessing what a file means | [A model states its meaning](stated-meaning.md) · [Trying that from the manual](testing-stated-models.md) · [Reading a forecast](reading-a-forecast.md) · [How an engine ended](how-an-engine-ended.md) |
-| Needless shedding | [When a final level gives way](final-levels.md) · [Shedding before levels](shedding-before-levels.md) · [Across borders](shedding-across-borders.md) · [A safe step](a-safe-step-for-shedding.md) · [Scouting](scouting.md) · [Branch and price](branch-and-price.md) · [Sweeps](sweeps.md) · [A gross gap is not inherited](gross-gaps-are-not-inherited.md) |
+| Guessing what has happened | [The past is a record](the-record.md) · [An event gets its time once](an-event-gets-its-time-once.md) · [The real state](the-real-state.md) · [Gate closure](gate-closure.md) · [Checking it from the calls](carried-from-the-calls.md) · [One replay](one-replay.md) · [The present](the-present.md) |
+| Guessing what a file means | [A model states its meaning](stated-meaning.md) · [Trying that from the manual](testing-stated-models.md) · [Reading a forecast](reading-a-forecast.md) · [How an engine ended](how-an-engine-ended.md) · [A model file's ordinary form](ordinary-form.md) · [An import accounts for its source](accounting-for-an-import.md) |
+| Needless shedding | [When a final level gives way](final-levels.md) · [Shedding before levels](shedding-before-levels.md) · [Across borders](shedding-across-borders.md) · [A safe step](a-safe-step-for-shedding.md) · [Scouting](scouting.md) · [Branch and price](branch-and-price.md) · [Sweeps](sweeps.md) · [A gross gap is not inherited](gross-gaps-are-not-inherited.md) · [Load before levels, whatever the prices](load-before-levels.md) |
 | Meshed grids | [Prices](joint-prices.md) · [Security at the border](border-security.md) |
 | Guessing what came first | [An old folder undoes a newer load](old-folders.md) · [What a folder descends from](what-a-folder-descends-from.md) · [What a restore cannot know](what-a-restore-cannot-know.md) |
 | What these fixes cost | [The brief's size, and 200 chains](cost-of-stated-facts.md) · [The earlier corrections](cost-of-the-corrections.md) |
 | Overload | [One party's trouble stays its own](one-partys-trouble.md) |
+| Dear schedules | [An update is judged on today's files](updates-on-todays-files.md) · [A gross gap gets its rounds](gross-gaps-get-their-rounds.md) |
+| Unsteady tests | [A suite that is steady, and able to fail](a-steady-suite.md) |
